@@ -1,0 +1,30 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0"
+         xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 http://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>io.purgedb</groupId>
+    <artifactId>purgedb-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>purgedb-simulator</artifactId>
+  <description>Deterministic simulation of a cluster. Test code only.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.purgedb</groupId>
+      <artifactId>purgedb-server</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.purgedb</groupId>
+      <artifactId>purgedb-server</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>
