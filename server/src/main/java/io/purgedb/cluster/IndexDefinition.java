@@ -1,0 +1,19 @@
+package io.purgedb.cluster;
+
+import java.util.List;
+
+/**
+ * An index that every copy of a database keeps.
+ *
+ * @param id unique in the cluster and never reused; a changed definition gets a new id
+ * @param designDocumentId the design document that defines it, such as {@code _design/search}
+ * @param fields dotted field paths; for a text index, {@code *} is every string value
+ */
+public record IndexDefinition(
+    long id, String designDocumentId, String name, Type type, List<String> fields) {
+  /** How the index derives its terms from a document. */
+  public enum Type {
+    TEXT,
+    JSON
+  }
+}

@@ -1,0 +1,145 @@
+package io.purgedb.model;
+
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that a copy knows about one document key: its leaves and its purge covers. Copies
+ * converge by {@link #merge}. A wholly purged document has covers, no leaves and no id.
+ *
+ * <p>Stemming drops old ancestors, so a lagging copy's leaf can be an ancestor that no history
+ * names any more. {@code version} and {@code stemVersion} keep it from returning as a conflict:
+ * every edit is admitted by two copies with equal state and increments {@code version}, so a leaf
+ * with a version at or below {@code stemVersion} that this state lacks was superseded or never
+ * saved.
+ *
+ * @param id the UTF-8 id; empty exactly when there are no leaves
+ * @param leaves the winner first, then by descending rank; none is covered
+ */
+public record Document(
+    DocumentKey key, byte[] id, List<Leaf> leaves, Covers covers, long version, long stemVersion) {
+  /** The digest of a key that a copy knows nothing about. */
+  public static final long ABSENT_DIGEST = 0;
+
+  private static final byte[] NO_ID = {};
+  private static final byte[] LOCAL_PREFIX = "_local/".getBytes(StandardCharsets.UTF_8);
+  private static final Comparator<Leaf> WINNER_FIRST =
+      Comparator.comparing(Leaf::isDeleted)
+          .thenComparing(Leaf::revision, Comparator.reverseOrder());
+
+  public static Document createAbsent(DocumentKey key) {
+    return new Document(key, NO_ID, List.of(), Covers.NONE, 0, 0);
+  }
+
+  /** Sorts and takes ownership of {@code leaves}. */
+  static Document create(
+      DocumentKey key, byte[] id, List<Leaf> leaves, Covers covers, long version, long stemVersion) {
+    leaves.sort(WINNER_FIRST);
+    return new Document(key, leaves.isEmpty() ? NO_ID : id, leaves, covers, version, stemVersion);
+  }
+
+  public @Nullable Leaf getWinner() {
+    return leaves.isEmpty() ? null : leaves.getFirst();
+  }
+
+  public @Nullable Leaf findLeaf(Revision revision) {
+    for (Leaf leaf : leaves) {
+      if (leaf.revision().equals(revision)) {
+        return leaf;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the best leaf that is {@code revision} or descends from it. Needs full history. */
+  public @Nullable Leaf findDescendant(Revision revision) {
+    for (Leaf leaf : leaves) {
+      if (leaf.contains(revision)) {
+        return leaf;
+      }
+    }
+    return null;
+  }
+
+  /** Returns whether the id starts with {@code _local/}, which hides it from feeds and indexes. */
+  public boolean isLocal() {
+    int length = LOCAL_PREFIX.length;
+    return id.length >= length && Arrays.equals(id, 0, length, LOCAL_PREFIX, 0, length);
+  }
+
+  /** Returns whether every leaf's {@link Archive} is loaded. */
+  public boolean hasFullHistory() {
+    for (Leaf leaf : leaves) {
+      if (leaf.archive().hashes() == null) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  public int getContentSizeBytes() {
+    int sizeBytes = id.length;
+    for (Leaf leaf : leaves) {
+      sizeBytes += leaf.content().getSizeBytes();
+    }
+    return sizeBytes;
+  }
+
+  /** Returns a hash of the whole state, seeded by the key. It needs no loaded archive. */
+  public long computeDigest() {
+    if (leaves.isEmpty() && covers.isEmpty()) {
+      return ABSENT_DIGEST;
+    }
+    long hash = Hashing.mix(Hashing.mix(key.high(), key.low()), version);
+    hash = covers.mixInto(Hashing.mix(hash, stemVersion));
+    for (Leaf leaf : leaves) {
+      hash = Hashing.mix(Hashing.mix(hash, leaf.revision()), leaf.version());
+      hash = Hashing.mix(hash, Covers.toPosition(leaf.epoch(), leaf.getAncestorCount()));
+      hash = Hashing.mix(Hashing.mix(hash, leaf.archive().id()), leaf.archive().version());
+    }
+    return hash == ABSENT_DIGEST ? 1 : hash;
+  }
+
+  /**
+   * Returns a hash of the covers and of the winning tombstone, which is 0 if there are neither. A
+   * forwarded request names it, so that it does nothing if it runs after a purge or deletion.
+   */
+  public long computeRemovalDigest() {
+    long hash = covers.isEmpty() ? 0 : covers.mixInto(key.low());
+    Leaf winner = getWinner();
+    return winner != null && winner.isDeleted() ? Hashing.mix(hash, winner.revision()) : hash;
+  }
+
+  /** Adds {@code newCovers} and removes the leaves that they cover. Needs full history. */
+  public Document applyCovers(Covers newCovers) {
+    return DocumentMerger.removeCovered(
+        key, id, new ArrayList<>(leaves), covers.merge(newCovers), version, stemVersion);
+  }
+
+  /** Returns the least state that includes both. Commutative and idempotent. Needs full history. */
+  public Document merge(Document other) {
+    return DocumentMerger.merge(this, other);
+  }
+
+  /**
+   * Returns whether merging {@code other} into this state counts as storing it. It does not if this
+   * state would give one of its leaves a later version than the other holder has, because that
+   * holder could then lose the leaf to a concurrent {@code stemVersion}. Needs full history.
+   */
+  public boolean canAcknowledge(Document other) {
+    for (Leaf leaf : other.leaves) {
+      Leaf stored = findLeaf(leaf.revision());
+      long storedVersion = stored != null ? stored.version() : version;
+      boolean isSuperseded =
+          stored == null && (covers.covers(leaf) || findDescendant(leaf.revision()) != null);
+      if (storedVersion > leaf.version() && !isSuperseded) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

@@ -1,0 +1,140 @@
+package io.purgedb.model;
+
+import static io.purgedb.model.Encoding.readBytes;
+import static io.purgedb.model.Encoding.readList;
+import static io.purgedb.model.Encoding.readLongs;
+import static io.purgedb.model.Encoding.readVarInt;
+import static io.purgedb.model.Encoding.readVarLong;
+import static io.purgedb.model.Encoding.writeBytes;
+import static io.purgedb.model.Encoding.writeList;
+import static io.purgedb.model.Encoding.writeLongs;
+import static io.purgedb.model.Encoding.writeVarLong;
+
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+
+/**
+ * The binary forms of documents and their parts: the record components in declaration order, in the
+ * forms of {@link Encoding}. Data files hold them, so a change needs a new format version.
+ */
+public final class DocumentCodec {
+  private DocumentCodec() {}
+
+  public static void writeShard(ByteBuf buffer, ShardId shard) {
+    writeVarLong(buffer, shard.databaseId());
+    writeVarLong(buffer, shard.index());
+  }
+
+  public static ShardId readShard(ByteBuf buffer) {
+    return new ShardId(readVarLong(buffer), readVarInt(buffer));
+  }
+
+  public static void writeKey(ByteBuf buffer, DocumentKey key) {
+    buffer.writeLong(key.high()).writeLong(key.low());
+  }
+
+  public static DocumentKey readKey(ByteBuf buffer) {
+    return new DocumentKey(buffer.readLong(), buffer.readLong());
+  }
+
+  public static void writeRevision(ByteBuf buffer, Revision revision) {
+    writeVarLong(buffer, revision.generation());
+    buffer.writeLong(revision.hashHigh()).writeLong(revision.hashLow());
+  }
+
+  public static Revision readRevision(ByteBuf buffer) {
+    return new Revision(readVarInt(buffer), buffer.readLong(), buffer.readLong());
+  }
+
+  public static void writeRevisions(ByteBuf buffer, List<Revision> revisions) {
+    writeList(buffer, revisions, DocumentCodec::writeRevision);
+  }
+
+  public static List<Revision> readRevisions(ByteBuf buffer) {
+    return readList(buffer, DocumentCodec::readRevision);
+  }
+
+  public static void writeCovers(ByteBuf buffer, Covers covers) {
+    writeVarLong(buffer, covers.watermark() >>> 32);
+    writeVarLong(buffer, (int) covers.watermark());
+    writeRevisions(buffer, covers.revisions());
+  }
+
+  public static Covers readCovers(ByteBuf buffer) {
+    long watermark = Covers.toPosition(readVarInt(buffer), readVarInt(buffer));
+    List<Revision> revisions = readRevisions(buffer);
+    return watermark == 0 && revisions.isEmpty() ? Covers.NONE : new Covers(watermark, revisions);
+  }
+
+  public static void writeContent(ByteBuf buffer, Content content) {
+    buffer.writeBoolean(content.isDeleted());
+    writeBytes(buffer, content.body());
+    writeBytes(buffer, content.attachments());
+  }
+
+  public static Content readContent(ByteBuf buffer) {
+    return new Content(buffer.readBoolean(), readBytes(buffer), readBytes(buffer));
+  }
+
+  /** Writes {@code document} without its key, with those archives that are loaded. */
+  public static void writeDocument(ByteBuf buffer, Document document) {
+    writeBytes(buffer, document.id());
+    writeList(buffer, document.leaves(), DocumentCodec::writeLeaf);
+    writeCovers(buffer, document.covers());
+    writeVarLong(buffer, document.version());
+    writeVarLong(buffer, document.stemVersion());
+  }
+
+  public static Document readDocument(ByteBuf buffer, DocumentKey key) {
+    return new Document(
+        key,
+        readBytes(buffer),
+        readList(buffer, DocumentCodec::readLeaf),
+        readCovers(buffer),
+        readVarLong(buffer),
+        readVarLong(buffer));
+  }
+
+  private static void writeLeaf(ByteBuf buffer, Leaf leaf) {
+    writeRevision(buffer, leaf.revision());
+    writeVarLong(buffer, leaf.epoch());
+    writeVarLong(buffer, leaf.version());
+    writeLongs(buffer, leaf.recentHashes());
+    writeArchive(buffer, leaf.archive());
+    writeContent(buffer, leaf.content());
+  }
+
+  private static Leaf readLeaf(ByteBuf buffer) {
+    return new Leaf(
+        readRevision(buffer),
+        readVarInt(buffer),
+        readVarLong(buffer),
+        readLongs(buffer),
+        readArchive(buffer),
+        readContent(buffer));
+  }
+
+  /** Writes the revision count and, unless it is 0, the id, version and optional hashes. */
+  private static void writeArchive(ByteBuf buffer, Archive archive) {
+    writeVarLong(buffer, archive.revisionCount());
+    if (archive.revisionCount() > 0) {
+      buffer.writeLong(archive.id());
+      writeVarLong(buffer, archive.version());
+      long[] hashes = archive.hashes();
+      buffer.writeBoolean(hashes != null);
+      if (hashes != null) {
+        writeLongs(buffer, hashes);
+      }
+    }
+  }
+
+  private static Archive readArchive(ByteBuf buffer) {
+    int revisionCount = readVarInt(buffer);
+    if (revisionCount == 0) {
+      return Archive.EMPTY;
+    }
+    long id = buffer.readLong();
+    long version = readVarLong(buffer);
+    return new Archive(id, version, revisionCount, buffer.readBoolean() ? readLongs(buffer) : null);
+  }
+}

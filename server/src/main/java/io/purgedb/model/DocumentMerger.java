@@ -1,0 +1,80 @@
+package io.purgedb.model;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** Merges two states of one document. */
+final class DocumentMerger {
+  /** Picks one of two instances of a revision, whose histories differ if two clients sent it. */
+  private static final Comparator<Leaf> INSTANCE_ORDER =
+      Comparator.comparingInt(Leaf::epoch)
+          .thenComparingInt(Leaf::getAncestorCount)
+          .thenComparingLong(leaf -> leaf.archive().version())
+          .thenComparingLong(leaf -> leaf.archive().id());
+
+  private DocumentMerger() {}
+
+  static Document merge(Document first, Document second) {
+    Covers covers = first.covers().merge(second.covers());
+    List<Leaf> candidates = new ArrayList<>();
+    for (Leaf leaf : first.leaves()) {
+      Leaf twin = second.findLeaf(leaf.revision());
+      if (twin == null) {
+        addUnlessStemmed(leaf, second, covers, candidates);
+      } else {
+        Leaf preferred = INSTANCE_ORDER.compare(leaf, twin) >= 0 ? leaf : twin;
+        candidates.add(preferred.withVersion(Math.max(leaf.version(), twin.version())));
+      }
+    }
+    for (Leaf leaf : second.leaves()) {
+      if (first.findLeaf(leaf.revision()) == null) {
+        addUnlessStemmed(leaf, first, covers, candidates);
+      }
+    }
+    List<Leaf> leaves = new ArrayList<>();
+    for (Leaf leaf : candidates) {
+      if (candidates.stream().noneMatch(other -> isStrictAncestor(leaf, other))) {
+        leaves.add(leaf);
+      }
+    }
+    return removeCovered(
+        first.key(),
+        first.leaves().isEmpty() ? second.id() : first.id(),
+        leaves,
+        covers,
+        Math.max(first.version(), second.version()),
+        Math.max(first.stemVersion(), second.stemVersion()));
+  }
+
+  /**
+   * Removes the covered elements of {@code leaves} and covers their ancestors, one of which a
+   * lagging copy may hold as its leaf.
+   */
+  static Document removeCovered(
+      DocumentKey key, byte[] id, List<Leaf> leaves, Covers covers, long version, long stemVersion) {
+    Covers extended = covers;
+    for (Leaf leaf : leaves) {
+      if (leaf.getPosition() > covers.watermark() && covers.covers(leaf)) {
+        extended = extended.merge(Covers.createExact(leaf.getPath(Integer.MAX_VALUE)));
+      }
+    }
+    leaves.removeIf(extended::covers);
+    return Document.create(key, id, leaves, extended, version, stemVersion);
+  }
+
+  /** Adds {@code leaf}, which {@code other} lacks as a leaf, unless {@code other} stemmed it. */
+  private static void addUnlessStemmed(
+      Leaf leaf, Document other, Covers covers, List<Leaf> candidates) {
+    if (leaf.version() > other.stemVersion()
+        || covers.covers(leaf)
+        || other.leaves().stream().anyMatch(otherLeaf -> isStrictAncestor(otherLeaf, leaf))) {
+      candidates.add(leaf.withVersion(Math.max(leaf.version(), other.version())));
+    }
+  }
+
+  private static boolean isStrictAncestor(Leaf ancestor, Leaf descendant) {
+    return ancestor.revision().generation() < descendant.revision().generation()
+        && descendant.contains(ancestor.revision());
+  }
+}

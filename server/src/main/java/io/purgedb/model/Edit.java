@@ -1,0 +1,22 @@
+package io.purgedb.model;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A client's request to change one document. {@link EditRules} gives the verdict. */
+public sealed interface Edit {
+  /** Returns the UTF-8 document id. */
+  byte[] id();
+
+  /** An ordinary write. Without {@code parent} it creates the document or extends a tombstone. */
+  record Update(byte[] id, @Nullable Revision parent, Content content) implements Edit {}
+
+  /** A write with {@code new_edits=false}. {@code path} is the revision, then its ancestors. */
+  record Replicate(byte[] id, List<Revision> path, Content content) implements Edit {}
+
+  /** A purge of the named revisions. */
+  record Purge(byte[] id, List<Revision> revisions) implements Edit {}
+
+  /** A purge of every revision of the id, including those that no reachable copy holds. */
+  record PurgeAll(byte[] id) implements Edit {}
+}

@@ -1,0 +1,168 @@
+package io.purgedb.model;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Decides what a client's edit does to a document. */
+public final class EditRules {
+  /** Bounds the work of a merge, which is quadratic in the number of leaves. */
+  public static final int MAX_LEAF_COUNT = 1000;
+
+  /** Bounds the record of one document, which holds the bodies of all its leaves. */
+  public static final int MAX_TOTAL_CONTENT_BYTES = 24 << 20;
+
+  private EditRules() {}
+
+  /** Returns whether {@link #evaluate} needs the document's archives for {@code edit}. */
+  public static boolean needsFullHistory(Edit edit) {
+    return edit instanceof Edit.Replicate || edit instanceof Edit.Purge;
+  }
+
+  public static Verdict evaluate(Document document, Edit edit, int revsLimit) {
+    return switch (edit) {
+      case Edit.Update update -> evaluateUpdate(document, update, revsLimit);
+      case Edit.Replicate replicate -> evaluateReplicate(document, replicate, revsLimit);
+      case Edit.Purge purge -> evaluatePurge(document, purge, computeCovers(document, purge));
+      case Edit.PurgeAll purge -> {
+        long watermark = Covers.toPosition(document.covers().getRootEpoch(), Integer.MAX_VALUE);
+        yield evaluatePurge(document, purge, new Covers(watermark, List.of()));
+      }
+    };
+  }
+
+  /**
+   * Returns the revision that an earlier attempt of {@code update} stored in {@code document}, or
+   * null. Needs full history.
+   */
+  public static @Nullable Revision findStoredRevision(Document document, Edit.Update update) {
+    Revision parent = update.parent();
+    for (Leaf leaf : document.leaves()) {
+      // A create may have made a root or extended a tombstone, and may have been updated since.
+      int maxDistance = leaf.getAncestorCount();
+      int firstDistance = parent == null ? 0 : leaf.revision().generation() - parent.generation() - 1;
+      int lastDistance = parent == null ? maxDistance : Math.min(firstDistance, maxDistance);
+      for (int distance = Math.max(firstDistance, 0); distance <= lastDistance; distance++) {
+        Revision base = parent;
+        if (parent == null && distance < maxDistance) {
+          base = leaf.getAncestor(distance + 1);
+        }
+        Revision revision = computeRevision(document, leaf.epoch(), base, update.content());
+        if (leaf.getAncestor(distance).equals(revision)) {
+          return revision;
+        }
+      }
+    }
+    return null;
+  }
+
+  private static Verdict evaluateUpdate(Document document, Edit.Update update, int revsLimit) {
+    Revision named = update.parent();
+    Leaf parent = named != null ? document.findLeaf(named) : document.getWinner();
+    if (named != null ? parent == null : parent != null && !parent.isDeleted()) {
+      return new Verdict.Refused(DatabaseException.createConflict());
+    }
+    int epoch = parent != null ? parent.epoch() : document.covers().getRootEpoch();
+    Revision parentRevision = parent != null ? parent.revision() : null;
+    Revision revision = computeRevision(document, epoch, parentRevision, update.content());
+    if (document.covers().covers(epoch, revision)) {
+      return createPurgedRefusal();
+    }
+    if (document.findLeaf(revision) != null) {
+      return new Verdict.Refused(DatabaseException.createConflict());
+    }
+    List<Revision> path =
+        parentRevision != null ? List.of(revision, parentRevision) : List.of(revision);
+    return admitLeaf(
+        document, new Mutation.AddLeaf(update.id(), path, epoch, update.content(), revsLimit));
+  }
+
+  private static Revision computeRevision(
+      Document document, int epoch, @Nullable Revision parent, Content content) {
+    int counter = 0;
+    Revision revision;
+    do {
+      revision = Revision.compute(document.key(), epoch, parent, content, counter++);
+    } while (parent == null && document.covers().coversExactly(revision));
+    return revision;
+  }
+
+  private static Verdict evaluateReplicate(Document document, Edit.Replicate edit, int revsLimit) {
+    List<Revision> path = edit.path();
+    Covers covers = document.covers();
+    int newCount = 0;
+    Leaf attachedLeaf = null;
+    while (newCount < path.size()
+        && (attachedLeaf = document.findDescendant(path.get(newCount))) == null) {
+      newCount++;
+    }
+    if (newCount == 0) {
+      return new Verdict.Unchanged(new EditResult(List.of(path.getFirst()), List.of()));
+    }
+    int epoch = attachedLeaf != null ? attachedLeaf.epoch() : 0;
+    if ((attachedLeaf == null && covers.watermark() != 0)
+        || path.subList(0, newCount).stream().anyMatch(revision -> covers.covers(epoch, revision))) {
+      return createPurgedRefusal();
+    }
+    List<Revision> newPath = path.subList(0, Math.min(newCount + 1, path.size()));
+    return admitLeaf(
+        document, new Mutation.AddLeaf(edit.id(), newPath, epoch, edit.content(), revsLimit));
+  }
+
+  private static Verdict admitLeaf(Document document, Mutation.AddLeaf mutation) {
+    Leaf replaced = document.findLeaf(mutation.path().getLast());
+    int growthBytes =
+        mutation.content().getSizeBytes()
+            - (replaced != null ? replaced.content().getSizeBytes() : 0);
+    if ((replaced == null && document.leaves().size() >= MAX_LEAF_COUNT)
+        || (growthBytes > 0
+            && document.getContentSizeBytes() + growthBytes > MAX_TOTAL_CONTENT_BYTES)) {
+      return new Verdict.Refused(
+          new DatabaseException(
+              413,
+              "document_too_large",
+              "The document's conflicts would exceed %d leaves or %d bytes; purge some of them."
+                  .formatted(MAX_LEAF_COUNT, MAX_TOTAL_CONTENT_BYTES)));
+    }
+    return new Verdict.Admitted(
+        mutation, new EditResult(List.of(mutation.path().getFirst()), List.of()));
+  }
+
+  private static Covers computeCovers(Document document, Edit.Purge purge) {
+    Set<Revision> named = new HashSet<>(purge.revisions());
+    boolean namesEveryLeaf =
+        document.leaves().stream().allMatch(leaf -> named.contains(leaf.revision()));
+    long watermark =
+        namesEveryLeaf ? document.leaves().stream().mapToLong(Leaf::getPosition).max().orElse(0) : 0;
+    Set<Revision> exact = new HashSet<>();
+    for (Revision revision : named) {
+      Leaf descendant = document.findDescendant(revision);
+      if (descendant == null) {
+        exact.add(revision);
+      } else if (!namesEveryLeaf) {
+        List<Revision> path = descendant.getPath(Integer.MAX_VALUE);
+        exact.addAll(path.subList(path.indexOf(revision), path.size()));
+      }
+    }
+    return new Covers(watermark, Covers.createExact(exact).revisions());
+  }
+
+  private static Verdict evaluatePurge(Document document, Edit purge, Covers covers) {
+    List<Revision> purged = new ArrayList<>();
+    List<Revision> remaining = new ArrayList<>();
+    for (Leaf leaf : document.leaves()) {
+      (covers.covers(leaf) ? purged : remaining).add(leaf.revision());
+    }
+    EditResult result = new EditResult(purged, remaining);
+    return document.covers().merge(covers).equals(document.covers())
+        ? new Verdict.Unchanged(result)
+        : new Verdict.Admitted(new Mutation.AddCovers(purge.id(), covers), result);
+  }
+
+  private static Verdict createPurgedRefusal() {
+    return new Verdict.Refused(
+        DatabaseException.createForbidden("The revision or one of its ancestors was purged."));
+  }
+}

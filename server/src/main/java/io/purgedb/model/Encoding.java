@@ -1,0 +1,109 @@
+package io.purgedb.model;
+
+import io.netty.buffer.ByteBuf;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+
+/**
+ * The binary forms of primitive values, shared by files and messages. A count is an unsigned LEB128
+ * number; byte arrays and lists are prefixed by their length; fixed-width numbers are big-endian.
+ * Readers throw {@link IndexOutOfBoundsException} on truncated input.
+ */
+public final class Encoding {
+  private static final byte[] NO_BYTES = {};
+
+  private Encoding() {}
+
+  public static void writeVarLong(ByteBuf buffer, long value) {
+    long rest = value;
+    while ((rest & ~0x7FL) != 0) {
+      buffer.writeByte((int) (rest | 0x80));
+      rest >>>= 7;
+    }
+    buffer.writeByte((int) rest);
+  }
+
+  public static long readVarLong(ByteBuf buffer) {
+    long value = 0;
+    for (int shift = 0; ; shift += 7) {
+      byte next = buffer.readByte();
+      value |= (next & 0x7FL) << shift;
+      if (next >= 0) {
+        return value;
+      }
+    }
+  }
+
+  public static int readVarInt(ByteBuf buffer) {
+    return (int) readVarLong(buffer);
+  }
+
+  public static void writeBytes(ByteBuf buffer, byte[] bytes) {
+    writeVarLong(buffer, bytes.length);
+    buffer.writeBytes(bytes);
+  }
+
+  public static byte[] readBytes(ByteBuf buffer) {
+    int length = readCount(buffer);
+    if (length == 0) {
+      return NO_BYTES;
+    }
+    byte[] bytes = new byte[length];
+    buffer.readBytes(bytes);
+    return bytes;
+  }
+
+  public static void writeString(ByteBuf buffer, String text) {
+    writeBytes(buffer, text.getBytes(StandardCharsets.UTF_8));
+  }
+
+  public static String readString(ByteBuf buffer) {
+    return new String(readBytes(buffer), StandardCharsets.UTF_8);
+  }
+
+  public static void writeLongs(ByteBuf buffer, long[] values) {
+    writeVarLong(buffer, values.length);
+    for (long value : values) {
+      buffer.writeLong(value);
+    }
+  }
+
+  public static long[] readLongs(ByteBuf buffer) {
+    long[] values = new long[readCount(buffer)];
+    for (int index = 0; index < values.length; index++) {
+      values[index] = buffer.readLong();
+    }
+    return values;
+  }
+
+  public static <T> void writeList(
+      ByteBuf buffer, Collection<T> elements, BiConsumer<ByteBuf, T> writer) {
+    writeVarLong(buffer, elements.size());
+    for (T element : elements) {
+      writer.accept(buffer, element);
+    }
+  }
+
+  public static <T> List<T> readList(ByteBuf buffer, Function<ByteBuf, T> reader) {
+    int count = readCount(buffer);
+    List<T> elements = new ArrayList<>(count);
+    for (int index = 0; index < count; index++) {
+      elements.add(reader.apply(buffer));
+    }
+    return elements;
+  }
+
+  /** Reads the length of a sequence whose elements take at least one byte each. */
+  private static int readCount(ByteBuf buffer) {
+    long count = readVarLong(buffer);
+    if (count < 0 || count > buffer.readableBytes()) {
+      throw new IndexOutOfBoundsException(
+          "count " + count + " exceeds the " + buffer.readableBytes() + " remaining bytes");
+    }
+    return (int) count;
+  }
+}

@@ -1,0 +1,72 @@
+package io.purgedb.model;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A leaf of a revision tree with its content and the path of its ancestors.
+ *
+ * @param epoch inherited from the parent; a new root takes the epoch after the id's watermark
+ * @param version the document version at which the leaf joined the tree; see {@link Document}
+ * @param recentHashes two words for each recent ancestor, parent first
+ * @param archive the ancestors before those of {@code recentHashes}
+ */
+public record Leaf(
+    Revision revision,
+    int epoch,
+    long version,
+    long[] recentHashes,
+    Archive archive,
+    Content content) {
+
+  public boolean isDeleted() {
+    return content.isDeleted();
+  }
+
+  public int getAncestorCount() {
+    return recentHashes.length / 2 + archive.revisionCount();
+  }
+
+  /** Returns the ancestor at {@code distance}: 0 is the leaf itself and 1 is its parent. */
+  public Revision getAncestor(int distance) {
+    if (distance == 0) {
+      return revision;
+    }
+    int offset = (distance - 1) * 2;
+    long[] hashes = recentHashes;
+    if (offset >= hashes.length) {
+      offset -= hashes.length;
+      hashes = archive.getLoadedHashes();
+    }
+    return new Revision(revision.generation() - distance, hashes[offset], hashes[offset + 1]);
+  }
+
+  /** Returns whether {@code candidate} is this leaf or one of its known ancestors. */
+  public boolean contains(Revision candidate) {
+    int distance = revision.generation() - candidate.generation();
+    return distance >= 0 && distance <= getAncestorCount() && getAncestor(distance).equals(candidate);
+  }
+
+  /** Returns this revision and its known ancestors, newest first, at most {@code maxCount}. */
+  public List<Revision> getPath(int maxCount) {
+    int count = Math.min(maxCount, getAncestorCount() + 1);
+    List<Revision> path = new ArrayList<>(count);
+    for (int distance = 0; distance < count; distance++) {
+      path.add(getAncestor(distance));
+    }
+    return path;
+  }
+
+  public Leaf withArchive(Archive newArchive) {
+    return new Leaf(revision, epoch, version, recentHashes, newArchive, content);
+  }
+
+  Leaf withVersion(long newVersion) {
+    return new Leaf(revision, epoch, newVersion, recentHashes, archive, content);
+  }
+
+  /** Returns (epoch, generation) as one number that orders lexicographically. */
+  long getPosition() {
+    return Covers.toPosition(epoch, revision.generation());
+  }
+}

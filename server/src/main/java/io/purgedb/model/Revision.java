@@ -1,0 +1,84 @@
+package io.purgedb.model;
+
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
+
+/** A revision identifier, written {@code <generation>-<32 lowercase hexadecimal digits>}. */
+public record Revision(int generation, long hashHigh, long hashLow)
+    implements Comparable<Revision> {
+  /** The highest generation that a client may name. It leaves room for a billion further edits. */
+  public static final int MAX_GENERATION = 999_999_999;
+
+  private static final int HASH_DIGIT_COUNT = 32;
+  private static final HexFormat HEX = HexFormat.of();
+
+  /** Parses {@code text}, or throws a {@link DatabaseException} with status 400. */
+  public static Revision parse(String text) {
+    int separatorIndex = text.indexOf('-');
+    try {
+      int generation = Integer.parseInt(text, 0, Math.max(separatorIndex, 0), 10);
+      return parse(generation, text.substring(separatorIndex + 1));
+    } catch (NumberFormatException exception) {
+      throw createFormatError();
+    }
+  }
+
+  /** Parses {@code hash}, or throws a {@link DatabaseException} with status 400. */
+  public static Revision parse(int generation, String hash) {
+    if (generation < 1 || generation > MAX_GENERATION || hash.length() != HASH_DIGIT_COUNT) {
+      throw createFormatError();
+    }
+    for (int index = 0; index < HASH_DIGIT_COUNT; index++) {
+      if (!HexFormat.isHexDigit(hash.charAt(index))) {
+        throw createFormatError();
+      }
+    }
+    return new Revision(
+        generation,
+        HexFormat.fromHexDigitsToLong(hash, 0, 16),
+        HexFormat.fromHexDigitsToLong(hash, 16, HASH_DIGIT_COUNT));
+  }
+
+  /**
+   * Derives the revision of an edit, so that a retry yields the same revision and a re-created id
+   * yields a new one. {@code counter} is nonzero only for a root whose first hash is covered.
+   */
+  static Revision compute(
+      DocumentKey key, int epoch, @Nullable Revision parent, Content content, int counter) {
+    Revision base = parent != null ? parent : new Revision(0, key.high(), key.low());
+    ByteBuffer header = ByteBuffer.allocate(33);
+    header.putInt(epoch).putInt(counter).putInt(base.generation);
+    header.putLong(base.hashHigh).putLong(base.hashLow);
+    header.put((byte) (content.isDeleted() ? 1 : 0)).putInt(content.body().length);
+    MessageDigest sha256 = Hashing.getSha256();
+    sha256.update(header.array());
+    sha256.update(content.body());
+    ByteBuffer hash = ByteBuffer.wrap(sha256.digest(content.attachments()));
+    return new Revision(Math.addExact(base.generation, 1), hash.getLong(), hash.getLong());
+  }
+
+  public String formatHash() {
+    return HEX.toHexDigits(hashHigh) + HEX.toHexDigits(hashLow);
+  }
+
+  /** Orders by generation and then by hash, as CouchDB does when it picks a winner. */
+  @Override
+  public int compareTo(Revision other) {
+    int order = Integer.compare(generation, other.generation);
+    if (order == 0) {
+      order = Long.compareUnsigned(hashHigh, other.hashHigh);
+    }
+    return order != 0 ? order : Long.compareUnsigned(hashLow, other.hashLow);
+  }
+
+  @Override
+  public String toString() {
+    return generation + "-" + formatHash();
+  }
+
+  private static DatabaseException createFormatError() {
+    return DatabaseException.createBadRequest("Invalid rev format");
+  }
+}

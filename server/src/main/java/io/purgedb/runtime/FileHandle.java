@@ -1,0 +1,32 @@
+package io.purgedb.runtime;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+
+/**
+ * An open file with positional, thread-safe access. Writes are durable only after {@link #sync}.
+ * The caller must not close it while another call is in progress.
+ */
+public interface FileHandle extends Closeable {
+  /** Fills {@code target} from {@code offset}, or throws {@link java.io.EOFException}. Blocks. */
+  void read(ByteBuffer target, long offset) throws IOException;
+
+  /**
+   * Fills the direct buffer {@code target} if that needs no disk access. Never blocks, so an event
+   * loop may call it.
+   *
+   * @return false, with the position of {@code target} unchanged, if {@link #read} is needed
+   */
+  boolean tryReadCached(ByteBuffer target, long offset);
+
+  /** Writes all remaining bytes of {@code source} at {@code offset}. Blocks. */
+  void write(ByteBuffer source, long offset) throws IOException;
+
+  /** Makes the content and size durable (fdatasync). Blocks. */
+  void sync() throws IOException;
+
+  long getSize() throws IOException;
+
+  void truncate(long sizeBytes) throws IOException;
+}

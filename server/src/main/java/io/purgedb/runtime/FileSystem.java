@@ -1,0 +1,37 @@
+package io.purgedb.runtime;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * Blocking, thread-safe file operations. On an event loop, call them through {@link
+ * EventLoop#offload}, except during start-up. Creating, renaming or deleting a file is durable only
+ * after {@link #syncDirectory}. A full disk raises {@link DiskFullException}.
+ */
+public interface FileSystem {
+  /** Opens {@code path} for reading and writing, and creates it if it is absent. */
+  FileHandle open(Path path) throws IOException;
+
+  boolean exists(Path path) throws IOException;
+
+  /** Returns the entries of {@code directory}, sorted by name. */
+  List<Path> list(Path directory) throws IOException;
+
+  /** Creates {@code directory} and its parents durably. */
+  void createDirectories(Path directory) throws IOException;
+
+  /** Atomically renames {@code source}, replacing {@code target}. */
+  void rename(Path source, Path target) throws IOException;
+
+  /** Deletes a file or an empty directory, if it exists. */
+  void delete(Path path) throws IOException;
+
+  void syncDirectory(Path directory) throws IOException;
+
+  /** Returns the free bytes of the file system that holds {@code directory}. */
+  long getFreeBytes(Path directory) throws IOException;
+
+  /** Opens the marker that belongs to {@code directory}, creating it with zeros if it is absent. */
+  Marker openMarker(Path directory) throws IOException;
+}

@@ -1,0 +1,32 @@
+package io.purgedb.transport;
+
+import io.netty.buffer.ByteBuf;
+import java.util.function.Consumer;
+
+/**
+ * Carries messages between one worker and the same worker of other nodes. Delivery is best effort:
+ * a message may be lost, and users must tolerate duplication and reordering, but it is never
+ * altered. All calls and callbacks run on the worker's event loop.
+ */
+public interface Network {
+  /** Receives the events of a {@link Network}. Callbacks never run inside {@link #send}. */
+  interface Listener {
+    /** Handles one message. {@code message} is valid only during the call. */
+    void onMessage(int sourceNodeId, ByteBuf message);
+
+    /** Reports that a connection failed or could not be opened, so messages may have been lost. */
+    void onDisconnect(int nodeId);
+  }
+
+  int getLocalNodeId();
+
+  void setListener(Listener listener);
+
+  /**
+   * Queues the message that {@code encoder} appends to the given buffer, and connects if needed.
+   * The encoder runs at most once, during this call. {@code targetNodeId} is not the local node.
+   *
+   * @return false if the message was dropped because the node is unknown or its queue is full
+   */
+  boolean send(int targetNodeId, Consumer<ByteBuf> encoder);
+}
