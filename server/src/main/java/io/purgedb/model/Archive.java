@@ -24,7 +24,8 @@ public record Archive(long id, long version, int revisionCount, long @Nullable [
 
   public long[] getLoadedHashes() {
     if (hashes == null) {
-      throw new IllegalStateException("the archive of " + revisionCount + " revisions is not loaded");
+      throw new IllegalStateException(
+          "the archive of " + revisionCount + " revisions is not loaded");
     }
     return hashes;
   }

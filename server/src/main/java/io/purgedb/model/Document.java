@@ -37,7 +37,12 @@ public record Document(
 
   /** Sorts and takes ownership of {@code leaves}. */
   static Document create(
-      DocumentKey key, byte[] id, List<Leaf> leaves, Covers covers, long version, long stemVersion) {
+      DocumentKey key,
+      byte[] id,
+      List<Leaf> leaves,
+      Covers covers,
+      long version,
+      long stemVersion) {
     leaves.sort(WINNER_FIRST);
     return new Document(key, leaves.isEmpty() ? NO_ID : id, leaves, covers, version, stemVersion);
   }
@@ -118,6 +123,14 @@ public record Document(
   public Document applyCovers(Covers newCovers) {
     return DocumentMerger.removeCovered(
         key, id, new ArrayList<>(leaves), covers.merge(newCovers), version, stemVersion);
+  }
+
+  /**
+   * Returns the covers as a state without leaves, id or content, which any copy may {@link #merge}.
+   * The versions describe a set of leaves, so they are included only if that set is empty.
+   */
+  public Document toRegistryEntry() {
+    return leaves.isEmpty() ? this : new Document(key, NO_ID, List.of(), covers, 0, 0);
   }
 
   /** Returns the least state that includes both. Commutative and idempotent. Needs full history. */

@@ -52,7 +52,12 @@ final class DocumentMerger {
    * lagging copy may hold as its leaf.
    */
   static Document removeCovered(
-      DocumentKey key, byte[] id, List<Leaf> leaves, Covers covers, long version, long stemVersion) {
+      DocumentKey key,
+      byte[] id,
+      List<Leaf> leaves,
+      Covers covers,
+      long version,
+      long stemVersion) {
     Covers extended = covers;
     for (Leaf leaf : leaves) {
       if (leaf.getPosition() > covers.watermark() && covers.covers(leaf)) {

@@ -42,7 +42,8 @@ public final class EditRules {
     for (Leaf leaf : document.leaves()) {
       // A create may have made a root or extended a tombstone, and may have been updated since.
       int maxDistance = leaf.getAncestorCount();
-      int firstDistance = parent == null ? 0 : leaf.revision().generation() - parent.generation() - 1;
+      int firstDistance =
+          parent == null ? 0 : leaf.revision().generation() - parent.generation() - 1;
       int lastDistance = parent == null ? maxDistance : Math.min(firstDistance, maxDistance);
       for (int distance = Math.max(firstDistance, 0); distance <= lastDistance; distance++) {
         Revision base = parent;
@@ -103,7 +104,8 @@ public final class EditRules {
     }
     int epoch = attachedLeaf != null ? attachedLeaf.epoch() : 0;
     if ((attachedLeaf == null && covers.watermark() != 0)
-        || path.subList(0, newCount).stream().anyMatch(revision -> covers.covers(epoch, revision))) {
+        || path.subList(0, newCount).stream()
+            .anyMatch(revision -> covers.covers(epoch, revision))) {
       return createPurgedRefusal();
     }
     List<Revision> newPath = path.subList(0, Math.min(newCount + 1, path.size()));
@@ -135,7 +137,9 @@ public final class EditRules {
     boolean namesEveryLeaf =
         document.leaves().stream().allMatch(leaf -> named.contains(leaf.revision()));
     long watermark =
-        namesEveryLeaf ? document.leaves().stream().mapToLong(Leaf::getPosition).max().orElse(0) : 0;
+        namesEveryLeaf
+            ? document.leaves().stream().mapToLong(Leaf::getPosition).max().orElse(0)
+            : 0;
     Set<Revision> exact = new HashSet<>();
     for (Revision revision : named) {
       Leaf descendant = document.findDescendant(revision);

@@ -44,7 +44,9 @@ public record Leaf(
   /** Returns whether {@code candidate} is this leaf or one of its known ancestors. */
   public boolean contains(Revision candidate) {
     int distance = revision.generation() - candidate.generation();
-    return distance >= 0 && distance <= getAncestorCount() && getAncestor(distance).equals(candidate);
+    return distance >= 0
+        && distance <= getAncestorCount()
+        && getAncestor(distance).equals(candidate);
   }
 
   /** Returns this revision and its known ancestors, newest first, at most {@code maxCount}. */

@@ -1,0 +1,126 @@
+package io.purgedb.storage;
+
+import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
+import io.purgedb.model.ShardId;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One copy of one shard. Getters reflect unsynced changes, so await a sync before a result leaves
+ * the copy.
+ *
+ * <p>A key is never forgotten: a purged document remains as its covers, and these entries are the
+ * purge registry. Each key has an <em>ordinal</em>, which is dense from 0, durable, and stable
+ * until {@link #getIntegrityId} changes. Update and purge sequences start above 0 and have gaps;
+ * see {@link Sequences}.
+ */
+public interface ShardStore {
+  /** Flag: the document has a leaf. */
+  int HAS_LEAVES = 1;
+
+  /** Flag: the winning leaf is a tombstone. */
+  int IS_DELETED = 2;
+
+  /** Flag: see {@link Document#isLocal}. */
+  int IS_LOCAL = 4;
+
+  /** Flag: the document has purge covers. */
+  int HAS_COVERS = 8;
+
+  /** Receives the entries of {@link #scanChanges}. It must not change the store. */
+  @FunctionalInterface
+  interface ChangeVisitor {
+    /** Returns whether the scan continues. */
+    boolean visit(long updateSequence, int ordinal);
+  }
+
+  /**
+   * Sizes of a copy. The document counts exclude local documents.
+   *
+   * @param registryCount the number of keys with covers
+   * @param liveBytes the bytes of the records that compaction would keep
+   */
+  record Statistics(long documentCount, long deletedCount, long registryCount, long liveBytes) {}
+
+  ShardId getShard();
+
+  /** Returns the ordinal of {@code key}, or -1. Memory only, like the getters by ordinal. */
+  int findOrdinal(DocumentKey key);
+
+  DocumentKey getKey(int ordinal);
+
+  /** Returns the {@link Document#computeDigest} of the current state. */
+  long getDigest(int ordinal);
+
+  int getFlags(int ordinal);
+
+  /** Returns the sequence of the document's latest change. */
+  long getUpdateSequence(int ordinal);
+
+  /** Returns the sequence of the copy's latest change, or 0. */
+  long getUpdateSequence();
+
+  default long getDigest(DocumentKey key) {
+    int ordinal = findOrdinal(key);
+    return ordinal < 0 ? Document.ABSENT_DIGEST : getDigest(ordinal);
+  }
+
+  /**
+   * Loads the state that is current when the future completes, so a dependent stage may call {@link
+   * #put} with it. A cached record yields a completed future. An unknown key yields {@link
+   * Document#createAbsent}. A damaged record changes {@link #getIntegrityId} and fails the future
+   * with status 503, as does a dropped copy.
+   */
+  CompletableFuture<Document> load(DocumentKey key, boolean needsFullHistory);
+
+  /**
+   * Replaces the current state of {@code next.key()} and gives it a new update sequence. If the
+   * covers grew, the same commit appends a purge record, and every earlier record of the key is
+   * erased within seconds.
+   *
+   * @param previous the current state; anything else throws {@link IllegalStateException}
+   * @param next differs from {@code previous}; an unloaded archive must be one of {@code previous}
+   * @param id the document id for the purge record, or no bytes if it is unknown
+   */
+  void put(Document previous, Document next, byte[] id);
+
+  /** Completes when the current state of {@code key} is durable; usually it already is. */
+  CompletableFuture<Void> awaitSync(DocumentKey key);
+
+  /** Completes when every earlier change of this copy is durable. */
+  CompletableFuture<Void> awaitSync();
+
+  /**
+   * Visits each key whose latest change is after {@code afterSequence}, in sequence order,
+   * including keys without leaves. Memory only.
+   *
+   * @return false if the visitor stopped the scan
+   */
+  boolean scanChanges(long afterSequence, ChangeVisitor visitor);
+
+  /** Returns an upper bound of the keys that {@link #scanChanges} would visit, in O(log n). */
+  long estimateChangeCount(long afterSequence);
+
+  PurgeLog getPurgeLog();
+
+  /** Makes all later sequences belong to {@code incarnation}, which exceeds every earlier one. */
+  void startIncarnation(int incarnation);
+
+  /** Changes whenever {@link Store#getContinuityId} or {@link #getIntegrityId} changes. */
+  long getContinuityId();
+
+  /**
+   * Returns a durable, random value that changes whenever the copy loses records other than a
+   * suffix, and differs between two creations of a shard. Cursors and indexes are then void.
+   */
+  long getIntegrityId();
+
+  /** Returns the bytes of the last {@link #setAttribute} for {@code name}, or null. */
+  byte @Nullable [] getAttribute(String name);
+
+  /** Stores a small value in the log. */
+  void setAttribute(String name, byte[] value);
+
+  Statistics getStatistics();
+}

@@ -1,0 +1,59 @@
+package io.purgedb.storage;
+
+import io.purgedb.model.ShardId;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The shard copies of one worker, on one log with one group commit.
+ *
+ * <p>A change takes effect in memory at once and becomes durable shortly after, without a request.
+ * A crash loses a suffix of the changes, and all changes of one event loop task survive or vanish
+ * together. Futures that wait for a sync complete in log order.
+ */
+public interface Store {
+  @Nullable ShardStore findShard(ShardId shard);
+
+  /** Creates an empty copy of {@code shard}, which must not exist. */
+  ShardStore createShard(ShardId shard);
+
+  /** Returns all copies, ordered by shard. */
+  List<ShardStore> getShards();
+
+  /** Removes the copy at once; the future completes when its bytes have left the files. */
+  CompletableFuture<Void> dropShard(ShardId shard);
+
+  /** Completes when every earlier change is durable and the marker covers it. */
+  CompletableFuture<Void> awaitSync();
+
+  /**
+   * Returns a durable, random, nonzero value that changes whenever the store opens without proof
+   * that its disk is current, or finds that it lost records of an unknown shard.
+   */
+  long getContinuityId();
+
+  /** Returns the bytes of the last {@link #setAttribute} for {@code name}, or null. */
+  byte @Nullable [] getAttribute(String name);
+
+  /** Stores a small value in the log. */
+  void setAttribute(String name, byte[] value);
+
+  /** Sets the callback that runs as soon as a copy's {@link ShardStore#getIntegrityId} changes. */
+  void setDamageListener(Consumer<ShardStore> listener);
+
+  /** Returns whether the disk has room for new revisions. Purges and compaction use a reserve. */
+  boolean hasSpaceForWrites();
+
+  /** Returns whether so many bytes await their sync that callers should refuse or delay changes. */
+  boolean isOverloaded();
+
+  /** Rewrites the log; completes when no file holds a record that was obsolete at the call. */
+  CompletableFuture<Void> compact();
+
+  boolean isCompacting();
+
+  /** Syncs, saves what speeds up the next start, and closes the files. */
+  CompletableFuture<Void> close();
+}

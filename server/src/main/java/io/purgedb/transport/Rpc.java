@@ -1,0 +1,295 @@
+package io.purgedb.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Encoding;
+import io.purgedb.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Remote calls over a {@link Network}, with timeouts and a failure detector. A call fails with a
+ * {@link DatabaseException}: the handler's, or one with status 503 if the outcome is unknown.
+ *
+ * <p>A message is a kind byte and a 64-bit call id. A request adds the method id and its body, a
+ * response its body, and a failure its status, error and reason.
+ */
+public final class Rpc implements Network.Listener {
+  /** Serves one method. {@code sendInterim} sends a response ahead of the final one. */
+  @FunctionalInterface
+  public interface Handler<Q, R> {
+    CompletableFuture<R> handle(int sourceNodeId, Q request, Consumer<R> sendInterim);
+  }
+
+  private record Registration<Q, R>(Method<Q, R> method, Handler<Q, R> handler) {}
+
+  private record PendingCall<R>(
+      int nodeId,
+      Codec<R> responseCodec,
+      CompletableFuture<R> future,
+      Consumer<R> onInterim,
+      long deadlineNanos) {
+    void receive(ByteBuf message, boolean isFinal) {
+      R response = responseCodec.reader().apply(message);
+      if (isFinal) {
+        future.complete(response);
+      } else {
+        onInterim.accept(response);
+      }
+    }
+  }
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(Rpc.class);
+  private static final int REQUEST = 0;
+  private static final int RESPONSE = 1;
+  private static final int INTERIM_RESPONSE = 2;
+  private static final int FAILURE = 3;
+  private static final int PING = 4;
+  private static final int PONG = 5;
+  private static final long SWEEP_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final long PING_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** A silent node is pinged after this time, and is unresponsive if it stays silent as long. */
+  private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  private final EventLoop loop;
+  private final Network network;
+  private final int localNodeId;
+  private final @Nullable Registration<?, ?>[] registrations = new Registration<?, ?>[256];
+  private final Map<Long, PendingCall<?>> pendingCalls = new LinkedHashMap<>();
+  private final Map<Integer, PeerState> peers = new HashMap<>();
+  private long nextCallId;
+  private boolean isSweepScheduled;
+
+  public Rpc(EventLoop loop, Network network) {
+    this.loop = loop;
+    this.network = network;
+    this.localNodeId = network.getLocalNodeId();
+    // A random start keeps a response to an earlier process from matching a call of this one.
+    this.nextCallId = loop.getRandom().nextLong();
+    network.setListener(this);
+  }
+
+  public int getLocalNodeId() {
+    return localNodeId;
+  }
+
+  public <Q, R> void register(Method<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
+    register(method, (_, request, _) -> handler.apply(request));
+  }
+
+  public <Q, R> void register(Method<Q, R> method, Handler<Q, R> handler) {
+    if (registrations[method.id()] != null) {
+      throw new IllegalStateException("method " + method.id() + " is already registered");
+    }
+    registrations[method.id()] = new Registration<>(method, handler);
+  }
+
+  public <Q, R> CompletableFuture<R> call(
+      int nodeId, Method<Q, R> method, Q request, long timeoutNanos) {
+    return call(nodeId, method, request, timeoutNanos, _ -> {});
+  }
+
+  /**
+   * Calls {@code method} on {@code nodeId}. A call to the local node runs the handler at once and
+   * has no timeout. Interim responses may be lost or repeated.
+   */
+  public <Q, R> CompletableFuture<R> call(
+      int nodeId, Method<Q, R> method, Q request, long timeoutNanos, Consumer<R> onInterim) {
+    if (nodeId == localNodeId) {
+      @SuppressWarnings("unchecked") // A method id has one pair of types.
+      Registration<Q, R> registration = (Registration<Q, R>) getRegistration(method.id());
+      return invoke(registration, nodeId, request, onInterim);
+    }
+    long callId = nextCallId++;
+    boolean isQueued =
+        network.send(
+            nodeId,
+            buffer -> {
+              buffer.writeByte(REQUEST).writeLong(callId).writeByte(method.id());
+              method.requestCodec().writer().accept(buffer, request);
+            });
+    long nowNanos = loop.getNanos();
+    expectMessage(getPeer(nodeId), nowNanos);
+    if (!isQueued) {
+      return CompletableFuture.failedFuture(createNoResponseError(nodeId));
+    }
+    CompletableFuture<R> future = new CompletableFuture<>();
+    pendingCalls.put(
+        callId,
+        new PendingCall<>(
+            nodeId, method.responseCodec(), future, onInterim, nowNanos + timeoutNanos));
+    return future;
+  }
+
+  /** Returns false while {@code nodeId} is disconnected or silent. Only a hint for routing. */
+  public boolean isResponsive(int nodeId) {
+    return nodeId == localNodeId || !getPeer(nodeId).isUnresponsive;
+  }
+
+  @Override
+  public void onMessage(int sourceNodeId, ByteBuf message) {
+    PeerState peer = getPeer(sourceNodeId);
+    peer.isAwaitingMessage = false;
+    peer.isUnresponsive = false;
+    int kind = message.readByte();
+    long callId = message.readLong();
+    switch (kind) {
+      case REQUEST -> serve(getRegistration(message.readUnsignedByte()), peer, callId, message);
+      case PING -> sendEmpty(sourceNodeId, PONG);
+      case PONG -> {}
+      default -> receiveResponse(kind, callId, message);
+    }
+  }
+
+  @Override
+  public void onDisconnect(int nodeId) {
+    PeerState peer = getPeer(nodeId);
+    peer.isUnresponsive = true;
+    expectMessage(peer, loop.getNanos());
+    failCalls(call -> call.nodeId() == nodeId);
+  }
+
+  private void receiveResponse(int kind, long callId, ByteBuf message) {
+    PendingCall<?> call =
+        kind == INTERIM_RESPONSE ? pendingCalls.get(callId) : pendingCalls.remove(callId);
+    if (call == null) {
+      return;
+    }
+    if (kind == FAILURE) {
+      int status = message.readShort();
+      call.future()
+          .completeExceptionally(
+              new DatabaseException(
+                  status, Encoding.readString(message), Encoding.readString(message)));
+    } else {
+      call.receive(message, kind == RESPONSE);
+    }
+  }
+
+  private <Q, R> void serve(
+      Registration<Q, R> registration, PeerState peer, long callId, ByteBuf message) {
+    Codec<R> codec = registration.method().responseCodec();
+    Q request = registration.method().requestCodec().reader().apply(message);
+    int nodeId = peer.nodeId;
+    invoke(
+            registration,
+            nodeId,
+            request,
+            interim -> sendResponse(nodeId, INTERIM_RESPONSE, callId, codec, interim))
+        .whenComplete(
+            (response, failure) -> {
+              if (failure == null) {
+                sendResponse(nodeId, RESPONSE, callId, codec, response);
+              } else {
+                sendFailure(nodeId, callId, DatabaseException.unwrap(failure));
+              }
+            });
+  }
+
+  private static <Q, R> CompletableFuture<R> invoke(
+      Registration<Q, R> registration, int sourceNodeId, Q request, Consumer<R> sendInterim) {
+    try {
+      return registration.handler().handle(sourceNodeId, request, sendInterim);
+    } catch (DatabaseException exception) {
+      return CompletableFuture.failedFuture(exception);
+    }
+  }
+
+  private <R> void sendResponse(int nodeId, int kind, long callId, Codec<R> codec, R response) {
+    network.send(
+        nodeId,
+        buffer -> codec.writer().accept(buffer.writeByte(kind).writeLong(callId), response));
+  }
+
+  private void sendFailure(int nodeId, long callId, Throwable failure) {
+    if (!(failure instanceof DatabaseException exception)) {
+      LOGGER.error("A handler failed", failure);
+      loop.halt(failure);
+      return;
+    }
+    network.send(
+        nodeId,
+        buffer -> {
+          buffer.writeByte(FAILURE).writeLong(callId).writeShort(exception.getStatus());
+          Encoding.writeString(buffer, exception.getError());
+          Encoding.writeString(buffer, exception.getReason());
+        });
+  }
+
+  private void sendEmpty(int nodeId, int kind) {
+    network.send(nodeId, buffer -> buffer.writeByte(kind).writeLong(0));
+  }
+
+  private Registration<?, ?> getRegistration(int methodId) {
+    Registration<?, ?> registration = registrations[methodId];
+    if (registration == null) {
+      throw new IllegalStateException("method " + methodId + " is not registered");
+    }
+    return registration;
+  }
+
+  private PeerState getPeer(int nodeId) {
+    return peers.computeIfAbsent(nodeId, PeerState::new);
+  }
+
+  private void expectMessage(PeerState peer, long nowNanos) {
+    if (!peer.isAwaitingMessage) {
+      peer.isAwaitingMessage = true;
+      peer.awaitingSinceNanos = nowNanos;
+      peer.lastPingNanos = nowNanos;
+    }
+    scheduleSweep();
+  }
+
+  private void scheduleSweep() {
+    if (!isSweepScheduled) {
+      isSweepScheduled = true;
+      loop.schedule(SWEEP_PERIOD_NANOS, this::sweep);
+    }
+  }
+
+  /** Fails overdue calls and probes silent nodes. */
+  private void sweep() {
+    isSweepScheduled = false;
+    long nowNanos = loop.getNanos();
+    boolean hasSilentPeer = false;
+    for (PeerState peer : peers.values()) {
+      hasSilentPeer |= peer.isAwaitingMessage;
+      long periodNanos = peer.isUnresponsive ? PING_PERIOD_NANOS : SILENCE_NANOS;
+      if (peer.isAwaitingMessage && nowNanos - peer.lastPingNanos >= periodNanos) {
+        // An unanswered ping, not a slow call or a pause of this node, marks the peer.
+        peer.isUnresponsive |= peer.lastPingNanos != peer.awaitingSinceNanos;
+        peer.lastPingNanos = nowNanos;
+        sendEmpty(peer.nodeId, PING);
+      }
+    }
+    if (hasSilentPeer || !pendingCalls.isEmpty()) {
+      scheduleSweep();
+    }
+    failCalls(call -> nowNanos - call.deadlineNanos() >= 0);
+  }
+
+  private void failCalls(Predicate<PendingCall<?>> predicate) {
+    List<PendingCall<?>> failedCalls = new ArrayList<>();
+    pendingCalls.values().removeIf(call -> predicate.test(call) && failedCalls.add(call));
+    for (PendingCall<?> call : failedCalls) {
+      call.future().completeExceptionally(createNoResponseError(call.nodeId()));
+    }
+  }
+
+  private static DatabaseException createNoResponseError(int nodeId) {
+    return DatabaseException.createUnavailable("Node " + nodeId + " did not respond.");
+  }
+}
