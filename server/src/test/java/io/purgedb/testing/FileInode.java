@@ -1,0 +1,107 @@
+package io.purgedb.testing;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+
+/** The content of a simulated file, with the durable content of every unsynced sector. */
+final class FileInode implements Inode {
+  private static final int SECTOR_SIZE_BYTES = 512;
+
+  private final TreeMap<Integer, byte[]> durableSectors = new TreeMap<>();
+
+  /** A whole number of sectors. Bytes beyond {@code sizeBytes} are zero. */
+  private byte[] content = new byte[0];
+
+  private int sizeBytes;
+  private int durableSizeBytes;
+
+  int getSize() {
+    return sizeBytes;
+  }
+
+  byte[] getBytes() {
+    return Arrays.copyOf(content, sizeBytes);
+  }
+
+  void read(ByteBuffer target, int offset) {
+    if (target.hasRemaining()) {
+      target.put(content, offset, target.remaining());
+    }
+  }
+
+  void write(ByteBuffer source, int offset, int lengthBytes) {
+    if (lengthBytes > 0) {
+      prepareChange(offset, offset + lengthBytes);
+      source.get(content, offset, lengthBytes);
+      sizeBytes = Math.max(sizeBytes, offset + lengthBytes);
+    }
+  }
+
+  void truncate(int newSizeBytes) {
+    if (newSizeBytes < sizeBytes) {
+      prepareChange(newSizeBytes, sizeBytes);
+      Arrays.fill(content, newSizeBytes, sizeBytes, (byte) 0);
+      sizeBytes = newSizeBytes;
+    }
+  }
+
+  void sync() {
+    durableSectors.clear();
+    durableSizeBytes = sizeBytes;
+  }
+
+  void flipBit(int offset, int bitIndex) {
+    content[offset] ^= (byte) (1 << bitIndex);
+  }
+
+  /** Keeps each unsynced sector, and the unsynced size, with probability {@code keepRate}. */
+  void losePower(RandomGenerator random, double keepRate) {
+    for (Map.Entry<Integer, byte[]> sector : durableSectors.entrySet()) {
+      if (random.nextDouble() >= keepRate) {
+        int offset = sector.getKey() * SECTOR_SIZE_BYTES;
+        System.arraycopy(sector.getValue(), 0, content, offset, SECTOR_SIZE_BYTES);
+      }
+    }
+    if (random.nextDouble() >= keepRate) {
+      boolean isPartial = keepRate > 0 && sizeBytes > durableSizeBytes;
+      sizeBytes = isPartial ? random.nextInt(durableSizeBytes, sizeBytes) : durableSizeBytes;
+    }
+    Arrays.fill(content, sizeBytes, content.length, (byte) 0);
+    sync();
+  }
+
+  boolean contains(byte[] pattern) {
+    for (int offset = 0; offset + pattern.length <= sizeBytes; offset++) {
+      if (content[offset] == pattern[0]
+          && Arrays.equals(content, offset, offset + pattern.length, pattern, 0, pattern.length)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Override
+  public FileInode copy() {
+    FileInode copy = new FileInode();
+    copy.content = content.clone();
+    copy.sizeBytes = sizeBytes;
+    copy.durableSizeBytes = sizeBytes;
+    return copy;
+  }
+
+  /** Grows the content to {@code endOffset} and saves the durable sectors of the range. */
+  private void prepareChange(int startOffset, int endOffset) {
+    int endSector = Math.ceilDiv(endOffset, SECTOR_SIZE_BYTES);
+    if (endOffset > content.length) {
+      content = Arrays.copyOf(content, Math.max(2 * content.length, endSector * SECTOR_SIZE_BYTES));
+    }
+    for (int sector = startOffset / SECTOR_SIZE_BYTES; sector < endSector; sector++) {
+      int offset = sector * SECTOR_SIZE_BYTES;
+      durableSectors.computeIfAbsent(
+          sector, _ -> Arrays.copyOfRange(content, offset, offset + SECTOR_SIZE_BYTES));
+    }
+  }
+}

@@ -1,0 +1,347 @@
+package io.purgedb.testing;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.purgedb.runtime.DiskFullException;
+import io.purgedb.runtime.FileHandle;
+import io.purgedb.runtime.FileSystem;
+import io.purgedb.runtime.Marker;
+import io.purgedb.testing.Inode.Directory;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
+import java.nio.file.DirectoryNotEmptyException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+
+/**
+ * The in-memory disk of one machine. It outlives processes: after {@link SimulatedProcess#crash},
+ * call {@link #crashProcess} or {@link #losePower} and pass the same instance to the next process.
+ */
+public final class SimulatedFileSystem implements FileSystem {
+  /** The content of all files at one time, without the markers. */
+  public static final class Snapshot {
+    private final Directory root;
+
+    private Snapshot(Directory root) {
+      this.root = root;
+    }
+  }
+
+  private record MemoryMarker(long[] fields) implements Marker {
+    @Override
+    public long get(int fieldIndex) {
+      return fields[fieldIndex];
+    }
+
+    @Override
+    public void set(int fieldIndex, long value) {
+      fields[fieldIndex] = value;
+    }
+  }
+
+  private final RandomGenerator random;
+  private final Map<Path, Marker> markers = new HashMap<>();
+  private DirectoryTree tree = new DirectoryTree(new Directory());
+  private long capacityBytes = 1L << 40;
+  private boolean hasCapacityLimit;
+  private double cacheMissRate = 0.2;
+  private long operationCount;
+  private long crashOperationNumber = -1;
+  private long errorOperationNumber = -1;
+  private Runnable onCrash;
+  private boolean isCrashed;
+  private int processGeneration;
+  private int openHandleCount;
+
+  public SimulatedFileSystem(RandomGenerator random) {
+    this.random = random;
+  }
+
+  /** Invalidates all handles and cancels injected faults. Unsynced data and markers survive. */
+  public void crashProcess() {
+    processGeneration++;
+    openHandleCount = 0;
+    isCrashed = false;
+    crashOperationNumber = -1;
+    errorOperationNumber = -1;
+  }
+
+  /** Like {@link #losePower(double)}, with a rate of 0, 1 or a random value between them. */
+  public void losePower() {
+    losePower(Math.clamp(random.nextDouble(-0.5, 1.25), 0, 1));
+  }
+
+  /**
+   * Crashes the process and clears the markers. Each unsynced sector, create, rename and delete
+   * survives with probability {@code keepRate}.
+   */
+  public void losePower(double keepRate) {
+    crashProcess();
+    markers.clear();
+    tree.losePower(random, keepRate);
+  }
+
+  /**
+   * Runs {@code action}, typically {@code process::crash}, instead of the {@code count}-th mutating
+   * operation from now (1 is the next). That operation and all later ones throw {@link
+   * SimulatedCrashError} until {@link #crashProcess} or {@link #losePower}.
+   */
+  public void crashAtOperation(long count, Runnable action) {
+    crashOperationNumber = operationCount + count;
+    onCrash = action;
+  }
+
+  /** Makes the {@code count}-th mutating operation from now throw an {@link IOException}. */
+  public void failAtOperation(long count) {
+    errorOperationNumber = operationCount + count;
+  }
+
+  /** Returns the number of creates, writes, truncations, syncs, renames and deletes so far. */
+  public long getOperationCount() {
+    return operationCount;
+  }
+
+  public int getOpenHandleCount() {
+    return openHandleCount;
+  }
+
+  public Snapshot createSnapshot() {
+    return new Snapshot(tree.copyRoot());
+  }
+
+  /** Crashes the process and replaces all files with {@code snapshot}. Markers are unchanged. */
+  public void restore(Snapshot snapshot) {
+    crashProcess();
+    tree = new DirectoryTree(snapshot.root.copy());
+  }
+
+  public void setCapacityBytes(long capacityBytes) {
+    this.capacityBytes = capacityBytes;
+    this.hasCapacityLimit = true;
+  }
+
+  public long getUsedBytes() {
+    return tree.getUsedBytes();
+  }
+
+  /** Sets the probability that {@link FileHandle#tryReadCached} fails. Default: 0.2. */
+  public void setCacheMissRate(double cacheMissRate) {
+    this.cacheMissRate = cacheMissRate;
+  }
+
+  /** Returns the absolute paths of all files in name order. */
+  public List<Path> listAllFiles() {
+    return findFiles(_ -> true);
+  }
+
+  /** Returns the files whose content includes {@code text} in UTF-8. */
+  public List<Path> findFilesContaining(String text) {
+    byte[] pattern = text.getBytes(UTF_8);
+    return findFiles(file -> file.contains(pattern));
+  }
+
+  public byte[] readAllBytes(Path path) {
+    return ((FileInode) tree.find(path)).getBytes();
+  }
+
+  /** Inverts one random bit of the byte at {@code offset}. */
+  public void flipBit(Path path, long offset) {
+    ((FileInode) tree.find(path)).flipBit(Math.toIntExact(offset), random.nextInt(Byte.SIZE));
+  }
+
+  @Override
+  public FileHandle open(Path path) throws IOException {
+    checkAlive();
+    if (tree.find(path) == null) {
+      beginMutation();
+      tree.setEntry(path, new FileInode());
+    }
+    if (!(tree.find(path) instanceof FileInode file)) {
+      throw new FileSystemException(path.toString(), null, "Is a directory");
+    }
+    openHandleCount++;
+    return new Handle(path, file);
+  }
+
+  @Override
+  public boolean exists(Path path) {
+    checkAlive();
+    return tree.find(path) != null;
+  }
+
+  @Override
+  public List<Path> list(Path directory) throws IOException {
+    checkAlive();
+    return tree.getDirectory(directory).entries().keySet().stream()
+        .map(directory::resolve)
+        .toList();
+  }
+
+  @Override
+  public void createDirectories(Path directory) throws IOException {
+    beginMutation();
+    tree.createDirectories(directory);
+  }
+
+  @Override
+  public void rename(Path source, Path target) throws IOException {
+    beginMutation();
+    tree.rename(source, target);
+  }
+
+  @Override
+  public void delete(Path path) throws IOException {
+    beginMutation();
+    Inode inode = tree.find(path);
+    if (inode instanceof Directory directory && !directory.entries().isEmpty()) {
+      throw new DirectoryNotEmptyException(path.toString());
+    }
+    if (inode != null) {
+      tree.setEntry(path, null);
+    }
+  }
+
+  @Override
+  public void syncDirectory(Path directory) throws IOException {
+    beginMutation();
+    tree.sync(tree.getDirectory(directory));
+  }
+
+  @Override
+  public long getFreeBytes(Path directory) {
+    return Math.max(0, capacityBytes - getUsedBytes());
+  }
+
+  @Override
+  public Marker openMarker(Path directory) {
+    checkAlive();
+    return markers.computeIfAbsent(directory, _ -> new MemoryMarker(new long[Marker.FIELD_COUNT]));
+  }
+
+  private List<Path> findFiles(Predicate<FileInode> predicate) {
+    List<Path> paths = new ArrayList<>();
+    tree.forEachFile(
+        (path, file) -> {
+          if (predicate.test(file)) {
+            paths.add(path);
+          }
+        });
+    return paths;
+  }
+
+  private void checkAlive() {
+    if (isCrashed) {
+      throw new SimulatedCrashError();
+    }
+  }
+
+  private void beginMutation() throws IOException {
+    checkAlive();
+    operationCount++;
+    if (operationCount == crashOperationNumber) {
+      isCrashed = true;
+      onCrash.run();
+      throw new SimulatedCrashError();
+    }
+    if (operationCount == errorOperationNumber) {
+      throw new IOException("injected I/O error at operation " + operationCount);
+    }
+  }
+
+  private final class Handle implements FileHandle {
+    private final Path path;
+    private final FileInode file;
+    private final int generation = processGeneration;
+    private boolean isClosed;
+
+    Handle(Path path, FileInode file) {
+      this.path = path;
+      this.file = file;
+    }
+
+    @Override
+    public void read(ByteBuffer target, long offset) throws IOException {
+      checkOpen();
+      if (!isInFile(target, offset)) {
+        throw new EOFException(target.remaining() + " bytes at " + offset + " exceed " + path);
+      }
+      file.read(target, (int) offset);
+    }
+
+    @Override
+    public boolean tryReadCached(ByteBuffer target, long offset) {
+      if (isClosed || !target.isDirect()) {
+        throw new IllegalStateException("closed handle or heap buffer in a read of " + path);
+      }
+      if (!isInFile(target, offset) || random.nextDouble() < cacheMissRate) {
+        return false;
+      }
+      file.read(target, (int) offset);
+      return true;
+    }
+
+    @Override
+    public void write(ByteBuffer source, long offset) throws IOException {
+      checkOpen();
+      beginMutation();
+      long lengthBytes = source.remaining();
+      if (hasCapacityLimit) {
+        lengthBytes = Math.clamp(file.getSize() + getFreeBytes(path) - offset, 0, lengthBytes);
+      }
+      file.write(source, Math.toIntExact(offset), (int) lengthBytes);
+      if (source.hasRemaining()) {
+        throw new DiskFullException(path);
+      }
+    }
+
+    @Override
+    public void sync() throws IOException {
+      checkOpen();
+      beginMutation();
+      file.sync();
+    }
+
+    @Override
+    public long getSize() throws IOException {
+      checkOpen();
+      return file.getSize();
+    }
+
+    @Override
+    public void truncate(long sizeBytes) throws IOException {
+      checkOpen();
+      beginMutation();
+      file.truncate(Math.toIntExact(sizeBytes));
+    }
+
+    @Override
+    public void close() {
+      if (!isClosed && generation == processGeneration) {
+        openHandleCount--;
+      }
+      isClosed = true;
+    }
+
+    private boolean isInFile(ByteBuffer target, long offset) {
+      return !target.hasRemaining() || offset + target.remaining() <= file.getSize();
+    }
+
+    private void checkOpen() throws IOException {
+      checkAlive();
+      if (generation != processGeneration) {
+        throw new SimulatedCrashError();
+      }
+      if (isClosed) {
+        throw new ClosedChannelException();
+      }
+    }
+  }
+}
