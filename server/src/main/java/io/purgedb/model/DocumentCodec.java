@@ -56,7 +56,7 @@ public final class DocumentCodec {
 
   public static void writeCovers(ByteBuf buffer, Covers covers) {
     writeVarLong(buffer, covers.watermark() >>> 32);
-    writeVarLong(buffer, (int) covers.watermark());
+    writeVarLong(buffer, covers.watermark() & 0xFFFF_FFFFL);
     writeRevisions(buffer, covers.revisions());
   }
 

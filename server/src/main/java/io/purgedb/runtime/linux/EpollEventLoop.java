@@ -1,0 +1,170 @@
+package io.purgedb.runtime.linux;
+
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.purgedb.runtime.EventLoop;
+import java.security.SecureRandom;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/** An {@link EventLoop} that shares its thread with the Netty channels registered on it. */
+public final class EpollEventLoop implements EventLoop, AutoCloseable {
+  /** Enough to keep an SSD's queue full. Further offloaded tasks wait in FIFO order. */
+  static final int MAX_RUNNING_OFFLOAD_COUNT = 64;
+
+  private static final long CLOSE_TIMEOUT_SECONDS = 2;
+
+  private final SingleThreadIoEventLoop nettyLoop;
+  private final ExecutorService offloadExecutor;
+  private final Consumer<Throwable> haltHandler;
+  private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+  private final Queue<Runnable> waitingOffloads = new ArrayDeque<>();
+  private int runningOffloadCount;
+  private volatile boolean isClosed;
+
+  /**
+   * Creates a loop whose thread starts with the first task.
+   *
+   * @param name the prefix of the thread names
+   * @param haltHandler stops the node; called on any thread
+   */
+  public EpollEventLoop(String name, Consumer<Throwable> haltHandler) {
+    this.haltHandler = haltHandler;
+    nettyLoop =
+        new SingleThreadIoEventLoop(
+            null, new DefaultThreadFactory(name, true), EpollIoHandler.newFactory());
+    offloadExecutor =
+        Executors.newCachedThreadPool(new DefaultThreadFactory(name + "-offload", true));
+  }
+
+  /** Returns the same thread as a Netty event loop, to register channels on. */
+  public IoEventLoop getNettyLoop() {
+    return nettyLoop;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    try {
+      nettyLoop.execute(() -> runTask(task));
+    } catch (RejectedExecutionException rejection) {
+      haltUnlessClosed(rejection);
+    }
+  }
+
+  /**
+   * Runs {@code task} once, after this iteration's I/O events and queued tasks and before the loop
+   * polls again. Call it on the loop.
+   */
+  public void executeAfterIteration(Runnable task) {
+    if (!isClosed) {
+      nettyLoop.executeAfterEventLoopIteration(() -> runTask(task));
+    }
+  }
+
+  @Override
+  public void schedule(long delayNanos, Runnable task) {
+    if (!isClosed) {
+      nettyLoop.schedule(() -> runTask(task), delayNanos, TimeUnit.NANOSECONDS);
+    }
+  }
+
+  @Override
+  public long getNanos() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public long getEpochMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  @Override
+  public <T> CompletableFuture<T> offload(Callable<T> task) {
+    CompletableFuture<T> future = new CompletableFuture<>();
+    waitingOffloads.add(() -> runOffloadedTask(task, future));
+    startWaitingOffload();
+    return future;
+  }
+
+  @Override
+  public void halt(Throwable cause) {
+    haltHandler.accept(cause);
+  }
+
+  /**
+   * Discards the queued tasks and timers, closes the registered channels, and waits briefly for the
+   * offloaded tasks that are running. Call it from another thread.
+   */
+  @Override
+  public void close() {
+    isClosed = true;
+    nettyLoop.shutdownGracefully(0, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    try {
+      nettyLoop.awaitTermination(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+      offloadExecutor.shutdown();
+      offloadExecutor.awaitTermination(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    } catch (InterruptedException interruption) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void runTask(Runnable task) {
+    if (isClosed) {
+      return;
+    }
+    try {
+      task.run();
+    } catch (Throwable failure) {
+      haltUnlessClosed(failure);
+    }
+  }
+
+  private void haltUnlessClosed(Throwable failure) {
+    if (!isClosed) {
+      halt(failure);
+    }
+  }
+
+  private void startWaitingOffload() {
+    if (runningOffloadCount < MAX_RUNNING_OFFLOAD_COUNT && !waitingOffloads.isEmpty()) {
+      runningOffloadCount++;
+      offloadExecutor.execute(waitingOffloads.remove());
+    }
+  }
+
+  private <T> void runOffloadedTask(Callable<T> task, CompletableFuture<T> future) {
+    try {
+      T result = task.call();
+      finishOffload(() -> future.complete(result));
+    } catch (Exception failure) {
+      finishOffload(() -> future.completeExceptionally(failure));
+    } catch (Error error) {
+      haltUnlessClosed(error);
+    }
+  }
+
+  private void finishOffload(Runnable completion) {
+    execute(
+        () -> {
+          runningOffloadCount--;
+          startWaitingOffload();
+          completion.run();
+        });
+  }
+}

@@ -1,0 +1,223 @@
+package io.purgedb.runtime.linux;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import io.purgedb.runtime.DiskFullException;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemoryLayout;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+
+/**
+ * The file functions of the C library on 64-bit Linux. {@link java.nio.channels.FileChannel} offers
+ * neither {@code RWF_NOWAIT} nor the {@code errno} that tells a full disk from a failed one. Each
+ * {@code path} parameter of a function that takes a descriptor is used in error messages only.
+ */
+final class Libc {
+  static final int O_RDONLY = 0;
+  static final int O_RDWR = 2;
+  static final int O_CREAT = 0x40;
+
+  private static final int O_CLOEXEC = 0x80000;
+  private static final int OWNER_ONLY_FILE_MODE = 0600;
+  private static final int OWNER_ONLY_DIRECTORY_MODE = 0700;
+  private static final int SEEK_END = 2;
+  private static final int RWF_NOWAIT = 8;
+  private static final int ENOENT = 2;
+  private static final int EINTR = 4;
+  private static final int EACCES = 13;
+  private static final int EEXIST = 17;
+  private static final int ENOSPC = 28;
+  private static final int EDQUOT = 122;
+
+  private static final Linker.Option CAPTURE_ERRNO = Linker.Option.captureCallState("errno");
+  private static final long ERRNO_OFFSET =
+      Linker.Option.captureStateLayout().byteOffset(MemoryLayout.PathElement.groupElement("errno"));
+  private static final ThreadLocal<MemorySegment> CALL_STATE =
+      ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(Linker.Option.captureStateLayout()));
+  private static final ThreadLocal<MemorySegment> IO_VECTOR =
+      ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(JAVA_LONG, 2));
+
+  private static final MethodHandle OPEN =
+      linkFunction(
+          "open",
+          FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT, JAVA_INT),
+          CAPTURE_ERRNO,
+          Linker.Option.firstVariadicArg(2));
+  private static final MethodHandle CLOSE = linkWithErrno("close", JAVA_INT, JAVA_INT);
+  private static final MethodHandle FSYNC = linkWithErrno("fsync", JAVA_INT, JAVA_INT);
+  private static final MethodHandle FDATASYNC = linkWithErrno("fdatasync", JAVA_INT, JAVA_INT);
+  private static final MethodHandle PREAD =
+      linkWithErrno("pread", JAVA_LONG, JAVA_INT, ADDRESS, JAVA_LONG, JAVA_LONG);
+  private static final MethodHandle PWRITE =
+      linkWithErrno("pwrite", JAVA_LONG, JAVA_INT, ADDRESS, JAVA_LONG, JAVA_LONG);
+  private static final MethodHandle LSEEK =
+      linkWithErrno("lseek", JAVA_LONG, JAVA_INT, JAVA_LONG, JAVA_INT);
+  private static final MethodHandle FTRUNCATE =
+      linkWithErrno("ftruncate", JAVA_INT, JAVA_INT, JAVA_LONG);
+  private static final MethodHandle MKDIR = linkWithErrno("mkdir", JAVA_INT, ADDRESS, JAVA_INT);
+  private static final MethodHandle RENAME = linkWithErrno("rename", JAVA_INT, ADDRESS, ADDRESS);
+  private static final MethodHandle PREADV2 =
+      linkFunction(
+          "preadv2",
+          FunctionDescriptor.of(JAVA_LONG, JAVA_INT, ADDRESS, JAVA_INT, JAVA_LONG, JAVA_INT));
+  private static final MethodHandle STRERROR =
+      linkFunction("strerror", FunctionDescriptor.of(ADDRESS, JAVA_INT));
+
+  /** One invocation of a function that returns -1 and sets {@code errno} when it fails. */
+  private interface NativeCall {
+    long invoke(MemorySegment callState) throws Throwable;
+  }
+
+  private Libc() {}
+
+  static int open(Path path, int flags) throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment name = arena.allocateFrom(path.toString());
+      return (int)
+          callChecked(
+              "open",
+              path,
+              state ->
+                  (int) OPEN.invokeExact(state, name, flags | O_CLOEXEC, OWNER_ONLY_FILE_MODE));
+    }
+  }
+
+  static void close(int descriptor, Path path) throws IOException {
+    // Linux releases the descriptor even when close fails with EINTR, so there is no retry.
+    if (callOnce(state -> (int) CLOSE.invokeExact(state, descriptor)) < 0 && getErrno() != EINTR) {
+      throw createException("close", path);
+    }
+  }
+
+  static void fsync(int descriptor, Path path) throws IOException {
+    callChecked("fsync", path, state -> (int) FSYNC.invokeExact(state, descriptor));
+  }
+
+  static void fdatasync(int descriptor, Path path) throws IOException {
+    callChecked("fdatasync", path, state -> (int) FDATASYNC.invokeExact(state, descriptor));
+  }
+
+  static long pread(int descriptor, MemorySegment target, long offset, Path path)
+      throws IOException {
+    return callChecked(
+        "pread",
+        path,
+        state -> (long) PREAD.invokeExact(state, descriptor, target, target.byteSize(), offset));
+  }
+
+  static long pwrite(int descriptor, MemorySegment source, long offset, Path path)
+      throws IOException {
+    return callChecked(
+        "pwrite",
+        path,
+        state -> (long) PWRITE.invokeExact(state, descriptor, source, source.byteSize(), offset));
+  }
+
+  /** Reads from the page cache only. Returns the byte count, or -1 for any failure. */
+  static long preadWithoutWaiting(int descriptor, MemorySegment target, long offset) {
+    MemorySegment vector = IO_VECTOR.get();
+    vector.setAtIndex(JAVA_LONG, 0, target.address());
+    vector.setAtIndex(JAVA_LONG, 1, target.byteSize());
+    try {
+      return (long) PREADV2.invokeExact(descriptor, vector, 1, offset, RWF_NOWAIT);
+    } catch (Throwable failure) {
+      throw new IllegalStateException("cannot invoke preadv2", failure);
+    }
+  }
+
+  static long getSize(int descriptor, Path path) throws IOException {
+    return callChecked(
+        "lseek", path, state -> (long) LSEEK.invokeExact(state, descriptor, 0L, SEEK_END));
+  }
+
+  static void ftruncate(int descriptor, long sizeBytes, Path path) throws IOException {
+    callChecked(
+        "ftruncate", path, state -> (int) FTRUNCATE.invokeExact(state, descriptor, sizeBytes));
+  }
+
+  /** Creates {@code directory}, unless an entry of that name exists. */
+  static void mkdir(Path directory) throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment name = arena.allocateFrom(directory.toString());
+      if (callOnce(state -> (int) MKDIR.invokeExact(state, name, OWNER_ONLY_DIRECTORY_MODE)) < 0
+          && getErrno() != EEXIST) {
+        throw createException("mkdir", directory);
+      }
+    }
+  }
+
+  static void rename(Path source, Path target) throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment sourceName = arena.allocateFrom(source.toString());
+      MemorySegment targetName = arena.allocateFrom(target.toString());
+      callChecked(
+          "rename", source, state -> (int) RENAME.invokeExact(state, sourceName, targetName));
+    }
+  }
+
+  private static long callChecked(String function, Path path, NativeCall call) throws IOException {
+    while (true) {
+      long result = callOnce(call);
+      if (result >= 0) {
+        return result;
+      }
+      if (getErrno() != EINTR) {
+        throw createException(function, path);
+      }
+    }
+  }
+
+  private static long callOnce(NativeCall call) {
+    try {
+      return call.invoke(CALL_STATE.get());
+    } catch (Throwable failure) {
+      throw new IllegalStateException("cannot invoke a C library function", failure);
+    }
+  }
+
+  private static int getErrno() {
+    return CALL_STATE.get().get(JAVA_INT, ERRNO_OFFSET);
+  }
+
+  private static IOException createException(String function, Path path) {
+    int errno = getErrno();
+    String reason = function + " failed: " + describeErrno(errno);
+    return switch (errno) {
+      case ENOSPC, EDQUOT -> new DiskFullException(path);
+      case ENOENT -> new NoSuchFileException(path.toString(), null, reason);
+      case EACCES -> new AccessDeniedException(path.toString(), null, reason);
+      default -> new FileSystemException(path.toString(), null, reason);
+    };
+  }
+
+  private static String describeErrno(int errno) {
+    try {
+      return ((MemorySegment) STRERROR.invokeExact(errno))
+          .reinterpret(Integer.MAX_VALUE)
+          .getString(0);
+    } catch (Throwable failure) {
+      throw new IllegalStateException("cannot invoke strerror for errno " + errno, failure);
+    }
+  }
+
+  private static MethodHandle linkWithErrno(
+      String name, MemoryLayout result, MemoryLayout... parameters) {
+    return linkFunction(name, FunctionDescriptor.of(result, parameters), CAPTURE_ERRNO);
+  }
+
+  private static MethodHandle linkFunction(
+      String name, FunctionDescriptor descriptor, Linker.Option... options) {
+    Linker linker = Linker.nativeLinker();
+    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor, options);
+  }
+}

@@ -1,0 +1,122 @@
+package io.purgedb.runtime.linux;
+
+import io.purgedb.runtime.FileHandle;
+import java.io.EOFException;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** One file descriptor. Heap buffers are copied through native memory in bounded chunks. */
+final class LinuxFileHandle implements FileHandle {
+  private static final int CLOSED = -1;
+  private static final long MAX_CHUNK_BYTES = 256 * 1024;
+
+  private final Path path;
+  private final AtomicInteger descriptor;
+
+  LinuxFileHandle(Path path) throws IOException {
+    this.path = path;
+    descriptor = new AtomicInteger(Libc.open(path, Libc.O_RDWR | Libc.O_CREAT));
+  }
+
+  @Override
+  public void read(ByteBuffer target, long offset) throws IOException {
+    MemorySegment segment = MemorySegment.ofBuffer(target);
+    if (segment.isNative()) {
+      readFully(segment, offset);
+    } else {
+      try (Arena arena = Arena.ofConfined()) {
+        MemorySegment staging = arena.allocate(Math.min(segment.byteSize(), MAX_CHUNK_BYTES));
+        for (long start = 0; start < segment.byteSize(); start += MAX_CHUNK_BYTES) {
+          long length = Math.min(segment.byteSize() - start, MAX_CHUNK_BYTES);
+          readFully(staging.asSlice(0, length), offset + start);
+          MemorySegment.copy(staging, 0, segment, start, length);
+        }
+      }
+    }
+    target.position(target.limit());
+  }
+
+  @Override
+  public boolean tryReadCached(ByteBuffer target, long offset) {
+    if (!target.isDirect() || target.isReadOnly()) {
+      throw new IllegalArgumentException("target must be a writable direct buffer: " + target);
+    }
+    long byteCount =
+        Libc.preadWithoutWaiting(descriptor.get(), MemorySegment.ofBuffer(target), offset);
+    if (byteCount != target.remaining()) {
+      return false;
+    }
+    target.position(target.limit());
+    return true;
+  }
+
+  @Override
+  public void write(ByteBuffer source, long offset) throws IOException {
+    MemorySegment segment = MemorySegment.ofBuffer(source);
+    if (segment.isNative()) {
+      writeFully(segment, offset);
+    } else {
+      try (Arena arena = Arena.ofConfined()) {
+        MemorySegment staging = arena.allocate(Math.min(segment.byteSize(), MAX_CHUNK_BYTES));
+        for (long start = 0; start < segment.byteSize(); start += MAX_CHUNK_BYTES) {
+          long length = Math.min(segment.byteSize() - start, MAX_CHUNK_BYTES);
+          MemorySegment.copy(segment, start, staging, 0, length);
+          writeFully(staging.asSlice(0, length), offset + start);
+        }
+      }
+    }
+    source.position(source.limit());
+  }
+
+  @Override
+  public void sync() throws IOException {
+    Libc.fdatasync(getOpenDescriptor(), path);
+  }
+
+  @Override
+  public long getSize() throws IOException {
+    return Libc.getSize(getOpenDescriptor(), path);
+  }
+
+  @Override
+  public void truncate(long sizeBytes) throws IOException {
+    Libc.ftruncate(getOpenDescriptor(), sizeBytes, path);
+  }
+
+  @Override
+  public void close() throws IOException {
+    int openDescriptor = descriptor.getAndSet(CLOSED);
+    if (openDescriptor != CLOSED) {
+      Libc.close(openDescriptor, path);
+    }
+  }
+
+  private void readFully(MemorySegment target, long offset) throws IOException {
+    for (long start = 0; start < target.byteSize(); ) {
+      long byteCount = Libc.pread(getOpenDescriptor(), target.asSlice(start), offset + start, path);
+      if (byteCount == 0) {
+        throw new EOFException(path + " has no byte at offset " + (offset + start));
+      }
+      start += byteCount;
+    }
+  }
+
+  private void writeFully(MemorySegment source, long offset) throws IOException {
+    for (long start = 0; start < source.byteSize(); ) {
+      start += Libc.pwrite(getOpenDescriptor(), source.asSlice(start), offset + start, path);
+    }
+  }
+
+  private int getOpenDescriptor() throws ClosedChannelException {
+    int openDescriptor = descriptor.get();
+    if (openDescriptor == CLOSED) {
+      throw new ClosedChannelException();
+    }
+    return openDescriptor;
+  }
+}

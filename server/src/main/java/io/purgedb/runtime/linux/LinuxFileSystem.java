@@ -1,0 +1,86 @@
+package io.purgedb.runtime.linux;
+
+import io.purgedb.runtime.FileHandle;
+import io.purgedb.runtime.FileSystem;
+import io.purgedb.runtime.Marker;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The machine's file system. New files and directories are accessible to their owner only. */
+public final class LinuxFileSystem implements FileSystem {
+  @Override
+  public FileHandle open(Path path) throws IOException {
+    return new LinuxFileHandle(path);
+  }
+
+  @Override
+  public boolean exists(Path path) throws IOException {
+    // Files.exists reports an I/O error as an absent file, which a caller could then re-create.
+    try {
+      Files.readAttributes(path, BasicFileAttributes.class);
+      return true;
+    } catch (NoSuchFileException absent) {
+      return false;
+    }
+  }
+
+  @Override
+  public List<Path> list(Path directory) throws IOException {
+    try (Stream<Path> entries = Files.list(directory)) {
+      return entries.sorted().toList();
+    }
+  }
+
+  @Override
+  public void createDirectories(Path directory) throws IOException {
+    Path parent = directory.toAbsolutePath().getParent();
+    if (parent == null) {
+      return;
+    }
+    if (!Files.isDirectory(parent)) {
+      createDirectories(parent);
+    }
+    Libc.mkdir(directory);
+    if (!Files.isDirectory(directory)) {
+      throw new NotDirectoryException(directory.toString());
+    }
+    // Also for an existing directory: its creator may have crashed before this call.
+    syncDirectory(parent);
+  }
+
+  @Override
+  public void rename(Path source, Path target) throws IOException {
+    Libc.rename(source, target);
+  }
+
+  @Override
+  public void delete(Path path) throws IOException {
+    Files.deleteIfExists(path);
+  }
+
+  @Override
+  public void syncDirectory(Path directory) throws IOException {
+    int descriptor = Libc.open(directory, Libc.O_RDONLY);
+    try {
+      Libc.fsync(descriptor, directory);
+    } finally {
+      Libc.close(descriptor, directory);
+    }
+  }
+
+  @Override
+  public long getFreeBytes(Path directory) throws IOException {
+    return Files.getFileStore(directory).getUsableSpace();
+  }
+
+  @Override
+  public Marker openMarker(Path directory) throws IOException {
+    return SharedMemoryMarker.open(directory);
+  }
+}

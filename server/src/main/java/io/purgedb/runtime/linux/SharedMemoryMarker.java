@@ -1,0 +1,72 @@
+package io.purgedb.runtime.linux;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.sun.security.auth.module.UnixSystem;
+import io.purgedb.runtime.Marker;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.UUID;
+
+/**
+ * A {@link Marker} in the mapped file {@code /dev/shm/purgedb-<user id>/<hash of the directory's
+ * absolute path>}. The file holds {@link Marker#FIELD_COUNT} 64-bit fields in native byte order. It
+ * never reaches a disk, so it has no checksum.
+ */
+public final class SharedMemoryMarker implements Marker {
+  private static final long USER_ID = new UnixSystem().getUid();
+  private static final Path MARKER_DIRECTORY = Path.of("/dev/shm", "purgedb-" + USER_ID);
+  private static final int SIZE_BYTES = FIELD_COUNT * Long.BYTES;
+  private static final VarHandle FIELD = ValueLayout.JAVA_LONG.varHandle();
+
+  private final MemorySegment fields;
+
+  private SharedMemoryMarker(MemorySegment fields) {
+    this.fields = fields;
+  }
+
+  /** Returns the marker file of {@code directory}. Deleting that file has a reboot's effect. */
+  public static Path getPath(Path directory) {
+    byte[] name = directory.toAbsolutePath().normalize().toString().getBytes(UTF_8);
+    return MARKER_DIRECTORY.resolve(UUID.nameUUIDFromBytes(name).toString());
+  }
+
+  static Marker open(Path directory) throws IOException {
+    Libc.mkdir(MARKER_DIRECTORY);
+    int ownerId = (Integer) Files.getAttribute(MARKER_DIRECTORY, "unix:uid", NOFOLLOW_LINKS);
+    if (Integer.toUnsignedLong(ownerId) != USER_ID) {
+      throw new AccessDeniedException(
+          MARKER_DIRECTORY.toString(), null, "owned by user " + ownerId + ", expected " + USER_ID);
+    }
+    try (FileChannel channel = FileChannel.open(getPath(directory), CREATE, READ, WRITE)) {
+      if (channel.size() < SIZE_BYTES) {
+        // Allocates the page now: on a full tmpfs, a store to a hole would raise SIGBUS.
+        channel.write(ByteBuffer.allocate(SIZE_BYTES), 0);
+      }
+      return new SharedMemoryMarker(
+          channel.map(FileChannel.MapMode.READ_WRITE, 0, SIZE_BYTES, Arena.ofAuto()));
+    }
+  }
+
+  @Override
+  public long get(int fieldIndex) {
+    return (long) FIELD.getVolatile(fields, (long) fieldIndex * Long.BYTES);
+  }
+
+  @Override
+  public void set(int fieldIndex, long value) {
+    FIELD.setVolatile(fields, (long) fieldIndex * Long.BYTES, value);
+  }
+}

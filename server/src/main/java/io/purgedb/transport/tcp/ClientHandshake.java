@@ -1,0 +1,79 @@
+package io.purgedb.transport.tcp;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.epoll.EpollSocketChannel;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+
+/** Opens a connection to another node, and runs the client's side of the {@link Handshake}. */
+final class ClientHandshake extends Handshake {
+  /**
+   * Ends the kernel's exponential SYN backoff, which would delay reconnection after a partition.
+   */
+  private static final int CONNECT_TIMEOUT_MILLIS = 1500;
+
+  private final Peer peer;
+  private final int peerNodeId;
+  private final Greeting greeting;
+
+  private ClientHandshake(TcpNetwork network, Peer peer, int peerNodeId) {
+    super(network.getTransport().getSecret(), true);
+    this.peer = peer;
+    this.peerNodeId = peerNodeId;
+    greeting = Greeting.create(network.getTransport(), network.getChannelIndex());
+  }
+
+  /** Starts one attempt, and reports its result to {@code peer} after this call has returned. */
+  static void connect(TcpNetwork network, Peer peer, int peerNodeId, InetSocketAddress address) {
+    ClientHandshake handshake = new ClientHandshake(network, peer, peerNodeId);
+    network
+        .getLoop()
+        .offload(() -> InetAddress.getAllByName(address.getHostString())[0])
+        .thenAccept(
+            host ->
+                new Bootstrap()
+                    .group(network.getLoop().getNettyLoop())
+                    .channel(EpollSocketChannel.class)
+                    .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+                    .handler(new ChannelInboundHandlerAdapter())
+                    .connect(host, address.getPort())
+                    .addListener((ChannelFutureListener) handshake::start))
+        .exceptionally(
+            failure -> {
+              peer.handleConnectFailure(String.valueOf(failure.getMessage()));
+              return null;
+            });
+  }
+
+  private void start(ChannelFuture connection) {
+    if (!connection.isSuccess()) {
+      peer.handleConnectFailure(String.valueOf(connection.cause().getMessage()));
+      return;
+    }
+    Channel socket = connection.channel();
+    TcpTransport.configureSocket(socket);
+    socket.pipeline().addLast(this);
+    socket.writeAndFlush(greeting.encode());
+  }
+
+  @Override
+  Greeting handleGreeting(Channel socket, Greeting remote) {
+    Greeting.checkEqual("node_id", remote.nodeId(), peerNodeId);
+    return greeting;
+  }
+
+  @Override
+  void handleSuccess(Channel socket, Greeting remote, byte[] localProof) {
+    peer.attachOpenedSocket(socket);
+  }
+
+  @Override
+  void handleFailure(Channel socket, String reason) {
+    peer.handleConnectFailure(reason);
+  }
+}

@@ -1,0 +1,92 @@
+package io.purgedb.transport.tcp;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * One authenticated socket. It decodes frames and detects a peer that has stopped responding.
+ *
+ * <p>A side that receives bytes and has no message to send answers with a heartbeat, so a side that
+ * has sent messages always expects bytes back. An idle connection carries no traffic. The timeout
+ * counts checks instead of time, so a pause of this process does not close its connections.
+ */
+final class Connection extends ByteToMessageDecoder {
+  static final long PROGRESS_CHECK_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private static final int MAX_UNANSWERED_CHECK_COUNT = 8;
+
+  private final Peer peer;
+  private final Channel socket;
+  private String closeReason = "closed by the peer";
+  private boolean isHeartbeatDue;
+  private boolean isAwaitingResponse;
+  private int unansweredCheckCount;
+
+  Connection(Peer peer, Channel socket) {
+    this.peer = peer;
+    this.socket = socket;
+  }
+
+  /** Takes ownership of {@code frame}, and queues it until {@link #flush}. */
+  void write(ByteBuf frame) {
+    socket.write(Frame.finish(frame), socket.voidPromise());
+    isHeartbeatDue = false;
+    isAwaitingResponse = true;
+  }
+
+  void flush() {
+    socket.flush();
+  }
+
+  /**
+   * Returns how many more bytes the socket's queue accepts, up to {@link Peer#MAX_QUEUED_BYTES}.
+   */
+  long getFreeQueueBytes() {
+    return socket.bytesBeforeUnwritable();
+  }
+
+  void checkProgress() {
+    if (isAwaitingResponse && ++unansweredCheckCount > MAX_UNANSWERED_CHECK_COUNT) {
+      long timeoutNanos = MAX_UNANSWERED_CHECK_COUNT * PROGRESS_CHECK_PERIOD_NANOS;
+      close("no response within " + TimeUnit.NANOSECONDS.toMillis(timeoutNanos) + " ms");
+    } else if (isHeartbeatDue && socket.isWritable()) {
+      isHeartbeatDue = false;
+      socket.writeAndFlush(Frame.finish(Frame.allocate()), socket.voidPromise());
+    }
+  }
+
+  void close(String reason) {
+    closeReason = reason;
+    socket.close();
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unusedOutput) {
+    isAwaitingResponse = false;
+    unansweredCheckCount = 0;
+    if (!socket.isOpen()) {
+      input.skipBytes(input.readableBytes());
+      return;
+    }
+    ByteBuf payload = Frame.readPayload(input);
+    isHeartbeatDue |= payload == null || payload.isReadable();
+    while (payload != null && payload.isReadable()) {
+      peer.deliverMessage(Frame.readMessage(payload));
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    close(cause.toString());
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) throws Exception {
+    super.channelInactive(context);
+    peer.detachConnection(this, closeReason);
+  }
+}

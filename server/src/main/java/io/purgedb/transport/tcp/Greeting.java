@@ -1,0 +1,110 @@
+package io.purgedb.transport.tcp;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.DecoderException;
+import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
+import java.security.SecureRandom;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+
+/**
+ * The first message of each side of a connection. Integers are big-endian.
+ *
+ * <pre>
+ * int32     magic number, "PRGD"
+ * int32     protocol version
+ * int32     worker count
+ * int32     node id of the sender
+ * int32     channel index
+ * byte[16]  random challenge
+ * </pre>
+ */
+record Greeting(int version, int workerCount, int nodeId, int channelIndex, byte[] challenge) {
+  static final int PROTOCOL_VERSION = 1;
+  static final int PROOF_BYTES = 32;
+
+  private static final int CHALLENGE_BYTES = 16;
+  static final int SIZE_BYTES = 5 * Integer.BYTES + CHALLENGE_BYTES;
+
+  private static final int MAGIC_NUMBER = 0x50524744;
+  private static final String PROOF_ALGORITHM = "HmacSHA256";
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  static Greeting create(TcpTransport transport, int channelIndex) {
+    byte[] challenge = new byte[CHALLENGE_BYTES];
+    RANDOM.nextBytes(challenge);
+    return new Greeting(
+        PROTOCOL_VERSION,
+        transport.getWorkerCount(),
+        transport.getNodeId(),
+        channelIndex,
+        challenge);
+  }
+
+  static Greeting read(ByteBuf input) {
+    if (input.readInt() != MAGIC_NUMBER) {
+      throw new DecoderException("the peer does not use PurgeDB's node protocol");
+    }
+    Greeting greeting =
+        new Greeting(
+            input.readInt(),
+            input.readInt(),
+            input.readInt(),
+            input.readInt(),
+            new byte[CHALLENGE_BYTES]);
+    input.readBytes(greeting.challenge);
+    return greeting;
+  }
+
+  ByteBuf encode() {
+    return Unpooled.wrappedBuffer(toBytes());
+  }
+
+  /** Throws if a node that sent this greeting cannot work with the sender of {@code remote}. */
+  void checkCompatibility(Greeting remote) {
+    checkEqual("protocol version", remote.version, version);
+    checkEqual("cluster.worker_count", remote.workerCount, workerCount);
+    checkEqual("channel index", remote.channelIndex, channelIndex);
+    if (remote.nodeId == nodeId) {
+      throw new DecoderException("the peer has this node's node_id, " + nodeId);
+    }
+  }
+
+  /**
+   * Returns the HMAC-SHA256, keyed by {@code secret}, of the prover's role, this greeting (the
+   * prover's) and the verifier's. The role prevents reflecting one side's proof as the other's.
+   */
+  byte[] computeProof(String secret, boolean isClient, Greeting verifier) {
+    try {
+      Mac mac = Mac.getInstance(PROOF_ALGORITHM);
+      mac.init(new SecretKeySpec(secret.getBytes(UTF_8), PROOF_ALGORITHM));
+      mac.update((byte) (isClient ? 1 : 0));
+      mac.update(toBytes());
+      return mac.doFinal(verifier.toBytes());
+    } catch (GeneralSecurityException failure) {
+      throw new IllegalStateException(PROOF_ALGORITHM + " is unavailable", failure);
+    }
+  }
+
+  static void checkEqual(String name, int remoteValue, int expectedValue) {
+    if (remoteValue != expectedValue) {
+      throw new DecoderException(
+          "the peer's " + name + " is " + remoteValue + ", expected " + expectedValue);
+    }
+  }
+
+  private byte[] toBytes() {
+    return ByteBuffer.allocate(SIZE_BYTES)
+        .putInt(MAGIC_NUMBER)
+        .putInt(version)
+        .putInt(workerCount)
+        .putInt(nodeId)
+        .putInt(channelIndex)
+        .put(challenge)
+        .array();
+  }
+}

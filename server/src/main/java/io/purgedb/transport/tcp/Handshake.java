@@ -1,0 +1,122 @@
+package io.purgedb.transport.tcp;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.DecoderException;
+import java.security.MessageDigest;
+import java.util.List;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Mutual challenge-response authentication by the cluster secret. The messages are, in order: the
+ * client's {@link Greeting}, the server's greeting, the client's proof, the server's proof. The
+ * client proves first, so an unauthenticated client obtains nothing derived from the secret.
+ */
+abstract class Handshake extends ByteToMessageDecoder {
+  private static final long TIMEOUT_MILLIS = 4000;
+
+  private final String secret;
+  private final boolean isClient;
+  private byte @Nullable [] localProof;
+  private byte @Nullable [] expectedProof;
+  private @Nullable Greeting remoteGreeting;
+  private @Nullable Future<?> timeout;
+  private boolean isFinished;
+
+  Handshake(String secret, boolean isClient) {
+    this.secret = secret;
+    this.isClient = isClient;
+  }
+
+  /** Validates {@code remote}, and returns the greeting that this side has sent. */
+  abstract Greeting handleGreeting(Channel socket, Greeting remote);
+
+  /** Takes over {@code socket}. This handler is removed when the call returns. */
+  abstract void handleSuccess(Channel socket, Greeting remote, byte[] localProof);
+
+  abstract void handleFailure(Channel socket, String reason);
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    timeout =
+        context
+            .executor()
+            .schedule(
+                () -> abort(context, "no handshake within " + TIMEOUT_MILLIS + " ms"),
+                TIMEOUT_MILLIS,
+                TimeUnit.MILLISECONDS);
+  }
+
+  @Override
+  protected void handlerRemoved0(ChannelHandlerContext context) {
+    if (timeout != null) {
+      timeout.cancel(false);
+    }
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unusedOutput) {
+    if (isFinished) {
+      input.skipBytes(input.readableBytes());
+    } else if (remoteGreeting == null || localProof == null) {
+      if (input.readableBytes() >= Greeting.SIZE_BYTES) {
+        readGreeting(context.channel(), input);
+      }
+    } else if (input.readableBytes() >= Greeting.PROOF_BYTES) {
+      byte[] proof = ByteBufUtil.getBytes(input.readSlice(Greeting.PROOF_BYTES));
+      if (!MessageDigest.isEqual(proof, expectedProof)) {
+        throw new DecoderException("the peer has a different cluster.secret");
+      }
+      isFinished = true;
+      handleSuccess(context.channel(), remoteGreeting, localProof);
+      context.pipeline().remove(this);
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    abort(
+        context,
+        cause instanceof DecoderException
+            ? String.valueOf(cause.getMessage())
+            : describeEarlyClose());
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    abort(context, describeEarlyClose());
+  }
+
+  private void readGreeting(Channel socket, ByteBuf input) {
+    Greeting remote = Greeting.read(input);
+    Greeting local = handleGreeting(socket, remote);
+    local.checkCompatibility(remote);
+    remoteGreeting = remote;
+    localProof = local.computeProof(secret, isClient, remote);
+    expectedProof = remote.computeProof(secret, !isClient, local);
+    if (isClient) {
+      socket.writeAndFlush(Unpooled.wrappedBuffer(localProof));
+    }
+  }
+
+  private String describeEarlyClose() {
+    return remoteGreeting == null
+        ? "the peer closed the connection before its greeting"
+        : "the peer closed the connection during authentication: it is starting, or has a different"
+            + " cluster.secret";
+  }
+
+  private void abort(ChannelHandlerContext context, String reason) {
+    if (!isFinished) {
+      isFinished = true;
+      handleFailure(context.channel(), reason);
+      context.close();
+    }
+  }
+}

@@ -1,0 +1,121 @@
+package io.purgedb.transport.tcp;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.purgedb.runtime.linux.EpollEventLoop;
+import io.purgedb.transport.Network;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The listening port, peer addresses and channels of one node. Closing the event loops closes its
+ * sockets.
+ */
+public final class TcpTransport {
+  private final int nodeId;
+  private final String secret;
+  private final EpollEventLoop metadataLoop;
+
+  /** Indexed by channel: the workers in order, then the metadata group. */
+  private final List<TcpNetwork> networks = new ArrayList<>();
+
+  private volatile Map<Integer, InetSocketAddress> addresses = Map.of();
+
+  public TcpTransport(
+      int nodeId, String secret, List<EpollEventLoop> workerLoops, EpollEventLoop metadataLoop) {
+    this.nodeId = nodeId;
+    this.secret = secret;
+    this.metadataLoop = metadataLoop;
+    for (EpollEventLoop loop : workerLoops) {
+      networks.add(new TcpNetwork(this, networks.size(), loop));
+    }
+    networks.add(new TcpNetwork(this, networks.size(), metadataLoop));
+  }
+
+  public Network getWorkerNetwork(int workerIndex) {
+    return networks.get(workerIndex);
+  }
+
+  public Network getMetadataNetwork() {
+    return networks.getLast();
+  }
+
+  /**
+   * Replaces the peer addresses, by node id. Host names are resolved for each connection attempt. A
+   * node without an address can still connect to this one and receive replies.
+   */
+  public void setAddresses(Map<Integer, InetSocketAddress> addresses) {
+    this.addresses = Map.copyOf(addresses);
+  }
+
+  /**
+   * Binds {@code address} and accepts connections. Blocks, so call it outside the event loops. A
+   * channel refuses connections until it has a listener.
+   *
+   * @return the bound address
+   */
+  public InetSocketAddress listen(InetSocketAddress address) throws IOException {
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(metadataLoop.getNettyLoop())
+            .channel(EpollServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childHandler(
+                new ChannelInitializer<Channel>() {
+                  @Override
+                  protected void initChannel(Channel socket) {
+                    configureSocket(socket);
+                    socket.pipeline().addLast(new ServerHandshake(TcpTransport.this));
+                  }
+                })
+            .bind(address)
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      throw new IOException(
+          "cannot listen for other nodes on " + address + ": " + binding.cause().getMessage(),
+          binding.cause());
+    }
+    return (InetSocketAddress) binding.channel().localAddress();
+  }
+
+  static void configureSocket(Channel socket) {
+    socket.config().setOption(ChannelOption.TCP_NODELAY, true);
+    // Closing discards unsent bytes, instead of delivering them when a partition heals.
+    socket.config().setOption(ChannelOption.SO_LINGER, 0);
+    socket
+        .config()
+        .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(32 << 10, 32 << 10, 1 << 20))
+        .setWriteBufferWaterMark(
+            new WriteBufferWaterMark(Peer.MAX_QUEUED_BYTES, Peer.MAX_QUEUED_BYTES));
+  }
+
+  int getNodeId() {
+    return nodeId;
+  }
+
+  int getWorkerCount() {
+    return networks.size() - 1;
+  }
+
+  String getSecret() {
+    return secret;
+  }
+
+  TcpNetwork getNetwork(int channelIndex) {
+    return networks.get(channelIndex);
+  }
+
+  @Nullable InetSocketAddress findAddress(int peerNodeId) {
+    return addresses.get(peerNodeId);
+  }
+}

@@ -1,0 +1,46 @@
+package io.purgedb.transport.tcp;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.CorruptedFrameException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class FrameTest {
+  private final ByteBuf frame = Frame.allocate();
+
+  @AfterEach
+  void releaseFrame() {
+    frame.release();
+  }
+
+  @Test
+  void detectsEveryFlippedBitAfterTheLength() {
+    Frame.appendMessage(frame, buffer -> buffer.writeLong(42));
+    Frame.finish(frame);
+    for (int bitIndex = Integer.SIZE; bitIndex < frame.writerIndex() * 8; bitIndex++) {
+      ByteBuf copy = frame.copy();
+      copy.setByte(bitIndex / 8, copy.getByte(bitIndex / 8) ^ (1 << (bitIndex % 8)));
+      assertThatThrownBy(() -> Frame.readPayload(copy)).isInstanceOf(CorruptedFrameException.class);
+      copy.release();
+    }
+  }
+
+  @Test
+  void rejectsALengthAboveTheLimit() {
+    frame.setInt(0, Integer.MAX_VALUE);
+    assertThatThrownBy(() -> Frame.readPayload(frame)).hasMessageContaining("payload length");
+  }
+
+  @Test
+  void omitsTheOutputOfAnEncoderThatThrows() {
+    assertThatThrownBy(() -> Frame.appendMessage(frame, buffer -> buffer.writeInt(1).getInt(-1)))
+        .isInstanceOf(IndexOutOfBoundsException.class);
+    Frame.appendMessage(frame, buffer -> buffer.writeLong(42));
+    ByteBuf payload = Frame.readPayload(Frame.finish(frame));
+    assertThat(Frame.readMessage(payload).readLong()).isEqualTo(42);
+    assertThat(payload.isReadable()).isFalse();
+  }
+}

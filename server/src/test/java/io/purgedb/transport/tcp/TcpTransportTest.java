@@ -1,0 +1,277 @@
+package io.purgedb.transport.tcp;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.purgedb.runtime.linux.EpollEventLoop;
+import io.purgedb.transport.Network;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.SocketException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class TcpTransportTest {
+  private static final String SECRET = "0123456789abcdef0123456789abcdef";
+
+  private final List<TestNode> nodes = new ArrayList<>();
+  private final List<Throwable> haltCauses = new CopyOnWriteArrayList<>();
+
+  private record Message(int sourceNodeId, int channelIndex, boolean isOnLoop, byte[] bytes) {}
+
+  private final class TestNode {
+    final int nodeId;
+    final List<EpollEventLoop> loops = new ArrayList<>();
+    final TcpTransport transport;
+    final InetSocketAddress address;
+    final BlockingQueue<Message> messages = new LinkedBlockingQueue<>();
+    final BlockingQueue<Integer> disconnects = new LinkedBlockingQueue<>();
+
+    TestNode(int nodeId, String secret, int workerCount, int port) throws IOException {
+      this.nodeId = nodeId;
+      for (int index = 0; index <= workerCount; index++) {
+        loops.add(new EpollEventLoop("test", haltCauses::add));
+      }
+      transport = new TcpTransport(nodeId, secret, loops.subList(0, workerCount), loops.getLast());
+      nodes.add(this);
+      for (int index = 0; index <= workerCount; index++) {
+        installListener(index);
+      }
+      address = transport.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
+    }
+
+    void installListener(int channelIndex) {
+      Network.Listener listener =
+          new Network.Listener() {
+            @Override
+            public void onMessage(int sourceNodeId, ByteBuf message) {
+              boolean isOnLoop = loops.get(channelIndex).getNettyLoop().inEventLoop();
+              messages.add(
+                  new Message(sourceNodeId, channelIndex, isOnLoop, ByteBufUtil.getBytes(message)));
+            }
+
+            @Override
+            public void onDisconnect(int peerNodeId) {
+              disconnects.add(peerNodeId);
+            }
+          };
+      CompletableFuture.runAsync(
+              () -> transport.getNetwork(channelIndex).setListener(listener),
+              loops.get(channelIndex))
+          .join();
+    }
+
+    <T> T callOnLoop(int channelIndex, Supplier<T> task) {
+      return CompletableFuture.supplyAsync(task, loops.get(channelIndex)).join();
+    }
+
+    void addPeer(TestNode peer) {
+      transport.setAddresses(Map.of(peer.nodeId, peer.address));
+    }
+
+    boolean send(int channelIndex, int targetNodeId, byte[] bytes) {
+      return callOnLoop(
+          channelIndex,
+          () ->
+              transport
+                  .getNetwork(channelIndex)
+                  .send(targetNodeId, buffer -> buffer.writeBytes(bytes)));
+    }
+
+    /** Blocks a loop, as a paused process would, until the returned future completes. */
+    CompletableFuture<Void> pauseLoop(int channelIndex) {
+      CompletableFuture<Void> resumption = new CompletableFuture<>();
+      CompletableFuture<Void> pause = new CompletableFuture<>();
+      loops
+          .get(channelIndex)
+          .execute(
+              () -> {
+                pause.complete(null);
+                resumption.join();
+              });
+      pause.join();
+      return resumption;
+    }
+
+    void close() {
+      loops.forEach(EpollEventLoop::close);
+    }
+  }
+
+  private TestNode startNode(int nodeId) throws IOException {
+    return new TestNode(nodeId, SECRET, 2, 0);
+  }
+
+  private TestNode startClientOf(TestNode server) throws Exception {
+    TestNode client = startNode(server.nodeId + 1);
+    client.addPeer(server);
+    assertThat(client.send(0, server.nodeId, new byte[0])).isTrue();
+    assertThat(server.messages.take().bytes()).isEmpty();
+    return client;
+  }
+
+  private static void sendUntilAccepted(TestNode source, int targetNodeId, byte[] bytes)
+      throws InterruptedException {
+    while (!source.send(0, targetNodeId, bytes)) {
+      Thread.sleep(10);
+    }
+  }
+
+  @AfterEach
+  void closeNodes() {
+    nodes.forEach(TestNode::close);
+    assertThat(haltCauses).isEmpty();
+  }
+
+  @Test
+  void deliversOnTheSameChannelAndRepliesWithoutAnAddress() throws Exception {
+    TestNode client = startNode(0);
+    TestNode server = startNode(1);
+    client.addPeer(server);
+    assertThat(server.send(0, 0, new byte[1])).isFalse();
+    for (int channelIndex = 0; channelIndex < 3; channelIndex++) {
+      assertThat(client.send(channelIndex, 1, new byte[] {1})).isTrue();
+      assertThat(server.messages.take())
+          .usingRecursiveComparison()
+          .isEqualTo(new Message(0, channelIndex, true, new byte[] {1}));
+      assertThat(server.send(channelIndex, 0, new byte[] {2})).isTrue();
+      assertThat(client.messages.take())
+          .usingRecursiveComparison()
+          .isEqualTo(new Message(1, channelIndex, true, new byte[] {2}));
+    }
+  }
+
+  @Test
+  void losesNothingWhenBothSidesConnectAtOnce() throws Exception {
+    TestNode first = startNode(0);
+    TestNode second = startNode(1);
+    first.addPeer(second);
+    second.addPeer(first);
+    Random random = new Random(1);
+    List<Integer> expectedHashes = new ArrayList<>();
+    for (int index = 0; index < 1000; index++) {
+      byte[] bytes = new byte[random.nextInt(1 << random.nextInt(19))];
+      random.nextBytes(bytes);
+      expectedHashes.add(Arrays.hashCode(bytes));
+      assertThat(first.send(0, 1, bytes)).isTrue();
+      assertThat(second.send(0, 0, bytes)).isTrue();
+    }
+    for (TestNode node : nodes) {
+      List<Integer> hashes = new ArrayList<>();
+      while (hashes.size() < expectedHashes.size()) {
+        hashes.add(Arrays.hashCode(node.messages.take().bytes()));
+      }
+      assertThat(hashes).containsExactlyInAnyOrderElementsOf(expectedHashes);
+      assertThat(node.disconnects).isEmpty();
+    }
+  }
+
+  @Test
+  void deliversTheLargestMessageAndRefusesALargerOne() throws Exception {
+    TestNode server = startNode(0);
+    TestNode client = startClientOf(server);
+    assertThat(client.send(0, 0, new byte[Frame.MAX_MESSAGE_BYTES + 1])).isFalse();
+    byte[] bytes = new byte[Frame.MAX_MESSAGE_BYTES];
+    new Random(1).nextBytes(bytes);
+    assertThat(client.send(0, 0, bytes)).isTrue();
+    assertThat(Arrays.mismatch(server.messages.take().bytes(), bytes)).isEqualTo(-1);
+  }
+
+  @Test
+  void refusesADifferentSecret() throws Exception {
+    assertRefused(new TestNode(1, SECRET + "x", 2, 0), 1);
+  }
+
+  @Test
+  void refusesADifferentWorkerCount() throws Exception {
+    assertRefused(new TestNode(1, SECRET, 3, 0), 1);
+  }
+
+  @Test
+  void refusesAnUnexpectedNodeId() throws Exception {
+    assertRefused(startNode(1), 2);
+  }
+
+  private void assertRefused(TestNode server, int targetNodeId) throws Exception {
+    TestNode client = startNode(0);
+    client.transport.setAddresses(Map.of(targetNodeId, server.address));
+    assertThat(client.send(0, targetNodeId, new byte[1])).isTrue();
+    assertThat(client.disconnects.take()).isEqualTo(targetNodeId);
+    assertThat(client.send(0, targetNodeId, new byte[1])).isFalse();
+    assertThat(server.messages).isEmpty();
+  }
+
+  @Test
+  void resetsAConnectionThatUsesAnotherProtocol() throws Exception {
+    TestNode server = startNode(0);
+    try (Socket socket = new Socket(server.address.getAddress(), server.address.getPort())) {
+      socket.getOutputStream().write(new byte[100]);
+      assertThatThrownBy(() -> socket.getInputStream().read()).isInstanceOf(SocketException.class);
+    }
+    startClientOf(server);
+  }
+
+  @Test
+  void reconnectsToARestartedNode() throws Exception {
+    TestNode server = startNode(0);
+    TestNode client = startClientOf(server);
+    server.close();
+    assertThat(client.disconnects.take()).isZero();
+    client.send(0, 0, new byte[] {1});
+    assertThat(client.disconnects.take()).isZero();
+    TestNode restarted = new TestNode(0, SECRET, 2, server.address.getPort());
+    sendUntilAccepted(client, 0, new byte[] {2});
+    assertThat(restarted.messages.take().bytes()).containsExactly(2);
+  }
+
+  @Test
+  void boundsTheQueueToAPausedNodeAndThenReconnects() throws Exception {
+    TestNode server = startNode(0);
+    TestNode client = startClientOf(server);
+    CompletableFuture<Void> resumption = server.pauseLoop(0);
+    byte[] bytes = new byte[1 << 20];
+    int acceptedCount =
+        client.callOnLoop(
+            0,
+            () -> {
+              int count = 0;
+              while (count < 100
+                  && client.transport.getNetwork(0).send(0, buffer -> buffer.writeBytes(bytes))) {
+                count++;
+              }
+              return count;
+            });
+    assertThat(acceptedCount).isEqualTo(Peer.MAX_QUEUED_BYTES / bytes.length);
+    assertThat(client.disconnects.take()).isZero();
+    resumption.complete(null);
+    sendUntilAccepted(client, 0, new byte[] {7});
+    Message message = server.messages.take();
+    while (message.bytes().length == bytes.length) {
+      message = server.messages.take();
+    }
+    assertThat(message.bytes()).containsExactly(7);
+  }
+
+  @Test
+  void keepsAConnectionWhosePeerNeverReplies() throws Exception {
+    TestNode client = startClientOf(startNode(0));
+    assertThat(client.disconnects.poll(6, SECONDS)).isNull();
+  }
+}
