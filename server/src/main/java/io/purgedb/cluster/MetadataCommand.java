@@ -1,0 +1,46 @@
+package io.purgedb.cluster;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A change of the cluster metadata. A command that names a database fails with 404 {@code
+ * not_found} if the database does not exist. A value out of range fails with 400.
+ */
+public sealed interface MetadataCommand {
+  /**
+   * Creates a database and assigns its copies to nodes. Fails with 412 {@code file_exists} if the
+   * name is in use, and with 400 {@code illegal_database_name} if CouchDB does not permit it.
+   */
+  record CreateDatabase(String name, int shardCount) implements MetadataCommand {}
+
+  /** Deletes a database. */
+  record DeleteDatabase(String name) implements MetadataCommand {}
+
+  /** Sets {@link DatabaseInfo#revsLimit}. */
+  record SetRevsLimit(long databaseId, int revsLimit) implements MetadataCommand {}
+
+  /** Sets an entry of {@link DatabaseInfo#properties}, or removes it if {@code value} is null. */
+  record SetDatabaseProperty(long databaseId, String name, @Nullable String value)
+      implements MetadataCommand {}
+
+  /**
+   * Sets an entry of {@link ClusterMetadata#properties}, or removes it if {@code value} is null.
+   * Fails with 409 {@code conflict} unless the entry equals {@code expectedValue} (null: absent).
+   */
+  record SetClusterProperty(String name, @Nullable String expectedValue, @Nullable String value)
+      implements MetadataCommand {}
+
+  /**
+   * Replaces the index definitions of one design document. An unchanged definition keeps its id and
+   * any other gets a new one; the ids and design document ids in {@code indexes} are ignored.
+   *
+   * @param readVersion the {@link ClusterMetadata#version} that the caller saw before it read the
+   *     design document. The command fails with 409 {@code conflict} if a {@code SetIndexes} for
+   *     this database was applied after that version, so an older design document never replaces a
+   *     newer one's definitions. {@link Long#MAX_VALUE} makes the command unconditional.
+   */
+  record SetIndexes(
+      long databaseId, String designDocumentId, List<IndexDefinition> indexes, long readVersion)
+      implements MetadataCommand {}
+}

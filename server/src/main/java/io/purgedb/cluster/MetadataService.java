@@ -1,0 +1,40 @@
+package io.purgedb.cluster;
+
+import io.purgedb.model.DatabaseException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * One node's access to the cluster metadata. Thread-safe. Futures complete and listeners run on the
+ * service's own thread, so callbacks must not block and must pass work to their own event loop.
+ */
+public interface MetadataService {
+  /**
+   * Returns the newest state that this node has cached. Never blocks. Until a node with an empty
+   * disk has reached the metadata group, the state has version 0 and no databases, which does not
+   * mean that none exist.
+   */
+  ClusterMetadata getCurrent();
+
+  /**
+   * Calls {@code listener} with the current state, and then with newer states in version order;
+   * versions may be skipped. A task that the listener queues on an event loop precedes any request
+   * that starts after the {@link #submit} of that state has completed.
+   */
+  void addListener(Consumer<ClusterMetadata> listener);
+
+  /**
+   * Returns a state that includes every command completed before this call, and makes {@link
+   * #getCurrent} at least as new. Fails with a 503 {@link DatabaseException} without a majority of
+   * the voters.
+   */
+  CompletableFuture<ClusterMetadata> readLatest();
+
+  /**
+   * Applies {@code command} at most once, and returns a state that includes it. On success every
+   * reachable node has that state; the wait for other nodes is bounded. Fails with a {@link
+   * DatabaseException}: a 4xx status means that nothing changed, and 503 that the outcome is
+   * unknown.
+   */
+  CompletableFuture<ClusterMetadata> submit(MetadataCommand command);
+}
