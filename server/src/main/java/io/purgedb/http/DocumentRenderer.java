@@ -1,0 +1,98 @@
+package io.purgedb.http;
+
+import io.purgedb.model.Document;
+import io.purgedb.model.Leaf;
+import io.purgedb.model.Revision;
+import java.util.List;
+
+/**
+ * Renders a leaf as a CouchDB document. The components select the optional members.
+ *
+ * @param maxHistoryLength bounds {@code _revisions} and {@code _revs_info}
+ */
+public record DocumentRenderer(
+    boolean includesRevisions,
+    boolean includesRevisionsInfo,
+    boolean includesConflicts,
+    boolean includesDeletedConflicts,
+    int maxHistoryLength) {
+  /** Renders no optional member. */
+  public static final DocumentRenderer PLAIN = new DocumentRenderer(false, false, false, false, 0);
+
+  /**
+   * Reads the parameters {@code revs}, {@code revs_info}, {@code conflicts}, {@code
+   * deleted_conflicts} and {@code meta}.
+   */
+  public static DocumentRenderer create(Request request) {
+    Parameters parameters = request.getParameters();
+    boolean includesMetadata = parameters.getBoolean("meta", false);
+    return new DocumentRenderer(
+        parameters.getBoolean("revs", false),
+        parameters.getBoolean("revs_info", includesMetadata),
+        parameters.getBoolean("conflicts", includesMetadata),
+        parameters.getBoolean("deleted_conflicts", includesMetadata),
+        request.getDatabase().revsLimit());
+  }
+
+  /** Returns whether {@link #render} needs the leaf's archive. */
+  public boolean needsFullHistory() {
+    return includesRevisions || includesRevisionsInfo;
+  }
+
+  /** Writes {@code leaf}, which belongs to {@code document}, as one JSON object. */
+  public void render(JsonWriter writer, Document document, Leaf leaf) {
+    writer.beginObject().writeName("_id").writeString(document.id());
+    writer.writeName("_rev").writeRevision(leaf.revision());
+    writer.writeMembers(leaf.content().body());
+    if (leaf.isDeleted()) {
+      writer.writeName("_deleted").writeBoolean(true);
+    }
+    if (includesRevisions) {
+      writeHistory(writer, leaf);
+    }
+    if (includesRevisionsInfo) {
+      writeHistoryInfo(writer, leaf);
+    }
+    if (includesConflicts) {
+      writeOtherLeaves(writer, "_conflicts", document, leaf, false);
+    }
+    if (includesDeletedConflicts) {
+      writeOtherLeaves(writer, "_deleted_conflicts", document, leaf, true);
+    }
+    writer.endObject();
+  }
+
+  private void writeHistory(JsonWriter writer, Leaf leaf) {
+    writer.writeName("_revisions").beginObject();
+    writer.writeName("start").writeNumber(leaf.revision().generation());
+    writer.writeName("ids").beginArray();
+    for (Revision revision : leaf.getPath(maxHistoryLength)) {
+      writer.writeString(revision.formatHash());
+    }
+    writer.endArray().endObject();
+  }
+
+  private void writeHistoryInfo(JsonWriter writer, Leaf leaf) {
+    writer.writeName("_revs_info").beginArray();
+    String status = leaf.isDeleted() ? "deleted" : "available";
+    for (Revision revision : leaf.getPath(maxHistoryLength)) {
+      writer.beginObject().writeName("rev").writeRevision(revision);
+      writer.writeName("status").writeString(status).endObject();
+      status = "missing";
+    }
+    writer.endArray();
+  }
+
+  private static void writeOtherLeaves(
+      JsonWriter writer, String name, Document document, Leaf leaf, boolean isDeleted) {
+    List<Revision> revisions =
+        document.leaves().stream()
+            .filter(other -> other.isDeleted() == isDeleted)
+            .map(Leaf::revision)
+            .filter(revision -> !revision.equals(leaf.revision()))
+            .toList();
+    if (!revisions.isEmpty()) {
+      writer.writeName(name).writeRevisions(revisions);
+    }
+  }
+}

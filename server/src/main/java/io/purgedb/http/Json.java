@@ -1,0 +1,29 @@
+package io.purgedb.http;
+
+import io.purgedb.model.DatabaseException;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Converts between bytes and object trees, for values that are not documents. */
+public final class Json {
+  private static final JsonMapper MAPPER =
+      JsonMapper.builder().enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS).build();
+
+  private Json() {}
+
+  /** Parses one JSON value, or throws a {@link DatabaseException} with status 400. */
+  public static JsonNode parse(byte[] bytes) {
+    try {
+      return MAPPER.readValue(bytes, JsonNode.class);
+    } catch (JacksonException exception) {
+      throw DatabaseException.createBadRequest("Invalid JSON: " + exception.getOriginalMessage());
+    }
+  }
+
+  /** Serializes maps, lists, records, strings, numbers, booleans and {@link JsonNode}s. */
+  public static byte[] serialize(Object value) {
+    return MAPPER.writeValueAsBytes(value);
+  }
+}

@@ -1,0 +1,205 @@
+package io.purgedb.http;
+
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Revision;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Writes JSON into a byte array and inserts the commas. Unlike a general-purpose generator, it
+ * copies stored UTF-8 ids and bodies without decoding them. It does not check the nesting. Not
+ * thread-safe.
+ */
+public final class JsonWriter {
+  private static final byte[] HEX_DIGITS = "0123456789abcdef".getBytes(StandardCharsets.US_ASCII);
+
+  private byte[] bytes;
+  private int size;
+  private boolean needsComma;
+
+  public JsonWriter() {
+    this(128);
+  }
+
+  public JsonWriter(int initialCapacityBytes) {
+    bytes = new byte[initialCapacityBytes];
+  }
+
+  public JsonWriter beginObject() {
+    return begin('{');
+  }
+
+  public JsonWriter endObject() {
+    return end('}');
+  }
+
+  public JsonWriter beginArray() {
+    return begin('[');
+  }
+
+  public JsonWriter endArray() {
+    return end(']');
+  }
+
+  public JsonWriter writeName(String name) {
+    writeString(name).append(':');
+    needsComma = false;
+    return this;
+  }
+
+  public JsonWriter writeString(String text) {
+    return writeString(text.getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Writes valid UTF-8, such as a document id, as a string. */
+  public JsonWriter writeString(byte[] utf8) {
+    begin('"');
+    int runStart = 0;
+    for (int index = 0; index < utf8.length; index++) {
+      byte next = utf8[index];
+      if (next == '"' || next == '\\' || (next >= 0 && next < ' ')) {
+        append(utf8, runStart, index);
+        runStart = index + 1;
+        append('\\');
+        if (next >= ' ') {
+          append(next);
+        } else {
+          append('u');
+          appendHex(next, 4);
+        }
+      }
+    }
+    append(utf8, runStart, utf8.length);
+    return end('"');
+  }
+
+  public JsonWriter writeRevision(Revision revision) {
+    begin('"').appendAscii(Integer.toString(revision.generation()));
+    append('-');
+    appendHex(revision.hashHigh(), 16);
+    appendHex(revision.hashLow(), 16);
+    return end('"');
+  }
+
+  public JsonWriter writeRevisions(List<Revision> revisions) {
+    beginArray();
+    revisions.forEach(this::writeRevision);
+    return endArray();
+  }
+
+  public JsonWriter writeNumber(long value) {
+    return writeLiteral(Long.toString(value));
+  }
+
+  public JsonWriter writeBoolean(boolean value) {
+    return writeLiteral(Boolean.toString(value));
+  }
+
+  public JsonWriter writeNull() {
+    return writeLiteral("null");
+  }
+
+  /** Writes a valid JSON value, such as the result of {@link Json#serialize}. */
+  public JsonWriter writeRawValue(byte[] json) {
+    return writeRaw(json, 0, json.length);
+  }
+
+  /** Writes the members of {@code object}, which has the form of a stored document body. */
+  public JsonWriter writeMembers(byte[] object) {
+    return object.length > 2 ? writeRaw(object, 1, object.length - 1) : this;
+  }
+
+  /** Writes the members {@code error} and {@code reason}. */
+  public JsonWriter writeErrorMembers(DatabaseException error) {
+    writeName("error").writeString(error.getError());
+    return writeName("reason").writeString(error.getReason());
+  }
+
+  /** Writes a line feed after a top-level value; no comma precedes the next value. */
+  public JsonWriter endLine() {
+    append('\n');
+    needsComma = false;
+    return this;
+  }
+
+  public int getSizeBytes() {
+    return size;
+  }
+
+  /** Removes and returns the bytes written so far. Later writes continue the same JSON text. */
+  public byte[] takeBytes() {
+    byte[] result = Arrays.copyOf(bytes, size);
+    size = 0;
+    return result;
+  }
+
+  /** Returns the internal array, whose first {@link #getSizeBytes} bytes are valid. */
+  byte[] getArray() {
+    return bytes;
+  }
+
+  private JsonWriter writeRaw(byte[] json, int start, int end) {
+    appendSeparator();
+    append(json, start, end);
+    needsComma = true;
+    return this;
+  }
+
+  private JsonWriter writeLiteral(String literal) {
+    appendSeparator();
+    appendAscii(literal);
+    needsComma = true;
+    return this;
+  }
+
+  private JsonWriter begin(char delimiter) {
+    appendSeparator();
+    append(delimiter);
+    needsComma = false;
+    return this;
+  }
+
+  private JsonWriter end(char delimiter) {
+    append(delimiter);
+    needsComma = true;
+    return this;
+  }
+
+  private void appendSeparator() {
+    if (needsComma) {
+      append(',');
+    }
+  }
+
+  private void appendHex(long value, int digitCount) {
+    reserve(digitCount);
+    for (int shift = digitCount * 4 - 4; shift >= 0; shift -= 4) {
+      bytes[size++] = HEX_DIGITS[(int) (value >>> shift) & 0xF];
+    }
+  }
+
+  private void appendAscii(String text) {
+    reserve(text.length());
+    for (int index = 0; index < text.length(); index++) {
+      bytes[size++] = (byte) text.charAt(index);
+    }
+  }
+
+  private void append(int value) {
+    reserve(1);
+    bytes[size++] = (byte) value;
+  }
+
+  private void append(byte[] source, int start, int end) {
+    reserve(end - start);
+    System.arraycopy(source, start, bytes, size, end - start);
+    size += end - start;
+  }
+
+  private void reserve(int byteCount) {
+    if (byteCount > bytes.length - size) {
+      bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, byteCount), bytes.length * 2));
+    }
+  }
+}

@@ -1,0 +1,121 @@
+package io.purgedb.http;
+
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.util.AsciiString;
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.model.DatabaseException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ScheduledExecutorService;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * An authorized request. Any thread may read it. An accessor throws a {@link DatabaseException}
+ * with a 4xx status for invalid input.
+ */
+public final class Request {
+  private static final byte[] NO_BYTES = {};
+
+  private final HttpRequest head;
+  private final List<String> segments;
+  private final Parameters parameters;
+  private final ScheduledExecutorService loop;
+
+  // The connection sets these before it calls the handler.
+  @Nullable DatabaseInfo database;
+  @Nullable BodySource bodySource;
+  byte[] body = NO_BYTES;
+
+  Request(HttpRequest head, ScheduledExecutorService loop) {
+    this.head = head;
+    this.segments = Uris.splitPath(head.uri());
+    this.parameters = new Parameters(Uris.splitQuery(head.uri()));
+    this.loop = loop;
+  }
+
+  public HttpMethod getMethod() {
+    return head.method();
+  }
+
+  /** Returns the decoded path segments; for {@code /{db}/_design/{name}}, index 2 is the name. */
+  public List<String> getSegments() {
+    return segments;
+  }
+
+  /** Returns the database of a route whose pattern starts with {@code /{db}}. */
+  public DatabaseInfo getDatabase() {
+    return Objects.requireNonNull(database, "the route's pattern does not start with /{db}");
+  }
+
+  public Parameters getParameters() {
+    return parameters;
+  }
+
+  public @Nullable String findHeader(CharSequence name) {
+    return head.headers().get(name);
+  }
+
+  /** Returns the event loop of the connection, for timers. */
+  public ScheduledExecutorService getLoop() {
+    return loop;
+  }
+
+  /** Returns the decompressed body, which is empty if the request has none. */
+  public byte[] getBody() {
+    return body;
+  }
+
+  /** Returns the body of a route that has {@link Route#streamsBody}. */
+  public BodySource getBodySource() {
+    return Objects.requireNonNull(bodySource, "the route does not stream its body");
+  }
+
+  /** Returns the body as a tree, after {@link #requireJsonContentType}. Not for documents. */
+  public JsonNode parseJsonObject() {
+    requireJsonContentType();
+    JsonNode value = Json.parse(body);
+    if (!value.isObject()) {
+      throw DatabaseException.createBadRequest("Request body must be a JSON object");
+    }
+    return value;
+  }
+
+  /** Raises status 415 unless the media type is {@code application/json}, in UTF-8. */
+  public void requireJsonContentType() {
+    String contentType = findHeader(HttpHeaderNames.CONTENT_TYPE);
+    if (Response.JSON_CONTENT_TYPE.equals(contentType)) {
+      return;
+    }
+    CharSequence mediaType = contentType != null ? HttpUtil.getMimeType(contentType) : null;
+    if (mediaType == null
+        || !AsciiString.contentEqualsIgnoreCase(
+            AsciiString.trim(mediaType), Response.JSON_CONTENT_TYPE)) {
+      throw new DatabaseException(415, "bad_content_type", "Content-Type must be application/json");
+    }
+    requireUtf8Charset();
+  }
+
+  /**
+   * Raises status 415 if the body has non-ASCII bytes and is declared in a charset other than
+   * UTF-8, because its text is then ambiguous.
+   */
+  public void requireUtf8Charset() {
+    String contentType = findHeader(HttpHeaderNames.CONTENT_TYPE);
+    if (contentType == null
+        || contentType.indexOf(';') < 0
+        || HttpUtil.getCharset(contentType.replace("\"", ""), StandardCharsets.UTF_8)
+            .equals(StandardCharsets.UTF_8)) {
+      return;
+    }
+    for (byte next : body) {
+      if (next < 0) {
+        throw new DatabaseException(415, "bad_content_type", "The charset must be UTF-8.");
+      }
+    }
+  }
+}

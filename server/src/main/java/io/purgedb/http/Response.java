@@ -1,0 +1,73 @@
+package io.purgedb.http;
+
+import io.purgedb.model.DatabaseException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The answer to one request. The server omits the body for HEAD. Not thread-safe. */
+public final class Response {
+  public static final String JSON_CONTENT_TYPE = "application/json";
+
+  private static final byte[] NO_BYTES = {};
+
+  final int status;
+  final String contentType;
+  final byte[] body;
+  final int bodySizeBytes;
+  final @Nullable BodySource source;
+
+  /** Alternating names and values. */
+  final List<String> headers = new ArrayList<>(0);
+
+  private Response(
+      int status, String contentType, byte[] body, int bodySizeBytes, @Nullable BodySource source) {
+    this.status = status;
+    this.contentType = contentType;
+    this.body = body;
+    this.bodySizeBytes = bodySizeBytes;
+    this.source = source;
+  }
+
+  public static Response create(int status, String contentType, byte[] body) {
+    return new Response(status, contentType, body, body.length, null);
+  }
+
+  /** Takes ownership of {@code writer}. */
+  public static Response createJson(int status, JsonWriter writer) {
+    writer.endLine();
+    return new Response(status, JSON_CONTENT_TYPE, writer.getArray(), writer.getSizeBytes(), null);
+  }
+
+  /** Serializes {@code value} with {@link Json#serialize}. */
+  public static Response serializeJson(int status, Object value) {
+    return createJson(status, new JsonWriter().writeRawValue(Json.serialize(value)));
+  }
+
+  /** Returns a response with the body <code>{"ok":true}</code>. */
+  public static Response createOk(int status) {
+    return serializeJson(status, Map.of("ok", true));
+  }
+
+  public static Response createError(DatabaseException error) {
+    return createJson(
+        error.getStatus(), new JsonWriter().beginObject().writeErrorMembers(error).endObject());
+  }
+
+  /**
+   * Returns a chunked response. The server reads from {@code source} on the connection's loop, and
+   * only once the socket has accepted the previous chunk. If the first read fails, the client gets
+   * that error response; a later failure closes the connection without the terminating chunk.
+   */
+  public static Response createStream(int status, String contentType, BodySource source) {
+    return new Response(status, contentType, NO_BYTES, 0, source);
+  }
+
+  /** Adds a header whose {@code value} has only printable ASCII characters. */
+  public Response addHeader(String name, String value) {
+    headers.add(name);
+    headers.add(value);
+    return this;
+  }
+}

@@ -1,0 +1,27 @@
+package io.purgedb.http;
+
+import io.netty.handler.codec.http.HttpMethod;
+
+/**
+ * One method on one path pattern.
+ *
+ * @param pattern segments that are literals or {@code {name}} variables, such as {@code
+ *     /{db}/_design/{name}}. If the first is {@code {db}}, the database must exist, and {@link
+ *     Request#getDatabase} returns it
+ * @param maxBodyBytes the limit of the request body, both before and after decompression
+ * @param streamsBody whether the handler starts before the body arrives, and reads it from {@link
+ *     Request#getBodySource}
+ */
+public record Route(
+    HttpMethod method,
+    String pattern,
+    Access access,
+    int maxBodyBytes,
+    boolean streamsBody,
+    Handler handler) {
+  public static final int DEFAULT_MAX_BODY_BYTES = 8 << 20;
+
+  boolean needsDatabase() {
+    return pattern.startsWith("/{db}");
+  }
+}

@@ -1,0 +1,90 @@
+package io.purgedb.http;
+
+import io.netty.handler.codec.http.HttpMethod;
+import io.purgedb.model.DatabaseException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The routes of a server, as a trie of path segments. A literal segment takes precedence over a
+ * variable, and a GET route also serves HEAD unless the path has its own HEAD route. Fill the table
+ * before the server starts; afterwards any thread may read it.
+ */
+public final class RouteTable {
+  private final PathNode root = new PathNode();
+  private final List<Route> routes = new ArrayList<>();
+
+  private static final class PathNode {
+    final Map<String, PathNode> literalChildren = new HashMap<>();
+    final Map<HttpMethod, Route> routes = new HashMap<>();
+    @Nullable PathNode variableChild;
+
+    PathNode getOrCreateChild(String segment) {
+      if (!segment.startsWith("{")) {
+        return literalChildren.computeIfAbsent(segment, _ -> new PathNode());
+      }
+      if (variableChild == null) {
+        variableChild = new PathNode();
+      }
+      return variableChild;
+    }
+  }
+
+  /** Adds a route whose body is buffered, up to {@link Route#DEFAULT_MAX_BODY_BYTES}. */
+  public void add(HttpMethod method, String pattern, Access access, Handler handler) {
+    add(new Route(method, pattern, access, Route.DEFAULT_MAX_BODY_BYTES, false, handler));
+  }
+
+  public void add(Route route) {
+    PathNode node = root;
+    for (String segment : Uris.splitPath(route.pattern())) {
+      node = node.getOrCreateChild(segment);
+    }
+    if (node.routes.putIfAbsent(route.method(), route) != null) {
+      throw new IllegalArgumentException(
+          "duplicate route " + route.method() + " " + route.pattern());
+    }
+    routes.add(route);
+  }
+
+  public List<Route> getRoutes() {
+    return List.copyOf(routes);
+  }
+
+  /** Returns the route, or throws a {@link DatabaseException} with status 404 or 405. */
+  Route find(HttpMethod method, List<String> segments) {
+    PathNode node = findNode(root, segments, 0);
+    if (node == null) {
+      throw DatabaseException.createNotFound("No endpoint has this path.");
+    }
+    Route route = node.routes.get(method);
+    if (route == null && method.equals(HttpMethod.HEAD)) {
+      route = node.routes.get(HttpMethod.GET);
+    }
+    if (route == null) {
+      TreeSet<String> names = new TreeSet<>();
+      node.routes.keySet().forEach(allowed -> names.add(allowed.name()));
+      if (names.contains("GET")) {
+        names.add("HEAD");
+      }
+      throw new DatabaseException(
+          405, "method_not_allowed", "Only " + String.join(",", names) + " allowed");
+    }
+    return route;
+  }
+
+  private static @Nullable PathNode findNode(PathNode node, List<String> segments, int index) {
+    if (index == segments.size()) {
+      return node.routes.isEmpty() ? null : node;
+    }
+    PathNode literalChild = node.literalChildren.get(segments.get(index));
+    PathNode match = literalChild != null ? findNode(literalChild, segments, index + 1) : null;
+    return match != null || node.variableChild == null
+        ? match
+        : findNode(node.variableChild, segments, index + 1);
+  }
+}
