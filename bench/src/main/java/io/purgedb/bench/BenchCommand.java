@@ -1,0 +1,84 @@
+package io.purgedb.bench;
+
+import io.netty.util.ResourceLeakDetector;
+import io.purgedb.bench.couchdb.CouchDbDriver;
+import io.purgedb.bench.data.DocumentGenerator;
+import io.purgedb.bench.data.KeySpace;
+import io.purgedb.bench.driver.Driver;
+import io.purgedb.bench.report.Report;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The entry point of {@code purgedb bench}. */
+@Command(
+    name = "purgedb bench",
+    description = "Runs the main workload against CouchDB-compatible URLs and checks every answer.",
+    sortOptions = false,
+    abbreviateSynopsis = true,
+    usageHelpWidth = 100,
+    exitCodeOnExecutionException = BenchCommand.EXIT_INCOMPLETE,
+    footer = "%nExit status: 0 success, 1 wrong answer, 2 invalid option, 3 incomplete run.")
+public final class BenchCommand implements Callable<Integer> {
+  static final int EXIT_WRONG_ANSWER = 1;
+  static final int EXIT_INCOMPLETE = 3;
+
+  @Mixin private final BenchOptions options = new BenchOptions();
+
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      description = "Print this text.")
+  boolean isHelpRequested;
+
+  @SuppressWarnings("NullAway.Init") // Injected by picocli.
+  @Spec
+  private CommandSpec spec;
+
+  public static void main(String[] arguments) {
+    ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
+    System.exit(createCommandLine().execute(arguments));
+  }
+
+  static CommandLine createCommandLine() {
+    return new CommandLine(new BenchCommand()).setCaseInsensitiveEnumValuesAllowed(true);
+  }
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    KeySpace keySpace = new KeySpace(options.partition, options.meanBodyBytes);
+    DocumentGenerator generator = new DocumentGenerator(keySpace);
+    Driver driver;
+    try {
+      options.validate();
+      driver =
+          new CouchDbDriver(options.urls, options.database, readCredentials(), keySpace, generator);
+    } catch (IllegalArgumentException exception) {
+      throw new CommandLine.ParameterException(
+          spec.commandLine(), exception.getMessage(), exception);
+    }
+    PrintWriter output = spec.commandLine().getOut();
+    Report report = new Benchmark(options, driver, keySpace, generator, output).runPhases();
+    report.printText(output);
+    if (options.jsonFile != null) {
+      report.writeJson(options.jsonFile);
+    }
+    if (report.wrongAnswers() > 0) {
+      return EXIT_WRONG_ANSWER;
+    }
+    return report.error() == null ? 0 : EXIT_INCOMPLETE;
+  }
+
+  private static @Nullable String readCredentials() {
+    String user = System.getenv("PURGEDB_ADMIN_USER");
+    String password = System.getenv("PURGEDB_ADMIN_PASSWORD");
+    return user == null || password == null ? null : user + ":" + password;
+  }
+}

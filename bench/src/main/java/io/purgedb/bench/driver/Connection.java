@@ -1,0 +1,21 @@
+package io.purgedb.bench.driver;
+
+/** A connection that carries one request at a time. */
+public interface Connection {
+  /** Sends a request. The listener then receives {@code onResponse} or {@code onClosed}. */
+  void send(Request request);
+
+  /** Closes the connection; the listener receives {@code reason}. */
+  void close(String reason);
+
+  /** Receives the events of one connection, never from within {@link #send}. */
+  interface Listener {
+    /** The connection accepts a request: it was established, or has delivered a response. */
+    void onReady();
+
+    void onResponse(Response response);
+
+    /** The last event: the connection was closed or could not be established. */
+    void onClosed(String reason);
+  }
+}

@@ -1,0 +1,21 @@
+package io.purgedb.bench.driver;
+
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.util.List;
+
+/** One database, reachable through one or more endpoints. */
+public interface Driver {
+  /** Returns a name without credentials for each endpoint, in index order. */
+  List<String> getEndpointNames();
+
+  /**
+   * Creates the database and, if {@code withTextIndex}, its full-text index, unless they exist.
+   * Blocks until every reachable endpoint serves them.
+   */
+  void prepareDatabase(int shardCount, boolean withTextIndex)
+      throws IOException, InterruptedException;
+
+  /** Starts to connect. {@code eventLoop} is an epoll loop, and runs every listener call. */
+  Connection openConnection(int endpointIndex, EventLoop eventLoop, Connection.Listener listener);
+}

@@ -1,0 +1,150 @@
+package io.purgedb.bench.engine;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.channel.EventLoop;
+import io.purgedb.bench.check.Operation;
+import io.purgedb.bench.driver.Connection;
+import io.purgedb.bench.driver.Driver;
+import io.purgedb.bench.driver.Response;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One event loop's connections to all endpoints. Requests rotate over the endpoints that have an
+ * idle connection. A connection is unused for a delay after a failure, and reopened after it
+ * closes, so an unavailable endpoint is skipped and retried.
+ */
+final class ConnectionPool {
+  private static final long FAILURE_DELAY_MILLIS = 250;
+
+  /** The user of the pool. */
+  interface Listener {
+    void onConnectionIdle();
+
+    void onResponse(Operation operation, int endpointIndex, Response response, long scheduledNanos);
+  }
+
+  private final Driver driver;
+  private final EventLoop eventLoop;
+  private final Listener listener;
+  private final List<PooledConnection> connections = new ArrayList<>();
+  private final List<Deque<PooledConnection>> idleByEndpoint = new ArrayList<>();
+  private int idleCount;
+  private int nextEndpointIndex;
+
+  ConnectionPool(Driver driver, EventLoop eventLoop, Listener listener) {
+    this.driver = driver;
+    this.eventLoop = eventLoop;
+    this.listener = listener;
+  }
+
+  void openConnections(int countPerEndpoint) {
+    int endpointCount = driver.getEndpointNames().size();
+    for (int endpointIndex = 0; endpointIndex < endpointCount; endpointIndex++) {
+      idleByEndpoint.add(new ArrayDeque<>());
+      for (int count = 0; count < countPerEndpoint; count++) {
+        connections.add(new PooledConnection(endpointIndex));
+      }
+    }
+    connections.forEach(PooledConnection::open);
+  }
+
+  boolean hasIdleConnection() {
+    return idleCount > 0;
+  }
+
+  /** Requires {@link #hasIdleConnection}. */
+  void send(Operation operation, long scheduledNanos, long nowNanos) {
+    PooledConnection connection = null;
+    while (connection == null) {
+      connection = idleByEndpoint.get(nextEndpointIndex).pollLast();
+      nextEndpointIndex = (nextEndpointIndex + 1) % idleByEndpoint.size();
+    }
+    idleCount--;
+    connection.operation = operation;
+    connection.scheduledNanos = scheduledNanos;
+    connection.sentNanos = nowNanos;
+    Objects.requireNonNull(connection.delegate).send(operation.request());
+  }
+
+  void closeTimedOutConnections(Duration requestTimeout) {
+    long nowNanos = System.nanoTime();
+    for (PooledConnection connection : connections) {
+      if (connection.operation != null
+          && nowNanos - connection.sentNanos > requestTimeout.toNanos()) {
+        Objects.requireNonNull(connection.delegate).close("timeout");
+      }
+    }
+  }
+
+  private final class PooledConnection implements Connection.Listener {
+    private final int endpointIndex;
+    private @Nullable Connection delegate;
+    private @Nullable Operation operation;
+    private long scheduledNanos;
+    private long sentNanos;
+    private boolean hasFailed;
+
+    /** Incremented on close, which invalidates a delayed return to the idle list. */
+    private int closeCount;
+
+    PooledConnection(int endpointIndex) {
+      this.endpointIndex = endpointIndex;
+    }
+
+    void open() {
+      if (!eventLoop.isShuttingDown()) {
+        delegate = driver.openConnection(endpointIndex, eventLoop, this);
+      }
+    }
+
+    @Override
+    public void onReady() {
+      if (!hasFailed) {
+        markIdle(closeCount);
+        return;
+      }
+      hasFailed = false;
+      int expectedCloseCount = closeCount;
+      eventLoop.schedule(() -> markIdle(expectedCloseCount), FAILURE_DELAY_MILLIS, MILLISECONDS);
+    }
+
+    private void markIdle(int expectedCloseCount) {
+      if (closeCount == expectedCloseCount) {
+        idleByEndpoint.get(endpointIndex).addLast(this);
+        idleCount++;
+        listener.onConnectionIdle();
+      }
+    }
+
+    @Override
+    public void onResponse(Response response) {
+      Operation completed = Objects.requireNonNull(operation);
+      operation = null;
+      hasFailed = response instanceof Response.Failed;
+      listener.onResponse(completed, endpointIndex, response, scheduledNanos);
+    }
+
+    @Override
+    public void onClosed(String reason) {
+      if (eventLoop.isShuttingDown()) {
+        return;
+      }
+      closeCount++;
+      if (idleByEndpoint.get(endpointIndex).remove(this)) {
+        idleCount--;
+      }
+      if (operation != null) {
+        onResponse(new Response.Failed(reason));
+      }
+      hasFailed = false;
+      eventLoop.schedule(this::open, FAILURE_DELAY_MILLIS, MILLISECONDS);
+    }
+  }
+}

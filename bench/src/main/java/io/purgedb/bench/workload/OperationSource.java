@@ -1,0 +1,11 @@
+package io.purgedb.bench.workload;
+
+import io.purgedb.bench.check.Operation;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** The operations of one phase. */
+public interface OperationSource {
+  /** Returns the next operation, or null once the phase has no more. */
+  @Nullable Operation createOperation(RandomGenerator random, long nowNanos);
+}

@@ -1,0 +1,178 @@
+package io.purgedb.bench.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.purgedb.bench.data.DocumentGenerator;
+import io.purgedb.bench.data.DocumentId;
+import io.purgedb.bench.data.KeySpace;
+import io.purgedb.bench.data.Revision;
+import io.purgedb.bench.driver.DocumentRevision;
+import io.purgedb.bench.driver.Request;
+import io.purgedb.bench.driver.Response;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Each test starts with the first revision of one document saved. */
+class OperationsTest implements Operation.Context {
+  private static final DocumentId ID = new DocumentId(0, 0);
+  private static final Revision FIRST = new Revision(1, 1, 1);
+  private static final Revision SECOND = new Revision(2, 2, 2);
+  private static final List<DocumentRevision> FIRST_ROW = List.of(new DocumentRevision(ID, FIRST));
+  private static final Response FAILED = new Response.Failed("HTTP 503");
+  private static final Response CONFLICT = new Response.Written(List.of(new Response.Conflict()));
+  private static final Response PURGED = new Response.Purged(FIRST_ROW, List.of());
+
+  private final KeySpace keySpace = new KeySpace(0, 1500);
+  private final DocumentGenerator generator = new DocumentGenerator(keySpace);
+  private final ExpectedState state = new ExpectedState();
+  private final ReadOperations reads = new ReadOperations(state, keySpace, generator);
+  private final WriteOperations writes = new WriteOperations(state, reads);
+  private final Queue<Operation> retries = new ArrayDeque<>();
+  private final List<String> wrongAnswers = new ArrayList<>();
+
+  @BeforeEach
+  void saveFirstRevision() {
+    complete(writes.createWrite(List.of(state.claimCreate())), createSaved(FIRST));
+  }
+
+  @Test
+  void acceptsOldRevisionOnlyFromReadThatOverlapsUpdate() {
+    Operation overlappingRead = reads.createRead(ID);
+    complete(startUpdate(), createSaved(SECOND));
+    complete(overlappingRead, createFound(FIRST));
+    assertThat(wrongAnswers).isEmpty();
+
+    complete(reads.createRead(ID), createFound(FIRST));
+    assertOneWrongAnswer("stale revision");
+  }
+
+  @Test
+  void rejectsReadThatGoesBackDuringUnresolvedUpdate() {
+    complete(startUpdate(), FAILED);
+    complete(reads.createRead(ID), createFound(FIRST));
+    complete(reads.createRead(ID), createFound(SECOND));
+    assertThat(wrongAnswers).isEmpty();
+
+    complete(reads.createRead(ID), createFound(FIRST));
+    assertOneWrongAnswer("stale revision");
+  }
+
+  @Test
+  void rejectsRevisionThatWasNeverSent() {
+    complete(reads.createRead(ID), createFound(SECOND));
+    assertOneWrongAnswer("never written");
+  }
+
+  @Test
+  void rejectsDifferentHash() {
+    complete(reads.createRead(ID), createFound(new Revision(1, 9, 9)));
+    assertOneWrongAnswer("differs from confirmed revision");
+  }
+
+  @Test
+  void rejectsLostDocument() {
+    complete(reads.createRead(ID), new Response.Missing());
+    assertOneWrongAnswer("missing");
+  }
+
+  @Test
+  void rejectsConflictOnFirstAttempt() {
+    complete(startUpdate(), CONFLICT);
+    assertOneWrongAnswer("Conflict");
+  }
+
+  @Test
+  void resolvesUnknownUpdateByRetryAndRead() {
+    complete(startUpdate(), FAILED);
+    complete(retries.remove(), CONFLICT);
+    assertThat(state.claimUpdate(0)).isNull();
+    complete(retries.remove(), createFound(SECOND));
+
+    assertThat(wrongAnswers).isEmpty();
+    assertThat(retries).isEmpty();
+    assertThat(state.claimPurge(0)).isNull();
+    assertThat(state.claimUpdate(0)).isEqualTo(new Request.Edit(ID, SECOND));
+  }
+
+  @Test
+  void acceptsEitherStateUntilPurgeIsSaved() {
+    complete(startPurge(), FAILED);
+    complete(reads.createRead(ID), createFound(FIRST));
+    complete(reads.createRead(ID), new Response.Missing());
+    complete(retries.remove(), PURGED);
+    assertThat(wrongAnswers).isEmpty();
+
+    complete(reads.createRead(ID), createFound(FIRST));
+    assertOneWrongAnswer("purged revision");
+  }
+
+  @Test
+  void rejectsPurgedHit() {
+    complete(startPurge(), PURGED);
+    complete(reads.createUniqueQuery(ID), new Response.Hits(FIRST_ROW, 1, 1));
+    assertOneWrongAnswer("purged revision");
+  }
+
+  @Test
+  void rejectsHitThatLacksTheWord() {
+    complete(reads.createWordQuery(List.of("absent")), new Response.Hits(FIRST_ROW, 1, 1));
+    assertOneWrongAnswer("lacks the word");
+  }
+
+  @Test
+  void acceptsPurgedChangeRowOnlyFromRequestThatOverlapsPurge() {
+    Operation overlappingRead = reads.createChangesRead(null, _ -> {});
+    complete(startPurge(), PURGED);
+    complete(overlappingRead, new Response.Changes(FIRST_ROW, "1"));
+    assertThat(wrongAnswers).isEmpty();
+
+    int purgeMillis = state.getNowMillis();
+    while (state.getNowMillis() == purgeMillis) {
+      Thread.onSpinWait();
+    }
+    complete(reads.createChangesRead(null, _ -> {}), new Response.Changes(FIRST_ROW, "1"));
+    assertOneWrongAnswer("purged revision");
+  }
+
+  private Operation startUpdate() {
+    return writes.createWrite(List.of(state.claimUpdate(0)));
+  }
+
+  private Operation startPurge() {
+    return writes.createPurge(List.of(state.claimPurge(0)));
+  }
+
+  private void complete(Operation operation, Response response) {
+    operation.completion().complete(response, this);
+  }
+
+  private void assertOneWrongAnswer(String expectedText) {
+    assertThat(wrongAnswers).singleElement().asString().contains(expectedText);
+  }
+
+  private static Response createSaved(Revision revision) {
+    return new Response.Written(List.of(new Response.Saved(revision)));
+  }
+
+  private Response createFound(Revision revision) {
+    ByteBuf body = Unpooled.buffer();
+    generator.writeBody(body, ID, revision.generation());
+    return new Response.Found(revision, body);
+  }
+
+  @Override
+  public void scheduleRetry(Operation operation) {
+    retries.add(operation);
+  }
+
+  @Override
+  public void reportWrongAnswer(String description) {
+    wrongAnswers.add(description);
+  }
+}
