@@ -1,0 +1,197 @@
+package io.purgedb.cluster;
+
+import static io.purgedb.cluster.raft.Codecs.readNullable;
+import static io.purgedb.cluster.raft.Codecs.writeNullable;
+import static io.purgedb.model.Encoding.readBytes;
+import static io.purgedb.model.Encoding.readList;
+import static io.purgedb.model.Encoding.readString;
+import static io.purgedb.model.Encoding.readVarInt;
+import static io.purgedb.model.Encoding.writeBytes;
+import static io.purgedb.model.Encoding.writeList;
+import static io.purgedb.model.Encoding.writeString;
+import static io.purgedb.model.Encoding.writeVarLong;
+
+import io.netty.buffer.ByteBuf;
+import io.purgedb.cluster.MetadataCommand.CreateDatabase;
+import io.purgedb.cluster.MetadataCommand.DeleteDatabase;
+import io.purgedb.cluster.MetadataCommand.SetClusterProperty;
+import io.purgedb.cluster.MetadataCommand.SetDatabaseProperty;
+import io.purgedb.cluster.MetadataCommand.SetIndexes;
+import io.purgedb.cluster.MetadataCommand.SetRevsLimit;
+import io.purgedb.model.Encoding;
+import io.purgedb.transport.Codec;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/**
+ * The binary forms of the metadata records: their components in declaration order, as {@link
+ * Encoding} defines them. Maps are lists in key order, and a command starts with a type byte.
+ */
+final class MetadataCodec {
+  static final Codec<ClusterMetadata> STATE =
+      new Codec<>(MetadataCodec::writeState, MetadataCodec::readState);
+
+  private static final int CREATE_DATABASE = 0;
+  private static final int DELETE_DATABASE = 1;
+  private static final int SET_REVS_LIMIT = 2;
+  private static final int SET_DATABASE_PROPERTY = 3;
+  private static final int SET_CLUSTER_PROPERTY = 4;
+  private static final int SET_INDEXES = 5;
+
+  private MetadataCodec() {}
+
+  static void writeState(ByteBuf buffer, ClusterMetadata state) {
+    writeString(buffer.writeLong(state.version()), state.clusterId());
+    writeList(buffer, state.nodes().values(), MetadataCodec::writeNode);
+    writeList(buffer, state.databases().values(), MetadataCodec::writeDatabase);
+    writeProperties(buffer, state.properties());
+  }
+
+  static ClusterMetadata readState(ByteBuf buffer) {
+    return new ClusterMetadata(
+        buffer.readLong(),
+        readString(buffer),
+        createMap(readList(buffer, MetadataCodec::readNode), NodeInfo::id),
+        createMap(readList(buffer, MetadataCodec::readDatabase), DatabaseInfo::name),
+        readProperties(buffer));
+  }
+
+  static void writeCommand(ByteBuf buffer, MetadataCommand command) {
+    switch (command) {
+      case CreateDatabase(String name, int shardCount) -> {
+        writeString(buffer.writeByte(CREATE_DATABASE), name);
+        buffer.writeInt(shardCount);
+      }
+      case DeleteDatabase(String name) -> writeString(buffer.writeByte(DELETE_DATABASE), name);
+      case SetRevsLimit(long databaseId, int revsLimit) ->
+          buffer.writeByte(SET_REVS_LIMIT).writeLong(databaseId).writeInt(revsLimit);
+      case SetDatabaseProperty set -> {
+        writeString(
+            buffer.writeByte(SET_DATABASE_PROPERTY).writeLong(set.databaseId()), set.name());
+        writeNullable(buffer, set.value(), Encoding::writeString);
+      }
+      case SetClusterProperty set -> {
+        writeString(buffer.writeByte(SET_CLUSTER_PROPERTY), set.name());
+        writeNullable(buffer, set.expectedValue(), Encoding::writeString);
+        writeNullable(buffer, set.value(), Encoding::writeString);
+      }
+      case SetIndexes set -> {
+        buffer.writeByte(SET_INDEXES).writeLong(set.databaseId());
+        writeString(buffer, set.designDocumentId());
+        writeList(buffer, set.indexes(), MetadataCodec::writeIndex);
+        buffer.writeLong(set.readVersion());
+      }
+    }
+  }
+
+  static MetadataCommand readCommand(ByteBuf buffer) {
+    int type = buffer.readByte();
+    return switch (type) {
+      case CREATE_DATABASE -> new CreateDatabase(readString(buffer), buffer.readInt());
+      case DELETE_DATABASE -> new DeleteDatabase(readString(buffer));
+      case SET_REVS_LIMIT -> new SetRevsLimit(buffer.readLong(), buffer.readInt());
+      case SET_DATABASE_PROPERTY ->
+          new SetDatabaseProperty(
+              buffer.readLong(), readString(buffer), readNullable(buffer, Encoding::readString));
+      case SET_CLUSTER_PROPERTY ->
+          new SetClusterProperty(
+              readString(buffer),
+              readNullable(buffer, Encoding::readString),
+              readNullable(buffer, Encoding::readString));
+      case SET_INDEXES ->
+          new SetIndexes(
+              buffer.readLong(),
+              readString(buffer),
+              readImmutableList(buffer, MetadataCodec::readIndex),
+              buffer.readLong());
+      default -> throw new IllegalArgumentException("unknown metadata command type " + type);
+    };
+  }
+
+  private static void writeNode(ByteBuf buffer, NodeInfo node) {
+    writeString(buffer.writeInt(node.id()), node.zone());
+    writeString(buffer, node.host());
+    buffer.writeInt(node.port()).writeBoolean(node.isVoter());
+  }
+
+  private static NodeInfo readNode(ByteBuf buffer) {
+    return new NodeInfo(
+        buffer.readInt(),
+        readString(buffer),
+        readString(buffer),
+        buffer.readInt(),
+        buffer.readBoolean());
+  }
+
+  private static void writeDatabase(ByteBuf buffer, DatabaseInfo database) {
+    writeString(buffer.writeLong(database.id()), database.name());
+    writeBytes(buffer, database.hashKey());
+    writeList(
+        buffer,
+        database.placement(),
+        (_, copies) -> writeList(buffer, copies, (_, nodeId) -> writeVarLong(buffer, nodeId)));
+    buffer.writeInt(database.revsLimit());
+    writeList(buffer, database.indexes(), MetadataCodec::writeIndex);
+    writeProperties(buffer, database.properties());
+  }
+
+  private static DatabaseInfo readDatabase(ByteBuf buffer) {
+    return new DatabaseInfo(
+        buffer.readLong(),
+        readString(buffer),
+        readBytes(buffer),
+        readImmutableList(buffer, _ -> readImmutableList(buffer, _ -> readVarInt(buffer))),
+        buffer.readInt(),
+        readImmutableList(buffer, MetadataCodec::readIndex),
+        readProperties(buffer));
+  }
+
+  private static void writeIndex(ByteBuf buffer, IndexDefinition index) {
+    writeString(buffer.writeLong(index.id()), index.designDocumentId());
+    writeString(buffer, index.name());
+    writeString(buffer, index.type().name());
+    writeList(buffer, index.fields(), Encoding::writeString);
+  }
+
+  private static IndexDefinition readIndex(ByteBuf buffer) {
+    return new IndexDefinition(
+        buffer.readLong(),
+        readString(buffer),
+        readString(buffer),
+        IndexDefinition.Type.valueOf(readString(buffer)),
+        readImmutableList(buffer, Encoding::readString));
+  }
+
+  private static void writeProperties(ByteBuf buffer, Map<String, String> properties) {
+    writeList(
+        buffer,
+        new TreeMap<>(properties).entrySet(),
+        (_, entry) -> {
+          writeString(buffer, entry.getKey());
+          writeString(buffer, entry.getValue());
+        });
+  }
+
+  private static Map<String, String> readProperties(ByteBuf buffer) {
+    SortedMap<String, String> properties = new TreeMap<>();
+    for (int count = readVarInt(buffer); count > 0; count--) {
+      properties.put(readString(buffer), readString(buffer));
+    }
+    return Collections.unmodifiableSortedMap(properties);
+  }
+
+  private static <T> List<T> readImmutableList(ByteBuf buffer, Function<ByteBuf, T> reader) {
+    return List.copyOf(readList(buffer, reader));
+  }
+
+  private static <K extends Comparable<K>, V> SortedMap<K, V> createMap(
+      List<V> values, Function<V, K> getKey) {
+    SortedMap<K, V> map = new TreeMap<>();
+    values.forEach(value -> map.put(getKey.apply(value), value));
+    return Collections.unmodifiableSortedMap(map);
+  }
+}

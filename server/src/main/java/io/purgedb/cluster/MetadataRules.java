@@ -1,0 +1,245 @@
+package io.purgedb.cluster;
+
+import io.purgedb.cluster.MetadataCommand.CreateDatabase;
+import io.purgedb.cluster.MetadataCommand.DeleteDatabase;
+import io.purgedb.cluster.MetadataCommand.SetClusterProperty;
+import io.purgedb.cluster.MetadataCommand.SetDatabaseProperty;
+import io.purgedb.cluster.MetadataCommand.SetIndexes;
+import io.purgedb.cluster.MetadataCommand.SetRevsLimit;
+import io.purgedb.cluster.raft.Codecs;
+import io.purgedb.model.DatabaseException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The effect of each {@link MetadataCommand}. Every voter evaluates these functions, so they are
+ * pure, and a changed result needs a new operation type in the Raft log.
+ */
+final class MetadataRules {
+  static final int HASH_KEY_BYTES = 16;
+  static final int MAX_SHARD_COUNT = 1024;
+  static final int MAX_COMMAND_BYTES = 64 << 10;
+  static final int MAX_STATE_BYTES = 8 << 20;
+  private static final int DEFAULT_REVS_LIMIT = 1000;
+  private static final int MAX_NAME_LENGTH = 238;
+
+  /** An index id is the version that created it times this limit, plus its index in the command. */
+  private static final int MAX_INDEX_COUNT = 1000;
+
+  /** The database property that holds the version of the last {@link SetIndexes}. */
+  private static final String INDEXES_VERSION = "_indexes_version";
+
+  private static final Pattern DATABASE_NAME =
+      Pattern.compile("[a-z][a-z0-9_$()+/-]*|_users|_replicator|_global_changes");
+
+  private MetadataRules() {}
+
+  /** Returns a state without databases. */
+  static ClusterMetadata createEmpty(long version, String clusterId, Collection<NodeInfo> nodes) {
+    SortedMap<Integer, NodeInfo> nodesById = new TreeMap<>();
+    nodes.forEach(node -> nodesById.put(node.id(), node));
+    return new ClusterMetadata(
+        version,
+        clusterId,
+        Collections.unmodifiableSortedMap(nodesById),
+        Collections.emptySortedMap(),
+        Map.of());
+  }
+
+  /**
+   * Returns the next version of {@code state}, or throws a {@link DatabaseException}.
+   *
+   * @param hashKey the key of the database that {@code command} may create
+   */
+  static ClusterMetadata apply(ClusterMetadata state, MetadataCommand command, byte[] hashKey) {
+    checkSize(
+        "change", Codecs.encode(MetadataCodec::writeCommand, command).length, MAX_COMMAND_BYTES);
+    ClusterMetadata next = computeNext(state, command, hashKey);
+    if (!(command instanceof DeleteDatabase)) {
+      checkSize("state", Codecs.encode(MetadataCodec::writeState, next).length, MAX_STATE_BYTES);
+    }
+    return next;
+  }
+
+  /** Returns the next version of {@code state} with the same content. */
+  static ClusterMetadata incrementVersion(ClusterMetadata state) {
+    return createNext(state, state.databases(), state.properties());
+  }
+
+  private static ClusterMetadata computeNext(
+      ClusterMetadata state, MetadataCommand command, byte[] hashKey) {
+    return switch (command) {
+      case CreateDatabase create -> createDatabase(state, create, hashKey);
+      case DeleteDatabase(String name) -> {
+        if (!state.databases().containsKey(name)) {
+          throw createNoDatabaseError();
+        }
+        yield createNext(state, replaceEntry(state.databases(), name, null), state.properties());
+      }
+      case SetRevsLimit(long databaseId, int revsLimit) -> {
+        DatabaseInfo database = getDatabase(state, databaseId);
+        checkRange("revs_limit", revsLimit, 1, Integer.MAX_VALUE);
+        yield updateDatabase(state, database, revsLimit, database.indexes(), database.properties());
+      }
+      case SetDatabaseProperty set -> {
+        DatabaseInfo database = getDatabase(state, set.databaseId());
+        if (set.name().equals(INDEXES_VERSION)) {
+          throw DatabaseException.createBadRequest(INDEXES_VERSION + " is a reserved property.");
+        }
+        Map<String, String> properties =
+            replaceEntry(database.properties(), set.name(), set.value());
+        yield updateDatabase(state, database, database.revsLimit(), database.indexes(), properties);
+      }
+      case SetClusterProperty set -> {
+        if (!Objects.equals(state.properties().get(set.name()), set.expectedValue())) {
+          throw DatabaseException.createConflict();
+        }
+        yield createNext(
+            state, state.databases(), replaceEntry(state.properties(), set.name(), set.value()));
+      }
+      case SetIndexes set -> setIndexes(state, set);
+    };
+  }
+
+  private static ClusterMetadata createDatabase(
+      ClusterMetadata state, CreateDatabase command, byte[] hashKey) {
+    String name = command.name();
+    if (name.length() > MAX_NAME_LENGTH || !DATABASE_NAME.matcher(name).matches()) {
+      throw new DatabaseException(
+          400,
+          "illegal_database_name",
+          "A database name starts with a lowercase letter (a-z), continues with lowercase letters,"
+              + " digits or the characters _ $ ( ) + - /, and has at most "
+              + MAX_NAME_LENGTH
+              + " characters.");
+    }
+    checkRange("q", command.shardCount(), 1, MAX_SHARD_COUNT);
+    if (state.databases().containsKey(name)) {
+      throw new DatabaseException(
+          412, "file_exists", "The database could not be created, the file already exists.");
+    }
+    List<List<Integer>> placement =
+        Placement.placeShards(
+            state.nodes().values(), state.databases().values(), command.shardCount());
+    return putDatabase(
+        state,
+        new DatabaseInfo(
+            state.version() + 1,
+            name,
+            hashKey,
+            placement,
+            DEFAULT_REVS_LIMIT,
+            List.of(),
+            Map.of()));
+  }
+
+  private static ClusterMetadata setIndexes(ClusterMetadata state, SetIndexes command) {
+    DatabaseInfo database = getDatabase(state, command.databaseId());
+    if (Long.parseLong(database.properties().getOrDefault(INDEXES_VERSION, "0"))
+        > command.readVersion()) {
+      throw DatabaseException.createConflict();
+    }
+    checkRange("The number of indexes", command.indexes().size(), 0, MAX_INDEX_COUNT);
+    if (command.indexes().stream().map(index -> index.type() + index.name()).distinct().count()
+        < command.indexes().size()) {
+      throw DatabaseException.createBadRequest("Two indexes have the same type and name.");
+    }
+    long version = state.version() + 1;
+    String owner = command.designDocumentId();
+    List<IndexDefinition> indexes = new ArrayList<>(database.indexes());
+    indexes.removeIf(index -> index.designDocumentId().equals(owner));
+    long nextId = version * MAX_INDEX_COUNT;
+    for (IndexDefinition requested : command.indexes()) {
+      indexes.add(
+          database.indexes().stream()
+              .filter(existing -> existing.equals(copyIndex(requested, existing.id(), owner)))
+              .findFirst()
+              .orElse(copyIndex(requested, nextId++, owner)));
+    }
+    Map<String, String> properties =
+        replaceEntry(database.properties(), INDEXES_VERSION, Long.toString(version));
+    return updateDatabase(state, database, database.revsLimit(), List.copyOf(indexes), properties);
+  }
+
+  private static IndexDefinition copyIndex(IndexDefinition index, long id, String owner) {
+    return new IndexDefinition(id, owner, index.name(), index.type(), List.copyOf(index.fields()));
+  }
+
+  private static DatabaseInfo getDatabase(ClusterMetadata state, long databaseId) {
+    return state.databases().values().stream()
+        .filter(database -> database.id() == databaseId)
+        .findFirst()
+        .orElseThrow(MetadataRules::createNoDatabaseError);
+  }
+
+  private static ClusterMetadata updateDatabase(
+      ClusterMetadata state,
+      DatabaseInfo database,
+      int revsLimit,
+      List<IndexDefinition> indexes,
+      Map<String, String> properties) {
+    return putDatabase(
+        state,
+        new DatabaseInfo(
+            database.id(),
+            database.name(),
+            database.hashKey(),
+            database.placement(),
+            revsLimit,
+            indexes,
+            properties));
+  }
+
+  private static ClusterMetadata putDatabase(ClusterMetadata state, DatabaseInfo database) {
+    return createNext(
+        state, replaceEntry(state.databases(), database.name(), database), state.properties());
+  }
+
+  private static ClusterMetadata createNext(
+      ClusterMetadata state,
+      SortedMap<String, DatabaseInfo> databases,
+      Map<String, String> properties) {
+    return new ClusterMetadata(
+        state.version() + 1, state.clusterId(), state.nodes(), databases, properties);
+  }
+
+  private static <V> SortedMap<String, V> replaceEntry(
+      Map<String, V> map, String key, @Nullable V value) {
+    SortedMap<String, V> copy = new TreeMap<>(map);
+    if (value == null) {
+      copy.remove(key);
+    } else {
+      copy.put(key, value);
+    }
+    return Collections.unmodifiableSortedMap(copy);
+  }
+
+  private static void checkRange(String name, int value, int min, int max) {
+    if (value < min || value > max) {
+      throw DatabaseException.createBadRequest(
+          name + " is " + value + ", but must be from " + min + " to " + max + ".");
+    }
+  }
+
+  private static void checkSize(String subject, int sizeBytes, int maxBytes) {
+    if (sizeBytes > maxBytes) {
+      throw new DatabaseException(
+          413,
+          "too_large",
+          "The metadata %s needs %d bytes, but the limit is %d."
+              .formatted(subject, sizeBytes, maxBytes));
+    }
+  }
+
+  private static DatabaseException createNoDatabaseError() {
+    return DatabaseException.createNotFound("Database does not exist.");
+  }
+}
