@@ -1,0 +1,77 @@
+package io.purgedb.index;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The limits of one worker's indexes.
+ *
+ * @param erasureDeadlineNanos the time from a purge until no index file holds its terms or id
+ * @param pollIntervalNanos how often an index reads its copy's changes while no query waits
+ * @param commitIntervalNanos how often a changed index commits and advances its purge checkpoint
+ * @param bufferBudgetBytes the total size of the memory buffers above which the largest is flushed
+ * @param maxBufferDocumentCount the number of documents at which one buffer is flushed
+ * @param maxBatchDocumentCount the number of documents that one event loop task loads
+ * @param maxInlineBytes the document bytes that one event loop task indexes; more are offloaded
+ * @param mergeFactor the number of segments of similar size that are merged
+ * @param blockSizeBytes the target size of a term block, which is the unit of a lookup
+ * @param maxAwaitedBuildCount a query waits for a new index with at most this many changes left
+ */
+public record IndexConfig(
+    long erasureDeadlineNanos,
+    long pollIntervalNanos,
+    long commitIntervalNanos,
+    long bufferBudgetBytes,
+    int maxBufferDocumentCount,
+    int maxBatchDocumentCount,
+    int maxInlineBytes,
+    int mergeFactor,
+    int blockSizeBytes,
+    int maxAwaitedBuildCount) {
+  public static final IndexConfig DEFAULT =
+      new IndexConfig(
+          TimeUnit.HOURS.toNanos(1),
+          TimeUnit.SECONDS.toNanos(1),
+          TimeUnit.SECONDS.toNanos(5),
+          64L << 20,
+          4096,
+          128,
+          64 << 10,
+          4,
+          512,
+          20_000);
+
+  public IndexConfig {
+    checkRange("erasureDeadlineNanos", erasureDeadlineNanos, 1_000_000, Long.MAX_VALUE / 4);
+    checkRange("pollIntervalNanos", pollIntervalNanos, 1, erasureDeadlineNanos);
+    checkRange("commitIntervalNanos", commitIntervalNanos, 1, Long.MAX_VALUE / 4);
+    checkRange("bufferBudgetBytes", bufferBudgetBytes, 1, Long.MAX_VALUE / 4);
+    checkRange("maxBufferDocumentCount", maxBufferDocumentCount, 1, 32_768);
+    checkRange("maxBatchDocumentCount", maxBatchDocumentCount, 1, 4096);
+    checkRange("maxInlineBytes", maxInlineBytes, 0, Integer.MAX_VALUE);
+    checkRange("mergeFactor", mergeFactor, 2, 8);
+    checkRange("blockSizeBytes", blockSizeBytes, 1, 1 << 16);
+    checkRange("maxAwaitedBuildCount", maxAwaitedBuildCount, 0, Integer.MAX_VALUE);
+  }
+
+  /** Returns these limits with another deadline, and a poll interval of at most a tenth of it. */
+  public IndexConfig withErasureDeadlineNanos(long deadlineNanos) {
+    return new IndexConfig(
+        deadlineNanos,
+        Math.min(pollIntervalNanos, deadlineNanos / 10),
+        commitIntervalNanos,
+        bufferBudgetBytes,
+        maxBufferDocumentCount,
+        maxBatchDocumentCount,
+        maxInlineBytes,
+        mergeFactor,
+        blockSizeBytes,
+        maxAwaitedBuildCount);
+  }
+
+  private static void checkRange(String name, long value, long min, long max) {
+    if (value < min || value > max) {
+      throw new IllegalArgumentException(
+          name + " is " + value + ", but must be between " + min + " and " + max);
+    }
+  }
+}
