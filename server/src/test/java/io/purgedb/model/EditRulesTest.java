@@ -1,0 +1,190 @@
+package io.purgedb.model;
+
+import static io.purgedb.model.Documents.ABSENT;
+import static io.purgedb.model.Documents.ID;
+import static io.purgedb.model.Documents.REVS_LIMIT;
+import static io.purgedb.model.Documents.applyEdits;
+import static io.purgedb.model.Documents.createPurge;
+import static io.purgedb.model.Documents.createReplicate;
+import static io.purgedb.model.Documents.createRevision;
+import static io.purgedb.model.Documents.createUpdate;
+import static io.purgedb.model.Documents.getLeafRevisions;
+import static io.purgedb.model.Documents.getWinningRevision;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class EditRulesTest {
+  private final Document created = applyEdits(ABSENT, createUpdate(null, 1));
+  private final Revision root = getWinningRevision(created);
+  private final Document updated = applyEdits(created, createUpdate(root, 2));
+  private final Revision tip = getWinningRevision(updated);
+  private final Revision sibling = createRevision(2, 7);
+  private final Document conflicted = applyEdits(updated, createReplicate(sibling, root));
+  private final Document purged = applyEdits(updated, createPurge(tip));
+
+  @Test
+  void refusesUpdateOfAnythingButALeaf() {
+    assertRefused(updated, createUpdate(root, 3), 409);
+    assertRefused(updated, createUpdate(null, 3), 409);
+    assertRefused(ABSENT, createUpdate(root, 3), 409);
+    assertRefused(purged, createUpdate(tip, 3), 409);
+  }
+
+  @Test
+  void createExtendsATombstone() {
+    Document deleted = applyEdits(updated, new Edit.Update(ID, tip, Content.TOMBSTONE));
+    Document recreated = applyEdits(deleted, createUpdate(null, 1));
+    assertThat(recreated.leaves()).hasSize(1);
+    assertThat(recreated.getWinner().getAncestor(1)).isEqualTo(getWinningRevision(deleted));
+    assertThat(deleted.computeRemovalDigest()).isNotEqualTo(updated.computeRemovalDigest());
+  }
+
+  @Test
+  void liveLeafWinsOverALongerDeletedBranch() {
+    Document document = applyEdits(conflicted, new Edit.Update(ID, tip, Content.TOMBSTONE));
+    assertThat(getWinningRevision(document)).isEqualTo(sibling);
+  }
+
+  @Test
+  void retryYieldsTheSameRevisionAndRecreationANewOne() {
+    assertThat(getWinningRevision(applyEdits(ABSENT, createUpdate(null, 1)))).isEqualTo(root);
+    Document recreated = applyEdits(purged, createUpdate(null, 1));
+    assertThat(getWinningRevision(recreated)).isNotEqualTo(root);
+    assertThat(getLeafRevisions(recreated.merge(updated))).isEqualTo(getLeafRevisions(recreated));
+  }
+
+  @Test
+  void rehashesARootThatIsCoveredExactly() {
+    Document recreated = applyEdits(ABSENT, createPurge(root), createUpdate(null, 1));
+    assertThat(getLeafRevisions(recreated)).hasSize(1).doesNotContain(root);
+  }
+
+  @Test
+  void findsTheRevisionOfAnEarlierAttempt() {
+    Document later = applyEdits(updated, createUpdate(tip, 3));
+    assertThat(EditRules.findStoredRevision(later, createUpdate(null, 1))).isEqualTo(root);
+    assertThat(EditRules.findStoredRevision(later, createUpdate(root, 2))).isEqualTo(tip);
+    assertThat(EditRules.findStoredRevision(later, createUpdate(root, 9))).isNull();
+    assertThat(EditRules.findStoredRevision(purged, createUpdate(null, 1))).isNull();
+  }
+
+  @Test
+  void purgeOfEveryLeafLeavesOnlyAWatermark() {
+    assertThat(purged.leaves()).isEmpty();
+    assertThat(purged.id()).isEmpty();
+    assertThat(purged.covers().revisions()).isEmpty();
+    assertThat(purged.merge(created).leaves()).isEmpty();
+  }
+
+  @Test
+  void purgeOfOneLeafReportsTheRemainingOneAndCoversItsAncestors() {
+    Verdict verdict = EditRules.evaluate(conflicted, createPurge(tip), REVS_LIMIT);
+    assertThat(((Verdict.Admitted) verdict).result())
+        .isEqualTo(new EditResult(List.of(tip), List.of(sibling)));
+    Document next = applyEdits(conflicted, createPurge(tip));
+    assertThat(getLeafRevisions(next)).containsExactly(sibling);
+    assertThat(created.merge(next.toRegistryEntry()).leaves()).isEmpty();
+    assertThat(EditRules.evaluate(next, createPurge(tip), REVS_LIMIT))
+        .isEqualTo(new Verdict.Unchanged(new EditResult(List.of(), List.of(sibling))));
+  }
+
+  @Test
+  void removingARevisionThatTheQuorumLackedCoversItsAncestors() {
+    Document merged = applyEdits(ABSENT, createPurge(tip)).merge(updated);
+    assertThat(merged.covers().revisions()).containsExactly(root, tip);
+    assertThat(merged.merge(created).leaves()).isEmpty();
+  }
+
+  @Test
+  void purgeAllCoversRevisionsThatTheQuorumLacks() {
+    Document recreated = Documents.updateWinner(purged, 5, REVS_LIMIT);
+    assertThat(applyEdits(ABSENT, new Edit.PurgeAll(ID)).merge(updated).leaves()).isEmpty();
+    assertThat(applyEdits(purged, new Edit.PurgeAll(ID)).merge(recreated).leaves()).isEmpty();
+  }
+
+  @Test
+  void refusesReplicationOfAPurgedRevisionItsAncestorAndItsChild() {
+    for (Document document : List.of(purged, applyEdits(purged, createUpdate(null, 1)))) {
+      assertRefused(document, createReplicate(tip, root), 403);
+      assertRefused(document, createReplicate(root), 403);
+      assertRefused(document, createReplicate(createRevision(3, 1), tip, root), 403);
+      assertRefused(document, createReplicate(createRevision(900, 1)), 403);
+    }
+  }
+
+  @Test
+  void refusesReplicationOnlyOfTheCoveredBranch() {
+    Document document = applyEdits(conflicted, createPurge(tip));
+    assertRefused(document, createReplicate(createRevision(3, 1), tip, root), 403);
+    Revision branch = createRevision(2, 8);
+    assertThat(getLeafRevisions(applyEdits(document, createReplicate(branch, root))))
+        .containsExactly(branch, sibling);
+  }
+
+  @Test
+  void replicatedRevisionInheritsTheEpochOfItsTree() {
+    Document recreated = applyEdits(purged, createUpdate(null, 1));
+    Edit edit = createReplicate(createRevision(2, 1), getWinningRevision(recreated));
+    assertThat(applyEdits(recreated, edit).leaves()).extracting(Leaf::epoch).containsExactly(1);
+  }
+
+  @Test
+  void replicationOfAKnownAncestorChangesNothing() {
+    assertThat(EditRules.evaluate(updated, createReplicate(root), REVS_LIMIT))
+        .isInstanceOf(Verdict.Unchanged.class);
+  }
+
+  @Test
+  void refusesALeafBeyondTheLimit() {
+    Document document = ABSENT;
+    for (int index = 0; index < EditRules.MAX_LEAF_COUNT; index++) {
+      document = applyEdits(document, createReplicate(createRevision(1, index)));
+    }
+    assertRefused(document, createReplicate(createRevision(1, -1)), 413);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 5, 40})
+  void stemmedAncestorReturnsNeitherAsAConflictNorAfterAPurge(int revsLimit) {
+    Document hot = Documents.updateWinner(updated, 200, revsLimit);
+    Revision hotTip = getWinningRevision(hot);
+    assertThat(hot.getWinner().contains(tip)).isFalse();
+    assertThat(hot.getWinner().getAncestorCount()).isBetween(revsLimit, revsLimit + 32);
+    assertThat(getLeafRevisions(hot.merge(updated))).containsExactly(hotTip);
+    Revision branch = createRevision(1, 1);
+    Document tipPurged = applyEdits(hot, createReplicate(branch), createPurge(hotTip));
+    assertThat(getLeafRevisions(tipPurged.merge(updated))).containsExactly(branch);
+    Document whollyPurged = applyEdits(tipPurged, createPurge(branch));
+    assertThat(whollyPurged.toRegistryEntry().merge(updated).leaves()).isEmpty();
+  }
+
+  @Test
+  void parsesItsOwnRevisionFormat() {
+    assertThat(Revision.parse(tip.toString())).isEqualTo(tip);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        "1-",
+        "-0123456789abcdef0123456789abcdef",
+        "0-0123456789abcdef0123456789abcdef",
+        "99999999999-0123456789abcdef0123456789abcdef"
+      })
+  void rejectsAMalformedRevision(String text) {
+    assertThatThrownBy(() -> Revision.parse(text)).isInstanceOf(DatabaseException.class);
+  }
+
+  private static void assertRefused(Document document, Edit edit, int expectedStatus) {
+    assertThat(EditRules.evaluate(document, edit, REVS_LIMIT))
+        .isInstanceOfSatisfying(
+            Verdict.Refused.class,
+            refused -> assertThat(refused.error().getStatus()).isEqualTo(expectedStatus));
+  }
+}
