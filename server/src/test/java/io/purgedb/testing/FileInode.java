@@ -41,11 +41,10 @@ final class FileInode implements Inode {
   }
 
   void truncate(int newSizeBytes) {
-    if (newSizeBytes < sizeBytes) {
-      prepareChange(newSizeBytes, sizeBytes);
-      Arrays.fill(content, newSizeBytes, sizeBytes, (byte) 0);
-      sizeBytes = newSizeBytes;
-    }
+    int endOffset = Math.max(newSizeBytes, sizeBytes);
+    prepareChange(Math.min(newSizeBytes, sizeBytes), endOffset);
+    Arrays.fill(content, newSizeBytes, endOffset, (byte) 0);
+    sizeBytes = newSizeBytes;
   }
 
   void sync() {

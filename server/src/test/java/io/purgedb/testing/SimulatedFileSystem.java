@@ -278,10 +278,10 @@ public final class SimulatedFileSystem implements FileSystem {
 
     @Override
     public boolean tryReadCached(ByteBuffer target, long offset) {
-      if (isClosed || !target.isDirect()) {
-        throw new IllegalStateException("closed handle or heap buffer in a read of " + path);
+      if (!target.isDirect()) {
+        throw new IllegalArgumentException("target must be a direct buffer in a read of " + path);
       }
-      if (!isInFile(target, offset) || random.nextDouble() < cacheMissRate) {
+      if (isClosed || !isInFile(target, offset) || random.nextDouble() < cacheMissRate) {
         return false;
       }
       file.read(target, (int) offset);
