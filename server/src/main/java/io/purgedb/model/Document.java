@@ -114,9 +114,13 @@ public record Document(
    * forwarded request names it, so that it does nothing if it runs after a purge or deletion.
    */
   public long computeRemovalDigest() {
-    long hash = covers.isEmpty() ? 0 : covers.mixInto(key.low());
     Leaf winner = getWinner();
-    return winner != null && winner.isDeleted() ? Hashing.mix(hash, winner.revision()) : hash;
+    return computeRemovalDigest(winner != null && winner.isDeleted() ? winner.revision() : null);
+  }
+
+  long computeRemovalDigest(@Nullable Revision tombstone) {
+    long hash = covers.isEmpty() ? 0 : covers.mixInto(key.low());
+    return tombstone != null ? Hashing.mix(hash, tombstone) : hash;
   }
 
   /** Adds {@code newCovers} and removes the leaves that they cover. Needs full history. */

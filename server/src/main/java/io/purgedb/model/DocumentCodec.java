@@ -95,6 +95,15 @@ public final class DocumentCodec {
         readVarLong(buffer));
   }
 
+  public static void writeKeyedDocument(ByteBuf buffer, Document document) {
+    writeKey(buffer, document.key());
+    writeDocument(buffer, document);
+  }
+
+  public static Document readKeyedDocument(ByteBuf buffer) {
+    return readDocument(buffer, readKey(buffer));
+  }
+
   private static void writeLeaf(ByteBuf buffer, Leaf leaf) {
     writeRevision(buffer, leaf.revision());
     writeVarLong(buffer, leaf.epoch());

@@ -35,9 +35,11 @@ public final class EditRules {
 
   /**
    * Returns the revision that an earlier attempt of {@code update} stored in {@code document}, or
-   * null. Needs full history.
+   * null. A create counts only if it extends the state that {@code removalDigest} names and was not
+   * deleted since, because an older create may have had the same content. Needs full history.
    */
-  public static @Nullable Revision findStoredRevision(Document document, Edit.Update update) {
+  public static @Nullable Revision findStoredRevision(
+      Document document, Edit.Update update, long removalDigest) {
     Revision parent = update.parent();
     for (Leaf leaf : document.leaves()) {
       // A create may have made a root or extended a tombstone, and may have been updated since.
@@ -51,7 +53,10 @@ public final class EditRules {
           base = leaf.getAncestor(distance + 1);
         }
         Revision revision = computeRevision(document, leaf.epoch(), base, update.content());
-        if (leaf.getAncestor(distance).equals(revision)) {
+        if (leaf.getAncestor(distance).equals(revision)
+            && (parent != null
+                || ((distance == 0 || !leaf.isDeleted())
+                    && document.computeRemovalDigest(base) == removalDigest))) {
           return revision;
         }
       }

@@ -1,8 +1,14 @@
 package io.purgedb.transport;
 
-/** What one worker's {@link Rpc} knows about the responsiveness of another node. */
+/** What one worker's {@link Rpc} knows about another node. */
 final class PeerState {
+  private static final int REPLAY_SLOT_COUNT = 256;
+
+  /** Call ids start at a random value, so a larger distance means another process. */
+  private static final long MAX_CALL_ID_DISTANCE = 1L << 40;
+
   final int nodeId;
+  private final long[] latestCallIds = new long[REPLAY_SLOT_COUNT];
 
   /** Whether a message was sent since the last one was received. */
   boolean isAwaitingMessage;
@@ -15,5 +21,19 @@ final class PeerState {
 
   PeerState(int nodeId) {
     this.nodeId = nodeId;
+  }
+
+  /**
+   * Returns false for a request that was served before, and for some that were overtaken by
+   * hundreds of later ones. A refusal is only definite if no duplicate of the request can run.
+   */
+  boolean admitRequest(long callId) {
+    int slot = (int) callId & (REPLAY_SLOT_COUNT - 1);
+    long distance = latestCallIds[slot] - callId;
+    if (distance >= 0 && distance < MAX_CALL_ID_DISTANCE) {
+      return false;
+    }
+    latestCallIds[slot] = callId;
+    return true;
   }
 }

@@ -19,8 +19,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Remote calls over a {@link Network}, with timeouts and a failure detector. A call fails with a
- * {@link DatabaseException}: the handler's, or one with status 503 if the outcome is unknown.
+ * Remote calls over a {@link Network}, with timeouts and a failure detector. A request runs at most
+ * once. A call fails with a {@link DatabaseException}: the handler's, or one with status 503 if the
+ * outcome is unknown.
  *
  * <p>A message is a kind byte and a 64-bit call id. A request adds the method id and its body, a
  * response its body, and a failure its status, error and reason.
@@ -146,7 +147,11 @@ public final class Rpc implements Network.Listener {
     int kind = message.readByte();
     long callId = message.readLong();
     switch (kind) {
-      case REQUEST -> serve(getRegistration(message.readUnsignedByte()), peer, callId, message);
+      case REQUEST -> {
+        if (peer.admitRequest(callId)) {
+          serve(getRegistration(message.readUnsignedByte()), peer, callId, message);
+        }
+      }
       case PING -> sendEmpty(sourceNodeId, PONG);
       case PONG -> {}
       default -> receiveResponse(kind, callId, message);

@@ -1,0 +1,156 @@
+package io.purgedb.replication;
+
+import io.purgedb.model.ShardId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Implements a {@link Barrier} as a complete anti-entropy round with one serving peer of each
+ * shard. A saved change is on two copies, so it is on the local one or on that peer.
+ */
+final class BarrierService implements Barrier {
+  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private final QuorumContext context;
+  private final LocalCopies copies;
+  private final SyncTarget target;
+  private final AntiEntropy antiEntropy;
+
+  BarrierService(
+      QuorumContext context, LocalCopies copies, SyncTarget target, AntiEntropy antiEntropy) {
+    this.context = context;
+    this.copies = copies;
+    this.target = target;
+    this.antiEntropy = antiEntropy;
+  }
+
+  @Override
+  public CompletableFuture<List<ShardId>> await(List<ShardId> shards) {
+    return new Waiter(shards).start();
+  }
+
+  /** One call of {@link #await}. */
+  private final class Waiter implements HedgeTimer.Operation {
+    private final long ticket = target.takeTicket();
+    private final long startNanos = context.loop().getNanos();
+    private final List<ShardCopy> candidates;
+    private final List<PeerSession> awaitedSessions = new ArrayList<>(2);
+    private final CompletableFuture<List<ShardId>> result = new CompletableFuture<>();
+
+    Waiter(List<ShardId> shards) {
+      candidates = new ArrayList<>(shards.size());
+      for (ShardId shard : shards) {
+        ShardCopy copy = copies.findCopy(shard);
+        if (copy != null) {
+          candidates.add(copy);
+        }
+      }
+    }
+
+    CompletableFuture<List<ShardId>> start() {
+      List<PeerSession> sessions = new ArrayList<>(2);
+      for (ShardCopy copy : candidates) {
+        PeerLink link = findPreferredLink(copy);
+        if (link != null) {
+          addSession(sessions, link);
+        }
+      }
+      awaitRounds(sessions);
+      completeIfSettled();
+      context.hedgeTimer().watch(this, startNanos);
+      return result;
+    }
+
+    @Override
+    public boolean isFinished() {
+      return result.isDone();
+    }
+
+    /** Turns to every peer of the shards that are still open. */
+    @Override
+    public void onHedgeDelay() {
+      List<PeerSession> sessions = new ArrayList<>(2);
+      for (ShardCopy copy : candidates) {
+        for (PeerLink link : copy.links) {
+          if (isOpen(copy) && isReachable(link)) {
+            addSession(sessions, link);
+          }
+        }
+      }
+      awaitRounds(sessions);
+      completeIfSettled();
+      context.hedgeTimer().watch(this, context.loop().getNanos());
+    }
+
+    private void addSession(List<PeerSession> sessions, PeerLink link) {
+      PeerSession session = antiEntropy.getSession(link);
+      if (!awaitedSessions.contains(session)) {
+        awaitedSessions.add(session);
+        sessions.add(session);
+      }
+    }
+
+    private void awaitRounds(List<PeerSession> sessions) {
+      for (PeerSession session : sessions) {
+        session.awaitRound(
+            () -> {
+              awaitedSessions.remove(session);
+              completeIfSettled();
+            });
+      }
+    }
+
+    private void completeIfSettled() {
+      if (result.isDone()) {
+        return;
+      }
+      boolean isTimedOut = context.loop().getNanos() - startNanos >= TIMEOUT_NANOS;
+      List<ShardId> passedShards = new ArrayList<>(candidates.size());
+      for (ShardCopy copy : candidates) {
+        if (hasPassed(copy)) {
+          passedShards.add(copy.getShard());
+        } else if (!isTimedOut && isOpen(copy)) {
+          return;
+        }
+      }
+      result.complete(passedShards);
+    }
+
+    private boolean hasPassed(ShardCopy copy) {
+      for (PeerLink link : copy.links) {
+        if (link.barrierTicket > ticket) {
+          return copy.isServing();
+        }
+      }
+      return copy.links.isEmpty() && copy.isServing();
+    }
+
+    /** Returns whether {@code copy} has not passed, but soon may. */
+    private boolean isOpen(ShardCopy copy) {
+      return !hasPassed(copy)
+          && copy.isServing()
+          && !copy.isCatchingUp()
+          && copy.links.stream().anyMatch(this::isReachable);
+    }
+
+    private @Nullable PeerLink findPreferredLink(ShardCopy copy) {
+      PeerLink fallback = null;
+      for (PeerLink link : copy.links) {
+        if (isReachable(link)) {
+          if (link.isPeerServing && !link.isLagging) {
+            return link;
+          }
+          fallback = link;
+        }
+      }
+      return fallback;
+    }
+
+    private boolean isReachable(PeerLink link) {
+      return !link.isReseeding() && context.rpc().isResponsive(link.nodeId);
+    }
+  }
+}

@@ -1,0 +1,116 @@
+package io.purgedb.replication;
+
+import io.purgedb.model.Document;
+import io.purgedb.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The rate limit that all catch-up of one worker shares, as sender and as receiver. It is a token
+ * bucket whose unit is one document of about 2 KB. The rate halves while foreground reads are slow
+ * and otherwise grows, between a floor and a ceiling.
+ */
+final class CatchUpBudget {
+  private static final long ADAPTATION_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long MIN_WAIT_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
+  private static final double NANOS_PER_SECOND = 1e9;
+  private static final double GROWTH_FACTOR = 1.15;
+  private static final double MAX_SLOW_READ_FRACTION = 0.01;
+  private static final double BYTES_PER_UNIT = 4096;
+  private static final double UNITS_PER_DOCUMENT = 0.5;
+  private static final double UNITS_PER_PURGE = 0.25;
+  private static final double UNITS_PER_CHANGE = 0.02;
+
+  private final EventLoop loop;
+  private final ReplicationConfig.CatchUp config;
+  private final long targetLatencyNanos;
+  private final ArrayDeque<CompletableFuture<Void>> waiters = new ArrayDeque<>();
+  private double ratePerSecond;
+
+  /** Charged units that time has yet to repay. */
+  private double debt;
+
+  private long lastRepaymentNanos;
+  private boolean wasLimiting;
+  private int readCount;
+  private int slowReadCount;
+
+  CatchUpBudget(EventLoop loop, ReplicationConfig.CatchUp config) {
+    this.loop = loop;
+    this.config = config;
+    this.targetLatencyNanos = config.targetReadLatency().toNanos();
+    this.ratePerSecond = config.minRate();
+    this.lastRepaymentNanos = loop.getNanos();
+    loop.scheduleRepeatedly(ADAPTATION_PERIOD_NANOS, this::adaptRate);
+  }
+
+  /** Completes, in order, once the work charged so far is repaid. */
+  CompletableFuture<Void> acquire() {
+    CompletableFuture<Void> waiter = new CompletableFuture<>();
+    waiters.add(waiter);
+    if (waiters.size() == 1) {
+      loop.execute(this::releaseWaiter);
+    }
+    return waiter;
+  }
+
+  void chargeDocuments(List<Document> documents) {
+    for (Document document : documents) {
+      debt += UNITS_PER_DOCUMENT + document.getContentSizeBytes() / BYTES_PER_UNIT;
+    }
+  }
+
+  void chargePage(int purgeCount, int changeCount) {
+    debt += purgeCount * UNITS_PER_PURGE + changeCount * UNITS_PER_CHANGE;
+  }
+
+  void recordReadLatency(long latencyNanos) {
+    readCount++;
+    if (latencyNanos > targetLatencyNanos) {
+      slowReadCount++;
+    }
+  }
+
+  double getRatePerSecond() {
+    return ratePerSecond;
+  }
+
+  private void releaseWaiter() {
+    repayDebt();
+    if (debt > 0) {
+      wasLimiting = true;
+      long waitNanos = (long) (debt / ratePerSecond * NANOS_PER_SECOND);
+      loop.schedule(
+          Math.clamp(waitNanos, MIN_WAIT_NANOS, ADAPTATION_PERIOD_NANOS), this::releaseWaiter);
+      return;
+    }
+    CompletableFuture<Void> waiter = waiters.remove();
+    if (!waiters.isEmpty()) {
+      loop.schedule(MIN_WAIT_NANOS, this::releaseWaiter);
+    }
+    waiter.complete(null);
+  }
+
+  private void repayDebt() {
+    long nowNanos = loop.getNanos();
+    debt = Math.max(0, debt - (nowNanos - lastRepaymentNanos) * ratePerSecond / NANOS_PER_SECOND);
+    lastRepaymentNanos = nowNanos;
+  }
+
+  /** An unused rate decays too, so that the next catch-up starts at the floor. */
+  private void adaptRate() {
+    repayDebt();
+    double factor;
+    if (slowReadCount > readCount * MAX_SLOW_READ_FRACTION) {
+      factor = 0.5;
+    } else {
+      factor = wasLimiting ? GROWTH_FACTOR : 1 / GROWTH_FACTOR;
+    }
+    ratePerSecond = Math.clamp(ratePerSecond * factor, config.minRate(), config.maxRate());
+    wasLimiting = debt > 0;
+    readCount = 0;
+    slowReadCount = 0;
+  }
+}

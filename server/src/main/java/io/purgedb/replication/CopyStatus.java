@@ -1,0 +1,21 @@
+package io.purgedb.replication;
+
+import io.purgedb.model.ShardId;
+import java.util.List;
+
+/**
+ * A snapshot of one local copy for operators.
+ *
+ * @param awaitedNodeIds the peers that the copy must sync from before it serves
+ * @param pendingCount an upper bound of the peers' changes and purges that it has yet to check
+ */
+public record CopyStatus(
+    ShardId shard, int copyIndex, State state, List<Integer> awaitedNodeIds, long pendingCount) {
+  /** See {@link ShardCopy} for the transitions. */
+  public enum State {
+    SERVING,
+    CATCHING_UP,
+    RESEEDING,
+    RECOVERING
+  }
+}

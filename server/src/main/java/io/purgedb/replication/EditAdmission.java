@@ -1,0 +1,198 @@
+package io.purgedb.replication;
+
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Document;
+import io.purgedb.model.Edit;
+import io.purgedb.model.EditResult;
+import io.purgedb.model.EditRules;
+import io.purgedb.model.Mutation;
+import io.purgedb.model.Revision;
+import io.purgedb.model.Verdict;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes one client edit to its verdict, on a copy of its shard.
+ *
+ * <p>An edit that the local state admits becomes a {@link Proposal}, which a peer accepts only if
+ * its state is equal. Every other verdict, and every failed proposal, is decided on the result of a
+ * quorum read. So each verdict rests on the state of two copies, and nothing is stored before it.
+ */
+final class EditAdmission {
+  /** What the admissions of one worker share. */
+  record Services(QuorumContext context, CopyWriter writer, ProposalLocks locks) {}
+
+  private final Services services;
+  private final QuorumContext context;
+  private final ReplicaSet replicaSet;
+  private final ShardCopy copy;
+  private final EditProtocol.Request request;
+  private final long startNanos;
+  private final CompletableFuture<EditProtocol.Response> response = new CompletableFuture<>();
+  private boolean mayBeStored;
+
+  /** The latest proposed verdict whose mutation a copy may have stored. */
+  private Verdict.@Nullable Admitted unresolved;
+
+  EditAdmission(
+      Services services, ReplicaSet replicaSet, ShardCopy copy, EditProtocol.Request request) {
+    this.services = services;
+    this.context = services.context();
+    this.replicaSet = replicaSet;
+    this.copy = copy;
+    this.request = request;
+    this.startNanos = context.loop().getNanos();
+    this.mayBeStored = request.mayBeStored();
+  }
+
+  CompletableFuture<EditProtocol.Response> start() {
+    loadAndEvaluate(EditRules.needsFullHistory(request.edit()));
+    return response;
+  }
+
+  private void restart() {
+    loadAndEvaluate(true);
+  }
+
+  private void loadAndEvaluate(boolean needsFullHistory) {
+    context.handleOutcome(
+        services.writer().loadSynced(copy, request.key(), needsFullHistory),
+        this::evaluateLocally,
+        this::fail);
+  }
+
+  private void evaluateLocally(Document document) {
+    if (!copy.isServing()) {
+      fail(
+          Refusals.createCopyUnavailable(
+              "The copy of shard " + request.shard() + " left service."));
+    } else if (!isAssumptionValid(document)
+        || !(evaluate(document) instanceof Verdict.Admitted admitted)) {
+      readQuorum(null);
+    } else if (!document.hasFullHistory() && admitted.mutation().needsFullHistory(document)) {
+      restart();
+    } else {
+      propose(document, admitted);
+    }
+  }
+
+  private void propose(Document document, Verdict.Admitted admitted) {
+    try {
+      services.writer().checkCapacity(admitted.mutation());
+    } catch (DatabaseException refusal) {
+      fail(refusal);
+      return;
+    }
+    if (services.locks().tryLock(request.key(), this::restart)) {
+      new Proposal(services, replicaSet, copy, document, admitted.mutation())
+          .start(outcome -> handleOutcome(admitted, outcome));
+    }
+  }
+
+  private void handleOutcome(Verdict.Admitted admitted, Proposal.Outcome outcome) {
+    switch (outcome) {
+      case Proposal.Saved _ -> succeed(admitted.result());
+      case Proposal.Failed(DatabaseException cause, boolean isStoredSomewhere) -> {
+        if (isStoredSomewhere) {
+          mayBeStored = true;
+          unresolved = admitted;
+        }
+        if (Refusals.isDiskFull(cause)) {
+          fail(cause);
+        } else {
+          readQuorum(cause);
+        }
+      }
+    }
+  }
+
+  /** {@code proposalFailure} is null if the local state did not admit the edit. */
+  private void readQuorum(@Nullable DatabaseException proposalFailure) {
+    context.handleOutcome(
+        QuorumRead.start(
+            context,
+            replicaSet,
+            request.key(),
+            request.edit().id(),
+            true,
+            context.loop().getNanos()),
+        document -> evaluateOnQuorum(document, proposalFailure),
+        this::fail);
+  }
+
+  private void evaluateOnQuorum(Document document, @Nullable DatabaseException proposalFailure) {
+    EditResult stored = mayBeStored ? findStoredResult(document) : null;
+    if (stored != null) {
+      succeed(stored);
+      return;
+    }
+    Verdict verdict = evaluate(document);
+    if (verdict instanceof Verdict.Refused(DatabaseException error)) {
+      fail(error);
+    } else if (!isAssumptionValid(document)) {
+      requestResend(document);
+    } else if (verdict instanceof Verdict.Unchanged(EditResult result)) {
+      succeed(result);
+    } else {
+      DatabaseException cause =
+          proposalFailure != null
+              ? proposalFailure
+              : DatabaseException.createUnavailable("The local copy is behind.");
+      context.handleOutcome(
+          services.writer().merge(copy, document, request.edit().id()),
+          _ -> context.retryPolicy().retry(replicaSet, startNanos, cause, response, this::restart),
+          this::fail);
+    }
+  }
+
+  /** A create that may have been stored and then removed must not create the document again. */
+  private void requestResend(Document document) {
+    if (mayBeStored && request.edit() instanceof Edit.Update) {
+      fail(DatabaseException.createUnavailable("The document was deleted or purged."));
+    } else {
+      response.complete(new EditProtocol.Resend(document.computeRemovalDigest()));
+    }
+  }
+
+  /** Returns the result of an earlier attempt that the quorum's {@code document} reflects. */
+  private @Nullable EditResult findStoredResult(Document document) {
+    if (unresolved != null
+        && unresolved.mutation() instanceof Mutation.AddCovers addCovers
+        && document.covers().merge(addCovers.covers()).equals(document.covers())) {
+      return unresolved.result();
+    }
+    Revision revision =
+        request.edit() instanceof Edit.Update update
+            ? EditRules.findStoredRevision(document, update, request.removalDigest())
+            : null;
+    return revision != null ? new EditResult(List.of(revision), List.of()) : null;
+  }
+
+  private Verdict evaluate(Document document) {
+    return EditRules.evaluate(document, request.edit(), copy.revsLimit);
+  }
+
+  /** The other edits name their revisions, so running them late is harmless. */
+  private boolean isAssumptionValid(Document document) {
+    Edit edit = request.edit();
+    boolean hasAssumption =
+        edit instanceof Edit.PurgeAll
+            || (edit instanceof Edit.Update update && update.parent() == null);
+    return !hasAssumption || document.computeRemovalDigest() == request.removalDigest();
+  }
+
+  private void succeed(EditResult result) {
+    response.complete(new EditProtocol.Saved(result));
+  }
+
+  /** A 4xx status or a definite refusal promises that nothing was stored. */
+  private void fail(DatabaseException error) {
+    boolean promisesNoStore = error.getStatus() < 500 || Refusals.isDefinite(error);
+    response.completeExceptionally(
+        mayBeStored && promisesNoStore
+            ? DatabaseException.createUnavailable(
+                "The outcome of the request is unknown. " + error.getReason())
+            : error);
+  }
+}

@@ -1,0 +1,156 @@
+package io.purgedb.replication;
+
+import static io.purgedb.model.Encoding.readVarInt;
+import static io.purgedb.model.Encoding.readVarLong;
+import static io.purgedb.model.Encoding.writeVarLong;
+
+import io.netty.buffer.ByteBuf;
+import io.purgedb.storage.Sequences;
+
+/** What a local copy knows about one of its peers, and how far it has applied that peer's logs. */
+final class PeerLink {
+  /** The value of {@link #registryCursor} outside a reseed. */
+  static final long NO_RESEED = -1;
+
+  final ShardCopy copy;
+  final int peerIndex;
+
+  /** The name of the peer's checkpoint in the local purge log. */
+  final String consumer;
+
+  int nodeId;
+
+  // Durable fields. They share the log with the data, so they roll back with it.
+
+  /** The peer's latest known incarnation, or 0. */
+  int incarnation;
+
+  long updateCursor;
+  long purgeCursor;
+
+  /** The update sequence through which a reseed has merged the peer's registry. */
+  long registryCursor = NO_RESEED;
+
+  /** Whether the copy refuses service until it has completed a round with this peer. */
+  boolean isSyncRequired;
+
+  // Volatile fields.
+
+  /** The synced value of {@link #purgeCursor}, which becomes the checkpoint on the peer. */
+  long durablePurgeCursor;
+
+  /** Increases when the cursors are reset, which voids the round in flight. */
+  int resetCount;
+
+  boolean isRoundInFlight;
+
+  /** Whether the backlog exceeds a regular round, so that rate-limited catch-up drains it. */
+  boolean isLagging;
+
+  /** Whether that backlog holds many changes that the copy lacks. */
+  boolean isBehind;
+
+  /** Whether the other peer expired this copy, and this peer's next answer is outstanding. */
+  boolean isExpiryUnconfirmed;
+
+  /** Whether the peer was serving at its latest response. */
+  boolean isPeerServing = true;
+
+  /** The peer's estimate of the changes and purge records after the cursors. */
+  long pendingCount;
+
+  /** The start ticket of the latest complete round with a serving peer; see {@link SyncTarget}. */
+  long barrierTicket;
+
+  /** The ticket of the latest catch-up step. */
+  long lastStepTicket;
+
+  /** Catch-up skips this link until then, after a failed round. */
+  long retryAtNanos;
+
+  /** Whether the peer has requested a page of the local registry since the last expiry check. */
+  boolean isPeerReseeding;
+
+  PeerLink(ShardCopy copy, int peerIndex, long nowNanos) {
+    this.copy = copy;
+    this.peerIndex = peerIndex;
+    this.consumer = "peer/" + peerIndex;
+    this.retryAtNanos = nowNanos;
+  }
+
+  boolean isReseeding() {
+    return registryCursor != NO_RESEED;
+  }
+
+  /** Returns whether the link is left to rate-limited catch-up instead of regular rounds. */
+  boolean needsCatchUp() {
+    return isLagging || isReseeding();
+  }
+
+  /** Stops waiting for the peer, so that the copy can still serve with its other peer. */
+  void markUnreachable() {
+    isExpiryUnconfirmed = false;
+    isPeerServing = false;
+    isBehind = false;
+  }
+
+  SyncProtocol.Position getPosition() {
+    return new SyncProtocol.Position(
+        copy.getShard(),
+        copy.getCopyIndex(),
+        copy.getIncarnation(),
+        updateCursor,
+        purgeCursor,
+        durablePurgeCursor,
+        registryCursor);
+  }
+
+  /** Records a newer incarnation of the peer, and clamps the cursors to the history in common. */
+  void adoptIncarnation(Incarnation next) {
+    boolean isConsecutive = next.number() == incarnation + 1;
+    updateCursor = isConsecutive ? clampCursor(updateCursor, next.baseUpdateSequence()) : 0;
+    purgeCursor = isConsecutive ? clampCursor(purgeCursor, next.basePurgeSequence()) : 0;
+    incarnation = next.number();
+    if (isReseeding()) {
+      registryCursor = 0;
+    }
+    voidRound();
+  }
+
+  /** Forgets all progress, because the local copy lost records that the cursors have passed. */
+  void resetCursors() {
+    updateCursor = 0;
+    purgeCursor = 0;
+    registryCursor = NO_RESEED;
+    voidRound();
+  }
+
+  void write(ByteBuf buffer) {
+    writeVarLong(buffer, incarnation);
+    writeVarLong(buffer, updateCursor);
+    writeVarLong(buffer, purgeCursor);
+    writeVarLong(buffer, registryCursor + 1);
+    buffer.writeBoolean(isSyncRequired);
+  }
+
+  void read(ByteBuf buffer) {
+    incarnation = readVarInt(buffer);
+    updateCursor = readVarLong(buffer);
+    purgeCursor = readVarLong(buffer);
+    registryCursor = readVarLong(buffer) - 1;
+    isSyncRequired = buffer.readBoolean();
+    durablePurgeCursor = purgeCursor;
+  }
+
+  void voidRound() {
+    durablePurgeCursor = Math.min(durablePurgeCursor, purgeCursor);
+    resetCount++;
+  }
+
+  /** A cursor from an incarnation that the peer's disk never had shares no known point with it. */
+  private static long clampCursor(long cursor, long baseSequence) {
+    return Sequences.getIncarnation(cursor) > Sequences.getIncarnation(baseSequence)
+        ? 0
+        : Math.min(cursor, baseSequence);
+  }
+}

@@ -1,0 +1,236 @@
+package io.purgedb.replication;
+
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
+import io.purgedb.model.Mutation;
+import io.purgedb.replication.QuorumProtocol.MergeRequest;
+import io.purgedb.replication.QuorumProtocol.ProposeRequest;
+import io.purgedb.replication.QuorumProtocol.StoreResponse;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * A compare-and-set of one mutation on the copies of a shard. The peers apply it if their state
+ * equals the local one; the local copy applies it after the first of them did. It holds the key's
+ * lock until then, which is one round trip and no sync.
+ */
+final class Proposal implements HedgeTimer.Operation {
+  sealed interface Outcome {}
+
+  /** Two copies have synced the mutation. */
+  record Saved() implements Outcome {}
+
+  record Failed(DatabaseException cause, boolean mayBeStored) implements Outcome {}
+
+  private static final Saved SAVED = new Saved();
+  private static final DatabaseException MISMATCH =
+      DatabaseException.createUnavailable("The copies disagree.");
+
+  private final EditAdmission.Services services;
+  private final QuorumContext context;
+  private final ReplicaSet replicaSet;
+  private final ShardCopy copy;
+  private final DocumentKey key;
+  private final Document previous;
+  private final long previousDigest;
+  private final Mutation mutation;
+  private final Vote localVote;
+  private final List<Vote> acknowledgements = new ArrayList<>(2);
+  private Consumer<Outcome> onOutcome = _ -> {};
+  private DatabaseException cause = MISMATCH;
+
+  /** One bit for each copy index whose final response, or local sync, is outstanding. */
+  private int pendingCopies;
+
+  private int diskFullCount;
+  private boolean isLocked = true;
+  private boolean mayBeStored;
+  private boolean isFinished;
+
+  /** The peers that refused because of a stale state, which the saved state repairs. */
+  private final List<PeerLink> stalePeers = new ArrayList<>(0);
+
+  private boolean isSaved;
+
+  Proposal(
+      EditAdmission.Services services,
+      ReplicaSet replicaSet,
+      ShardCopy copy,
+      Document previous,
+      Mutation mutation) {
+    this.services = services;
+    this.context = services.context();
+    this.replicaSet = replicaSet;
+    this.copy = copy;
+    this.key = previous.key();
+    this.previous = previous;
+    this.previousDigest = previous.computeDigest();
+    this.mutation = mutation;
+    this.localVote = copy.getVote();
+  }
+
+  /** The caller has locked the key. */
+  void start(Consumer<Outcome> outcomeConsumer) {
+    onOutcome = outcomeConsumer;
+    if (localVote.isSoleCopy()) {
+      applyLocally();
+      return;
+    }
+    for (PeerLink link : copy.links) {
+      if (context.rpc().isResponsive(link.nodeId)) {
+        pendingCopies |= 1 << link.peerIndex;
+      } else {
+        cause = Refusals.createUnresponsive(link.nodeId);
+      }
+    }
+    ProposeRequest request = new ProposeRequest(copy.getShard(), key, previousDigest, mutation);
+    for (PeerLink link : copy.links) {
+      if (isPending(link.peerIndex)) {
+        sendTo(link, request);
+      }
+    }
+    failIfStalled();
+    context.hedgeTimer().watch(this, context.loop().getNanos());
+  }
+
+  @Override
+  public boolean isFinished() {
+    return isFinished;
+  }
+
+  @Override
+  public void onHedgeDelay() {
+    failIfStalled();
+    context.hedgeTimer().watch(this, context.loop().getNanos());
+  }
+
+  private void sendTo(PeerLink link, ProposeRequest request) {
+    context.handleOutcome(
+        context
+            .rpc()
+            .call(
+                link.nodeId,
+                QuorumProtocol.PROPOSE,
+                request,
+                QuorumProtocol.TIMEOUT_NANOS,
+                this::receiveMatch),
+        response -> {
+          if (response.isStored()) {
+            receiveMatch(response);
+            acknowledge(response.vote());
+          } else if (!response.isCatchingUp()) {
+            stalePeers.add(link);
+            repairStalePeers();
+          }
+          finishCall(link.peerIndex);
+        },
+        error -> {
+          mayBeStored |= !Refusals.isDefinite(error);
+          // One full peer does not decide the outcome: the other may only need a repair.
+          if (!Refusals.isDiskFull(error) || ++diskFullCount == copy.links.size()) {
+            cause = error;
+          }
+          finishCall(link.peerIndex);
+        });
+  }
+
+  private void receiveMatch(StoreResponse response) {
+    mayBeStored = true;
+    if (isLocked && localVote.formsQuorumWith(response.vote())) {
+      applyLocally();
+    }
+  }
+
+  private void applyLocally() {
+    unlock();
+    if (!copy.isServing() || copy.getIncarnation().number() != localVote.getIncarnation()) {
+      return;
+    }
+    Document next = mutation.applyTo(previous);
+    long currentDigest = copy.store.getDigest(key);
+    if (currentDigest == previousDigest) {
+      services.writer().put(copy, previous, next, mutation.id());
+    } else if (currentDigest != next.computeDigest()) {
+      return;
+    }
+    mayBeStored = true;
+    int localIndex = copy.getCopyIndex();
+    // The vote of this moment names a peer's new incarnation whose snapshot lacks the mutation.
+    Vote vote = copy.getVote();
+    pendingCopies |= 1 << localIndex;
+    context.handleOutcome(
+        copy.store.awaitSync(key),
+        _ -> {
+          acknowledge(vote);
+          finishCall(localIndex);
+        },
+        _ -> finishCall(localIndex));
+  }
+
+  private void acknowledge(Vote vote) {
+    if (!isFinished && vote.completesQuorum(acknowledgements)) {
+      isSaved = true;
+      repairStalePeers();
+      finish(SAVED);
+    }
+    acknowledgements.add(vote);
+  }
+
+  /** Without this, a peer that missed one edit of a hot document would refuse all later ones. */
+  private void repairStalePeers() {
+    if (!isSaved) {
+      return;
+    }
+    for (PeerLink link : stalePeers) {
+      copy.store
+          .load(key, true)
+          .thenCompose(document -> copy.store.awaitSync(key).thenApply(_ -> document))
+          .thenAccept(
+              document ->
+                  context
+                      .rpc()
+                      .call(
+                          link.nodeId,
+                          QuorumProtocol.MERGE,
+                          new MergeRequest(copy.getShard(), document, mutation.id()),
+                          QuorumProtocol.TIMEOUT_NANOS));
+    }
+    stalePeers.clear();
+  }
+
+  private void finishCall(int copyIndex) {
+    pendingCopies &= ~(1 << copyIndex);
+    failIfStalled();
+  }
+
+  private void failIfStalled() {
+    if (isFinished) {
+      return;
+    }
+    for (int copyIndex = 0; copyIndex < replicaSet.getCopyCount(); copyIndex++) {
+      if (isPending(copyIndex) && replicaSet.isResponsive(copyIndex)) {
+        return;
+      }
+    }
+    finish(new Failed(cause, mayBeStored || pendingCopies != 0));
+  }
+
+  private boolean isPending(int copyIndex) {
+    return (pendingCopies & 1 << copyIndex) != 0;
+  }
+
+  private void finish(Outcome outcome) {
+    isFinished = true;
+    unlock();
+    onOutcome.accept(outcome);
+  }
+
+  private void unlock() {
+    if (isLocked) {
+      isLocked = false;
+      services.locks().unlock(key);
+    }
+  }
+}

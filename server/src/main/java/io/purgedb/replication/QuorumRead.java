@@ -1,0 +1,143 @@
+package io.purgedb.replication;
+
+import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
+import io.purgedb.replication.QuorumProtocol.Detail;
+import io.purgedb.replication.QuorumProtocol.ReadRequest;
+import io.purgedb.replication.QuorumProtocol.ReadResponse;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a document from one copy and its digest from a second. The third is asked if one of them is
+ * slow, fails or differs. If no two copies agree, a {@link ReadRepair} takes over.
+ */
+final class QuorumRead implements HedgeTimer.Operation {
+  private final QuorumContext context;
+  private final ReplicaSet replicaSet;
+  private final DocumentKey key;
+  private final byte[] id;
+  private final Detail detail;
+  private final long startNanos;
+  private final int[] order;
+  private final CompletableFuture<Document> result = new CompletableFuture<>();
+  private final @Nullable ReadResponse[] responses;
+  private int requestCount;
+  private int outcomeCount;
+  private boolean isRepairing;
+
+  private QuorumRead(
+      QuorumContext context,
+      ReplicaSet replicaSet,
+      DocumentKey key,
+      byte[] id,
+      Detail detail,
+      long startNanos) {
+    this.context = context;
+    this.replicaSet = replicaSet;
+    this.key = key;
+    this.id = id;
+    this.detail = detail;
+    this.startNanos = startNanos;
+    this.order = replicaSet.getLocalFirstOrder(startNanos);
+    this.responses = new ReadResponse[order.length];
+  }
+
+  /** Returns a state that is durable on a quorum. {@code startNanos} is the current time. */
+  static CompletableFuture<Document> start(
+      QuorumContext context,
+      ReplicaSet replicaSet,
+      DocumentKey key,
+      byte[] id,
+      boolean needsFullHistory,
+      long startNanos) {
+    Detail detail = needsFullHistory ? Detail.FULL_HISTORY : Detail.LEAVES;
+    QuorumRead read = new QuorumRead(context, replicaSet, key, id, detail, startNanos);
+    read.requestCount = Math.min(2, read.order.length);
+    read.askCopy(0, detail);
+    if (read.order.length > 1) {
+      read.askCopy(1, Detail.DIGEST);
+      context.hedgeTimer().watch(read, startNanos);
+    }
+    return read.result;
+  }
+
+  @Override
+  public boolean isFinished() {
+    return isRepairing || result.isDone();
+  }
+
+  @Override
+  public void onHedgeDelay() {
+    if (requestCount < order.length && replicaSet.isResponsive(order[requestCount])) {
+      askCopy(requestCount++, detail);
+    } else if (countResponses() >= 2) {
+      startRepair();
+    }
+    context.hedgeTimer().watch(this, context.loop().getNanos());
+  }
+
+  private void askCopy(int rank, Detail requestedDetail) {
+    int copyIndex = order[rank];
+    context.handleOutcome(
+        context
+            .rpc()
+            .call(
+                replicaSet.getNodeId(copyIndex),
+                QuorumProtocol.READ,
+                new ReadRequest(replicaSet.getShard(), key, requestedDetail),
+                QuorumProtocol.TIMEOUT_NANOS),
+        response -> {
+          if (response.isCatchingUp()) {
+            replicaSet.avoidCopy(copyIndex, context.loop().getNanos());
+          }
+          completeIfAgreed(response);
+          responses[rank] = response;
+          handleOutcome();
+        },
+        _ -> {
+          replicaSet.avoidCopy(copyIndex, context.loop().getNanos());
+          handleOutcome();
+        });
+  }
+
+  private void completeIfAgreed(ReadResponse response) {
+    if (response.vote().isSoleCopy()) {
+      result.complete(response.document());
+    }
+    for (ReadResponse other : responses) {
+      if (other != null
+          && other.digest() == response.digest()
+          && other.vote().formsQuorumWith(response.vote())) {
+        result.complete(other.document() != null ? other.document() : response.document());
+      }
+    }
+  }
+
+  private void handleOutcome() {
+    outcomeCount++;
+    if (isFinished() || outcomeCount < requestCount) {
+      return;
+    }
+    // A mismatch is usually a write that one copy has yet to receive, so the third copy settles it.
+    if (requestCount < order.length
+        && replicaSet.isPreferred(order[requestCount], context.loop().getNanos())) {
+      askCopy(requestCount++, detail);
+    } else {
+      startRepair();
+    }
+  }
+
+  private int countResponses() {
+    int count = 0;
+    for (ReadResponse response : responses) {
+      count += response != null ? 1 : 0;
+    }
+    return count;
+  }
+
+  private void startRepair() {
+    isRepairing = true;
+    new ReadRepair(context, replicaSet, key, id, startNanos, result).start();
+  }
+}

@@ -1,0 +1,103 @@
+package io.purgedb.replication;
+
+import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
+import io.purgedb.model.Mutation;
+import io.purgedb.replication.QuorumProtocol.Detail;
+import io.purgedb.replication.QuorumProtocol.MergeRequest;
+import io.purgedb.replication.QuorumProtocol.ProposeRequest;
+import io.purgedb.replication.QuorumProtocol.ReadRequest;
+import io.purgedb.replication.QuorumProtocol.ReadResponse;
+import io.purgedb.replication.QuorumProtocol.StoreResponse;
+import io.purgedb.transport.Rpc;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Serves the {@link QuorumProtocol} from the local copies. A final response waits for the sync. */
+final class QuorumReplica {
+  private final LocalCopies copies;
+  private final CopyWriter writer;
+  private final ProposalLocks locks;
+
+  QuorumReplica(LocalCopies copies, CopyWriter writer, ProposalLocks locks) {
+    this.copies = copies;
+    this.writer = writer;
+    this.locks = locks;
+  }
+
+  void registerMethods(Rpc rpc) {
+    rpc.register(QuorumProtocol.READ, this::read);
+    rpc.register(
+        QuorumProtocol.PROPOSE, (_, request, sendInterim) -> propose(request, false, sendInterim));
+    rpc.register(QuorumProtocol.MERGE, this::merge);
+  }
+
+  private CompletableFuture<ReadResponse> read(ReadRequest request) {
+    ShardCopy copy = copies.getServingCopy(request.shard());
+    DocumentKey key = request.key();
+    Vote vote = copy.getVote();
+    boolean isCatchingUp = copy.isCatchingUp();
+    if (request.detail() == Detail.DIGEST) {
+      return respondAfterSync(
+          copy, key, new ReadResponse(vote, isCatchingUp, copy.store.getDigest(key), null));
+    }
+    return copy.store
+        .load(key, request.detail() == Detail.FULL_HISTORY)
+        .thenCompose(
+            document ->
+                respondAfterSync(
+                    copy,
+                    key,
+                    new ReadResponse(vote, isCatchingUp, document.computeDigest(), document)));
+  }
+
+  private CompletableFuture<StoreResponse> propose(
+      ProposeRequest request, boolean needsFullHistory, Consumer<StoreResponse> sendInterim) {
+    ShardCopy copy = copies.getServingCopy(request.shard());
+    Mutation mutation = request.mutation();
+    writer.checkCapacity(mutation);
+    if (copy.store.getDigest(request.key()) != request.expectedDigest()) {
+      return CompletableFuture.completedFuture(createResponse(copy, false));
+    }
+    return writer
+        .loadSynced(copy, request.key(), needsFullHistory)
+        .thenCompose(
+            document -> {
+              // A copy with its own proposal in flight refuses, so that only one of the two wins.
+              if (!copy.isServing()
+                  || locks.isLocked(request.key())
+                  || document.computeDigest() != request.expectedDigest()) {
+                return CompletableFuture.completedFuture(createResponse(copy, false));
+              }
+              if (!document.hasFullHistory() && mutation.needsFullHistory(document)) {
+                return propose(request, true, sendInterim);
+              }
+              writer.put(copy, document, mutation.applyTo(document), mutation.id());
+              StoreResponse response = createResponse(copy, true);
+              sendInterim.accept(response);
+              return respondAfterSync(copy, request.key(), response);
+            });
+  }
+
+  private CompletableFuture<StoreResponse> merge(MergeRequest request) {
+    ShardCopy copy = copies.getServingCopy(request.shard());
+    Document incoming = request.document();
+    return writer
+        .merge(copy, incoming, request.id())
+        .thenCompose(
+            previous ->
+                respondAfterSync(
+                    copy,
+                    incoming.key(),
+                    createResponse(copy, copy.isServing() && previous.canAcknowledge(incoming))));
+  }
+
+  private static StoreResponse createResponse(ShardCopy copy, boolean isStored) {
+    return new StoreResponse(copy.getVote(), copy.isCatchingUp(), isStored);
+  }
+
+  private static <R> CompletableFuture<R> respondAfterSync(
+      ShardCopy copy, DocumentKey key, R response) {
+    return copy.store.awaitSync(key).thenApply(_ -> response);
+  }
+}

@@ -1,0 +1,84 @@
+package io.purgedb.replication;
+
+import io.purgedb.runtime.Futures;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The first step of a recovery: a copy takes an incarnation above any that its peers know. Its
+ * anti-entropy rounds then make each peer record that incarnation before the peer takes a snapshot.
+ */
+final class Recovery {
+  private final QuorumContext context;
+  private final LocalCopies copies;
+  private final AntiEntropy antiEntropy;
+  private final Set<ShardCopy> askingCopies = new HashSet<>();
+
+  Recovery(QuorumContext context, LocalCopies copies, AntiEntropy antiEntropy, long periodNanos) {
+    this.context = context;
+    this.copies = copies;
+    this.antiEntropy = antiEntropy;
+    context.loop().scheduleRepeatedly(periodNanos, this::requestIncarnations);
+  }
+
+  /**
+   * Lets the copies that now wait for {@code nodeId} continue without it. A saved change that only
+   * this node's lost disk and that node held is gone.
+   *
+   * @return the number of copies that stopped waiting
+   */
+  int declareLost(int nodeId) {
+    int releasedCount = 0;
+    for (ShardCopy copy : copies.getCopies()) {
+      for (PeerLink link : copy.links) {
+        if (link.nodeId == nodeId && link.isSyncRequired) {
+          copy.releaseLink(link);
+          releasedCount++;
+        }
+      }
+    }
+    return releasedCount;
+  }
+
+  void requestIncarnations() {
+    for (ShardCopy copy : copies.getCopies()) {
+      if (copy.needsIncarnation() && askingCopies.add(copy)) {
+        requestIncarnation(copy);
+      }
+    }
+  }
+
+  private void requestIncarnation(ShardCopy copy) {
+    SyncProtocol.IncarnationRequest request =
+        new SyncProtocol.IncarnationRequest(copy.getShard(), copy.getCopyIndex());
+    List<CompletableFuture<Integer>> responses = new ArrayList<>();
+    for (PeerLink link : copy.links) {
+      if (link.isSyncRequired) {
+        responses.add(
+            context
+                .rpc()
+                .call(
+                    link.nodeId,
+                    SyncProtocol.GET_INCARNATION,
+                    request,
+                    QuorumProtocol.TIMEOUT_NANOS));
+      }
+    }
+    context.handleOutcome(
+        Futures.collectAll(responses),
+        knownNumbers -> {
+          askingCopies.remove(copy);
+          if (copy.needsIncarnation()) {
+            int highest = knownNumbers.stream().reduce(copy.getHighestOwnIncarnation(), Math::max);
+            copy.startIncarnation(highest + 1);
+            if (askingCopies.isEmpty()) {
+              antiEntropy.requestRounds();
+            }
+          }
+        },
+        _ -> askingCopies.remove(copy));
+  }
+}

@@ -1,0 +1,36 @@
+package io.purgedb.replication;
+
+import io.purgedb.model.DatabaseException;
+
+/** The errors with which a copy declines a request, which prove that it stored nothing. */
+public final class Refusals {
+  private static final String COPY_UNAVAILABLE = "copy_unavailable";
+  private static final int DISK_FULL_STATUS = 507;
+
+  private Refusals() {}
+
+  static DatabaseException createCopyUnavailable(String reason) {
+    return new DatabaseException(503, COPY_UNAVAILABLE, reason);
+  }
+
+  /** Returns the error for a request that was not sent, because its target is unresponsive. */
+  public static DatabaseException createUnresponsive(int nodeId) {
+    return createCopyUnavailable("Node " + nodeId + " is unresponsive.");
+  }
+
+  static DatabaseException createDiskFull(int nodeId) {
+    return new DatabaseException(
+        DISK_FULL_STATUS,
+        "insufficient_storage",
+        "The disk of node " + nodeId + " is full. Reads and purges still work.");
+  }
+
+  public static boolean isDiskFull(DatabaseException error) {
+    return error.getStatus() == DISK_FULL_STATUS;
+  }
+
+  /** Returns whether {@code error} proves that the request stored nothing. */
+  public static boolean isDefinite(DatabaseException error) {
+    return isDiskFull(error) || error.getError().equals(COPY_UNAVAILABLE);
+  }
+}

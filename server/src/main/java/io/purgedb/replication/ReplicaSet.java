@@ -1,0 +1,113 @@
+package io.purgedb.replication;
+
+import io.purgedb.model.ShardId;
+import io.purgedb.transport.Rpc;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The nodes that hold one shard, and the order in which this worker prefers to use them. */
+public final class ReplicaSet {
+  /** How long a remote copy is avoided after it declined a request or reported catch-up. */
+  private static final long AVOIDANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private static final int RANK_PREFERRED = 0;
+  private static final int RANK_AVOIDED = 1;
+  private static final int RANK_UNRESPONSIVE = 2;
+
+  private final ShardId shard;
+  private final List<Integer> nodeIds;
+  private final @Nullable ShardCopy localCopy;
+  private final Rpc rpc;
+  private final int[] localFirstOrder;
+  private final int[] placementOrder;
+  private final long[] avoidedUntilNanos;
+
+  ReplicaSet(
+      ShardId shard, List<Integer> nodeIds, @Nullable ShardCopy localCopy, Rpc rpc, long nowNanos) {
+    this.shard = shard;
+    this.nodeIds = nodeIds;
+    this.localCopy = localCopy;
+    this.rpc = rpc;
+    int copyCount = nodeIds.size();
+    // A fixed order keeps a node's messages on few connections, where they share system calls.
+    int firstIndex = localCopy != null ? localCopy.getCopyIndex() : rpc.getLocalNodeId();
+    localFirstOrder = new int[copyCount];
+    placementOrder = new int[copyCount];
+    avoidedUntilNanos = new long[copyCount];
+    for (int index = 0; index < copyCount; index++) {
+      localFirstOrder[index] = (firstIndex + index) % copyCount;
+      placementOrder[index] = (shard.index() + index) % copyCount;
+      avoidedUntilNanos[index] = nowNanos;
+    }
+  }
+
+  public ShardId getShard() {
+    return shard;
+  }
+
+  public int getCopyCount() {
+    return nodeIds.size();
+  }
+
+  public int getNodeId(int copyIndex) {
+    return nodeIds.get(copyIndex);
+  }
+
+  /** Returns the copy indexes, usable ones first and the local one first among them. Read-only. */
+  public int[] getLocalFirstOrder(long nowNanos) {
+    return sortByRank(localFirstOrder, nowNanos);
+  }
+
+  /** Returns the copy indexes, usable ones first, in the same order on every node. Read-only. */
+  public int[] getPlacementOrder(long nowNanos) {
+    return sortByRank(placementOrder, nowNanos);
+  }
+
+  public void avoidCopy(int copyIndex, long nowNanos) {
+    avoidedUntilNanos[copyIndex] = nowNanos + AVOIDANCE_NANOS;
+  }
+
+  public boolean isResponsive(int copyIndex) {
+    return rpc.isResponsive(nodeIds.get(copyIndex));
+  }
+
+  public boolean hasResponsiveQuorum() {
+    int responsiveCount = 0;
+    for (int copyIndex = 0; copyIndex < nodeIds.size(); copyIndex++) {
+      responsiveCount += isResponsive(copyIndex) ? 1 : 0;
+    }
+    return responsiveCount > nodeIds.size() / 2;
+  }
+
+  boolean isPreferred(int copyIndex, long nowNanos) {
+    return getRank(copyIndex, nowNanos) == RANK_PREFERRED;
+  }
+
+  private int[] sortByRank(int[] order, long nowNanos) {
+    if (order.length == 1 || (isPreferred(order[0], nowNanos) && isPreferred(order[1], nowNanos))) {
+      return order;
+    }
+    int[] sorted = new int[order.length];
+    int count = 0;
+    for (int rank = RANK_PREFERRED; rank <= RANK_UNRESPONSIVE; rank++) {
+      for (int copyIndex : order) {
+        if (getRank(copyIndex, nowNanos) == rank) {
+          sorted[count++] = copyIndex;
+        }
+      }
+    }
+    return sorted;
+  }
+
+  private int getRank(int copyIndex, long nowNanos) {
+    if (localCopy != null && localCopy.getCopyIndex() == copyIndex) {
+      if (!localCopy.isServing() || localCopy.isCatchingUp()) {
+        return RANK_AVOIDED;
+      }
+    } else if (!isResponsive(copyIndex)) {
+      return RANK_UNRESPONSIVE;
+    }
+    return nowNanos - avoidedUntilNanos[copyIndex] < 0 ? RANK_AVOIDED : RANK_PREFERRED;
+  }
+}

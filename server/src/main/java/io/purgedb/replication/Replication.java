@@ -1,0 +1,204 @@
+package io.purgedb.replication;
+
+import io.purgedb.cluster.ClusterMetadata;
+import io.purgedb.cluster.MetadataService;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
+import io.purgedb.model.ShardId;
+import io.purgedb.runtime.EventLoop;
+import io.purgedb.storage.ShardStore;
+import io.purgedb.storage.Store;
+import io.purgedb.transport.Rpc;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The entry point to the replication of one worker. Create and use it on the worker's loop. */
+public final class Replication implements ChangeCursors {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Replication.class);
+
+  private final QuorumContext context;
+  private final Store store;
+  private final MetadataService metadataService;
+  private final LocalCopies copies;
+  private final CopyWriter writer;
+  private final CatchUpBudget budget;
+  private final AntiEntropy antiEntropy;
+  private final Recovery recovery;
+  private final Barrier barrier;
+  private final CheckpointExpiry expiry;
+  private final EditAdmission.Services admissionServices;
+  private Consumer<ClusterMetadata> copiesListener = _ -> {};
+  private long appliedVersion;
+  private boolean isReadingHorizon;
+
+  public Replication(
+      EventLoop loop,
+      Rpc rpc,
+      Store store,
+      MetadataService metadataService,
+      int workerIndex,
+      int workerCount,
+      ReplicationConfig config) {
+    long periodNanos = config.syncPeriod().toNanos();
+    this.store = store;
+    this.metadataService = metadataService;
+    context = new QuorumContext(loop, rpc, new HedgeTimer(loop), new RetryPolicy(loop, config));
+    copies = new LocalCopies(loop, rpc, store, workerIndex, workerCount);
+    writer = new CopyWriter(store, rpc.getLocalNodeId());
+    budget = new CatchUpBudget(loop, config.catchUp());
+    SyncTarget target = new SyncTarget(context, writer, budget, config.syncBatchCount());
+    antiEntropy = new AntiEntropy(context, copies, target, budget, periodNanos);
+    recovery = new Recovery(context, copies, antiEntropy, periodNanos);
+    barrier = new BarrierService(context, copies, target, antiEntropy);
+    expiry = new CheckpointExpiry(loop, copies, config.expiry());
+    ProposalLocks locks = new ProposalLocks(loop);
+    admissionServices = new EditAdmission.Services(context, writer, locks);
+    new QuorumReplica(copies, writer, locks).registerMethods(rpc);
+    new SyncSource(copies, writer, budget).registerMethods(rpc);
+    rpc.register(EditProtocol.EDIT, this::admitEdit);
+    store.setDamageListener(this::handleDamage);
+    loop.scheduleRepeatedly(periodNanos, this::readHorizon);
+  }
+
+  /** Starts to follow the metadata. {@code listener} runs after the copies match a new state. */
+  public void start(Consumer<ClusterMetadata> listener) {
+    copiesListener = listener;
+    applyMetadata(metadataService.getCurrent());
+    metadataService.addListener(metadata -> context.loop().execute(() -> applyMetadata(metadata)));
+    readHorizon();
+  }
+
+  public QuorumContext getContext() {
+    return context;
+  }
+
+  public Barrier getBarrier() {
+    return barrier;
+  }
+
+  /** Returns the placement of a shard of this worker, or throws a {@link DatabaseException}. */
+  public ReplicaSet getReplicaSet(ShardId shard) {
+    ReplicaSet replicaSet = copies.findReplicaSet(shard);
+    if (replicaSet == null) {
+      applyMetadata(metadataService.getCurrent());
+      replicaSet = copies.findReplicaSet(shard);
+    }
+    if (replicaSet != null) {
+      return replicaSet;
+    }
+    throw shard.databaseId() <= appliedVersion
+        ? DatabaseException.createNotFound("Database does not exist.")
+        : Refusals.createCopyUnavailable("The node has no current cluster metadata.");
+  }
+
+  /** Returns a state that is durable on a quorum and reflects every edit saved before the call. */
+  public CompletableFuture<Document> read(
+      ReplicaSet replicaSet, DocumentKey key, byte[] id, boolean needsFullHistory) {
+    long startNanos = context.loop().getNanos();
+    CompletableFuture<Document> result =
+        QuorumRead.start(context, replicaSet, key, id, needsFullHistory, startNanos);
+    result.thenRun(
+        () -> {
+          long latencyNanos = context.loop().getNanos() - startNanos;
+          context.hedgeTimer().recordReadLatency(latencyNanos);
+          budget.recordReadLatency(latencyNanos);
+        });
+    return result;
+  }
+
+  public List<CopyStatus> getCopyStatuses() {
+    return copies.getCopies().stream().map(ShardCopy::getStatus).toList();
+  }
+
+  /** Returns whether a new database's copies can serve at once, without a sync from both peers. */
+  public boolean canStartFreshCopies() {
+    return copies.hasHorizon();
+  }
+
+  /** Returns the current limit of catch-up, in documents per second. */
+  public double getCatchUpRate() {
+    return budget.getRatePerSecond();
+  }
+
+  /** Expires a checkpoint durably, or throws a {@link DatabaseException} that says why not. */
+  public CompletableFuture<Void> expireCheckpoint(ShardId shard, String consumer) {
+    expiry.expire(getCopy(shard), consumer);
+    return store.awaitSync();
+  }
+
+  /** See {@link Recovery#declareLost}. */
+  public CompletableFuture<Integer> declareLost(int nodeId) {
+    int releasedCount = recovery.declareLost(nodeId);
+    return store.awaitSync().thenApply(_ -> releasedCount);
+  }
+
+  @Override
+  public long[] getPeerCursors(ShardId shard) {
+    ShardCopy copy = getCopy(shard);
+    long[] cursors = new long[copy.links.size() + 1];
+    cursors[copy.getCopyIndex()] = copy.store.getUpdateSequence();
+    copy.links.forEach(link -> cursors[link.peerIndex] = link.updateCursor);
+    return cursors;
+  }
+
+  @Override
+  public long clampSequence(ShardId shard, long sequence) {
+    return getCopy(shard).clampSequence(sequence);
+  }
+
+  private ShardCopy getCopy(ShardId shard) {
+    ShardCopy copy = copies.findCopy(shard);
+    if (copy == null) {
+      throw copies.createRefusal(shard);
+    }
+    return copy;
+  }
+
+  private CompletableFuture<EditProtocol.Response> admitEdit(EditProtocol.Request request) {
+    ShardCopy copy = copies.getServingCopy(request.shard());
+    return new EditAdmission(admissionServices, getReplicaSet(request.shard()), copy, request)
+        .start();
+  }
+
+  private void applyMetadata(ClusterMetadata metadata) {
+    if (metadata.version() > appliedVersion && copies.applyMetadata(metadata)) {
+      appliedVersion = metadata.version();
+      writer.forgetFormerStates();
+      antiEntropy.updateLinks();
+      recovery.requestIncarnations();
+      copiesListener.accept(metadata);
+    }
+  }
+
+  private void readHorizon() {
+    if (copies.hasHorizon() || isReadingHorizon) {
+      return;
+    }
+    isReadingHorizon = true;
+    long continuityId = store.getContinuityId();
+    metadataService
+        .readLatest()
+        .whenCompleteAsync(
+            (metadata, failure) -> {
+              isReadingHorizon = false;
+              if (failure == null && continuityId == store.getContinuityId()) {
+                copies.setHorizon(metadata.version());
+              }
+            },
+            context.loop());
+  }
+
+  private void handleDamage(ShardStore damaged) {
+    LOGGER.error(
+        "The copy of shard {} lost records and recovers from its peers", damaged.getShard());
+    writer.forgetFormerStates();
+    ShardCopy copy = copies.findCopy(damaged.getShard());
+    if (copy != null) {
+      copy.startRecovery();
+    }
+  }
+}

@@ -1,0 +1,45 @@
+package io.purgedb.replication;
+
+import io.purgedb.model.DatabaseException;
+import io.purgedb.runtime.EventLoop;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** Decides whether and when a quorum operation tries again. */
+public final class RetryPolicy {
+  /** How long an operation waits while most of its shard's nodes are unresponsive. */
+  private static final long NO_QUORUM_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+  private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  private final EventLoop loop;
+  private final long timeoutNanos;
+
+  RetryPolicy(EventLoop loop, ReplicationConfig config) {
+    this.loop = loop;
+    this.timeoutNanos = config.requestTimeout().toNanos();
+  }
+
+  /**
+   * Runs {@code attempt} after a random backoff that grows with the operation's age, or fails
+   * {@code result} with status 503 and the reason of {@code cause} if the operation has timed out.
+   */
+  public void retry(
+      ReplicaSet replicaSet,
+      long startNanos,
+      DatabaseException cause,
+      CompletableFuture<?> result,
+      Runnable attempt) {
+    long ageNanos = loop.getNanos() - startNanos;
+    if (ageNanos >= timeoutNanos
+        || (ageNanos >= NO_QUORUM_TIMEOUT_NANOS && !replicaSet.hasResponsiveQuorum())) {
+      result.completeExceptionally(
+          DatabaseException.createUnavailable(
+              "Shard " + replicaSet.getShard() + " has no quorum. " + cause.getReason()));
+    } else {
+      long backoffNanos = Math.clamp(ageNanos / 2, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
+      loop.schedule(loop.getRandom().nextLong(backoffNanos), attempt);
+    }
+  }
+}

@@ -1,0 +1,297 @@
+package io.purgedb.replication;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.purgedb.model.Encoding;
+import io.purgedb.model.ShardId;
+import io.purgedb.storage.Sequences;
+import io.purgedb.storage.ShardStore;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of one local copy within its replica set.
+ *
+ * <ul>
+ *   <li>{@code RECOVERING}: the disk is not provably current. The copy takes a new incarnation and
+ *       completes a round with both peers. Until then it is only a source for other copies.
+ *   <li>{@code RESEEDING}: both peers expired its checkpoint, or one did and the other has yet to
+ *       answer. It refuses service until it has merged their registries and completed both rounds.
+ *   <li>{@code CATCHING_UP}: it lacks many changes. It votes, but coordinators prefer its peers.
+ *   <li>{@code SERVING}: otherwise.
+ * </ul>
+ *
+ * <p>The durable fields are one attribute of the {@link ShardStore}: the continuity and integrity
+ * ids that they are valid for, two flags, the {@link Incarnation}, the lineage, and each {@link
+ * PeerLink}.
+ */
+final class ShardCopy {
+  private static final String ATTRIBUTE = "replication";
+  private static final int MAX_LINEAGE_LENGTH = 32;
+
+  final ShardStore store;
+  final List<PeerLink> links = new ArrayList<>();
+
+  /** The database's setting. */
+  int revsLimit;
+
+  /** Purge records through this sequence came from a reseed, and do not count as pinned bytes. */
+  long reseededPurgeSequence;
+
+  private final int copyIndex;
+  private long continuityId;
+  private long integrityId;
+  private boolean isRecovering;
+  private boolean needsIncarnation;
+  private Incarnation incarnation = Incarnation.FIRST;
+
+  /** The latest incarnations that this disk has had, oldest first. */
+  private List<Long> lineage = new ArrayList<>();
+
+  private Vote vote = new Vote(0, new int[0]);
+  private boolean isDirty;
+  private boolean isClosed;
+
+  /**
+   * @param isFresh whether this copy has provably never voted, so that an empty store is current
+   */
+  ShardCopy(ShardStore store, int copyIndex, int copyCount, boolean isFresh, long nowNanos) {
+    this.store = store;
+    this.copyIndex = copyIndex;
+    for (int offset = 1; offset < copyCount; offset++) {
+      PeerLink link = new PeerLink(this, (copyIndex + offset) % copyCount, nowNanos);
+      links.add(link);
+      if (store.getPurgeLog().findCheckpoint(link.consumer) == null) {
+        store.getPurgeLog().registerCheckpoint(link.consumer, 0);
+      }
+    }
+    byte[] saved = store.getAttribute(ATTRIBUTE);
+    if (saved != null) {
+      read(Unpooled.wrappedBuffer(saved));
+    } else if (isFresh) {
+      continuityId = store.getContinuityId();
+      integrityId = store.getIntegrityId();
+      startIncarnation(Incarnation.FIRST.number());
+    }
+    if (continuityId != store.getContinuityId() || (saved == null && !isFresh)) {
+      startRecovery();
+    }
+    updateVote();
+  }
+
+  ShardId getShard() {
+    return store.getShard();
+  }
+
+  int getCopyIndex() {
+    return copyIndex;
+  }
+
+  Vote getVote() {
+    return vote;
+  }
+
+  Incarnation getIncarnation() {
+    return incarnation;
+  }
+
+  boolean needsIncarnation() {
+    return needsIncarnation && !isClosed;
+  }
+
+  /** Returns whether the copy may store changes and take part in anti-entropy. */
+  boolean isActive() {
+    return !needsIncarnation && !isClosed;
+  }
+
+  /** Returns whether the copy may vote and answer. */
+  boolean isServing() {
+    for (PeerLink link : links) {
+      if (link.isSyncRequired || link.isExpiryUnconfirmed) {
+        return false;
+      }
+    }
+    return isActive();
+  }
+
+  boolean isCatchingUp() {
+    for (PeerLink link : links) {
+      if (link.isBehind) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Nullable PeerLink findLink(int peerIndex) {
+    int offset = Math.floorMod(peerIndex - copyIndex, links.size() + 1);
+    return offset == 0 ? null : links.get(offset - 1);
+  }
+
+  CopyStatus getStatus() {
+    CopyStatus.State state;
+    if (isServing()) {
+      state = isCatchingUp() ? CopyStatus.State.CATCHING_UP : CopyStatus.State.SERVING;
+    } else {
+      state = isRecovering ? CopyStatus.State.RECOVERING : CopyStatus.State.RESEEDING;
+    }
+    List<Integer> awaitedNodeIds = new ArrayList<>();
+    long pendingCount = 0;
+    for (PeerLink link : links) {
+      pendingCount += link.pendingCount;
+      if (link.isSyncRequired || link.isExpiryUnconfirmed) {
+        awaitedNodeIds.add(link.nodeId);
+      }
+    }
+    return new CopyStatus(getShard(), copyIndex, state, awaitedNodeIds, pendingCount);
+  }
+
+  /** Takes the copy out of service because its store may have lost acknowledged changes. */
+  void startRecovery() {
+    boolean hasLostRecords = integrityId != store.getIntegrityId();
+    continuityId = store.getContinuityId();
+    integrityId = store.getIntegrityId();
+    isRecovering = true;
+    needsIncarnation = true;
+    for (PeerLink link : links) {
+      link.isSyncRequired = true;
+      link.voidRound();
+      if (hasLostRecords) {
+        link.resetCursors();
+      }
+    }
+    save();
+  }
+
+  void startIncarnation(int number) {
+    incarnation =
+        new Incarnation(number, store.getUpdateSequence(), store.getPurgeLog().getSequence());
+    store.startIncarnation(number);
+    lineage.add((long) number);
+    if (lineage.size() > MAX_LINEAGE_LENGTH) {
+      lineage.removeFirst();
+    }
+    needsIncarnation = false;
+    updateVote();
+    finishSync();
+  }
+
+  /** Returns the highest incarnation that this disk shows any trace of. */
+  int getHighestOwnIncarnation() {
+    return Math.max(incarnation.number(), Sequences.getIncarnation(store.getUpdateSequence()));
+  }
+
+  /** Records the incarnation of a peer if it is newer than the known one. */
+  void observeIncarnation(PeerLink link, Incarnation peerIncarnation) {
+    if (peerIncarnation.number() > link.incarnation) {
+      link.adoptIncarnation(peerIncarnation);
+      updateVote();
+      save();
+    }
+  }
+
+  /** Starts the registry merge that a peer demands, and applies the rules of refusal. */
+  void startReseed(PeerLink source) {
+    source.registryCursor = 0;
+    if (links.stream().allMatch(PeerLink::isReseeding)) {
+      for (PeerLink link : links) {
+        link.isSyncRequired = true;
+        link.isExpiryUnconfirmed = false;
+      }
+    } else {
+      links.forEach(link -> link.isExpiryUnconfirmed = !link.isReseeding());
+    }
+    save();
+  }
+
+  /** Records a merged registry page. The log resumes at the sequence of the first page. */
+  void advanceReseed(PeerLink source, long registryCursor, long purgeSequence, boolean isComplete) {
+    if (source.registryCursor == 0) {
+      source.purgeCursor = purgeSequence;
+    }
+    source.registryCursor = isComplete ? PeerLink.NO_RESEED : registryCursor;
+    reseededPurgeSequence = store.getPurgeLog().getSequence();
+    if (isComplete) {
+      save();
+    } else {
+      markDirty();
+    }
+  }
+
+  /** Stops waiting for {@code link}, after a complete round or because its node is lost. */
+  void releaseLink(PeerLink link) {
+    if (link.isSyncRequired) {
+      link.isSyncRequired = false;
+      finishSync();
+    }
+  }
+
+  /** Returns where a reader of the changes must resume, given a sequence of this copy index. */
+  long clampSequence(long sequence) {
+    return lineage.contains((long) Sequences.getIncarnation(sequence)) ? sequence : 0;
+  }
+
+  void markDirty() {
+    isDirty = true;
+  }
+
+  void saveIfDirty() {
+    if (isDirty) {
+      save();
+    }
+  }
+
+  void close() {
+    isClosed = true;
+  }
+
+  private void finishSync() {
+    isRecovering &= needsIncarnation || links.stream().anyMatch(link -> link.isSyncRequired);
+    save();
+  }
+
+  private void updateVote() {
+    int[] incarnations = new int[links.size() + 1];
+    incarnations[copyIndex] = incarnation.number();
+    links.forEach(link -> incarnations[link.peerIndex] = link.incarnation);
+    vote = new Vote(copyIndex, incarnations);
+  }
+
+  private void save() {
+    isDirty = false;
+    if (isClosed) {
+      return;
+    }
+    ByteBuf buffer = Unpooled.buffer();
+    buffer.writeLong(continuityId).writeLong(integrityId);
+    buffer.writeBoolean(isRecovering).writeBoolean(needsIncarnation);
+    Incarnation.write(buffer, incarnation);
+    Encoding.writeList(buffer, lineage, Encoding::writeVarLong);
+    links.forEach(link -> link.write(buffer));
+    store.setAttribute(ATTRIBUTE, ByteBufUtil.getBytes(buffer));
+    for (PeerLink link : links) {
+      long purgeCursor = link.purgeCursor;
+      int resetCount = link.resetCount;
+      store
+          .awaitSync()
+          .thenRun(
+              () -> {
+                if (link.resetCount == resetCount) {
+                  link.durablePurgeCursor = purgeCursor;
+                }
+              });
+    }
+  }
+
+  private void read(ByteBuf buffer) {
+    continuityId = buffer.readLong();
+    integrityId = buffer.readLong();
+    isRecovering = buffer.readBoolean();
+    needsIncarnation = buffer.readBoolean();
+    incarnation = Incarnation.read(buffer);
+    lineage = Encoding.readList(buffer, Encoding::readVarLong);
+    links.forEach(link -> link.read(buffer));
+  }
+}

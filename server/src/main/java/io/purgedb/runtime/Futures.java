@@ -1,0 +1,21 @@
+package io.purgedb.runtime;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Combinators for futures that complete on one event loop. */
+public final class Futures {
+  private Futures() {}
+
+  /** Returns the values of {@code futures} in order once all have completed, or a failure. */
+  public static <T> CompletableFuture<List<T>> collectAll(List<CompletableFuture<T>> futures) {
+    return CompletableFuture.allOf(futures.toArray(new CompletableFuture<?>[0]))
+        .thenApply(
+            _ -> {
+              List<T> values = new ArrayList<>(futures.size());
+              futures.forEach(future -> values.add(future.resultNow()));
+              return values;
+            });
+  }
+}
