@@ -1,0 +1,54 @@
+package io.purgedb.storage;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The settings of one worker's store. They may change between two runs on the same files.
+ *
+ * @param minSegmentBytes the capacity of a new segment file while the log is small
+ * @param maxSegmentBytes the capacity of a new segment file once the log is 32 times as large
+ * @param commitIntervalNanos the least time between the starts of two commits under load
+ * @param maintenancePeriodNanos the period of erasure, purge log truncation and the checks that
+ *     start compaction and snapshots
+ * @param snapshotIntervalBytes the least growth of the log between two snapshots
+ * @param minFreeBytes below this free disk space, {@link Store#hasSpaceForWrites} is false
+ * @param maxUnsyncedBytes above this backlog, {@link Store#isOverloaded} is true
+ * @param compactionBytesPerSecond the scan rate of compaction, unless it falls behind
+ */
+public record StoreConfig(
+    int minSegmentBytes,
+    int maxSegmentBytes,
+    long commitIntervalNanos,
+    long maintenancePeriodNanos,
+    long snapshotIntervalBytes,
+    long minFreeBytes,
+    long maxUnsyncedBytes,
+    long compactionBytesPerSecond) {
+  public static final StoreConfig DEFAULT =
+      new StoreConfig(
+          1 << 20,
+          64 << 20,
+          TimeUnit.MILLISECONDS.toNanos(2),
+          TimeUnit.SECONDS.toNanos(1),
+          256L << 20,
+          512L << 20,
+          32L << 20,
+          128L << 20);
+
+  public StoreConfig {
+    checkAtLeast("minSegmentBytes", minSegmentBytes, 512);
+    checkAtLeast("maxSegmentBytes", maxSegmentBytes, minSegmentBytes);
+    checkAtLeast("commitIntervalNanos", commitIntervalNanos, 0);
+    checkAtLeast("maintenancePeriodNanos", maintenancePeriodNanos, 1);
+    checkAtLeast("snapshotIntervalBytes", snapshotIntervalBytes, 1);
+    checkAtLeast("minFreeBytes", minFreeBytes, 0);
+    checkAtLeast("maxUnsyncedBytes", maxUnsyncedBytes, 1);
+    checkAtLeast("compactionBytesPerSecond", compactionBytesPerSecond, 1);
+  }
+
+  private static void checkAtLeast(String name, long value, long minimum) {
+    if (value < minimum) {
+      throw new IllegalArgumentException(name + " is " + value + ", but must be >= " + minimum);
+    }
+  }
+}

@@ -1,0 +1,351 @@
+package io.purgedb.storage.log;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.buffer.UnpooledHeapByteBuf;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Encoding;
+import io.purgedb.runtime.EventLoop;
+import io.purgedb.storage.StoreConfig;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Appends records, commits them in atomic batches, and reads them back. A batch closes between two
+ * tasks of the event loop, and only one is being written at a time.
+ */
+public final class Log {
+  private static final int MAX_CACHED_READ_BYTES = 128 << 10;
+  private static final int MAX_RETAINED_BUFFER_BYTES = 4 << 20;
+
+  /** The records of one purge. A batch with no more, and no successor, indicates a lone client. */
+  private static final int IDLE_RECORD_COUNT = 2;
+
+  /** The records from {@code position} that are not yet synced, and those who wait for them. */
+  private static final class Batch {
+    final ArrayDeque<CompletableFuture<Void>> waiters = new ArrayDeque<>();
+    ByteBuf buffer = createBuffer();
+    long position;
+    int recordCount;
+
+    long getEndPosition() {
+      return position + buffer.writerIndex();
+    }
+
+    void reset(long newPosition) {
+      buffer = clearBuffer(buffer);
+      position = newPosition;
+      recordCount = 0;
+    }
+
+    CompletableFuture<Void> addWaiter() {
+      CompletableFuture<Void> waiter = new CompletableFuture<>();
+      waiters.add(waiter);
+      return waiter;
+    }
+  }
+
+  private final EventLoop loop;
+  private final SegmentFiles files;
+  private final SyncMarker marker;
+  private final StoreConfig config;
+  private final ByteBuffer directReadBuffer = ByteBuffer.allocateDirect(MAX_CACHED_READ_BYTES);
+  private final byte[] readBuffer = new byte[MAX_CACHED_READ_BYTES];
+  private ByteBuf metadataBuffer = createBuffer();
+  private ByteBuf payloadBuffer = createBuffer();
+  private Batch openBatch = new Batch();
+  private Batch closedBatch = new Batch();
+  private long syncedPosition;
+  private long sealedPosition;
+  private long nextCommitNanos;
+  private boolean isIdle = true;
+  private boolean isCommitPending;
+  private boolean isAwaitingSpace;
+  private boolean isSealRequested;
+  private boolean isFailed;
+
+  /** Continues a replayed log at {@code endPosition}, after syncing it. Blocks. */
+  public Log(
+      EventLoop loop, SegmentFiles files, SyncMarker marker, StoreConfig config, long endPosition)
+      throws IOException {
+    this.loop = loop;
+    this.files = files;
+    this.marker = marker;
+    this.config = config;
+    files.finishRecovery(endPosition);
+    openBatch.position = endPosition;
+    syncedPosition = endPosition;
+    isCommitPending = true;
+  }
+
+  /** Creates a growable heap buffer that needs no release. */
+  public static ByteBuf createBuffer() {
+    return new UnpooledHeapByteBuf(UnpooledByteBufAllocator.DEFAULT, 256, Integer.MAX_VALUE);
+  }
+
+  /** Starts committing. Until then, the log does not use its event loop. */
+  public void start() {
+    isCommitPending = false;
+    adjustAllocation();
+    scheduleCommit();
+  }
+
+  public SegmentFiles getFiles() {
+    return files;
+  }
+
+  public long getEndPosition() {
+    return openBatch.getEndPosition();
+  }
+
+  public long getSyncedPosition() {
+    return syncedPosition;
+  }
+
+  public boolean isOverloaded() {
+    return getEndPosition() - syncedPosition > config.maxUnsyncedBytes()
+        || files.isReserveExhausted(getEndPosition());
+  }
+
+  /** Returns the shared, cleared buffer for the metadata of the next record. */
+  public ByteBuf beginMetadata() {
+    metadataBuffer = clearBuffer(metadataBuffer);
+    return metadataBuffer;
+  }
+
+  /** Returns the shared, cleared buffer for the payload of the next record. */
+  public ByteBuf beginPayload() {
+    payloadBuffer = clearBuffer(payloadBuffer);
+    return payloadBuffer;
+  }
+
+  /** Appends a record and returns its position. It ends at {@link #getEndPosition}. */
+  public long append(RecordType type, long previousPosition, ByteBuf metadata, ByteBuf payload) {
+    long position = getEndPosition();
+    ByteBuf buffer = openBatch.buffer;
+    if (buffer.writableBytes() < payload.readableBytes()) {
+      buffer.ensureWritable(Math.max(buffer.capacity(), payload.readableBytes()));
+    }
+    RecordFormat.writeRecord(
+        buffer, files.getSalt(), position, type, previousPosition, metadata, payload);
+    openBatch.recordCount++;
+    scheduleCommit();
+    return position;
+  }
+
+  /** Completes when the bytes before {@code position} are durable and the marker covers them. */
+  public CompletableFuture<Void> awaitSync(long position) {
+    if (position <= syncedPosition) {
+      // While a batch's waiters are being completed, a new one must not overtake them.
+      return closedBatch.waiters.isEmpty()
+              || position <= sealedPosition
+              || closedBatch.getEndPosition() > syncedPosition
+          ? CompletableFuture.completedFuture(null)
+          : closedBatch.addWaiter();
+    }
+    if (files.isClosed()) {
+      return CompletableFuture.failedFuture(SegmentFiles.createClosedFailure());
+    }
+    return (position <= openBatch.position ? closedBatch : openBatch).addWaiter();
+  }
+
+  /**
+   * Completes when the bytes before {@code position} lie in batches that have a synced successor.
+   * Only then may they be overwritten, because replay verifies the payloads of the last batch.
+   */
+  public CompletableFuture<Void> awaitSeal(long position) {
+    return awaitSync(position)
+        .thenCompose(
+            _ -> {
+              if (position <= sealedPosition) {
+                return CompletableFuture.completedFuture(null);
+              }
+              isSealRequested = true;
+              scheduleCommit();
+              return awaitSync(getEndPosition() + 1);
+            });
+  }
+
+  /**
+   * Reads a record from memory or the page cache.
+   *
+   * @return null if the read needs {@link #readAll}, or a gap if the record is not intact. The
+   *     result is valid until the next call on this log.
+   */
+  public @Nullable LogRecord tryRead(long position, int sizeBytes) {
+    if (position >= syncedPosition) {
+      Batch batch = position >= openBatch.position ? openBatch : closedBatch;
+      return RecordFormat.parseIntact(
+          batch.buffer.array(),
+          (int) (position - batch.position),
+          sizeBytes,
+          position,
+          files.getSalt());
+    }
+    if (sizeBytes > MAX_CACHED_READ_BYTES
+        || files.isClosed()
+        || !files.getView().tryReadCached(position, directReadBuffer.clear().limit(sizeBytes))) {
+      return null;
+    }
+    directReadBuffer.get(0, readBuffer, 0, sizeBytes);
+    return RecordFormat.parseIntact(readBuffer, 0, sizeBytes, position, files.getSalt());
+  }
+
+  /**
+   * Reads records, the uncached ones in one offloaded task. A record that is not intact yields a
+   * gap; the caller decides whether it was moved or erased meanwhile, or is damaged.
+   */
+  public CompletableFuture<List<LogRecord>> readAll(long[] positions, int[] sizes) {
+    LogRecord[] records = new LogRecord[positions.length];
+    boolean isComplete = true;
+    for (int index = 0; index < positions.length; index++) {
+      LogRecord record =
+          isComplete || positions[index] >= syncedPosition
+              ? tryRead(positions[index], sizes[index])
+              : null;
+      if (record == null) {
+        isComplete = false;
+      } else {
+        records[index] = record.copy();
+      }
+    }
+    if (isComplete) {
+      return CompletableFuture.completedFuture(Arrays.asList(records));
+    }
+    return haltOnFailure(
+        files.call(
+            view -> {
+              for (int index = 0; index < positions.length; index++) {
+                if (records[index] == null) {
+                  byte[] bytes = view.read(positions[index], sizes[index]);
+                  records[index] =
+                      RecordFormat.parseIntact(bytes, 0, bytes.length, positions[index], view.salt);
+                }
+              }
+              return Arrays.asList(records);
+            }));
+  }
+
+  /** Durably discards and overwrites the log before the record at {@code newStartPosition}. */
+  public CompletableFuture<Void> advanceStart(long newStartPosition) {
+    long durablePosition = getEndPosition();
+    return awaitSeal(durablePosition)
+        .thenCompose(_ -> files.advanceStart(newStartPosition, durablePosition))
+        .thenRun(this::adjustAllocation);
+  }
+
+  /** Measures the free disk space, and resumes allocation if a full disk had stopped it. */
+  public CompletableFuture<Void> refreshFreeSpace() {
+    return files.refreshFreeSpace().thenRun(this::adjustAllocation);
+  }
+
+  /** Stops the node if {@code future} fails, unless the reason is that the log was closed. */
+  public <T> CompletableFuture<T> haltOnFailure(CompletableFuture<T> future) {
+    return future.whenComplete(
+        (_, failure) -> {
+          if (failure == null || isFailed) {
+            return;
+          }
+          Throwable cause = DatabaseException.unwrap(failure);
+          if (!(files.isClosed() && cause instanceof DatabaseException)) {
+            // After a failed sync, the page cache may hold bytes that the disk lacks.
+            isFailed = true;
+            marker.invalidate();
+            loop.halt(cause);
+          }
+        });
+  }
+
+  /** Syncs the records appended so far and closes the files. Later waiters fail. */
+  public CompletableFuture<Void> close() {
+    return awaitSync(getEndPosition())
+        .thenCompose(_ -> files.close())
+        .thenRun(
+            () -> {
+              for (Batch batch : List.of(closedBatch, openBatch)) {
+                while (!batch.waiters.isEmpty()) {
+                  batch.waiters.remove().completeExceptionally(SegmentFiles.createClosedFailure());
+                }
+              }
+            });
+  }
+
+  private void scheduleCommit() {
+    if (isCommitPending || (openBatch.recordCount == 0 && !isSealRequested)) {
+      return;
+    }
+    isCommitPending = true;
+    long delayNanos = isIdle ? 0 : nextCommitNanos - loop.getNanos();
+    if (delayNanos > 0) {
+      loop.schedule(delayNanos, this::closeBatch);
+    } else {
+      loop.execute(this::closeBatch);
+    }
+  }
+
+  private void closeBatch() {
+    ByteBuf metadata = beginMetadata();
+    Encoding.writeVarLong(metadata, openBatch.buffer.writerIndex());
+    append(RecordType.COMMIT, LogRecord.NO_POSITION, metadata, Unpooled.EMPTY_BUFFER);
+    Batch batch = openBatch;
+    openBatch = closedBatch;
+    openBatch.reset(batch.getEndPosition());
+    closedBatch = batch;
+    isSealRequested = false;
+    nextCommitNanos = loop.getNanos() + config.commitIntervalNanos();
+    isAwaitingSpace = true;
+    adjustAllocation();
+  }
+
+  /** Keeps segments allocated ahead, and writes the closed batch once they can hold it. */
+  private void adjustAllocation() {
+    if (isAwaitingSpace && closedBatch.getEndPosition() <= files.getAllocatedPosition()) {
+      isAwaitingSpace = false;
+      writeClosedBatch();
+    }
+    CompletableFuture<Void> step = files.adjustAllocation(getEndPosition());
+    if (step != null) {
+      haltOnFailure(step.thenRun(this::adjustAllocation));
+    }
+  }
+
+  private void writeClosedBatch() {
+    long position = closedBatch.position;
+    byte[] bytes = closedBatch.buffer.array();
+    int length = closedBatch.buffer.writerIndex();
+    haltOnFailure(
+        files
+            .run(
+                view -> {
+                  SegmentView.Writer writer = view.createWriter();
+                  writer.write(position, bytes, length);
+                  writer.sync();
+                })
+            .thenRun(this::finishCommit));
+  }
+
+  private void finishCommit() {
+    if (isFailed) {
+      return;
+    }
+    sealedPosition = closedBatch.position;
+    syncedPosition = closedBatch.getEndPosition();
+    marker.setSyncedPosition(syncedPosition);
+    isIdle = openBatch.recordCount == 0 && closedBatch.recordCount - 1 <= IDLE_RECORD_COUNT;
+    while (!closedBatch.waiters.isEmpty()) {
+      closedBatch.waiters.remove().complete(null);
+    }
+    isCommitPending = false;
+    scheduleCommit();
+  }
+
+  private static ByteBuf clearBuffer(ByteBuf buffer) {
+    return buffer.capacity() > MAX_RETAINED_BUFFER_BYTES ? createBuffer() : buffer.clear();
+  }
+}

@@ -1,0 +1,79 @@
+package io.purgedb.storage.log;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.Arrays;
+
+/**
+ * A record whose header checksum is valid, as a view of {@code bytes}. See {@link RecordFormat}.
+ *
+ * @param previousPosition the record that this one supersedes, or {@link #NO_POSITION}
+ * @param offset the index of the record's first byte in {@code bytes}
+ * @param headerSizeBytes the size up to and including the header checksum
+ */
+public record LogRecord(
+    RecordType type,
+    long position,
+    long endPosition,
+    long previousPosition,
+    byte[] bytes,
+    int offset,
+    int headerSizeBytes,
+    int metadataSizeBytes) {
+  public static final long NO_POSITION = 0;
+
+  static LogRecord createGap(long position, long endPosition) {
+    return new LogRecord(RecordType.GAP, position, endPosition, NO_POSITION, new byte[0], 0, 0, 0);
+  }
+
+  /** Returns this record as a view of the same content at {@code newOffset} in {@code newBytes}. */
+  LogRecord withBytes(byte[] newBytes, int newOffset) {
+    return new LogRecord(
+        type,
+        position,
+        endPosition,
+        previousPosition,
+        newBytes,
+        newOffset,
+        headerSizeBytes,
+        metadataSizeBytes);
+  }
+
+  /** Returns this record with bytes of its own. */
+  LogRecord copy() {
+    return type == RecordType.GAP
+        ? this
+        : withBytes(Arrays.copyOfRange(bytes, offset, offset + getSizeBytes()), 0);
+  }
+
+  public int getSizeBytes() {
+    return Math.toIntExact(endPosition - position);
+  }
+
+  /** Returns the start of the range that erasure overwrites, which extends to the end. */
+  public long getPayloadPosition() {
+    return position + headerSizeBytes;
+  }
+
+  public ByteBuf getMetadata() {
+    int endOffset = offset + headerSizeBytes - RecordFormat.CHECKSUM_BYTES;
+    return Unpooled.wrappedBuffer(bytes).setIndex(endOffset - metadataSizeBytes, endOffset);
+  }
+
+  /** Returns the payload, which only {@link #isIntact} verifies. */
+  public ByteBuf getPayload() {
+    int startOffset = offset + headerSizeBytes;
+    return Unpooled.wrappedBuffer(bytes).setIndex(startOffset, startOffset + getPayloadSizeBytes());
+  }
+
+  /** Returns false for a gap, and if the payload is erased, torn or damaged. */
+  public boolean isIntact() {
+    return type != RecordType.GAP
+        && (getPayloadSizeBytes() == 0
+            || RecordFormat.hasChecksum(bytes, offset + headerSizeBytes, getPayloadSizeBytes(), 0));
+  }
+
+  private int getPayloadSizeBytes() {
+    return Math.max(0, getSizeBytes() - headerSizeBytes - RecordFormat.CHECKSUM_BYTES);
+  }
+}

@@ -1,0 +1,91 @@
+package io.purgedb.storage.log;
+
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** Reads records whose sizes are not known in advance. Blocking. Returned records stay valid. */
+public final class LogScanner {
+  /** Bounds the work for each candidate position in a gap. A larger header extends the gap. */
+  private static final int MAX_RESYNC_HEADER_BYTES = 64 << 10;
+
+  private final SegmentView view;
+  private final long limitPosition;
+  private final int windowBytes;
+  private byte[] window = {};
+  private long windowPosition;
+
+  /** Creates a scanner that reads {@code windowBytes} at a time, below {@code limitPosition}. */
+  public LogScanner(SegmentView view, long limitPosition, int windowBytes) {
+    this.view = view;
+    this.limitPosition = limitPosition;
+    this.windowBytes = windowBytes;
+  }
+
+  /**
+   * Returns the record at {@code position}, which is below the limit, with its unverified payload.
+   * If there is none, returns a gap that extends to the next record or to the limit.
+   */
+  public LogRecord readRecord(long position) throws IOException {
+    LogRecord record = findHeader(position);
+    if (record == null) {
+      return LogRecord.createGap(position, findNextRecord(position + 1));
+    }
+    return extendWindow(record, record.getSizeBytes());
+  }
+
+  /** Returns the record at {@code position} without reading its payload, or null if invalid. */
+  public @Nullable LogRecord findHeader(long position) throws IOException {
+    return findHeader(position, Integer.MAX_VALUE);
+  }
+
+  private @Nullable LogRecord findHeader(long position, int maxHeaderBytes) throws IOException {
+    int prefixBytes = Math.clamp(limitPosition - position, 0, RecordFormat.MAX_PREFIX_BYTES);
+    if (prefixBytes == 0) {
+      return null;
+    }
+    int offset = loadWindow(position, prefixBytes);
+    LogRecord record = RecordFormat.parseUnverified(window, offset, prefixBytes, position);
+    if (record == null
+        || record.headerSizeBytes() > maxHeaderBytes
+        || record.endPosition() > limitPosition) {
+      return null;
+    }
+    record = extendWindow(record, record.headerSizeBytes());
+    return RecordFormat.hasValidHeader(record, view.salt) ? record : null;
+  }
+
+  private long findNextRecord(long fromPosition) throws IOException {
+    long position = fromPosition;
+    while (position < limitPosition) {
+      int offset = loadWindow(position, 1);
+      while (offset < window.length && !RecordFormat.isTypeCode(window[offset])) {
+        offset++;
+      }
+      position = windowPosition + offset;
+      if (offset < window.length) {
+        if (findHeader(position, MAX_RESYNC_HEADER_BYTES) != null) {
+          return position;
+        }
+        position++;
+      }
+    }
+    return limitPosition;
+  }
+
+  /** Returns {@code record} as a view of a window that holds its first {@code length} bytes. */
+  private LogRecord extendWindow(LogRecord record, int length) throws IOException {
+    int offset = loadWindow(record.position(), length);
+    return record.withBytes(window, offset);
+  }
+
+  /** Makes the window hold the range, and returns the offset of {@code position} in it. */
+  private int loadWindow(long position, int length) throws IOException {
+    if (position < windowPosition || position + length > windowPosition + window.length) {
+      window =
+          view.read(
+              position, (int) Math.max(length, Math.min(windowBytes, limitPosition - position)));
+      windowPosition = position;
+    }
+    return (int) (position - windowPosition);
+  }
+}

@@ -1,0 +1,145 @@
+package io.purgedb.storage.log;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.purgedb.model.Encoding;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The framing of a log record. Its version is that of the segment file.
+ *
+ * <pre>
+ * byte     {@link RecordType} code, a value that UTF-8 text never contains
+ * varint   metadata size
+ * varint   payload size
+ * varint   distance to the superseded record, or 0
+ * bytes    metadata
+ * int      CRC32C of the above, XOR a hash of the log's salt and the record's position
+ * bytes    payload
+ * int      CRC32C of the payload; absent if the payload is empty
+ * </pre>
+ *
+ * <p>Erasure overwrites the last two fields and never the header, so zeros do not end a replay.
+ */
+public final class RecordFormat {
+  public static final int CHECKSUM_BYTES = Integer.BYTES;
+
+  /** The largest size of the fields before the metadata. */
+  static final int MAX_PREFIX_BYTES = 1 + 5 + 5 + 10;
+
+  private static final int MAX_FIELD_BYTES = 1 << 29;
+  private static final RecordType[] TYPES = RecordType.values();
+
+  private RecordFormat() {}
+
+  /** Appends the checksum of the heap buffer's bytes from {@code startIndex}, XOR {@code mask}. */
+  public static void appendChecksum(ByteBuf buffer, int startIndex, int mask) {
+    int length = buffer.writerIndex() - startIndex;
+    buffer.writeInt(
+        computeChecksum(buffer.array(), buffer.arrayOffset() + startIndex, length) ^ mask);
+  }
+
+  /** Returns whether the range is followed by its checksum, XOR {@code mask}. */
+  public static boolean hasChecksum(byte[] bytes, int offset, int length, int mask) {
+    return ByteBuffer.wrap(bytes).getInt(offset + length)
+        == (computeChecksum(bytes, offset, length) ^ mask);
+  }
+
+  /** Appends a record to the heap buffer {@code target}, consuming both source buffers. */
+  static void writeRecord(
+      ByteBuf target,
+      long salt,
+      long position,
+      RecordType type,
+      long previousPosition,
+      ByteBuf metadata,
+      ByteBuf payload) {
+    if (Math.max(metadata.readableBytes(), payload.readableBytes()) > MAX_FIELD_BYTES) {
+      throw new IllegalArgumentException("a record field exceeds " + MAX_FIELD_BYTES + " bytes");
+    }
+    int startIndex = target.writerIndex();
+    target.writeByte(type.code);
+    Encoding.writeVarLong(target, metadata.readableBytes());
+    Encoding.writeVarLong(target, payload.readableBytes());
+    Encoding.writeVarLong(
+        target, previousPosition == LogRecord.NO_POSITION ? 0 : position - previousPosition);
+    target.writeBytes(metadata);
+    appendChecksum(target, startIndex, computeMask(salt, position));
+    if (payload.isReadable()) {
+      int payloadIndex = target.writerIndex();
+      target.writeBytes(payload);
+      appendChecksum(target, payloadIndex, 0);
+    }
+  }
+
+  static boolean isTypeCode(byte code) {
+    return code >= RecordType.COMMIT.code && code <= RecordType.STATE.code;
+  }
+
+  /**
+   * Decodes the prefix at {@code offset} without verifying it, or returns null if it is invalid.
+   */
+  static @Nullable LogRecord parseUnverified(byte[] bytes, int offset, int length, long position) {
+    if (length == 0 || !isTypeCode(bytes[offset])) {
+      return null;
+    }
+    ByteBuf prefix =
+        Unpooled.wrappedBuffer(bytes)
+            .setIndex(offset + 1, offset + Math.min(length, MAX_PREFIX_BYTES));
+    long metadataSize;
+    long payloadSize;
+    long distance;
+    try {
+      metadataSize = Encoding.readVarLong(prefix);
+      payloadSize = Encoding.readVarLong(prefix);
+      distance = Encoding.readVarLong(prefix);
+    } catch (IndexOutOfBoundsException truncated) {
+      return null;
+    }
+    if ((metadataSize | payloadSize) < 0 || Math.max(metadataSize, payloadSize) > MAX_FIELD_BYTES) {
+      return null;
+    }
+    int headerSize = prefix.readerIndex() - offset + (int) metadataSize + CHECKSUM_BYTES;
+    return new LogRecord(
+        TYPES[bytes[offset] - RecordType.COMMIT.code],
+        position,
+        position + headerSize + (payloadSize == 0 ? 0 : payloadSize + CHECKSUM_BYTES),
+        distance == 0 ? LogRecord.NO_POSITION : position - distance,
+        bytes,
+        offset,
+        headerSize,
+        (int) metadataSize);
+  }
+
+  static boolean hasValidHeader(LogRecord record, long salt) {
+    return hasChecksum(
+        record.bytes(),
+        record.offset(),
+        record.headerSizeBytes() - CHECKSUM_BYTES,
+        computeMask(salt, record.position()));
+  }
+
+  /** Returns the intact record of exactly {@code sizeBytes} at {@code offset}, or a gap. */
+  static LogRecord parseIntact(byte[] bytes, int offset, int sizeBytes, long position, long salt) {
+    LogRecord record = parseUnverified(bytes, offset, sizeBytes, position);
+    return record != null
+            && record.endPosition() == position + sizeBytes
+            && hasValidHeader(record, salt)
+            && record.isIntact()
+        ? record
+        : LogRecord.createGap(position, position + sizeBytes);
+  }
+
+  private static int computeMask(long salt, long position) {
+    return (int) HashCommon.murmurHash3(salt ^ position);
+  }
+
+  private static int computeChecksum(byte[] bytes, int offset, int length) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes, offset, length);
+    return (int) checksum.getValue();
+  }
+}

@@ -1,0 +1,88 @@
+package io.purgedb.storage.log;
+
+import io.purgedb.runtime.FileHandle;
+import io.purgedb.runtime.FileSystem;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.regex.Pattern;
+
+/**
+ * A file that holds one range of the log: a {@link FileHeader}, then the bytes from {@code
+ * basePosition}, which the file name states in hexadecimal. Unused bytes are zero.
+ */
+record Segment(long basePosition, long capacityBytes, FileHandle file) {
+  /** The name of a segment until all its zeros are durable. */
+  static final String TEMPORARY_NAME = "segment.tmp";
+
+  private static final Pattern FILE_NAME = Pattern.compile("[0-7][0-9a-f]{15}\\.segment");
+  private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(256 << 10);
+
+  /** Limits the dirty pages, behind which the syncs of commits would queue. */
+  private static final int ZEROS_PER_SYNC_BYTES = 4 << 20;
+
+  static boolean isSegmentFile(Path path) {
+    return FILE_NAME.matcher(path.getFileName().toString()).matches();
+  }
+
+  static Segment open(FileSystem fileSystem, Path path) throws IOException {
+    long basePosition = Long.parseLong(path.getFileName().toString(), 0, 16, 16);
+    FileHandle file = fileSystem.open(path);
+    return new Segment(basePosition, Math.max(0, file.getSize() - FileHeader.SIZE_BYTES), file);
+  }
+
+  /** Creates a durable, zero-filled segment. A full disk leaves no file behind. */
+  static Segment create(
+      FileSystem fileSystem, Path directory, long salt, long basePosition, long capacityBytes)
+      throws IOException {
+    Path temporaryPath = directory.resolve(TEMPORARY_NAME);
+    Segment segment = new Segment(basePosition, capacityBytes, fileSystem.open(temporaryPath));
+    try {
+      new FileHeader(salt, 0, 0).write(segment.file, 0);
+      segment.writeZeros(basePosition, segment.getEndPosition());
+      segment.file.sync();
+      fileSystem.rename(temporaryPath, segment.getPath(directory));
+    } catch (IOException failure) {
+      segment.file.close();
+      fileSystem.delete(temporaryPath);
+      throw failure;
+    }
+    fileSystem.syncDirectory(directory);
+    return segment;
+  }
+
+  /** Durably reassigns this wiped segment to the range from {@code newBasePosition}. */
+  Segment recycle(FileSystem fileSystem, Path directory, long newBasePosition) throws IOException {
+    Segment recycled = new Segment(newBasePosition, capacityBytes, file);
+    fileSystem.rename(getPath(directory), recycled.getPath(directory));
+    fileSystem.syncDirectory(directory);
+    return recycled;
+  }
+
+  void delete(FileSystem fileSystem, Path directory) throws IOException {
+    file.close();
+    fileSystem.delete(getPath(directory));
+  }
+
+  Path getPath(Path directory) {
+    return directory.resolve("%016x.segment".formatted(basePosition));
+  }
+
+  long getEndPosition() {
+    return basePosition + capacityBytes;
+  }
+
+  long toOffset(long position) {
+    return position - basePosition + FileHeader.SIZE_BYTES;
+  }
+
+  void writeZeros(long fromPosition, long toPosition) throws IOException {
+    for (long position = fromPosition; position < toPosition; position += ZEROS.capacity()) {
+      if (position > fromPosition && (position - fromPosition) % ZEROS_PER_SYNC_BYTES == 0) {
+        file.sync();
+      }
+      int length = (int) Math.min(ZEROS.capacity(), toPosition - position);
+      file.write(ZEROS.slice(0, length), toOffset(position));
+    }
+  }
+}

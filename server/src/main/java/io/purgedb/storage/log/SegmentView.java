@@ -1,0 +1,135 @@
+package io.purgedb.storage.log;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * An immutable list of segments, addressed by log position. Thread-safe. A range that no segment
+ * holds reads as zeros, so a lost file appears as damage.
+ */
+public final class SegmentView {
+  /** Bounds the direct buffer that the JDK caches for each thread that transfers heap bytes. */
+  private static final int MAX_TRANSFER_BYTES = 512 << 10;
+
+  private interface RangeAction {
+    void apply(int segmentIndex, long fromPosition, long toPosition) throws IOException;
+  }
+
+  /** Overwrites ranges of the log and remembers which files need a sync. Not thread-safe. */
+  public final class Writer {
+    private final BitSet dirtyIndexes = new BitSet();
+
+    void write(long position, byte[] source, int length) throws IOException {
+      forEachRange(
+          position,
+          position + length,
+          MAX_TRANSFER_BYTES,
+          (index, from, to) -> {
+            Segment segment = segments.get(index);
+            ByteBuffer range = ByteBuffer.wrap(source, (int) (from - position), (int) (to - from));
+            segment.file().write(range, segment.toOffset(from));
+            dirtyIndexes.set(index);
+          });
+    }
+
+    public void writeZeros(long fromPosition, long toPosition) throws IOException {
+      forEachRange(
+          fromPosition,
+          toPosition,
+          Integer.MAX_VALUE,
+          (index, from, to) -> {
+            segments.get(index).writeZeros(from, to);
+            dirtyIndexes.set(index);
+          });
+    }
+
+    /** Like {@link #writeZeros}, for a range that is mostly zero already. */
+    void clearNonZero(long fromPosition, long toPosition) throws IOException {
+      byte[] zeros = new byte[(int) Math.clamp(toPosition - fromPosition, 1, MAX_TRANSFER_BYTES)];
+      forEachRange(
+          fromPosition,
+          toPosition,
+          zeros.length,
+          (_, from, to) -> {
+            int length = (int) (to - from);
+            if (!Arrays.equals(read(from, length), 0, length, zeros, 0, length)) {
+              writeZeros(from, to);
+            }
+          });
+    }
+
+    public void sync() throws IOException {
+      for (int index = dirtyIndexes.nextSetBit(0);
+          index >= 0;
+          index = dirtyIndexes.nextSetBit(index + 1)) {
+        segments.get(index).file().sync();
+      }
+      dirtyIndexes.clear();
+    }
+  }
+
+  final List<Segment> segments;
+  final long salt;
+  private final long[] basePositions;
+
+  SegmentView(List<Segment> segments, long salt) {
+    this.segments = List.copyOf(segments);
+    this.salt = salt;
+    this.basePositions = segments.stream().mapToLong(Segment::basePosition).toArray();
+  }
+
+  public Writer createWriter() {
+    return new Writer();
+  }
+
+  /** Returns the position after the last segment, or 0 if there is none. */
+  public long getEndPosition() {
+    return segments.isEmpty() ? 0 : segments.getLast().getEndPosition();
+  }
+
+  byte[] read(long position, int length) throws IOException {
+    byte[] target = new byte[length];
+    forEachRange(
+        position,
+        position + length,
+        MAX_TRANSFER_BYTES,
+        (index, from, to) -> {
+          Segment segment = segments.get(index);
+          ByteBuffer range = ByteBuffer.wrap(target, (int) (from - position), (int) (to - from));
+          segment.file().read(range, segment.toOffset(from));
+        });
+    return target;
+  }
+
+  /** Fills the direct buffer {@code target} if one file holds the range in the page cache. */
+  boolean tryReadCached(long position, ByteBuffer target) {
+    int index = findIndex(position);
+    if (index < 0) {
+      return false;
+    }
+    Segment segment = segments.get(index);
+    return position + target.remaining() <= segment.getEndPosition()
+        && segment.file().tryReadCached(target, segment.toOffset(position));
+  }
+
+  /** Returns the last segment that starts at or before {@code position}, or -1. */
+  private int findIndex(long position) {
+    int index = Arrays.binarySearch(basePositions, position);
+    return index >= 0 ? index : -index - 2;
+  }
+
+  private void forEachRange(long fromPosition, long toPosition, int maxBytes, RangeAction action)
+      throws IOException {
+    for (int index = Math.max(0, findIndex(fromPosition));
+        index < basePositions.length && basePositions[index] < toPosition;
+        index++) {
+      long end = Math.min(toPosition, segments.get(index).getEndPosition());
+      for (long from = Math.max(fromPosition, basePositions[index]); from < end; from += maxBytes) {
+        action.apply(index, from, Math.min(end, from + maxBytes));
+      }
+    }
+  }
+}

@@ -1,0 +1,295 @@
+package io.purgedb.storage.segment;
+
+import static io.purgedb.model.Encoding.readBytes;
+import static io.purgedb.model.Encoding.readLongs;
+import static io.purgedb.model.Encoding.readVarInt;
+import static io.purgedb.model.Encoding.readVarLong;
+import static io.purgedb.model.Encoding.writeBytes;
+import static io.purgedb.model.Encoding.writeLongs;
+import static io.purgedb.model.Encoding.writeVarLong;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.purgedb.model.Archive;
+import io.purgedb.model.Document;
+import io.purgedb.model.DocumentCodec;
+import io.purgedb.model.DocumentKey;
+import io.purgedb.model.Leaf;
+import io.purgedb.storage.PurgeRecord;
+import io.purgedb.storage.Sequences;
+import io.purgedb.storage.ShardStore;
+import io.purgedb.storage.log.Log;
+import io.purgedb.storage.log.LogRecord;
+import io.purgedb.storage.log.RecordType;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/**
+ * Writes, replays and moves the records of documents, archives and purges, and keeps the tables of
+ * their {@link ShardState} in step. The metadata starts with the shard's handle, and never holds an
+ * id or content. A sequence is stored as its incarnation and its counter.
+ *
+ * <pre>
+ * type      further metadata                                     payload
+ * DOCUMENT  ordinal, key, sequence, flags, digest, archive ids   document without archive hashes
+ * REGISTRY  ordinal, key, sequence, document                     none
+ * ARCHIVE   ordinal, archive id                                  revision hashes
+ * PURGE     sequence, position of the key's superseded record    key, id, registry entry
+ * </pre>
+ *
+ * <p>The records of a key form a chain through their previous positions. A purge hands the chain to
+ * its purge record, for the eraser, and starts a new one.
+ */
+final class DataRecords {
+  private static final long[] NO_ARCHIVE_IDS = {};
+
+  private DataRecords() {}
+
+  /** Appends {@code document} and those of its archives that are new. */
+  static void appendDocument(
+      Log log, ShardState shard, int ordinal, Document document, long previousPosition) {
+    long[] archiveIds = collectArchiveIds(document);
+    Document stored = document;
+    if (archiveIds.length > 0) {
+      document.leaves().forEach(leaf -> appendArchive(log, shard, ordinal, leaf.archive()));
+      stored =
+          mapArchives(
+              document, each -> new Archive(each.id(), each.version(), each.revisionCount(), null));
+    }
+    long digest = document.computeDigest();
+    int flags = computeFlags(document);
+    ByteBuf metadata = beginMetadata(log, shard);
+    writeVarLong(metadata, ordinal);
+    DocumentCodec.writeKey(metadata, document.key());
+    writeSequence(metadata, shard.updateSequence);
+    long position;
+    if (document.leaves().isEmpty()) {
+      DocumentCodec.writeDocument(metadata, document);
+      position = log.append(RecordType.REGISTRY, previousPosition, metadata, Unpooled.EMPTY_BUFFER);
+    } else {
+      writeLongs(metadata.writeByte(flags).writeLong(digest), archiveIds);
+      ByteBuf payload = log.beginPayload();
+      DocumentCodec.writeDocument(payload, stored);
+      position = log.append(RecordType.DOCUMENT, previousPosition, metadata, payload);
+    }
+    shard.keys.setEntry(
+        ordinal,
+        document.key(),
+        digest,
+        shard.updateSequence,
+        flags,
+        position,
+        getSizeBytes(log, position));
+    shard.archives.retainEntries(ordinal, archiveIds);
+  }
+
+  /** Appends the purge record of the shard's current purge sequence. */
+  static void appendPurge(
+      Log log, ShardState shard, byte[] id, Document registryEntry, long supersededPosition) {
+    ByteBuf metadata = beginMetadata(log, shard);
+    writeSequence(metadata, shard.purgeSequence);
+    writeVarLong(metadata, supersededPosition);
+    ByteBuf payload = log.beginPayload();
+    DocumentCodec.writeKey(payload, registryEntry.key());
+    writeBytes(payload, id);
+    DocumentCodec.writeDocument(payload, registryEntry);
+    long position = log.append(RecordType.PURGE, LogRecord.NO_POSITION, metadata, payload);
+    shard.purges.setEntry(shard.purgeSequence, position, getSizeBytes(log, position));
+  }
+
+  /** Decodes an intact DOCUMENT or REGISTRY record. Its archives are not loaded. */
+  static Document readDocument(LogRecord record, DocumentKey key) {
+    if (record.type() == RecordType.DOCUMENT) {
+      return DocumentCodec.readDocument(record.getPayload(), key);
+    }
+    ByteBuf metadata = skipHandle(record);
+    readVarInt(metadata);
+    DocumentCodec.readKey(metadata);
+    readSequence(metadata);
+    return DocumentCodec.readDocument(metadata, key);
+  }
+
+  static long[] readArchiveHashes(LogRecord record) {
+    return readLongs(record.getPayload());
+  }
+
+  static PurgeRecord readPurge(LogRecord record) {
+    ByteBuf payload = record.getPayload();
+    DocumentKey key = DocumentCodec.readKey(payload);
+    return new PurgeRecord(
+        readSequence(skipHandle(record)),
+        readBytes(payload),
+        DocumentCodec.readDocument(payload, key));
+  }
+
+  /** Returns the head of the chain that a PURGE record makes erasable. Needs only the header. */
+  static long readSupersededPosition(LogRecord record) {
+    ByteBuf metadata = skipHandle(record);
+    readSequence(metadata);
+    return readVarLong(metadata);
+  }
+
+  /** Applies a record to {@code shard}; {@code metadata} is positioned after the handle. */
+  static void replay(LogRecord record, ByteBuf metadata, ShardState shard) {
+    if (record.type() == RecordType.PURGE) {
+      long sequence = readSequence(metadata);
+      shard.purgeSequence = Math.max(shard.purgeSequence, sequence);
+      shard.purges.setEntry(sequence, record.position(), record.getSizeBytes());
+      return;
+    }
+    int ordinal = readVarInt(metadata);
+    if (record.type() == RecordType.ARCHIVE) {
+      shard.archives.setEntry(
+          ordinal, metadata.readLong(), record.position(), record.getSizeBytes());
+      return;
+    }
+    DocumentKey key = DocumentCodec.readKey(metadata);
+    long sequence = readSequence(metadata);
+    int flags;
+    long digest;
+    if (record.type() == RecordType.DOCUMENT) {
+      flags = metadata.readByte();
+      digest = metadata.readLong();
+      shard.archives.retainEntries(ordinal, readLongs(metadata));
+    } else {
+      Document document = DocumentCodec.readDocument(metadata, key);
+      flags = computeFlags(document);
+      digest = document.computeDigest();
+      shard.archives.retainEntries(ordinal, NO_ARCHIVE_IDS);
+    }
+    shard.updateSequence = Math.max(shard.updateSequence, sequence);
+    shard.keys.setEntry(
+        ordinal, key, digest, sequence, flags, record.position(), record.getSizeBytes());
+  }
+
+  /**
+   * Copies a record to the end of the log if {@code shard} still uses it; {@code metadata} is
+   * positioned after the handle. The copy links to the original, which the eraser must find until
+   * it is wiped.
+   *
+   * @return false if the record is in use and damaged
+   */
+  static boolean moveIfLive(Log log, LogRecord record, ByteBuf metadata, ShardState shard) {
+    if (record.type() == RecordType.PURGE) {
+      long sequence = readSequence(metadata);
+      return sequence <= shard.purgeFloor
+          || shard.purges.getPosition(sequence) != record.position()
+          || copyRecord(
+              log, record, (position, size) -> shard.purges.setEntry(sequence, position, size));
+    }
+    int ordinal = readVarInt(metadata);
+    if (record.type() == RecordType.ARCHIVE) {
+      long archiveId = metadata.readLong();
+      var entry = shard.archives.findEntry(ordinal, archiveId);
+      return entry == null
+          || entry.position() != record.position()
+          || copyRecord(
+              log,
+              record,
+              (position, size) -> shard.archives.setEntry(ordinal, archiveId, position, size));
+    }
+    return shard.keys.getPosition(ordinal) != record.position()
+        || copyRecord(
+            log, record, (position, size) -> shard.keys.moveEntry(ordinal, position, size));
+  }
+
+  /** Returns {@code document} with {@code mapper} applied to each nonempty archive. */
+  static Document mapArchives(Document document, UnaryOperator<Archive> mapper) {
+    List<Leaf> leaves = new ArrayList<>(document.leaves().size());
+    for (Leaf leaf : document.leaves()) {
+      Archive archive = leaf.archive();
+      leaves.add(archive.revisionCount() == 0 ? leaf : leaf.withArchive(mapper.apply(archive)));
+    }
+    return new Document(
+        document.key(),
+        document.id(),
+        leaves,
+        document.covers(),
+        document.version(),
+        document.stemVersion());
+  }
+
+  /** Returns the sorted ids of the nonempty archives. */
+  static long[] collectArchiveIds(Document document) {
+    long[] ids = NO_ARCHIVE_IDS;
+    for (Leaf leaf : document.leaves()) {
+      if (leaf.archive().revisionCount() > 0) {
+        ids = Arrays.copyOf(ids, ids.length + 1);
+        ids[ids.length - 1] = leaf.archive().id();
+      }
+    }
+    Arrays.sort(ids);
+    return ids;
+  }
+
+  private interface MoveListener {
+    void recordMove(long position, int sizeBytes);
+  }
+
+  private static boolean copyRecord(Log log, LogRecord record, MoveListener listener) {
+    if (!record.isIntact()) {
+      return false;
+    }
+    // A purge's registry record has neither content nor a chain, so its copy needs no link.
+    long previousPosition =
+        record.type() == RecordType.REGISTRY && record.previousPosition() == LogRecord.NO_POSITION
+            ? LogRecord.NO_POSITION
+            : record.position();
+    long position =
+        log.append(record.type(), previousPosition, record.getMetadata(), record.getPayload());
+    listener.recordMove(position, getSizeBytes(log, position));
+    return true;
+  }
+
+  private static void appendArchive(Log log, ShardState shard, int ordinal, Archive archive) {
+    long[] hashes = archive.hashes();
+    if (archive.revisionCount() == 0
+        || hashes == null
+        || shard.archives.findEntry(ordinal, archive.id()) != null) {
+      return;
+    }
+    ByteBuf metadata = beginMetadata(log, shard);
+    writeVarLong(metadata, ordinal);
+    metadata.writeLong(archive.id());
+    ByteBuf payload = log.beginPayload();
+    writeLongs(payload, hashes);
+    long position = log.append(RecordType.ARCHIVE, LogRecord.NO_POSITION, metadata, payload);
+    shard.archives.setEntry(ordinal, archive.id(), position, getSizeBytes(log, position));
+  }
+
+  private static int computeFlags(Document document) {
+    Leaf winner = document.getWinner();
+    return (winner == null ? 0 : ShardStore.HAS_LEAVES)
+        | (winner != null && winner.isDeleted() ? ShardStore.IS_DELETED : 0)
+        | (document.isLocal() ? ShardStore.IS_LOCAL : 0)
+        | (document.covers().isEmpty() ? 0 : ShardStore.HAS_COVERS);
+  }
+
+  private static ByteBuf beginMetadata(Log log, ShardState shard) {
+    ByteBuf metadata = log.beginMetadata();
+    writeVarLong(metadata, shard.handle);
+    return metadata;
+  }
+
+  private static ByteBuf skipHandle(LogRecord record) {
+    ByteBuf metadata = record.getMetadata();
+    readVarInt(metadata);
+    return metadata;
+  }
+
+  private static int getSizeBytes(Log log, long lastRecordPosition) {
+    return (int) (log.getEndPosition() - lastRecordPosition);
+  }
+
+  private static void writeSequence(ByteBuf buffer, long sequence) {
+    int incarnation = Sequences.getIncarnation(sequence);
+    writeVarLong(buffer, incarnation);
+    writeVarLong(buffer, sequence - Sequences.getBase(incarnation));
+  }
+
+  private static long readSequence(ByteBuf buffer) {
+    return Sequences.getBase(readVarInt(buffer)) + readVarLong(buffer);
+  }
+}

@@ -1,0 +1,86 @@
+package io.purgedb.storage.segment;
+
+import io.netty.buffer.ByteBuf;
+import io.purgedb.model.Encoding;
+import io.purgedb.runtime.FileHandle;
+import io.purgedb.runtime.FileSystem;
+import io.purgedb.storage.log.FileHeader;
+import io.purgedb.storage.log.LogRecord;
+import io.purgedb.storage.log.LogReplay;
+import io.purgedb.storage.log.SegmentFiles;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Rebuilds a {@link StoreState} from the snapshot, if it is usable, and the log. Blocking. */
+final class Recovery {
+  final StoreState state = new StoreState();
+
+  /** The committed ranges that hold no valid record. */
+  final List<LogRecord> gaps = new ArrayList<>();
+
+  /** The start position of the snapshot that was used, or 0. */
+  long snapshotPosition;
+
+  long endPosition;
+
+  private Recovery() {}
+
+  /** Recovers the state; {@code syncedPosition} is the position that the marker names, or 0. */
+  static Recovery run(
+      FileSystem fileSystem, Path directory, SegmentFiles files, long syncedPosition)
+      throws IOException {
+    fileSystem.delete(directory.resolve(SnapshotFormat.TEMPORARY_NAME));
+    Path snapshotPath = directory.resolve(SnapshotFormat.FILE_NAME);
+    if (fileSystem.exists(snapshotPath)) {
+      try (FileHandle file = fileSystem.open(snapshotPath)) {
+        Recovery recovery = tryFromSnapshot(file, snapshotPath, files, syncedPosition);
+        if (recovery != null) {
+          return recovery;
+        }
+      }
+      fileSystem.delete(snapshotPath);
+    }
+    Recovery recovery = new Recovery();
+    recovery.replayLog(files, files.getStartPosition(), syncedPosition);
+    return recovery;
+  }
+
+  private static @Nullable Recovery tryFromSnapshot(
+      FileHandle file, Path path, SegmentFiles files, long syncedPosition) throws IOException {
+    FileHeader header = FileHeader.read(file, path, 0);
+    Recovery recovery = new Recovery();
+    if (header == null
+        || header.salt() != files.getSalt()
+        || header.startPosition() < files.getStartPosition()
+        || !SnapshotFormat.readBlocks(file, recovery.state)) {
+      return null;
+    }
+    recovery.snapshotPosition = header.startPosition();
+    recovery.replayLog(files, header.startPosition(), syncedPosition);
+    // The snapshot's entries are consistent only with all the records that were written meanwhile.
+    return recovery.gaps.isEmpty() && recovery.endPosition >= header.durablePosition()
+        ? recovery
+        : null;
+  }
+
+  private void replayLog(SegmentFiles files, long startPosition, long syncedPosition)
+      throws IOException {
+    endPosition =
+        LogReplay.replay(files.getView(), startPosition, syncedPosition, this::replayRecord);
+  }
+
+  private void replayRecord(LogRecord record) {
+    switch (record.type()) {
+      case COMMIT -> {}
+      case GAP -> gaps.add(record);
+      case STATE -> StateRecords.replay(record.getMetadata(), state);
+      case DOCUMENT, REGISTRY, ARCHIVE, PURGE -> {
+        ByteBuf metadata = record.getMetadata();
+        DataRecords.replay(record, metadata, state.getOrCreateShard(Encoding.readVarInt(metadata)));
+      }
+    }
+  }
+}

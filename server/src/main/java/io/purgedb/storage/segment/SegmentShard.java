@@ -1,0 +1,330 @@
+package io.purgedb.storage.segment;
+
+import io.purgedb.model.Archive;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
+import io.purgedb.model.Leaf;
+import io.purgedb.model.ShardId;
+import io.purgedb.storage.Sequences;
+import io.purgedb.storage.ShardStore;
+import io.purgedb.storage.log.Log;
+import io.purgedb.storage.log.LogRecord;
+import io.purgedb.storage.log.RecordType;
+import io.purgedb.storage.table.ArchiveTable;
+import io.purgedb.storage.table.ChangeList;
+import io.purgedb.storage.table.KeyTable;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One shard copy of a {@link SegmentStore}. */
+final class SegmentShard implements ShardStore {
+  final ShardState state;
+  private final SegmentStore store;
+  private final Log log;
+  private final KeyTable keys;
+  private final ChangeList changes;
+  private final SegmentPurgeLog purgeLog;
+  private long lastChangeEndPosition;
+  private boolean isDropped;
+
+  SegmentShard(SegmentStore store, ShardState state) {
+    this.store = store;
+    this.state = state;
+    this.log = store.log;
+    this.keys = state.keys;
+    this.changes = ChangeList.build(keys);
+    this.purgeLog = new SegmentPurgeLog(store, this, state);
+  }
+
+  @Override
+  public ShardId getShard() {
+    return Objects.requireNonNull(state.shard);
+  }
+
+  @Override
+  public int findOrdinal(DocumentKey key) {
+    return keys.findOrdinal(key);
+  }
+
+  @Override
+  public DocumentKey getKey(int ordinal) {
+    return keys.getKey(ordinal);
+  }
+
+  @Override
+  public long getDigest(int ordinal) {
+    return keys.getDigest(ordinal);
+  }
+
+  @Override
+  public int getFlags(int ordinal) {
+    return keys.getFlags(ordinal);
+  }
+
+  @Override
+  public long getUpdateSequence(int ordinal) {
+    return keys.getSequence(ordinal);
+  }
+
+  @Override
+  public long getUpdateSequence() {
+    return state.updateSequence;
+  }
+
+  @Override
+  public CompletableFuture<Document> load(DocumentKey key, boolean needsFullHistory) {
+    if (isDropped) {
+      return CompletableFuture.failedFuture(createDroppedFailure());
+    }
+    int ordinal = keys.findOrdinal(key);
+    if (ordinal < 0 || keys.getDigest(ordinal) == Document.ABSENT_DIGEST) {
+      return CompletableFuture.completedFuture(Document.createAbsent(key));
+    }
+    List<ArchiveTable.Entry> archives = getNeededArchives(ordinal, needsFullHistory);
+    long position = keys.getPosition(ordinal);
+    if (archives.isEmpty()) {
+      LogRecord record = log.tryRead(position, keys.getSizeBytes(ordinal));
+      if (record != null) {
+        return decodeDocument(ordinal, key, needsFullHistory, archives, List.of(record));
+      }
+    }
+    long[] positions = new long[1 + archives.size()];
+    int[] sizes = new int[positions.length];
+    positions[0] = position;
+    sizes[0] = keys.getSizeBytes(ordinal);
+    for (int index = 1; index < positions.length; index++) {
+      positions[index] = archives.get(index - 1).position();
+      sizes[index] = archives.get(index - 1).sizeBytes();
+    }
+    return log.readAll(positions, sizes)
+        .thenCompose(
+            records ->
+                isDropped
+                        || keys.getPosition(ordinal) != position
+                        || !getNeededArchives(ordinal, needsFullHistory).equals(archives)
+                    ? load(key, needsFullHistory)
+                    : decodeDocument(ordinal, key, needsFullHistory, archives, records));
+  }
+
+  @Override
+  public void put(Document previous, Document next, byte[] id) {
+    if (isDropped) {
+      throw createDroppedFailure();
+    }
+    int ordinal = keys.findOrdinal(next.key());
+    checkTransition(ordinal < 0 ? Document.ABSENT_DIGEST : keys.getDigest(ordinal), previous, next);
+    long previousPosition = ordinal < 0 ? LogRecord.NO_POSITION : keys.getPosition(ordinal);
+    if (!next.covers().equals(previous.covers())) {
+      state.purgeSequence = Math.max(state.purgeSequence, state.baseSequence) + 1;
+      DataRecords.appendPurge(log, state, id, next.toRegistryEntry(), previousPosition);
+      previousPosition = LogRecord.NO_POSITION;
+    }
+    appendDocument(ordinal < 0 ? keys.getOrdinalCount() : ordinal, next, previousPosition);
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitSync(DocumentKey key) {
+    int ordinal = lastChangeEndPosition <= log.getSyncedPosition() ? -1 : keys.findOrdinal(key);
+    return log.awaitSync(ordinal < 0 ? LogRecord.NO_POSITION : keys.getPosition(ordinal) + 1);
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitSync() {
+    return log.awaitSync(lastChangeEndPosition);
+  }
+
+  @Override
+  public boolean scanChanges(long afterSequence, ChangeVisitor visitor) {
+    return afterSequence >= state.updateSequence || changes.scan(afterSequence, visitor);
+  }
+
+  @Override
+  public long estimateChangeCount(long afterSequence) {
+    if (afterSequence >= state.updateSequence) {
+      return 0;
+    }
+    return Math.min(
+        changes.estimateCount(afterSequence),
+        Math.min(keys.getOrdinalCount(), state.updateSequence - afterSequence));
+  }
+
+  @Override
+  public SegmentPurgeLog getPurgeLog() {
+    return purgeLog;
+  }
+
+  @Override
+  public void startIncarnation(int incarnation) {
+    long baseSequence = Sequences.getBase(incarnation);
+    if (baseSequence < state.baseSequence) {
+      throw new IllegalArgumentException(
+          "incarnation %d of shard %s is below the current %d"
+              .formatted(incarnation, getShard(), Sequences.getIncarnation(state.baseSequence)));
+    }
+    state.baseSequence = baseSequence;
+    saveState();
+  }
+
+  @Override
+  public long getContinuityId() {
+    return store.getContinuityId() ^ state.integrityId;
+  }
+
+  @Override
+  public long getIntegrityId() {
+    return state.integrityId;
+  }
+
+  @Override
+  public byte @Nullable [] getAttribute(String name) {
+    return state.attributes.get(name);
+  }
+
+  @Override
+  public void setAttribute(String name, byte[] value) {
+    state.attributes.put(name, value);
+    appendChange(() -> store.stateRecords.appendAttribute(state.handle, name, value));
+  }
+
+  @Override
+  public Statistics getStatistics() {
+    return state.getStatistics();
+  }
+
+  boolean isDropped() {
+    return isDropped;
+  }
+
+  void markDropped() {
+    isDropped = true;
+  }
+
+  /** Appends the ids and sequences of this copy. */
+  void saveState() {
+    appendChange(() -> store.stateRecords.appendShard(state));
+  }
+
+  /** Runs {@code appender}, whose records {@link #awaitSync()} then covers, unless dropped. */
+  void appendChange(Runnable appender) {
+    if (!isDropped) {
+      appender.run();
+      lastChangeEndPosition = log.getEndPosition();
+    }
+  }
+
+  /**
+   * Forgets the keys and purge records that need a record in a damaged range of the log.
+   *
+   * @return whether there were any
+   */
+  boolean forgetRange(long fromPosition, long toPosition) {
+    boolean hasLoss = purgeLog.forgetRange(fromPosition, toPosition);
+    for (int ordinal = 0; ordinal < keys.getOrdinalCount(); ordinal++) {
+      long position = keys.getPosition(ordinal);
+      boolean isLost =
+          position != LogRecord.NO_POSITION && position >= fromPosition && position < toPosition;
+      for (ArchiveTable.Entry entry : state.archives.getEntries(ordinal)) {
+        isLost |= entry.position() >= fromPosition && entry.position() < toPosition;
+      }
+      if (isLost) {
+        forgetKey(ordinal);
+        hasLoss = true;
+      }
+    }
+    return hasLoss;
+  }
+
+  DatabaseException createDroppedFailure() {
+    return DatabaseException.createUnavailable("The copy of shard " + getShard() + " was removed.");
+  }
+
+  DatabaseException createDamageFailure() {
+    return DatabaseException.createUnavailable("The copy of shard " + getShard() + " is damaged.");
+  }
+
+  private List<ArchiveTable.Entry> getNeededArchives(int ordinal, boolean needsFullHistory) {
+    return needsFullHistory ? state.archives.getEntries(ordinal) : List.of();
+  }
+
+  /** Decodes the current record of {@code ordinal}, followed by those of {@code archives}. */
+  private CompletableFuture<Document> decodeDocument(
+      int ordinal,
+      DocumentKey key,
+      boolean needsFullHistory,
+      List<ArchiveTable.Entry> archives,
+      List<LogRecord> records) {
+    for (LogRecord record : records) {
+      if (record.type() == RecordType.GAP) {
+        return reportDamagedKey(ordinal, record);
+      }
+    }
+    Document document = DataRecords.readDocument(records.getFirst(), key);
+    if (needsFullHistory && !document.hasFullHistory()) {
+      Map<Long, long[]> hashesById = new HashMap<>();
+      for (int index = 0; index < archives.size(); index++) {
+        hashesById.put(
+            archives.get(index).archiveId(), DataRecords.readArchiveHashes(records.get(index + 1)));
+      }
+      document =
+          DataRecords.mapArchives(
+              document,
+              each ->
+                  new Archive(
+                      each.id(), each.version(), each.revisionCount(), hashesById.get(each.id())));
+      if (!document.hasFullHistory()) {
+        return reportDamagedKey(ordinal, records.getFirst());
+      }
+    }
+    return CompletableFuture.completedFuture(document);
+  }
+
+  private CompletableFuture<Document> reportDamagedKey(int ordinal, LogRecord record) {
+    forgetKey(ordinal);
+    store.reportLoss(this, record);
+    return CompletableFuture.failedFuture(createDamageFailure());
+  }
+
+  /** Supersedes the key's state by the absent one, so that replay revives no older state. */
+  private void forgetKey(int ordinal) {
+    if (ordinal < keys.getOrdinalCount() && keys.getPosition(ordinal) != LogRecord.NO_POSITION) {
+      appendDocument(
+          ordinal, Document.createAbsent(keys.getKey(ordinal)), keys.getPosition(ordinal));
+    }
+  }
+
+  private void appendDocument(int ordinal, Document document, long previousPosition) {
+    if (ordinal < keys.getOrdinalCount() && keys.getDigest(ordinal) != Document.ABSENT_DIGEST) {
+      changes.remove(keys.getSequence(ordinal));
+    }
+    state.updateSequence = Math.max(state.updateSequence, state.baseSequence) + 1;
+    DataRecords.appendDocument(log, state, ordinal, document, previousPosition);
+    if (keys.getDigest(ordinal) != Document.ABSENT_DIGEST) {
+      changes.add(state.updateSequence, ordinal);
+    }
+    lastChangeEndPosition = log.getEndPosition();
+  }
+
+  private void checkTransition(long storedDigest, Document previous, Document next) {
+    if (!previous.key().equals(next.key()) || previous.computeDigest() != storedDigest) {
+      throw new IllegalStateException(
+          "previous has digest %x, but shard %s holds %x"
+              .formatted(previous.computeDigest(), getShard(), storedDigest));
+    }
+    if (!next.hasFullHistory()) {
+      long[] previousIds = DataRecords.collectArchiveIds(previous);
+      for (Leaf leaf : next.leaves()) {
+        Archive archive = leaf.archive();
+        if (archive.hashes() == null && Arrays.binarySearch(previousIds, archive.id()) < 0) {
+          throw new IllegalStateException(
+              "archive %x of next is neither loaded nor part of previous".formatted(archive.id()));
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,300 @@
+package io.purgedb.storage.segment;
+
+import io.purgedb.model.ShardId;
+import io.purgedb.runtime.EventLoop;
+import io.purgedb.runtime.FileSystem;
+import io.purgedb.storage.PurgeCheckpoint;
+import io.purgedb.storage.ShardStore;
+import io.purgedb.storage.Store;
+import io.purgedb.storage.StoreConfig;
+import io.purgedb.storage.log.Log;
+import io.purgedb.storage.log.LogRecord;
+import io.purgedb.storage.log.SegmentFiles;
+import io.purgedb.storage.log.SyncMarker;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The shard copies of one worker in one directory. */
+public final class SegmentStore implements Store {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SegmentStore.class);
+
+  final EventLoop loop;
+  final Log log;
+  final StoreState state;
+  final StateRecords stateRecords;
+  final Compactor compactor;
+  final Snapshotter snapshotter;
+  private final Eraser eraser;
+  private final Path directory;
+  private final StoreConfig config;
+  private final Map<ShardId, SegmentShard> shards = new HashMap<>();
+  private Consumer<ShardStore> damageListener = _ -> {};
+  private @Nullable CompletableFuture<Void> closure;
+  private boolean isClosing;
+
+  private SegmentStore(
+      EventLoop loop,
+      FileSystem fileSystem,
+      Path directory,
+      StoreConfig config,
+      Log log,
+      Recovery recovery) {
+    this.loop = loop;
+    this.log = log;
+    this.directory = directory;
+    this.config = config;
+    this.state = recovery.state;
+    this.stateRecords = new StateRecords(log, state);
+    this.compactor = new Compactor(this, config);
+    this.snapshotter =
+        new Snapshotter(this, fileSystem, directory, config, recovery.snapshotPosition);
+    this.eraser = new Eraser(this);
+  }
+
+  /**
+   * Opens or creates the store in {@code directory}. It blocks, and reads the clock and the random
+   * source of {@code loop}, so it runs on that loop or while the loop is idle.
+   */
+  public static Store open(
+      EventLoop loop, FileSystem fileSystem, Path directory, StoreConfig config)
+      throws IOException {
+    SegmentFiles files = new SegmentFiles(loop, fileSystem, directory, config);
+    SyncMarker marker = new SyncMarker(fileSystem.openMarker(directory));
+    Recovery recovery = Recovery.run(fileSystem, directory, files, marker.getSyncedPosition());
+    boolean hasLoss =
+        !recovery.gaps.isEmpty() || recovery.endPosition < files.getDurablePositionAtOpen();
+    boolean isCurrent =
+        !hasLoss && marker.provesCurrent(recovery.state.continuityId, recovery.endPosition);
+    if (!isCurrent) {
+      // It stays invalid until the new continuity id is committed, so that the old one never
+      // returns.
+      marker.invalidate();
+    }
+    Log log = new Log(loop, files, marker, config, recovery.endPosition);
+    SegmentStore store = new SegmentStore(loop, fileSystem, directory, config, log, recovery);
+    store.restoreShards();
+    if (!isCurrent) {
+      store.startContinuity(hasLoss, recovery);
+    }
+    marker.setContinuityId(store.state.continuityId);
+    if (isCurrent) {
+      marker.setSyncedPosition(recovery.endPosition);
+    }
+    loop.execute(store::start);
+    return store;
+  }
+
+  @Override
+  public @Nullable ShardStore findShard(ShardId shard) {
+    return shards.get(shard);
+  }
+
+  @Override
+  public ShardStore createShard(ShardId shardId) {
+    if (shards.containsKey(shardId)) {
+      throw new IllegalStateException("shard " + shardId + " already exists in " + directory);
+    }
+    ShardState shardState = state.getOrCreateShard(state.lastHandle + 1);
+    shardState.shard = shardId;
+    SegmentShard shard = addShard(shardId, shardState);
+    renewIntegrityId(shard);
+    return shard;
+  }
+
+  @Override
+  public List<ShardStore> getShards() {
+    return List.copyOf(getSegmentShards());
+  }
+
+  @Override
+  public CompletableFuture<Void> dropShard(ShardId shardId) {
+    SegmentShard shard = shards.remove(shardId);
+    if (shard == null) {
+      return compactor.awaitWipe(state.compactionTarget);
+    }
+    shard.markDropped();
+    state.shards.remove(shard.state.handle);
+    stateRecords.appendDrop(shard.state.handle);
+    return compact();
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitSync() {
+    return log.awaitSync(log.getEndPosition());
+  }
+
+  @Override
+  public long getContinuityId() {
+    return state.continuityId;
+  }
+
+  @Override
+  public byte @Nullable [] getAttribute(String name) {
+    return state.attributes.get(name);
+  }
+
+  @Override
+  public void setAttribute(String name, byte[] value) {
+    state.attributes.put(name, value);
+    stateRecords.appendAttribute(StoreState.STORE_HANDLE, name, value);
+  }
+
+  @Override
+  public void setDamageListener(Consumer<ShardStore> listener) {
+    damageListener = listener;
+  }
+
+  @Override
+  public boolean hasSpaceForWrites() {
+    return log.getFiles().hasFreeSpace();
+  }
+
+  @Override
+  public boolean isOverloaded() {
+    return log.isOverloaded();
+  }
+
+  @Override
+  public CompletableFuture<Void> compact() {
+    long position = log.getEndPosition();
+    compactor.raiseTarget(position);
+    return compactor.awaitWipe(position);
+  }
+
+  @Override
+  public boolean isCompacting() {
+    return compactor.isRunning();
+  }
+
+  @Override
+  public CompletableFuture<Void> close() {
+    if (closure == null) {
+      isClosing = true;
+      closure =
+          snapshotter
+              .saveBeforeClose()
+              .thenCompose(_ -> log.close())
+              .thenRun(() -> compactor.failWaiters(SegmentFiles.createClosedFailure()));
+    }
+    return closure;
+  }
+
+  boolean isClosing() {
+    return isClosing;
+  }
+
+  List<SegmentShard> getSegmentShards() {
+    return shards.values().stream().sorted(Comparator.comparing(SegmentShard::getShard)).toList();
+  }
+
+  /** Forgets whatever the copies still need from the range of the damaged {@code record}. */
+  void forgetRange(LogRecord record) {
+    reportDamage(record.endPosition());
+    for (SegmentShard shard : getSegmentShards()) {
+      if (shard.forgetRange(record.position(), record.endPosition())) {
+        reportLoss(shard, record);
+      }
+    }
+  }
+
+  /** Voids the cursors and indexes of {@code shard}, which forgot the damaged {@code record}. */
+  void reportLoss(SegmentShard shard, LogRecord record) {
+    LOGGER.error(
+        "Shard {} lost a record: checksum failure between log positions {} and {} in {}",
+        shard.getShard(),
+        record.position(),
+        record.endPosition(),
+        directory);
+    reportDamage(record.endPosition());
+    renewIntegrityId(shard);
+    damageListener.accept(shard);
+  }
+
+  /** Makes compaction wipe the log before {@code position}, where chains may be broken. */
+  void reportDamage(long position) {
+    if (position > state.damagedPosition) {
+      state.damagedPosition = position;
+      compactor.raiseTarget(position);
+    }
+  }
+
+  private void restoreShards() {
+    // A copy without its own record was dropped, or that record is lost.
+    state.shards.values().removeIf(shardState -> shardState.shard == null);
+    for (ShardState shardState : List.copyOf(state.shards.descendingMap().values())) {
+      ShardId shardId = Objects.requireNonNull(shardState.shard);
+      if (shards.containsKey(shardId)) {
+        // The record that dropped this earlier creation of the shard is lost.
+        state.shards.remove(shardState.handle);
+      } else {
+        addShard(shardId, shardState);
+      }
+    }
+  }
+
+  private SegmentShard addShard(ShardId shardId, ShardState shardState) {
+    SegmentShard shard = new SegmentShard(this, shardState);
+    shards.put(shardId, shard);
+    if (!shardState.checkpoints.containsKey(PurgeCheckpoint.ERASER)) {
+      shard.getPurgeLog().saveLiveCheckpoint(PurgeCheckpoint.ERASER, 0);
+    }
+    return shard;
+  }
+
+  /** Takes a new continuity id. After a loss of unknown records, every copy counts as damaged. */
+  private void startContinuity(boolean hasLoss, Recovery recovery) {
+    state.continuityId = createRandomId();
+    if (hasLoss) {
+      LOGGER.error(
+          "The log in {} lost records: it has {} damaged ranges and ends at position {}",
+          directory,
+          recovery.gaps.size(),
+          recovery.endPosition);
+      state.damagedPosition = recovery.endPosition;
+      state.compactionTarget = recovery.endPosition;
+    }
+    stateRecords.appendStore();
+    for (SegmentShard shard : getSegmentShards()) {
+      if (hasLoss) {
+        renewIntegrityId(shard);
+      } else {
+        shard.saveState();
+      }
+    }
+  }
+
+  private void renewIntegrityId(SegmentShard shard) {
+    shard.state.integrityId = createRandomId();
+    shard.saveState();
+  }
+
+  private long createRandomId() {
+    return loop.getRandom().nextLong(1, Long.MAX_VALUE);
+  }
+
+  private void start() {
+    log.start();
+    runMaintenance();
+  }
+
+  private void runMaintenance() {
+    if (isClosing) {
+      return;
+    }
+    log.haltOnFailure(log.refreshFreeSpace());
+    eraser.startRound();
+    compactor.startRound();
+    snapshotter.startIfDue();
+    loop.schedule(config.maintenancePeriodNanos(), this::runMaintenance);
+  }
+}

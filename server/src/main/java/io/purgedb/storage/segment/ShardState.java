@@ -1,0 +1,45 @@
+package io.purgedb.storage.segment;
+
+import io.purgedb.model.ShardId;
+import io.purgedb.storage.PurgeCheckpoint;
+import io.purgedb.storage.ShardStore;
+import io.purgedb.storage.table.ArchiveTable;
+import io.purgedb.storage.table.KeyTable;
+import io.purgedb.storage.table.PurgeIndex;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** What the log says about one shard copy. */
+final class ShardState {
+  /** The number by which records name this copy. A re-created shard has a new one. */
+  final int handle;
+
+  final KeyTable keys = new KeyTable();
+  final ArchiveTable archives = new ArchiveTable();
+  final PurgeIndex purges = new PurgeIndex();
+  final TreeMap<String, PurgeCheckpoint> checkpoints = new TreeMap<>();
+  final TreeMap<String, byte[]> attributes = new TreeMap<>();
+
+  /** Null during replay until the shard's own record, which compaction may have moved, is read. */
+  @Nullable ShardId shard;
+
+  long integrityId;
+
+  /** New sequences exceed this base of the current incarnation. */
+  long baseSequence;
+
+  long updateSequence;
+  long purgeSequence;
+  long purgeFloor;
+
+  /** The ids of the purge records at or below it are overwritten. At most {@link #purgeFloor}. */
+  long scrubbedSequence;
+
+  ShardState(int handle) {
+    this.handle = handle;
+  }
+
+  ShardStore.Statistics getStatistics() {
+    return keys.getStatistics(archives.getSizeBytes() + purges.getSizeBytes());
+  }
+}

@@ -1,0 +1,242 @@
+package io.purgedb.storage.segment;
+
+import io.netty.buffer.ByteBuf;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.runtime.DiskFullException;
+import io.purgedb.runtime.FileHandle;
+import io.purgedb.runtime.FileSystem;
+import io.purgedb.storage.StoreConfig;
+import io.purgedb.storage.log.FileHeader;
+import io.purgedb.storage.log.Log;
+import io.purgedb.storage.log.LogRecord;
+import io.purgedb.storage.log.SegmentFiles;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Saves the in-memory tables, so that a restart replays only the end of the log.
+ *
+ * <p>The tables change while they are copied, block by block. That is harmless: each change after
+ * the snapshot's start position has a record that sets its entry again during replay.
+ */
+final class Snapshotter {
+  private static final int ENTRIES_PER_BLOCK = 4096;
+  private static final int BLOCKS_PER_SYNC = 32;
+
+  /** A snapshot is due when the log has grown by this much for each key: 4 times its entry. */
+  private static final int LOG_BYTES_PER_KEY = 192;
+
+  private final SegmentStore store;
+  private final Log log;
+  private final SegmentFiles files;
+  private final FileSystem fileSystem;
+  private final Path directory;
+  private final StoreConfig config;
+
+  /** The start position of the file on disk, or 0 if there is none. */
+  private long savedPosition;
+
+  private long attemptedPosition;
+  private CompletableFuture<Void> lastOperation = CompletableFuture.completedFuture(null);
+
+  Snapshotter(
+      SegmentStore store,
+      FileSystem fileSystem,
+      Path directory,
+      StoreConfig config,
+      long savedPosition) {
+    this.store = store;
+    this.log = store.log;
+    this.files = log.getFiles();
+    this.fileSystem = fileSystem;
+    this.directory = directory;
+    this.config = config;
+    this.savedPosition = savedPosition;
+    this.attemptedPosition = savedPosition;
+  }
+
+  void startIfDue() {
+    long keyCount = 0;
+    for (ShardState shard : store.state.shards.values()) {
+      keyCount += shard.keys.getOrdinalCount();
+    }
+    if (lastOperation.isDone()) {
+      saveAfter(Math.max(config.snapshotIntervalBytes(), keyCount * LOG_BYTES_PER_KEY));
+    }
+  }
+
+  /** Saves a snapshot unless the next start would replay little anyway. */
+  CompletableFuture<Void> saveBeforeClose() {
+    return lastOperation.thenCompose(_ -> saveAfter(config.minSegmentBytes()));
+  }
+
+  /** Deletes a snapshot that starts before the log: it is useless, and may list dropped keys. */
+  CompletableFuture<Void> deleteIfObsolete() {
+    if (!lastOperation.isDone() || !isObsolete()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    lastOperation = deleteSavedFile();
+    return lastOperation;
+  }
+
+  private boolean isObsolete() {
+    return savedPosition != LogRecord.NO_POSITION && savedPosition < files.getStartPosition();
+  }
+
+  private CompletableFuture<Void> deleteSavedFile() {
+    savedPosition = LogRecord.NO_POSITION;
+    return files.run(
+        _ -> {
+          fileSystem.delete(directory.resolve(SnapshotFormat.FILE_NAME));
+          fileSystem.syncDirectory(directory);
+        });
+  }
+
+  private CompletableFuture<Void> saveAfter(long minReplayBytes) {
+    long replayBytes = log.getEndPosition() - Math.max(attemptedPosition, files.getStartPosition());
+    if (replayBytes - store.stateRecords.getFullCopySizeBytes() >= minReplayBytes
+        && files.hasFreeSpace()) {
+      attemptedPosition = log.getEndPosition();
+      store.stateRecords.appendAll();
+      lastOperation = log.haltOnFailure(save(attemptedPosition));
+    }
+    return lastOperation;
+  }
+
+  private CompletableFuture<Void> save(long startPosition) {
+    Path temporaryPath = directory.resolve(SnapshotFormat.TEMPORARY_NAME);
+    return files
+        .call(_ -> fileSystem.open(temporaryPath))
+        .thenCompose(
+            file -> {
+              Copy copy = new Copy(file);
+              copy.writeNextBlock();
+              return copy.completion
+                  .thenCompose(_ -> publish(file, temporaryPath, startPosition))
+                  .handle(
+                      (_, failure) ->
+                          files
+                              .run(_ -> file.close())
+                              .thenCompose(
+                                  _ ->
+                                      failure == null
+                                          ? CompletableFuture.<Void>completedFuture(null)
+                                          : CompletableFuture.<Void>failedFuture(failure)))
+                  .thenCompose(result -> result);
+            })
+        .exceptionallyCompose(
+            failure ->
+                DatabaseException.unwrap(failure) instanceof DiskFullException
+                    ? files.run(_ -> fileSystem.delete(temporaryPath))
+                    : CompletableFuture.failedFuture(failure))
+        .thenCompose(
+            _ -> isObsolete() ? deleteSavedFile() : CompletableFuture.completedFuture(null));
+  }
+
+  /** Replaces the snapshot once every record that the copy points to is durable. */
+  private CompletableFuture<Void> publish(FileHandle file, Path temporaryPath, long startPosition) {
+    FileHeader header = new FileHeader(files.getSalt(), startPosition, log.getEndPosition());
+    return log.awaitSeal(header.durablePosition())
+        .thenCompose(
+            _ ->
+                files.run(
+                    _ -> {
+                      header.write(file, 0);
+                      file.sync();
+                      fileSystem.rename(temporaryPath, directory.resolve(SnapshotFormat.FILE_NAME));
+                      fileSystem.syncDirectory(directory);
+                    }))
+        .thenRun(() -> savedPosition = startPosition);
+  }
+
+  /** The entries of one shard that remain to be copied. Later entries are left to replay. */
+  private static final class ShardCursor {
+    final ShardState shard;
+    final int ordinalCount;
+    final long lastPurgeSequence;
+    int ordinal;
+    long purgeSequence;
+
+    ShardCursor(ShardState shard) {
+      this.shard = shard;
+      this.ordinalCount = shard.keys.getOrdinalCount();
+      this.lastPurgeSequence = shard.purgeSequence;
+      this.purgeSequence = shard.scrubbedSequence;
+    }
+
+    @Nullable ByteBuf encodeNextBlock() {
+      if (ordinal < ordinalCount) {
+        int fromOrdinal = ordinal;
+        ordinal = Math.min(ordinalCount, ordinal + ENTRIES_PER_BLOCK);
+        return SnapshotFormat.encodeKeys(shard, fromOrdinal, ordinal);
+      }
+      if (purgeSequence >= lastPurgeSequence) {
+        return null;
+      }
+      ByteBuf block = SnapshotFormat.beginPurges(shard);
+      purgeSequence =
+          shard.purges.scan(
+              purgeSequence,
+              lastPurgeSequence,
+              ENTRIES_PER_BLOCK,
+              (sequence, position, size) ->
+                  SnapshotFormat.writePurge(block, sequence, position, size));
+      return block;
+    }
+  }
+
+  /** Encodes one block at a time on the event loop, and writes it on an offload thread. */
+  private final class Copy {
+    final CompletableFuture<Void> completion = new CompletableFuture<>();
+    private final ArrayDeque<ShardCursor> cursors = new ArrayDeque<>();
+    private final FileHandle file;
+    private long offset = FileHeader.SIZE_BYTES;
+    private int blockCount;
+
+    Copy(FileHandle file) {
+      this.file = file;
+      store.state.shards.values().forEach(shard -> cursors.add(new ShardCursor(shard)));
+    }
+
+    void writeNextBlock() {
+      ByteBuf block = encodeNextBlock();
+      long blockOffset = offset;
+      boolean needsSync = ++blockCount % BLOCKS_PER_SYNC == 0;
+      files
+          .call(
+              _ -> {
+                if (needsSync) {
+                  file.sync();
+                }
+                return SnapshotFormat.writeBlock(file, blockOffset, block);
+              })
+          .thenAccept(
+              nextOffset -> {
+                offset = nextOffset;
+                if (cursors.isEmpty()) {
+                  completion.complete(null);
+                } else {
+                  writeNextBlock();
+                }
+              })
+          .whenComplete(
+              (_, failure) -> {
+                if (failure != null) {
+                  completion.completeExceptionally(failure);
+                }
+              });
+    }
+
+    private ByteBuf encodeNextBlock() {
+      for (; !cursors.isEmpty(); cursors.remove()) {
+        ByteBuf block = cursors.element().encodeNextBlock();
+        if (block != null) {
+          return block;
+        }
+      }
+      return SnapshotFormat.encodeEnd();
+    }
+  }
+}

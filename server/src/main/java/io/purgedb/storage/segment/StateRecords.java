@@ -1,0 +1,171 @@
+package io.purgedb.storage.segment;
+
+import static io.purgedb.model.Encoding.readBytes;
+import static io.purgedb.model.Encoding.readString;
+import static io.purgedb.model.Encoding.readVarInt;
+import static io.purgedb.model.Encoding.readVarLong;
+import static io.purgedb.model.Encoding.writeBytes;
+import static io.purgedb.model.Encoding.writeString;
+import static io.purgedb.model.Encoding.writeVarLong;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.purgedb.model.DocumentCodec;
+import io.purgedb.storage.PurgeCheckpoint;
+import io.purgedb.storage.log.Log;
+import io.purgedb.storage.log.LogRecord;
+import io.purgedb.storage.log.RecordType;
+import java.util.Objects;
+
+/**
+ * Writes and replays the {@link RecordType#STATE} records. Their metadata is a kind byte, the
+ * handle, and the fields below. Compaction does not move them; it calls {@link #appendAll}.
+ *
+ * <pre>
+ * 1 store        continuity id, last handle, compaction target, damaged position
+ * 2 shard        shard id, integrity id, base, update and purge sequence, floor, scrubbed sequence
+ * 3 drop
+ * 4 attribute    name, value
+ * 5 checkpoint   consumer, sequence, expired flag, update time
+ * 6 removal      consumer
+ * </pre>
+ */
+final class StateRecords {
+  private static final int STORE = 1;
+  private static final int SHARD = 2;
+  private static final int DROP = 3;
+  private static final int ATTRIBUTE = 4;
+  private static final int CHECKPOINT = 5;
+  private static final int CHECKPOINT_REMOVAL = 6;
+
+  private final Log log;
+  private final StoreState state;
+  private long fullCopyPosition = LogRecord.NO_POSITION;
+  private long fullCopySizeBytes;
+
+  StateRecords(Log log, StoreState state) {
+    this.log = log;
+    this.state = state;
+  }
+
+  static void replay(ByteBuf metadata, StoreState state) {
+    int kind = metadata.readByte();
+    int handle = readVarInt(metadata);
+    switch (kind) {
+      case STORE -> {
+        state.continuityId = metadata.readLong();
+        state.lastHandle = Math.max(state.lastHandle, readVarInt(metadata));
+        state.compactionTarget = readVarLong(metadata);
+        state.damagedPosition = readVarLong(metadata);
+      }
+      case SHARD -> {
+        ShardState shard = state.getOrCreateShard(handle);
+        shard.shard = DocumentCodec.readShard(metadata);
+        shard.integrityId = metadata.readLong();
+        shard.baseSequence = readVarLong(metadata);
+        shard.updateSequence = readVarLong(metadata);
+        shard.purgeSequence = readVarLong(metadata);
+        shard.purgeFloor = readVarLong(metadata);
+        shard.scrubbedSequence = readVarLong(metadata);
+        shard.purges.removeThrough(shard.scrubbedSequence);
+      }
+      case DROP -> state.shards.remove(state.getOrCreateShard(handle).handle);
+      case ATTRIBUTE ->
+          (handle == StoreState.STORE_HANDLE
+                  ? state.attributes
+                  : state.getOrCreateShard(handle).attributes)
+              .put(readString(metadata), readBytes(metadata));
+      case CHECKPOINT -> {
+        PurgeCheckpoint checkpoint =
+            new PurgeCheckpoint(
+                readString(metadata),
+                readVarLong(metadata),
+                metadata.readBoolean(),
+                readVarLong(metadata));
+        state.getOrCreateShard(handle).checkpoints.put(checkpoint.consumer(), checkpoint);
+      }
+      case CHECKPOINT_REMOVAL ->
+          state.getOrCreateShard(handle).checkpoints.remove(readString(metadata));
+      default -> throw new IllegalStateException("unknown kind " + kind + " of a state record");
+    }
+  }
+
+  /** Returns the position of the last {@link #appendAll} since the store was opened, or 0. */
+  long getFullCopyPosition() {
+    return fullCopyPosition;
+  }
+
+  long getFullCopySizeBytes() {
+    return fullCopySizeBytes;
+  }
+
+  /** Appends the whole state, which makes all earlier state records obsolete. */
+  void appendAll() {
+    fullCopyPosition = log.getEndPosition();
+    appendStore();
+    state.attributes.forEach(
+        (name, value) -> appendAttribute(StoreState.STORE_HANDLE, name, value));
+    for (ShardState shard : state.shards.values()) {
+      appendShard(shard);
+      shard.attributes.forEach((name, value) -> appendAttribute(shard.handle, name, value));
+      shard.checkpoints.values().forEach(checkpoint -> appendCheckpoint(shard.handle, checkpoint));
+    }
+    fullCopySizeBytes = log.getEndPosition() - fullCopyPosition;
+  }
+
+  void appendStore() {
+    ByteBuf metadata = beginRecord(STORE, StoreState.STORE_HANDLE).writeLong(state.continuityId);
+    writeVarLong(metadata, state.lastHandle);
+    writeVarLong(metadata, state.compactionTarget);
+    writeVarLong(metadata, state.damagedPosition);
+    appendRecord(metadata);
+  }
+
+  void appendShard(ShardState shard) {
+    ByteBuf metadata = beginRecord(SHARD, shard.handle);
+    DocumentCodec.writeShard(metadata, Objects.requireNonNull(shard.shard));
+    metadata.writeLong(shard.integrityId);
+    writeVarLong(metadata, shard.baseSequence);
+    writeVarLong(metadata, shard.updateSequence);
+    writeVarLong(metadata, shard.purgeSequence);
+    writeVarLong(metadata, shard.purgeFloor);
+    writeVarLong(metadata, shard.scrubbedSequence);
+    appendRecord(metadata);
+  }
+
+  void appendDrop(int handle) {
+    appendRecord(beginRecord(DROP, handle));
+  }
+
+  void appendAttribute(int handle, String name, byte[] value) {
+    ByteBuf metadata = beginRecord(ATTRIBUTE, handle);
+    writeString(metadata, name);
+    writeBytes(metadata, value);
+    appendRecord(metadata);
+  }
+
+  void appendCheckpoint(int handle, PurgeCheckpoint checkpoint) {
+    ByteBuf metadata = beginRecord(CHECKPOINT, handle);
+    writeString(metadata, checkpoint.consumer());
+    writeVarLong(metadata, checkpoint.sequence());
+    metadata.writeBoolean(checkpoint.isExpired());
+    writeVarLong(metadata, checkpoint.updatedEpochMillis());
+    appendRecord(metadata);
+  }
+
+  void appendCheckpointRemoval(int handle, String consumer) {
+    ByteBuf metadata = beginRecord(CHECKPOINT_REMOVAL, handle);
+    writeString(metadata, consumer);
+    appendRecord(metadata);
+  }
+
+  private ByteBuf beginRecord(int kind, int handle) {
+    ByteBuf metadata = log.beginMetadata().writeByte(kind);
+    writeVarLong(metadata, handle);
+    return metadata;
+  }
+
+  private void appendRecord(ByteBuf metadata) {
+    log.append(RecordType.STATE, LogRecord.NO_POSITION, metadata, Unpooled.EMPTY_BUFFER);
+  }
+}

@@ -1,0 +1,92 @@
+package io.purgedb.storage.table;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** The archive records of each ordinal. Only documents with a long history have any. */
+public final class ArchiveTable {
+  private static final int CHUNK_BITS = 8;
+  private static final int CHUNK_MASK = (1 << CHUNK_BITS) - 1;
+
+  /** An element of the immutable list of one document's archive records. */
+  public record Entry(long archiveId, long position, int sizeBytes, @Nullable Entry next) {}
+
+  private static final Entry[] NO_ENTRIES = {};
+
+  private final List<@Nullable Entry[]> chunks = new ArrayList<>();
+  private long sizeBytes;
+
+  public long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  public List<Entry> getEntries(int ordinal) {
+    Entry first = findFirst(ordinal);
+    if (first == null) {
+      return List.of();
+    }
+    List<Entry> entries = new ArrayList<>();
+    for (Entry entry = first; entry != null; entry = entry.next) {
+      entries.add(entry);
+    }
+    return entries;
+  }
+
+  public @Nullable Entry findEntry(int ordinal, long archiveId) {
+    Entry entry = findFirst(ordinal);
+    while (entry != null && entry.archiveId != archiveId) {
+      entry = entry.next;
+    }
+    return entry;
+  }
+
+  /** Adds an archive, or points it at a new record. */
+  public void setEntry(int ordinal, long archiveId, long position, int recordSizeBytes) {
+    removeEntries(ordinal, id -> id == archiveId);
+    setFirst(ordinal, new Entry(archiveId, position, recordSizeBytes, findFirst(ordinal)));
+    sizeBytes += recordSizeBytes;
+  }
+
+  /** Removes the archives whose id is not in the sorted {@code archiveIds}. */
+  public void retainEntries(int ordinal, long[] archiveIds) {
+    if (findFirst(ordinal) != null) {
+      removeEntries(ordinal, id -> Arrays.binarySearch(archiveIds, id) < 0);
+    }
+  }
+
+  private void removeEntries(int ordinal, LongPredicate isRemoved) {
+    List<Entry> entries = getEntries(ordinal);
+    if (entries.stream().noneMatch(entry -> isRemoved.test(entry.archiveId))) {
+      return;
+    }
+    Entry first = null;
+    for (Entry entry : entries) {
+      if (isRemoved.test(entry.archiveId)) {
+        sizeBytes -= entry.sizeBytes;
+      } else {
+        first = new Entry(entry.archiveId, entry.position, entry.sizeBytes, first);
+      }
+    }
+    setFirst(ordinal, first);
+  }
+
+  private @Nullable Entry findFirst(int ordinal) {
+    int chunkIndex = ordinal >>> CHUNK_BITS;
+    Entry[] chunk = chunkIndex < chunks.size() ? chunks.get(chunkIndex) : NO_ENTRIES;
+    return chunk.length == 0 ? null : chunk[ordinal & CHUNK_MASK];
+  }
+
+  private void setFirst(int ordinal, @Nullable Entry first) {
+    int chunkIndex = ordinal >>> CHUNK_BITS;
+    while (chunks.size() <= chunkIndex) {
+      chunks.add(NO_ENTRIES);
+    }
+    if (chunks.get(chunkIndex).length == 0) {
+      chunks.set(chunkIndex, new Entry[1 << CHUNK_BITS]);
+    }
+    chunks.get(chunkIndex)[ordinal & CHUNK_MASK] = first;
+  }
+}

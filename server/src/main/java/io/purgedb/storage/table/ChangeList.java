@@ -1,0 +1,157 @@
+package io.purgedb.storage.table;
+
+import io.purgedb.model.Document;
+import io.purgedb.storage.ShardStore.ChangeVisitor;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The ordinals in the order of their latest update sequence, at about 9 bytes each. A removal marks
+ * its entry, and a block is rewritten once a quarter of it is marked.
+ */
+public final class ChangeList {
+  private static final int BLOCK_CAPACITY = 1024;
+  private static final int REMOVED = -1;
+
+  /** An entry is the distance from the block's base sequence above a 32-bit ordinal. */
+  private static final class Block {
+    long[] entries = new long[16];
+    int entryCount;
+    int liveCount;
+
+    void add(long distance, int ordinal) {
+      if (entryCount == entries.length) {
+        entries = Arrays.copyOf(entries, Math.clamp(entryCount * 2L, 16, BLOCK_CAPACITY));
+      }
+      entries[entryCount++] = distance << 32 | ordinal;
+      liveCount++;
+    }
+
+    /** Returns the index of the first entry whose distance is at least {@code distance}. */
+    int findIndex(long distance) {
+      if (distance > Integer.MAX_VALUE) {
+        return entryCount;
+      }
+      int index = Arrays.binarySearch(entries, 0, entryCount, Math.max(0, distance) << 32);
+      return index >= 0 ? index : -index - 1;
+    }
+
+    void addLiveEntries(Block source, long extraDistance) {
+      for (int index = 0; index < source.entryCount; index++) {
+        long entry = source.entries[index];
+        if ((int) entry != REMOVED) {
+          add((entry >>> 32) + extraDistance, (int) entry);
+        }
+      }
+    }
+  }
+
+  private final List<Block> blocks = new ArrayList<>();
+  private final LongArrayList baseSequences = new LongArrayList();
+
+  /** Lists the keys of {@code keys} that have a state. */
+  public static ChangeList build(KeyTable keys) {
+    long[] sequences = new long[keys.getOrdinalCount()];
+    long[] ordinals = new long[sequences.length];
+    int count = 0;
+    for (int ordinal = 0; ordinal < sequences.length; ordinal++) {
+      if (keys.getDigest(ordinal) != Document.ABSENT_DIGEST) {
+        sequences[count] = keys.getSequence(ordinal);
+        ordinals[count++] = ordinal;
+      }
+    }
+    LongArrays.radixSort(sequences, ordinals, 0, count);
+    ChangeList changes = new ChangeList();
+    for (int index = 0; index < count; index++) {
+      changes.add(sequences[index], (int) ordinals[index]);
+    }
+    return changes;
+  }
+
+  /** Adds a change whose {@code sequence} exceeds all earlier ones. */
+  public void add(long sequence, int ordinal) {
+    int lastIndex = blocks.size() - 1;
+    if (lastIndex < 0
+        || blocks.get(lastIndex).entryCount == BLOCK_CAPACITY
+        || sequence - baseSequences.getLong(lastIndex) > Integer.MAX_VALUE) {
+      blocks.add(new Block());
+      baseSequences.add(sequence);
+      lastIndex++;
+    }
+    blocks.get(lastIndex).add(sequence - baseSequences.getLong(lastIndex), ordinal);
+  }
+
+  /** Removes the change with {@code sequence}, which must be listed. */
+  public void remove(long sequence) {
+    int blockIndex = findBlockIndex(sequence);
+    Block block = blocks.get(blockIndex);
+    block.entries[block.findIndex(sequence - baseSequences.getLong(blockIndex))] |= 0xFFFFFFFFL;
+    block.liveCount--;
+    if (block.liveCount * 4 < block.entryCount * 3) {
+      rewriteBlock(blockIndex);
+    }
+  }
+
+  /** Visits the changes after {@code afterSequence}; returns false if the visitor stopped. */
+  public boolean scan(long afterSequence, ChangeVisitor visitor) {
+    for (int blockIndex = findBlockIndex(afterSequence); blockIndex < blocks.size(); blockIndex++) {
+      Block block = blocks.get(blockIndex);
+      long baseSequence = baseSequences.getLong(blockIndex);
+      for (int index = block.findIndex(afterSequence - baseSequence + 1);
+          index < block.entryCount;
+          index++) {
+        long entry = block.entries[index];
+        if ((int) entry != REMOVED && !visitor.visit(baseSequence + (entry >>> 32), (int) entry)) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  /** Returns an upper bound of the changes after {@code afterSequence}; 0 if none was added. */
+  public long estimateCount(long afterSequence) {
+    if (blocks.isEmpty()) {
+      return 0;
+    }
+    int blockIndex = findBlockIndex(afterSequence);
+    Block block = blocks.get(blockIndex);
+    int index = block.findIndex(afterSequence - baseSequences.getLong(blockIndex) + 1);
+    return Math.min(block.liveCount, block.entryCount - index)
+        + (long) (blocks.size() - blockIndex - 1) * BLOCK_CAPACITY;
+  }
+
+  /** Drops the removed entries of a block, and merges it with its predecessor if both fit. */
+  private void rewriteBlock(int blockIndex) {
+    Block block = blocks.get(blockIndex);
+    int previousIndex = Math.max(0, blockIndex - 1);
+    Block previous = blocks.get(previousIndex);
+    long distance = baseSequences.getLong(blockIndex) - baseSequences.getLong(previousIndex);
+    boolean isMerged =
+        blockIndex > 0
+            && previous.liveCount + block.liveCount <= BLOCK_CAPACITY
+            && distance + (block.entries[block.entryCount - 1] >>> 32) <= Integer.MAX_VALUE;
+    Block rewritten = new Block();
+    rewritten.entries = new long[block.liveCount + (isMerged ? previous.liveCount : 0)];
+    if (isMerged) {
+      rewritten.addLiveEntries(previous, 0);
+      blocks.set(previousIndex, rewritten);
+    } else {
+      blocks.set(blockIndex, rewritten);
+    }
+    rewritten.addLiveEntries(block, isMerged ? distance : 0);
+    if (isMerged || rewritten.liveCount == 0) {
+      blocks.remove(blockIndex);
+      baseSequences.removeLong(blockIndex);
+    }
+  }
+
+  /** Returns the last block whose base is at most {@code sequence}, or else 0. */
+  private int findBlockIndex(long sequence) {
+    int index = Arrays.binarySearch(baseSequences.elements(), 0, blocks.size(), sequence);
+    return index >= 0 ? index : Math.max(0, -index - 2);
+  }
+}
