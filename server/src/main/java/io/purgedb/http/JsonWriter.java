@@ -74,6 +74,12 @@ public final class JsonWriter {
     return end('"');
   }
 
+  /** Writes a string that is known to need no escaping, such as a change token. */
+  public JsonWriter writeSafeString(byte[] ascii) {
+    begin('"').append(ascii, 0, ascii.length);
+    return end('"');
+  }
+
   public JsonWriter writeRevision(Revision revision) {
     begin('"').appendAscii(Integer.toString(revision.generation()));
     append('-');

@@ -2,6 +2,7 @@ package io.purgedb.http;
 
 import io.purgedb.model.DatabaseException;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,13 @@ public final class Parameters {
   public static DatabaseException createError(String name, String expected) {
     return new DatabaseException(
         400, "query_parse_error", "Invalid value for `" + name + "`: expected " + expected + ".");
+  }
+
+  /** Returns these parameters, and those of {@code defaults} that they lack. */
+  public Parameters withDefaults(Map<String, String> defaults) {
+    Map<String, String> merged = new HashMap<>(defaults);
+    merged.putAll(values);
+    return new Parameters(merged);
   }
 
   public @Nullable String findString(String name) {

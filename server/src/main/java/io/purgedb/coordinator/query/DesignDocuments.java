@@ -1,0 +1,128 @@
+package io.purgedb.coordinator.query;
+
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.IndexDefinition;
+import io.purgedb.index.IdRange;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Document;
+import io.purgedb.model.Leaf;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Derives index definitions from design documents. Such a definition has the id 0. */
+final class DesignDocuments {
+  private static final byte[] PREFIX = "_design/".getBytes(StandardCharsets.UTF_8);
+
+  /** Every design document id: {@code 0} is the character after the slash. */
+  static final IdRange RANGE =
+      new IdRange(PREFIX, true, "_design0".getBytes(StandardCharsets.UTF_8), false, false, false);
+
+  /** Keeps the definitions of one design document within the size of a metadata command. */
+  private static final int MAX_DEFINITION_BYTES = 16 << 10;
+
+  private DesignDocuments() {}
+
+  static boolean isDesignId(byte[] id) {
+    return id.length >= PREFIX.length
+        && Arrays.equals(id, 0, PREFIX.length, PREFIX, 0, PREFIX.length);
+  }
+
+  /** Throws a {@link DatabaseException} with status 400 if {@code body} has a malformed index. */
+  static void validate(byte[] body) {
+    parse(
+        "",
+        body,
+        reason -> {
+          throw new DatabaseException(400, "invalid_design_doc", reason);
+        });
+  }
+
+  /**
+   * Returns the definitions in the winner of {@code document}. A replicated revision is stored
+   * without validation, so malformed definitions are left out.
+   */
+  static List<IndexDefinition> getDefinitions(Document document) {
+    Leaf winner = document.getWinner();
+    return winner == null || winner.isDeleted()
+        ? List.of()
+        : parse(
+            new String(document.id(), StandardCharsets.UTF_8), winner.content().body(), _ -> {});
+  }
+
+  /** Returns the index of {@code database} that equals {@code definition} except for its id. */
+  static @Nullable IndexDefinition findIndex(DatabaseInfo database, IndexDefinition definition) {
+    for (IndexDefinition index : database.indexes()) {
+      if (index.designDocumentId().equals(definition.designDocumentId())
+          && index.name().equals(definition.name())
+          && index.type() == definition.type()
+          && index.fields().equals(definition.fields())) {
+        return index;
+      }
+    }
+    return null;
+  }
+
+  /** Returns whether the indexes of {@code designId} are exactly {@code definitions}. */
+  static boolean hasIndexes(
+      DatabaseInfo database, String designId, List<IndexDefinition> definitions) {
+    long indexCount =
+        database.indexes().stream()
+            .filter(index -> index.designDocumentId().equals(designId))
+            .count();
+    return indexCount == definitions.size()
+        && definitions.stream().allMatch(definition -> findIndex(database, definition) != null);
+  }
+
+  private static List<IndexDefinition> parse(
+      String designId, byte[] body, Consumer<String> reportError) {
+    JsonNode indexes;
+    try {
+      indexes = JsonMapper.shared().readTree(body).path("nouveau");
+    } catch (JacksonException exception) {
+      reportError.accept("The design document exceeds a limit: " + exception.getOriginalMessage());
+      return List.of();
+    }
+    if (!indexes.isMissingNode() && !indexes.isObject()) {
+      reportError.accept("`nouveau` must be an object.");
+    }
+    if (indexes.toString().getBytes(StandardCharsets.UTF_8).length > MAX_DEFINITION_BYTES) {
+      reportError.accept("`nouveau` exceeds " + MAX_DEFINITION_BYTES + " bytes.");
+      return List.of();
+    }
+    List<IndexDefinition> definitions = new ArrayList<>();
+    for (Map.Entry<String, JsonNode> index : indexes.properties()) {
+      JsonNode fields = index.getValue().path("fields");
+      if (!index.getKey().isEmpty() && isFieldList(fields)) {
+        definitions.add(
+            new IndexDefinition(
+                0,
+                designId,
+                index.getKey(),
+                IndexDefinition.Type.TEXT,
+                fields.valueStream().map(JsonNode::stringValue).toList()));
+      } else {
+        reportError.accept(
+            "The index `"
+                + index.getKey()
+                + "` needs a name and `fields`: a non-empty array of field paths, or [\"*\"].");
+      }
+    }
+    return definitions;
+  }
+
+  private static boolean isFieldList(JsonNode fields) {
+    return fields.isArray()
+        && !fields.isEmpty()
+        && fields
+            .valueStream()
+            .allMatch(field -> field.isString() && !field.stringValue().isEmpty());
+  }
+}

@@ -1,0 +1,137 @@
+package io.purgedb.coordinator.query;
+
+import io.purgedb.cluster.ClusterMetadata;
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.IndexDefinition;
+import io.purgedb.cluster.MetadataCommand;
+import io.purgedb.cluster.MetadataService;
+import io.purgedb.coordinator.DocumentService;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Document;
+import io.purgedb.model.Edit;
+import io.purgedb.model.EditResult;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Keeps {@link DatabaseInfo#indexes} equal to the design documents, which are the source of truth.
+ * As a {@link DocumentService} it updates the metadata after each edit of one. If that step is
+ * lost, the next search of the index or the {@link IndexAuditor} repeats it. Thread-safe.
+ */
+final class IndexSynchronizer implements DocumentService {
+  /** Each further attempt follows a concurrent change of an index of the same database. */
+  private static final int MAX_ATTEMPT_COUNT = 32;
+
+  private final DocumentService documents;
+  private final MetadataService metadata;
+
+  IndexSynchronizer(DocumentService documents, MetadataService metadata) {
+    this.documents = documents;
+    this.metadata = metadata;
+  }
+
+  @Override
+  public CompletableFuture<Document> read(
+      DatabaseInfo database, byte[] id, boolean needsFullHistory) {
+    return documents.read(database, id, needsFullHistory);
+  }
+
+  @Override
+  public CompletableFuture<EditResult> edit(DatabaseInfo database, Edit edit) {
+    if (!DesignDocuments.isDesignId(edit.id())) {
+      return documents.edit(database, edit);
+    }
+    if (edit instanceof Edit.Update update && !update.content().isDeleted()) {
+      try {
+        DesignDocuments.validate(update.content().body());
+      } catch (DatabaseException exception) {
+        return CompletableFuture.failedFuture(exception);
+      }
+    }
+    String designId = new String(edit.id(), StandardCharsets.UTF_8);
+    // The edit is saved, so its result stands even if the metadata group is unavailable.
+    return documents
+        .edit(database, edit)
+        .thenCompose(result -> synchronize(database, designId).handle((_, _) -> result));
+  }
+
+  /**
+   * Returns the index that the current design document defines under {@code name}, or fails with
+   * status 404. The metadata alone could be behind a saved edit of that document.
+   */
+  CompletableFuture<IndexDefinition> resolveIndex(
+      DatabaseInfo database, String designId, String name) {
+    return readDefinitions(database, designId)
+        .thenCompose(
+            definitions -> {
+              for (IndexDefinition definition : definitions) {
+                if (definition.name().equals(name)) {
+                  IndexDefinition index = DesignDocuments.findIndex(database, definition);
+                  return index != null
+                      ? CompletableFuture.completedFuture(index)
+                      : synchronize(database, designId)
+                          .thenApply(current -> getIndex(current, designId, name));
+                }
+              }
+              throw createMissingIndexError();
+            });
+  }
+
+  /** Returns the database once its indexes of {@code designId} equal that design document. */
+  CompletableFuture<DatabaseInfo> synchronize(DatabaseInfo database, String designId) {
+    return synchronize(database, designId, metadata.getCurrent(), 1);
+  }
+
+  private CompletableFuture<DatabaseInfo> synchronize(
+      DatabaseInfo database, String designId, ClusterMetadata state, int attemptNumber) {
+    DatabaseInfo current = state.databases().get(database.name());
+    if (current == null || current.id() != database.id()) {
+      return CompletableFuture.failedFuture(
+          DatabaseException.createNotFound("Database does not exist."));
+    }
+    return readDefinitions(current, designId)
+        .thenCompose(
+            definitions -> {
+              if (DesignDocuments.hasIndexes(current, designId, definitions)) {
+                return CompletableFuture.completedFuture(current);
+              }
+              if (attemptNumber == MAX_ATTEMPT_COUNT) {
+                throw DatabaseException.createUnavailable("The index definitions keep changing.");
+              }
+              // The document is read again afterwards, because an edit during the command may
+              // have found the earlier metadata equal to itself.
+              return submitIndexes(current, designId, definitions, state.version())
+                  .thenCompose(next -> synchronize(current, designId, next, attemptNumber + 1));
+            });
+  }
+
+  private CompletableFuture<ClusterMetadata> submitIndexes(
+      DatabaseInfo database, String designId, List<IndexDefinition> definitions, long readVersion) {
+    return metadata
+        .submit(new MetadataCommand.SetIndexes(database.id(), designId, definitions, readVersion))
+        .exceptionallyCompose(
+            failure ->
+                Futures.hasStatus(failure, 409)
+                    ? metadata.readLatest()
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private CompletableFuture<List<IndexDefinition>> readDefinitions(
+      DatabaseInfo database, String designId) {
+    return documents
+        .read(database, designId.getBytes(StandardCharsets.UTF_8), false)
+        .thenApply(DesignDocuments::getDefinitions);
+  }
+
+  private static IndexDefinition getIndex(DatabaseInfo database, String designId, String name) {
+    return database.indexes().stream()
+        .filter(index -> index.designDocumentId().equals(designId) && index.name().equals(name))
+        .findFirst()
+        .orElseThrow(IndexSynchronizer::createMissingIndexError);
+  }
+
+  private static DatabaseException createMissingIndexError() {
+    return DatabaseException.createNotFound("The design document or its index does not exist.");
+  }
+}

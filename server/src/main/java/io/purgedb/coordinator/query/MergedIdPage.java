@@ -1,0 +1,69 @@
+package io.purgedb.coordinator.query;
+
+import io.netty.buffer.ByteBuf;
+import io.purgedb.index.IdPage;
+import io.purgedb.index.IdRange;
+import io.purgedb.model.Encoding;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The first ids of a range in a set of shards.
+ *
+ * @param ids in scan order: every live id through {@code boundary}
+ * @param boundary the id after which the next page begins, or null if the range is exhausted
+ * @param documentCount the live documents of those shards, in or out of the range
+ * @param offset the ids that precede the range in scan order
+ */
+record MergedIdPage(List<byte[]> ids, byte @Nullable [] boundary, long documentCount, long offset) {
+  /** Converts the page of one shard, whose limit was at least 1. */
+  static MergedIdPage create(IdPage page) {
+    List<byte[]> ids = page.rows().stream().map(IdPage.Row::id).toList();
+    byte[] boundary = ids.size() < page.rangeRowCount() ? ids.getLast() : null;
+    return new MergedIdPage(ids, boundary, page.totalRowCount(), page.offset());
+  }
+
+  /** Combines pages of disjoint shards. Ids past the first boundary are left to the next page. */
+  static MergedIdPage merge(List<MergedIdPage> pages, IdRange range) {
+    Comparator<byte[]> order = IdRanges.getScanOrder(range);
+    byte[] boundary = null;
+    long documentCount = 0;
+    long offset = 0;
+    for (MergedIdPage page : pages) {
+      documentCount += page.documentCount;
+      offset += page.offset;
+      if (page.boundary != null
+          && (boundary == null || order.compare(page.boundary, boundary) < 0)) {
+        boundary = page.boundary;
+      }
+    }
+    List<byte[]> ids = new ArrayList<>();
+    for (MergedIdPage page : pages) {
+      for (byte[] id : page.ids) {
+        if (boundary != null && order.compare(id, boundary) > 0) {
+          break;
+        }
+        ids.add(id);
+      }
+    }
+    ids.sort(order);
+    return new MergedIdPage(ids, boundary, documentCount, offset);
+  }
+
+  static MergedIdPage read(ByteBuf buffer) {
+    return new MergedIdPage(
+        Encoding.readList(buffer, Encoding::readBytes),
+        IdRanges.readOptionalId(buffer),
+        Encoding.readVarLong(buffer),
+        Encoding.readVarLong(buffer));
+  }
+
+  static void write(ByteBuf buffer, MergedIdPage page) {
+    Encoding.writeList(buffer, page.ids, Encoding::writeBytes);
+    IdRanges.writeOptionalId(buffer, page.boundary);
+    Encoding.writeVarLong(buffer, page.documentCount);
+    Encoding.writeVarLong(buffer, page.offset);
+  }
+}

@@ -1,0 +1,125 @@
+package io.purgedb.coordinator.query;
+
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.MetadataService;
+import io.purgedb.coordinator.DocumentService;
+import io.purgedb.coordinator.query.SummaryEvaluator.ShardSummary;
+import io.purgedb.index.IdRange;
+import io.purgedb.index.Query;
+import io.purgedb.model.DatabaseException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The requests of one node that involve many shards. Thread-safe. A result reflects every write and
+ * purge that was saved before the call. Invalid input throws a {@link DatabaseException} with
+ * status 400, and a future fails with status 503 if some shard has no copy that can answer.
+ */
+public final class QueryService {
+  private final FanOut fanOut;
+  private final IndexSynchronizer synchronizer;
+
+  /** Starts the periodic audit of index definitions. {@code workers} is in worker order. */
+  public QueryService(
+      List<QueryWorker> workers, DocumentService documents, MetadataService metadata) {
+    this.fanOut = new FanOut(List.copyOf(workers));
+    this.synchronizer = new IndexSynchronizer(documents, metadata);
+    QueryWorker worker = workers.getFirst();
+    IndexAuditor auditor =
+        new IndexAuditor(worker.getLoop(), worker.getLocalNodeId(), fanOut, metadata, synchronizer);
+    worker.getLoop().execute(auditor::scheduleAudit);
+  }
+
+  /** Returns the service for clients' edits, which validates and applies design documents. */
+  public DocumentService getDocumentService() {
+    return synchronizer;
+  }
+
+  public RangeReader openRange(
+      DatabaseInfo database, IdRange range, long skipCount, long limit, boolean includesBodies) {
+    return new RangeReader(fanOut, database, range, skipCount, limit, includesBodies);
+  }
+
+  public DocumentFetcher openFetcher(DatabaseInfo database, boolean includesBodies) {
+    return new DocumentFetcher(fanOut, database, includesBodies);
+  }
+
+  public CompletableFuture<ChangeFeed> openChanges(
+      DatabaseInfo database, ChangeFeed.Options options) {
+    if (options.since().equals("now")) {
+      return readShardSummaries(database)
+          .thenApply(
+              summaries ->
+                  new ChangeFeed(
+                      fanOut, database, options, createHeadToken(database, summaries), true));
+    }
+    ChangeToken token = ChangeToken.parse(database, options.since());
+    return CompletableFuture.completedFuture(
+        new ChangeFeed(fanOut, database, options, token, false));
+  }
+
+  /** Fails with status 404 unless the design document {@code designId} defines the index. */
+  public CompletableFuture<SearchHits> search(
+      DatabaseInfo database, String designId, String indexName, String text, int limit) {
+    Query query = Query.parse(text);
+    return synchronizer
+        .resolveIndex(database, designId, indexName)
+        .thenCompose(
+            index -> new TextSearch(fanOut, database, index.id(), text, query, limit).run());
+  }
+
+  public CompletableFuture<DatabaseSummary> readSummary(DatabaseInfo database) {
+    return readShardSummaries(database)
+        .thenApply(
+            summaries ->
+                new DatabaseSummary(
+                    summaries.stream().mapToLong(ShardSummary::documentCount).sum(),
+                    summaries.stream().mapToLong(ShardSummary::deletedCount).sum(),
+                    createHeadToken(database, summaries).format(),
+                    summaries.stream().mapToLong(ShardSummary::purgeCount).sum(),
+                    summaries.stream().mapToLong(ShardSummary::liveBytes).sum()));
+  }
+
+  /** Completes once every reachable copy has started; fails with status 503 if there is none. */
+  public CompletableFuture<Void> startCompaction(DatabaseInfo database) {
+    return callCompactors(database, true)
+        .thenAccept(
+            hasStarted -> {
+              if (hasStarted.contains(false)) {
+                throw DatabaseException.createUnavailable("Some shards have no reachable copy.");
+              }
+            });
+  }
+
+  /** Returns whether a reachable copy still runs a compaction of {@link #startCompaction}. */
+  public CompletableFuture<Boolean> isCompacting(DatabaseInfo database) {
+    return callCompactors(database, false).thenApply(isRunning -> isRunning.contains(true));
+  }
+
+  private CompletableFuture<List<Boolean>> callCompactors(
+      DatabaseInfo database, boolean startsCompaction) {
+    return Futures.collectAll(
+        fanOut.mapWorkers(
+            database,
+            ShardQuery.getAllShards(database),
+            (worker, shards) -> worker.callCompactors(database, shards, startsCompaction)));
+  }
+
+  private CompletableFuture<List<ShardSummary>> readShardSummaries(DatabaseInfo database) {
+    return fanOut
+        .run(
+            new ShardQuery<>(
+                database,
+                SummaryEvaluator.METHOD,
+                ShardQuery.getAllShards(database),
+                _ -> new SummaryEvaluator.Parameters()))
+        .thenApply(
+            answers -> answers.stream().flatMap(answer -> answer.result().stream()).toList());
+  }
+
+  private static ChangeToken createHeadToken(DatabaseInfo database, List<ShardSummary> summaries) {
+    ShardPosition[] positions = new ShardPosition[database.getShardCount()];
+    summaries.forEach(summary -> positions[summary.shard()] = summary.head());
+    return new ChangeToken(database, positions);
+  }
+}

@@ -1,0 +1,68 @@
+package io.purgedb.coordinator.query;
+
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.MetadataService;
+import io.purgedb.coordinator.query.ShardQuery.Answer;
+import io.purgedb.index.IndexManager;
+import io.purgedb.replication.Barrier;
+import io.purgedb.replication.ChangeCursors;
+import io.purgedb.runtime.EventLoop;
+import io.purgedb.storage.Store;
+import io.purgedb.transport.Rpc;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * One worker's part in queries: it routes those of this node and answers those of any node. Create
+ * it on the worker's loop or before that starts; its methods are thread-safe.
+ */
+public final class QueryWorker {
+  private final EventLoop loop;
+  private final int localNodeId;
+  private final ShardRouter router;
+  private final Compactor compactor;
+
+  public QueryWorker(
+      EventLoop loop,
+      Rpc rpc,
+      Store store,
+      Barrier barrier,
+      ChangeCursors cursors,
+      IndexManager indexes,
+      MetadataService metadata) {
+    this.loop = loop;
+    this.localNodeId = rpc.getLocalNodeId();
+    this.router = new ShardRouter(loop, rpc);
+    this.compactor = new Compactor(rpc, store, barrier, indexes);
+    ShardResponder responder = new ShardResponder(rpc, store, barrier, metadata);
+    responder.register(FetchEvaluator.METHOD, new FetchEvaluator());
+    responder.register(ChangesEvaluator.METHOD, new ChangesEvaluator(cursors));
+    responder.register(SummaryEvaluator.METHOD, new SummaryEvaluator(cursors));
+    responder.register(IdScanEvaluator.METHOD, new IdScanEvaluator(indexes));
+    responder.register(SearchEvaluator.METHOD, new SearchEvaluator(indexes));
+  }
+
+  EventLoop getLoop() {
+    return loop;
+  }
+
+  int getLocalNodeId() {
+    return localNodeId;
+  }
+
+  <Q, R> CompletableFuture<List<Answer<R>>> route(ShardQuery<Q, R> query, BitSet shards) {
+    return runOnLoop(() -> router.route(query, shards));
+  }
+
+  CompletableFuture<Boolean> callCompactors(
+      DatabaseInfo database, BitSet shards, boolean startsCompaction) {
+    return runOnLoop(() -> compactor.callCopies(database, shards, startsCompaction));
+  }
+
+  private <T> CompletableFuture<T> runOnLoop(Supplier<CompletableFuture<T>> task) {
+    return CompletableFuture.supplyAsync(task, loop).thenCompose(Function.identity());
+  }
+}

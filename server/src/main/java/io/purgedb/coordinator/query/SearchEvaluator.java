@@ -1,0 +1,192 @@
+package io.purgedb.coordinator.query;
+
+import io.netty.buffer.ByteBuf;
+import io.purgedb.cluster.IndexDefinition;
+import io.purgedb.coordinator.query.DocumentLoader.Target;
+import io.purgedb.coordinator.query.SearchHits.Hit;
+import io.purgedb.index.IndexManager;
+import io.purgedb.index.Query;
+import io.purgedb.index.SearchResult;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Document;
+import io.purgedb.model.DocumentCodec;
+import io.purgedb.model.Encoding;
+import io.purgedb.storage.ShardStore;
+import io.purgedb.transport.Codec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Counts the matches of a text query in each shard, and loads the hits that are asked for. */
+final class SearchEvaluator
+    implements ShardEvaluator<SearchEvaluator.Parameters, List<SearchEvaluator.ShardHits>> {
+  /**
+   * A query for one index.
+   *
+   * @param parsedQuery saves the local node from parsing {@code text} again; it is not sent
+   * @param hitLimits by shard index, the number of hits to load; a missing element is 0
+   * @param speculationLimit if these shards have no more matches together, all are loaded
+   */
+  record Parameters(
+      long indexId,
+      String text,
+      @Nullable Query parsedQuery,
+      int[] hitLimits,
+      int speculationLimit) {
+    int getHitLimit(int shard) {
+      return shard < hitLimits.length ? hitLimits[shard] : 0;
+    }
+
+    static Parameters read(ByteBuf buffer) {
+      long indexId = Encoding.readVarLong(buffer);
+      String text = Encoding.readString(buffer);
+      int[] hitLimits = new int[Encoding.readVarInt(buffer)];
+      for (int shard = 0; shard < hitLimits.length; shard++) {
+        hitLimits[shard] = Encoding.readVarInt(buffer);
+      }
+      return new Parameters(indexId, text, null, hitLimits, Encoding.readVarInt(buffer));
+    }
+
+    static void write(ByteBuf buffer, Parameters parameters) {
+      Encoding.writeVarLong(buffer, parameters.indexId);
+      Encoding.writeString(buffer, parameters.text);
+      Encoding.writeVarLong(buffer, parameters.hitLimits.length);
+      for (int hitLimit : parameters.hitLimits) {
+        Encoding.writeVarLong(buffer, hitLimit);
+      }
+      Encoding.writeVarLong(buffer, parameters.speculationLimit);
+    }
+  }
+
+  /** The first {@code hits} of a shard with matches. A shard without matches is left out. */
+  record ShardHits(int shard, long totalCount, List<Hit> hits) {
+    static ShardHits read(ByteBuf buffer) {
+      return new ShardHits(
+          Encoding.readVarInt(buffer),
+          Encoding.readVarLong(buffer),
+          Encoding.readList(
+              buffer,
+              input -> new Hit(Encoding.readBytes(input), DocumentCodec.readRevision(input))));
+    }
+
+    static void write(ByteBuf buffer, ShardHits result) {
+      Encoding.writeVarLong(buffer, result.shard);
+      Encoding.writeVarLong(buffer, result.totalCount);
+      Encoding.writeList(
+          buffer,
+          result.hits,
+          (output, hit) -> {
+            Encoding.writeBytes(output, hit.id());
+            DocumentCodec.writeRevision(output, hit.revision());
+          });
+    }
+  }
+
+  static final ShardMethod<Parameters, List<ShardHits>> METHOD =
+      ShardMethod.create(
+          36,
+          new Codec<>(Parameters::write, Parameters::read),
+          new Codec<>(
+              (buffer, results) -> Encoding.writeList(buffer, results, ShardHits::write),
+              buffer -> Encoding.readList(buffer, ShardHits::read)));
+
+  private record Matches(ShardStore copy, SearchResult result) {}
+
+  private final IndexManager indexes;
+
+  SearchEvaluator(IndexManager indexes) {
+    this.indexes = indexes;
+  }
+
+  @Override
+  public CompletableFuture<List<ShardHits>> evaluate(Evaluation evaluation, Parameters parameters) {
+    for (IndexDefinition index : evaluation.getDatabase().indexes()) {
+      if (index.id() == parameters.indexId()) {
+        Query parsedQuery = parameters.parsedQuery();
+        Search search =
+            new Search(index, parsedQuery != null ? parsedQuery : Query.parse(parameters.text()));
+        return evaluation
+            .<Matches>mapCopies(
+                copy ->
+                    search
+                        .findKeys(copy, parameters.getHitLimit(copy.getShard().index()))
+                        .thenApply(
+                            result ->
+                                result.totalHitCount() > 0 ? new Matches(copy, result) : null))
+            .thenCompose(matches -> search.loadHits(matches, parameters.speculationLimit()));
+      }
+    }
+    throw DatabaseException.createUnavailable("This node does not know the index.");
+  }
+
+  private final class Search {
+    private final IndexDefinition index;
+    private final Query query;
+
+    Search(IndexDefinition index, Query query) {
+      this.index = index;
+      this.query = query;
+    }
+
+    CompletableFuture<SearchResult> findKeys(ShardStore copy, int limit) {
+      return indexes.search(copy, index.id(), query, null, limit);
+    }
+
+    CompletableFuture<List<ShardHits>> loadHits(List<Matches> allMatches, int speculationLimit) {
+      long totalCount = 0;
+      for (Matches matches : allMatches) {
+        totalCount += matches.result().totalHitCount();
+      }
+      List<ShardHits> countedShards = new ArrayList<>(allMatches.size());
+      List<CompletableFuture<ShardHits>> loads = new ArrayList<>();
+      for (Matches matches : allMatches) {
+        ShardStore copy = matches.copy();
+        SearchResult result = matches.result();
+        if (!result.keys().isEmpty()) {
+          loads.add(loadShardHits(copy, result));
+        } else if (totalCount <= speculationLimit) {
+          loads.add(
+              findKeys(copy, speculationLimit).thenCompose(keys -> loadShardHits(copy, keys)));
+        } else {
+          countedShards.add(
+              new ShardHits(copy.getShard().index(), result.totalHitCount(), List.of()));
+        }
+      }
+      return Futures.collectAll(loads)
+          .thenApply(
+              loadedShards -> {
+                countedShards.addAll(loadedShards);
+                return countedShards;
+              });
+    }
+
+    /** Leaves out, and does not count, a document that has stopped matching since the search. */
+    private CompletableFuture<ShardHits> loadShardHits(ShardStore copy, SearchResult result) {
+      List<Target> targets = new ArrayList<>(result.keys().size());
+      result.keys().forEach(key -> targets.add(new Target(copy, key)));
+      List<Hit> hits = new ArrayList<>(targets.size());
+      return DocumentLoader.visitDocuments(
+              targets,
+              document -> {
+                if (isStillMatching(copy, document, result.updateSequence())) {
+                  hits.add(new Hit(document.id(), document.leaves().getFirst().revision()));
+                }
+                return true;
+              })
+          .thenApply(
+              _ ->
+                  new ShardHits(
+                      copy.getShard().index(),
+                      result.totalHitCount() - (targets.size() - hits.size()),
+                      hits));
+    }
+
+    private boolean isStillMatching(ShardStore copy, Document document, long indexedSequence) {
+      int ordinal = copy.findOrdinal(document.key());
+      return DocumentLoader.isLive(document)
+          && ((ordinal >= 0 && copy.getUpdateSequence(ordinal) <= indexedSequence)
+              || IndexManager.matches(index, query, document));
+    }
+  }
+}

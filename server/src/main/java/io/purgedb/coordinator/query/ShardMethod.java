@@ -1,0 +1,64 @@
+package io.purgedb.coordinator.query;
+
+import io.netty.buffer.ByteBuf;
+import io.purgedb.model.Encoding;
+import io.purgedb.transport.Codec;
+import io.purgedb.transport.Method;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A remote procedure that evaluates parameters {@code Q} on several shards of one database, and
+ * returns one result {@code R} for all that the node can answer for.
+ */
+record ShardMethod<Q, R>(Method<Request<Q>, Response<R>> method) {
+  record Request<Q>(String databaseName, long databaseId, BitSet shards, Q parameters) {}
+
+  /**
+   * A node's answer.
+   *
+   * @param shards the requested shards that {@code result} covers; the node declines the others
+   * @param result null exactly if {@code shards} is empty
+   */
+  record Response<R>(BitSet shards, @Nullable R result) {}
+
+  static <Q, R> ShardMethod<Q, R> create(int id, Codec<Q> parameterCodec, Codec<R> resultCodec) {
+    Codec<Request<Q>> requestCodec =
+        new Codec<>(
+            (buffer, request) -> {
+              Encoding.writeString(buffer, request.databaseName());
+              Encoding.writeVarLong(buffer, request.databaseId());
+              writeShards(buffer, request.shards());
+              parameterCodec.writer().accept(buffer, request.parameters());
+            },
+            buffer ->
+                new Request<>(
+                    Encoding.readString(buffer),
+                    Encoding.readVarLong(buffer),
+                    readShards(buffer),
+                    parameterCodec.reader().apply(buffer)));
+    Codec<Response<R>> responseCodec =
+        new Codec<>(
+            (buffer, response) -> {
+              writeShards(buffer, response.shards());
+              R result = response.result();
+              if (result != null) {
+                resultCodec.writer().accept(buffer, result);
+              }
+            },
+            buffer -> {
+              BitSet shards = readShards(buffer);
+              return new Response<>(
+                  shards, shards.isEmpty() ? null : resultCodec.reader().apply(buffer));
+            });
+    return new ShardMethod<>(new Method<>(id, requestCodec, responseCodec));
+  }
+
+  private static void writeShards(ByteBuf buffer, BitSet shards) {
+    Encoding.writeLongs(buffer, shards.toLongArray());
+  }
+
+  private static BitSet readShards(ByteBuf buffer) {
+    return BitSet.valueOf(Encoding.readLongs(buffer));
+  }
+}

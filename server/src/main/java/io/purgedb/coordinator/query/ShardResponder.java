@@ -1,0 +1,87 @@
+package io.purgedb.coordinator.query;
+
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.MetadataService;
+import io.purgedb.coordinator.query.ShardMethod.Request;
+import io.purgedb.coordinator.query.ShardMethod.Response;
+import io.purgedb.model.ShardId;
+import io.purgedb.replication.Barrier;
+import io.purgedb.storage.ShardStore;
+import io.purgedb.storage.Store;
+import io.purgedb.transport.Rpc;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Runs the steps that let one copy answer alone. The barrier gives it every saved write and purge,
+ * the evaluator catches up its indexes and reads, and the final sync keeps state that a crash could
+ * undo from leaving the node.
+ */
+final class ShardResponder {
+  private final Rpc rpc;
+  private final Store store;
+  private final Barrier barrier;
+  private final MetadataService metadata;
+
+  ShardResponder(Rpc rpc, Store store, Barrier barrier, MetadataService metadata) {
+    this.rpc = rpc;
+    this.store = store;
+    this.barrier = barrier;
+    this.metadata = metadata;
+  }
+
+  <Q, R> void register(ShardMethod<Q, R> method, ShardEvaluator<Q, R> evaluator) {
+    rpc.register(method.method(), request -> respond(request, evaluator));
+  }
+
+  private <Q, R> CompletableFuture<Response<R>> respond(
+      Request<Q> request, ShardEvaluator<Q, R> evaluator) {
+    DatabaseInfo database = metadata.getCurrent().databases().get(request.databaseName());
+    if (database == null || database.id() != request.databaseId()) {
+      return decline();
+    }
+    BitSet indexes = request.shards();
+    List<ShardId> shards = new ArrayList<>(indexes.cardinality());
+    for (int index = indexes.nextSetBit(0); index >= 0; index = indexes.nextSetBit(index + 1)) {
+      if (database.placement().get(index).contains(rpc.getLocalNodeId())) {
+        shards.add(new ShardId(database.id(), index));
+      }
+    }
+    return barrier
+        .await(shards)
+        .thenCompose(currentShards -> evaluate(database, currentShards, evaluator, request));
+  }
+
+  private <Q, R> CompletableFuture<Response<R>> evaluate(
+      DatabaseInfo database,
+      List<ShardId> shards,
+      ShardEvaluator<Q, R> evaluator,
+      Request<Q> request) {
+    List<ShardStore> copies = new ArrayList<>(shards.size());
+    for (ShardId shard : shards) {
+      ShardStore copy = store.findShard(shard);
+      if (copy != null) {
+        copies.add(copy);
+      }
+    }
+    if (copies.isEmpty()) {
+      return decline();
+    }
+    Evaluation evaluation = new Evaluation(database, rpc.getLocalNodeId(), copies);
+    return evaluator
+        .evaluate(evaluation, request.parameters())
+        .thenCompose(
+            result ->
+                evaluation.getAnsweredShards().isEmpty()
+                    ? decline()
+                    : store
+                        .awaitSync()
+                        .thenApply(_ -> new Response<>(evaluation.getAnsweredShards(), result)));
+  }
+
+  private static <R> CompletableFuture<Response<R>> decline() {
+    return CompletableFuture.completedFuture(new Response<>(new BitSet(), null));
+  }
+}

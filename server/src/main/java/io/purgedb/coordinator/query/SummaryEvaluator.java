@@ -1,0 +1,79 @@
+package io.purgedb.coordinator.query;
+
+import io.netty.buffer.ByteBuf;
+import io.purgedb.model.Encoding;
+import io.purgedb.replication.ChangeCursors;
+import io.purgedb.storage.ShardStore;
+import io.purgedb.transport.Codec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Returns the counts and the head position of each shard. */
+final class SummaryEvaluator
+    implements ShardEvaluator<SummaryEvaluator.Parameters, List<SummaryEvaluator.ShardSummary>> {
+  record Parameters() {}
+
+  record ShardSummary(
+      int shard,
+      ShardPosition head,
+      long documentCount,
+      long deletedCount,
+      long purgeCount,
+      long liveBytes) {
+    static ShardSummary read(ByteBuf buffer) {
+      return new ShardSummary(
+          Encoding.readVarInt(buffer),
+          ShardPosition.read(buffer),
+          Encoding.readVarLong(buffer),
+          Encoding.readVarLong(buffer),
+          Encoding.readVarLong(buffer),
+          Encoding.readVarLong(buffer));
+    }
+
+    static void write(ByteBuf buffer, ShardSummary summary) {
+      Encoding.writeVarLong(buffer, summary.shard);
+      summary.head.write(buffer);
+      Encoding.writeVarLong(buffer, summary.documentCount);
+      Encoding.writeVarLong(buffer, summary.deletedCount);
+      Encoding.writeVarLong(buffer, summary.purgeCount);
+      Encoding.writeVarLong(buffer, summary.liveBytes);
+    }
+  }
+
+  static final ShardMethod<Parameters, List<ShardSummary>> METHOD =
+      ShardMethod.create(
+          34,
+          new Codec<>((_, _) -> {}, _ -> new Parameters()),
+          new Codec<>(
+              (buffer, summaries) -> Encoding.writeList(buffer, summaries, ShardSummary::write),
+              buffer -> Encoding.readList(buffer, ShardSummary::read)));
+
+  private final ChangeCursors cursors;
+
+  SummaryEvaluator(ChangeCursors cursors) {
+    this.cursors = cursors;
+  }
+
+  @Override
+  public CompletableFuture<List<ShardSummary>> evaluate(
+      Evaluation evaluation, Parameters parameters) {
+    List<ShardStore> copies = evaluation.getCopies();
+    List<ShardSummary> summaries = new ArrayList<>(copies.size());
+    for (ShardStore copy : copies) {
+      int shard = copy.getShard().index();
+      int copyIndex = evaluation.getCopyIndex(copy);
+      ShardStore.Statistics statistics = copy.getStatistics();
+      summaries.add(
+          new ShardSummary(
+              shard,
+              ShardPosition.INITIAL.advanceToHead(
+                  copyIndex, cursors.getPeerCursors(copy.getShard())),
+              statistics.documentCount(),
+              statistics.deletedCount(),
+              ChangeToken.getCounter(copy.getPurgeLog().getSequence()),
+              statistics.liveBytes()));
+    }
+    return CompletableFuture.completedFuture(summaries);
+  }
+}

@@ -1,0 +1,108 @@
+package io.purgedb.coordinator.query;
+
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.coordinator.query.SearchEvaluator.ShardHits;
+import io.purgedb.coordinator.query.SearchHits.Hit;
+import io.purgedb.coordinator.query.ShardQuery.Answer;
+import io.purgedb.index.Query;
+import io.purgedb.model.DatabaseException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One text query. Hits are ordered by key, and so by shard, which lets it load little more than the
+ * hits that it returns.
+ *
+ * <p>The first round counts in every shard. It loads the hits of shard 0, which completes a common
+ * term, and those of each message that has at most its share of the limit, which completes a rare
+ * one. A further round asks only the shards whose hits are still missing.
+ */
+final class TextSearch {
+  /** A third round needs a hit that changes between the search of its index and its load. */
+  private static final int MAX_ROUND_COUNT = 16;
+
+  private final FanOut fanOut;
+  private final DatabaseInfo database;
+  private final long indexId;
+  private final String text;
+  private final Query query;
+  private final int limit;
+  private final @Nullable ShardHits[] resultsByShard;
+  private int roundCount;
+
+  TextSearch(
+      FanOut fanOut, DatabaseInfo database, long indexId, String text, Query query, int limit) {
+    this.fanOut = fanOut;
+    this.database = database;
+    this.indexId = indexId;
+    this.text = text;
+    this.query = query;
+    this.limit = limit;
+    this.resultsByShard = new ShardHits[database.getShardCount()];
+  }
+
+  CompletableFuture<SearchHits> run() {
+    return runRound(ShardQuery.getAllShards(database), new int[] {limit}, limit);
+  }
+
+  private CompletableFuture<SearchHits> runRound(
+      BitSet shards, int[] hitLimits, int speculationLimit) {
+    if (++roundCount > MAX_ROUND_COUNT) {
+      throw DatabaseException.createUnavailable("The matching documents keep changing.");
+    }
+    int shardCount = database.getShardCount();
+    return fanOut
+        .run(
+            new ShardQuery<>(
+                database,
+                SearchEvaluator.METHOD,
+                shards,
+                subset ->
+                    new SearchEvaluator.Parameters(
+                        indexId,
+                        text,
+                        query,
+                        hitLimits,
+                        Math.ceilDiv(speculationLimit * subset.cardinality(), shardCount))))
+        .thenCompose(
+            answers -> {
+              for (int shard = shards.nextSetBit(0);
+                  shard >= 0;
+                  shard = shards.nextSetBit(shard + 1)) {
+                resultsByShard[shard] = null;
+              }
+              for (Answer<List<ShardHits>> answer : answers) {
+                answer.result().forEach(result -> resultsByShard[result.shard()] = result);
+              }
+              return collectHits();
+            });
+  }
+
+  private CompletableFuture<SearchHits> collectHits() {
+    List<Hit> hits = new ArrayList<>();
+    BitSet incompleteShards = new BitSet();
+    int[] hitLimits = new int[resultsByShard.length];
+    long totalCount = 0;
+    for (ShardHits result : resultsByShard) {
+      if (result == null) {
+        continue;
+      }
+      int remainingCount = (int) Math.max(0, limit - totalCount);
+      int neededCount = (int) Math.min(remainingCount, result.totalCount());
+      if (result.hits().size() < neededCount) {
+        incompleteShards.set(result.shard());
+        hitLimits[result.shard()] = remainingCount;
+      } else if (neededCount > 0) {
+        hits.addAll(result.hits().subList(0, neededCount));
+      }
+      totalCount += result.totalCount();
+    }
+    return incompleteShards.isEmpty()
+        ? CompletableFuture.completedFuture(new SearchHits(totalCount, hits))
+        : runRound(incompleteShards, Arrays.copyOf(hitLimits, incompleteShards.length()), 0);
+  }
+}

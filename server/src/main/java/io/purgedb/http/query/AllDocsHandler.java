@@ -1,0 +1,206 @@
+package io.purgedb.http.query;
+
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.coordinator.query.DocumentFetcher;
+import io.purgedb.coordinator.query.IdRanges;
+import io.purgedb.coordinator.query.QueryService;
+import io.purgedb.coordinator.query.RangeReader;
+import io.purgedb.http.DocumentRenderer;
+import io.purgedb.http.Handler;
+import io.purgedb.http.Json;
+import io.purgedb.http.JsonWriter;
+import io.purgedb.http.Parameters;
+import io.purgedb.http.Request;
+import io.purgedb.http.Response;
+import io.purgedb.index.IdRange;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Document;
+import io.purgedb.model.Leaf;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** {@code GET} and {@code POST /{db}/_all_docs}. */
+final class AllDocsHandler implements Handler {
+  private final QueryService queries;
+
+  AllDocsHandler(QueryService queries) {
+    this.queries = queries;
+  }
+
+  @Override
+  public CompletableFuture<Response> handle(Request request) {
+    Parameters parameters = QueryParameters.read(request);
+    DatabaseInfo database = request.getDatabase();
+    long skipCount = parameters.getLong("skip", 0, 0, Long.MAX_VALUE);
+    long limit = parameters.getLong("limit", Long.MAX_VALUE, 0, Long.MAX_VALUE);
+    DocumentRenderer renderer = QueryParameters.findDocumentRenderer(parameters);
+    IdRange range = parseRange(parameters);
+    JsonNode keys = parameters.findJson("keys");
+    if (keys == null || keys.isNull()) {
+      RangeReader reader = queries.openRange(database, range, skipCount, limit, renderer != null);
+      return RowStream.createResponse(new RangeRenderer(reader, renderer));
+    }
+    if (!keys.isArray()) {
+      throw DatabaseException.createBadRequest("`keys` member must be an array.");
+    }
+    if (range.startId() != null || range.endId() != null) {
+      throw createParseError("`keys` is incompatible with `key`, `start_key` and `end_key`");
+    }
+    List<JsonNode> allKeys = keys.valueStream().toList();
+    List<JsonNode> selectedKeys =
+        (range.isDescending() ? allKeys.reversed() : allKeys)
+            .stream().skip(skipCount).limit(limit).toList();
+    DocumentFetcher fetcher = queries.openFetcher(database, renderer != null);
+    return queries
+        .readSummary(database)
+        .thenCompose(
+            summary ->
+                RowStream.createResponse(
+                    new KeysRenderer(fetcher, renderer, selectedKeys, summary.documentCount())));
+  }
+
+  private static IdRange parseRange(Parameters parameters) {
+    IdRange range =
+        new IdRange(
+            findId(parameters, "startkey", "start_key", "key"),
+            true,
+            findId(parameters, "endkey", "end_key", "key"),
+            parameters.getBoolean("inclusive_end", true),
+            parameters.getBoolean("descending", false),
+            false);
+    byte[] startId = range.startId();
+    byte[] endId = range.endId();
+    if (startId != null
+        && endId != null
+        && IdRanges.getScanOrder(range).compare(startId, endId) > 0) {
+      throw createParseError(
+          "No rows can match your key range, reverse your start_key and end_key or set descending="
+              + !range.isDescending());
+    }
+    return range;
+  }
+
+  private static byte @Nullable [] findId(Parameters parameters, String... names) {
+    String id = parameters.findJsonString(names);
+    return id == null ? null : id.getBytes(StandardCharsets.UTF_8);
+  }
+
+  private static DatabaseException createParseError(String reason) {
+    return new DatabaseException(400, "query_parse_error", reason);
+  }
+
+  /** A negative {@code offset} is unknown. */
+  private static void writeHeader(JsonWriter writer, long documentCount, long offset) {
+    writer.beginObject().writeName("total_rows").writeNumber(documentCount).writeName("offset");
+    if (offset < 0) {
+      writer.writeNull();
+    } else {
+      writer.writeNumber(offset);
+    }
+    writer.writeName("rows").beginArray();
+  }
+
+  private static void writeRow(
+      JsonWriter writer, Document document, @Nullable DocumentRenderer renderer) {
+    Leaf winner = Objects.requireNonNull(document.getWinner());
+    writer.beginObject().writeName("id").writeString(document.id());
+    writer.writeName("key").writeString(document.id());
+    writer.writeName("value").beginObject().writeName("rev").writeRevision(winner.revision());
+    if (winner.isDeleted()) {
+      writer.writeName("deleted").writeBoolean(true);
+    }
+    writer.endObject();
+    if (renderer != null && winner.isDeleted()) {
+      writer.writeName("doc").writeNull();
+    } else if (renderer != null) {
+      renderer.render(writer.writeName("doc"), document, winner);
+    }
+    writer.endObject();
+  }
+
+  private static boolean writeTrailer(JsonWriter writer, boolean isFinished) {
+    if (isFinished) {
+      writer.endArray().endObject();
+    }
+    return isFinished;
+  }
+
+  private static final class RangeRenderer implements RowStream.BatchRenderer {
+    private final RangeReader reader;
+    private final @Nullable DocumentRenderer renderer;
+    private boolean hasHeader;
+
+    RangeRenderer(RangeReader reader, @Nullable DocumentRenderer renderer) {
+      this.reader = reader;
+      this.renderer = renderer;
+    }
+
+    @Override
+    public CompletableFuture<Boolean> renderBatch(JsonWriter writer) {
+      return reader
+          .readBatch()
+          .thenApply(
+              documents -> {
+                if (!hasHeader) {
+                  hasHeader = true;
+                  writeHeader(writer, reader.getDocumentCount(), reader.getOffset());
+                }
+                documents.forEach(document -> writeRow(writer, document, renderer));
+                return writeTrailer(writer, reader.isFinished());
+              });
+    }
+  }
+
+  private static final class KeysRenderer implements RowStream.BatchRenderer {
+    private final DocumentFetcher fetcher;
+    private final @Nullable DocumentRenderer renderer;
+    private final List<JsonNode> keys;
+    private final List<byte[]> ids;
+    private final long documentCount;
+    private int rowCount;
+
+    KeysRenderer(
+        DocumentFetcher fetcher,
+        @Nullable DocumentRenderer renderer,
+        List<JsonNode> keys,
+        long documentCount) {
+      this.fetcher = fetcher;
+      this.renderer = renderer;
+      this.keys = keys;
+      this.documentCount = documentCount;
+      // No document has the empty id, so a key that is not a string is not found.
+      this.ids =
+          keys.stream()
+              .map(
+                  key -> (key.isString() ? key.stringValue() : "").getBytes(StandardCharsets.UTF_8))
+              .toList();
+    }
+
+    @Override
+    public CompletableFuture<Boolean> renderBatch(JsonWriter writer) {
+      return fetcher
+          .fetchPrefix(ids.subList(rowCount, ids.size()))
+          .thenApply(
+              documents -> {
+                if (rowCount == 0) {
+                  writeHeader(writer, documentCount, -1);
+                }
+                documents.forEach(document -> writeKeyRow(writer, keys.get(rowCount++), document));
+                return writeTrailer(writer, rowCount == keys.size());
+              });
+    }
+
+    private void writeKeyRow(JsonWriter writer, JsonNode key, Document document) {
+      if (document.leaves().isEmpty() || document.isLocal()) {
+        writer.beginObject().writeName("key").writeRawValue(Json.serialize(key));
+        writer.writeName("error").writeString("not_found").endObject();
+      } else {
+        writeRow(writer, document, renderer);
+      }
+    }
+  }
+}

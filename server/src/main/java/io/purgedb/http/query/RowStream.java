@@ -1,0 +1,58 @@
+package io.purgedb.http.query;
+
+import io.purgedb.http.BodySource;
+import io.purgedb.http.JsonWriter;
+import io.purgedb.http.Response;
+import java.util.concurrent.CompletableFuture;
+
+/** A JSON response that is rendered batch by batch, each only when the client can take it. */
+final class RowStream implements BodySource {
+  /** Renders one response. */
+  interface BatchRenderer {
+    /** Appends the next batch, which may be empty, and returns whether the JSON text is whole. */
+    CompletableFuture<Boolean> renderBatch(JsonWriter writer);
+  }
+
+  private final BatchRenderer renderer;
+  private final JsonWriter writer = new JsonWriter(1024);
+  private boolean isComplete;
+  private volatile boolean isClosed;
+
+  private RowStream(BatchRenderer renderer) {
+    this.renderer = renderer;
+  }
+
+  /** Renders the first batch, so that its failure sets the status and a short body has a length. */
+  static CompletableFuture<Response> createResponse(BatchRenderer renderer) {
+    RowStream stream = new RowStream(renderer);
+    return renderer
+        .renderBatch(stream.writer)
+        .thenApply(
+            isComplete ->
+                isComplete
+                    ? Response.createJson(200, stream.writer)
+                    : Response.createStream(200, Response.JSON_CONTENT_TYPE, stream));
+  }
+
+  @Override
+  public CompletableFuture<byte[]> readChunk() {
+    if (writer.getSizeBytes() > 0 || isComplete || isClosed) {
+      return CompletableFuture.completedFuture(writer.takeBytes());
+    }
+    return renderer
+        .renderBatch(writer)
+        .thenCompose(
+            isLastBatch -> {
+              if (isLastBatch) {
+                isComplete = true;
+                writer.endLine();
+              }
+              return readChunk();
+            });
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+  }
+}
