@@ -19,6 +19,8 @@ import io.purgedb.transport.Method;
 /** The message with which a coordinator hands an edit to one copy. */
 public final class EditProtocol {
   /**
+   * One attempt of an edit.
+   *
    * @param removalDigest the {@link io.purgedb.model.Document#computeRemovalDigest} that a create
    *     or a purge of all revisions assumes, so that it does nothing if it runs much later
    * @param mayBeStored whether an earlier attempt has an unknown outcome
