@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,6 +89,18 @@ final class LocalCopies {
 
   @Nullable ReplicaSet findReplicaSet(ShardId shard) {
     return replicaSets.get(shard);
+  }
+
+  Optional<String> findUnavailabilityReason() {
+    for (ShardCopy copy : copies.values()) {
+      if (!copy.isServing()) {
+        return Optional.of(createRefusal(copy.getShard()).getReason());
+      }
+    }
+    return replicaSets.values().stream()
+        .filter(replicaSet -> !replicaSet.hasResponsiveQuorum())
+        .findFirst()
+        .map(replicaSet -> "Shard " + replicaSet.getShard() + " has no responsive quorum.");
   }
 
   boolean hasHorizon() {

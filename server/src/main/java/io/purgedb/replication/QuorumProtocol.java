@@ -15,6 +15,7 @@ import io.purgedb.model.Mutation;
 import io.purgedb.model.ShardId;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +43,7 @@ final class QuorumProtocol {
   /** An interim response means "applied", and a final one with {@code isStored} "synced". */
   record StoreResponse(Vote vote, boolean isCatchingUp, boolean isStored) {}
 
-  private static final Detail[] DETAILS = Detail.values();
+  private static final List<Detail> DETAILS = List.of(Detail.values());
 
   private static final Codec<StoreResponse> STORE_RESPONSE =
       new Codec<>(
@@ -60,10 +61,11 @@ final class QuorumProtocol {
               (buffer, request) -> {
                 writeShard(buffer, request.shard());
                 writeKey(buffer, request.key());
-                buffer.writeByte(request.detail().ordinal());
+                buffer.writeByte(DETAILS.indexOf(request.detail()));
               },
               buffer ->
-                  new ReadRequest(readShard(buffer), readKey(buffer), DETAILS[buffer.readByte()])),
+                  new ReadRequest(
+                      readShard(buffer), readKey(buffer), DETAILS.get(buffer.readByte()))),
           new Codec<>(
               (buffer, response) -> {
                 Vote.write(buffer, response.vote());

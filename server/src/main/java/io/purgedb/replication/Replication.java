@@ -11,6 +11,7 @@ import io.purgedb.storage.ShardStore;
 import io.purgedb.storage.Store;
 import io.purgedb.transport.Rpc;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -19,6 +20,7 @@ import org.slf4j.LoggerFactory;
 /** The entry point to the replication of one worker. Create and use it on the worker's loop. */
 public final class Replication implements ChangeCursors {
   private static final Logger LOGGER = LoggerFactory.getLogger(Replication.class);
+  private static final String NO_METADATA = "The node has no current cluster metadata.";
 
   private final QuorumContext context;
   private final Store store;
@@ -92,7 +94,7 @@ public final class Replication implements ChangeCursors {
     }
     throw shard.databaseId() <= appliedVersion
         ? DatabaseException.createNotFound("Database does not exist.")
-        : Refusals.createCopyUnavailable("The node has no current cluster metadata.");
+        : Refusals.createCopyUnavailable(NO_METADATA);
   }
 
   /** Returns a state that is durable on a quorum and reflects every edit saved before the call. */
@@ -114,9 +116,9 @@ public final class Replication implements ChangeCursors {
     return copies.getCopies().stream().map(ShardCopy::getStatus).toList();
   }
 
-  /** Returns whether a new database's copies can serve at once, without a sync from both peers. */
-  public boolean canStartFreshCopies() {
-    return copies.hasHorizon();
+  /** Returns why a local copy refuses service or a shard has no quorum, if that is so. */
+  public Optional<String> findUnavailabilityReason() {
+    return appliedVersion == 0 ? Optional.of(NO_METADATA) : copies.findUnavailabilityReason();
   }
 
   /** Returns the current limit of catch-up, in documents per second. */
