@@ -136,9 +136,7 @@ final class EditAdmission {
       succeed(result);
     } else {
       DatabaseException cause =
-          proposalFailure != null
-              ? proposalFailure
-              : DatabaseException.createUnavailable("The local copy is behind.");
+          proposalFailure != null ? proposalFailure : Refusals.createMismatch();
       context.handleOutcome(
           services.writer().merge(copy, document, request.edit().id()),
           _ -> context.retryPolicy().retry(replicaSet, startNanos, cause, response, this::restart),

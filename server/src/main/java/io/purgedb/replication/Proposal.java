@@ -10,6 +10,7 @@ import io.purgedb.replication.QuorumProtocol.StoreResponse;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A compare-and-set of one mutation on the copies of a shard. The peers apply it if their state
@@ -25,8 +26,6 @@ final class Proposal implements HedgeTimer.Operation {
   record Failed(DatabaseException cause, boolean mayBeStored) implements Outcome {}
 
   private static final Saved SAVED = new Saved();
-  private static final DatabaseException MISMATCH =
-      DatabaseException.createUnavailable("The copies disagree.");
 
   private final EditAdmission.Services services;
   private final QuorumContext context;
@@ -39,7 +38,7 @@ final class Proposal implements HedgeTimer.Operation {
   private final Vote localVote;
   private final List<Vote> acknowledgements = new ArrayList<>(2);
   private Consumer<Outcome> onOutcome = _ -> {};
-  private DatabaseException cause = MISMATCH;
+  private @Nullable DatabaseException cause;
 
   /** One bit for each copy index whose final response, or local sync, is outstanding. */
   private int pendingCopies;
@@ -214,7 +213,9 @@ final class Proposal implements HedgeTimer.Operation {
         return;
       }
     }
-    finish(new Failed(cause, mayBeStored || pendingCopies != 0));
+    finish(
+        new Failed(
+            cause != null ? cause : Refusals.createMismatch(), mayBeStored || pendingCopies != 0));
   }
 
   private boolean isPending(int copyIndex) {

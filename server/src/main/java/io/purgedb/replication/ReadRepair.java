@@ -31,7 +31,7 @@ final class ReadRepair implements HedgeTimer.Operation {
   /** The number of unanswered calls to each copy. */
   private final int[] pendingCounts;
 
-  private DatabaseException lastError = DatabaseException.createUnavailable("The copies disagree.");
+  private DatabaseException lastError = Refusals.createMismatch();
   private boolean isMerged;
   private boolean isAbandoned;
 

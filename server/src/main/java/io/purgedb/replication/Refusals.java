@@ -18,6 +18,10 @@ public final class Refusals {
     return createCopyUnavailable("Node " + nodeId + " is unresponsive.");
   }
 
+  static DatabaseException createMismatch() {
+    return createCopyUnavailable("The copies hold different states of the document.");
+  }
+
   static DatabaseException createDiskFull(int nodeId) {
     return new DatabaseException(
         DISK_FULL_STATUS,
