@@ -67,10 +67,10 @@ class EditRulesTest {
   @Test
   void findsTheRevisionOfAnEarlierAttempt() {
     Document later = applyEdits(updated, createUpdate(tip, 3));
-    assertThat(EditRules.findStoredRevision(later, createUpdate(null, 1))).isEqualTo(root);
-    assertThat(EditRules.findStoredRevision(later, createUpdate(root, 2))).isEqualTo(tip);
-    assertThat(EditRules.findStoredRevision(later, createUpdate(root, 9))).isNull();
-    assertThat(EditRules.findStoredRevision(purged, createUpdate(null, 1))).isNull();
+    assertThat(EditRules.findStoredRevision(later, createUpdate(null, 1), 0)).isEqualTo(root);
+    assertThat(EditRules.findStoredRevision(later, createUpdate(root, 2), 0)).isEqualTo(tip);
+    assertThat(EditRules.findStoredRevision(later, createUpdate(root, 9), 0)).isNull();
+    assertThat(EditRules.findStoredRevision(purged, createUpdate(null, 1), 0)).isNull();
   }
 
   @Test
