@@ -62,6 +62,18 @@
         <version>2.2.2</version>
       </dependency>
       <dependency>
+        <groupId>io.microraft</groupId>
+        <artifactId>microraft</artifactId>
+        <version>0.7</version>
+        <exclusions>
+          <!-- A build plugin that MicroRaft declares as a dependency; it would bring Maven itself. -->
+          <exclusion>
+            <groupId>net.ju-n.maven.plugins</groupId>
+            <artifactId>checksum-maven-plugin</artifactId>
+          </exclusion>
+        </exclusions>
+      </dependency>
+      <dependency>
         <groupId>org.roaringbitmap</groupId>
         <artifactId>RoaringBitmap</artifactId>
         <version>1.6.30</version>

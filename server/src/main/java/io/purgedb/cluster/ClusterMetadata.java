@@ -1,5 +1,6 @@
 package io.purgedb.cluster;
 
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 
@@ -16,4 +17,10 @@ public record ClusterMetadata(
     String clusterId,
     SortedMap<Integer, NodeInfo> nodes,
     SortedMap<String, DatabaseInfo> databases,
-    Map<String, String> properties) {}
+    Map<String, String> properties) {
+
+  /** Returns the ids of the nodes that vote in the metadata group, in ascending order. */
+  public List<Integer> getVoterIds() {
+    return nodes.values().stream().filter(NodeInfo::isVoter).map(NodeInfo::id).toList();
+  }
+}

@@ -51,7 +51,7 @@ final class MetadataRules {
         clusterId,
         Collections.unmodifiableSortedMap(nodesById),
         Collections.emptySortedMap(),
-        Map.of());
+        Collections.emptySortedMap());
   }
 
   /**
@@ -138,7 +138,7 @@ final class MetadataRules {
             placement,
             DEFAULT_REVS_LIMIT,
             List.of(),
-            Map.of()));
+            Collections.emptySortedMap()));
   }
 
   private static ClusterMetadata setIndexes(ClusterMetadata state, SetIndexes command) {

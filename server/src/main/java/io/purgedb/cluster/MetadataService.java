@@ -12,14 +12,15 @@ public interface MetadataService {
   /**
    * Returns the newest state that this node has cached. Never blocks. Until a node with an empty
    * disk has reached the metadata group, the state has version 0 and no databases, which does not
-   * mean that none exist.
+   * mean that none exist. Likewise after a restart on an old disk: an absent database has been
+   * deleted only if its id is at most the state's version.
    */
   ClusterMetadata getCurrent();
 
   /**
-   * Calls {@code listener} with the current state, and then with newer states in version order;
-   * versions may be skipped. A task that the listener queues on an event loop precedes any request
-   * that starts after the {@link #submit} of that state has completed.
+   * Calls {@code listener} with the current state during this call, and later with newer states in
+   * version order; versions may be skipped. A task that the listener queues on an event loop
+   * precedes any request that starts after the {@link #submit} of that state has completed.
    */
   void addListener(Consumer<ClusterMetadata> listener);
 

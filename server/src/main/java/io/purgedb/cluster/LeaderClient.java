@@ -1,0 +1,82 @@
+package io.purgedb.cluster;
+
+import io.purgedb.model.DatabaseException;
+import io.purgedb.runtime.EventLoop;
+import io.purgedb.transport.Method;
+import io.purgedb.transport.Rpc;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Finds the leader of the metadata group by trying the voters in turn. */
+final class LeaderClient {
+  private static final long ATTEMPT_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
+  private static final long RETRY_DELAY_NANOS = Duration.ofMillis(20).toNanos();
+
+  /** Covers the detection of a failed leader and a repeated election. */
+  private static final long TOTAL_TIMEOUT_NANOS = Duration.ofSeconds(8).toNanos();
+
+  private final EventLoop loop;
+  private final Rpc rpc;
+  private final Supplier<List<Integer>> voterIds;
+
+  /** Selects the voter that is presumed to lead. */
+  private long failureCount;
+
+  LeaderClient(EventLoop loop, Rpc rpc, Supplier<List<Integer>> voterIds) {
+    this.loop = loop;
+    this.rpc = rpc;
+    this.voterIds = voterIds;
+  }
+
+  /** Calls the presumed leader once. After a failure, the next voter is presumed to lead. */
+  <Q, R> CompletableFuture<R> callLeader(Method<Q, R> method, Q request) {
+    List<Integer> voters = voterIds.get();
+    long selector = failureCount;
+    int voterId = voters.get(Math.floorMod(selector, voters.size()));
+    CompletableFuture<R> call =
+        rpc.isResponsive(voterId)
+            ? rpc.call(voterId, method, request, ATTEMPT_TIMEOUT_NANOS).copy()
+            : CompletableFuture.failedFuture(createNoMajorityError());
+    if (voterId == rpc.getLocalNodeId()) {
+      loop.schedule(
+          ATTEMPT_TIMEOUT_NANOS, () -> call.completeExceptionally(createNoMajorityError()));
+    }
+    return call.whenComplete(
+        (_, failure) -> {
+          if (failure != null) {
+            failureCount = Math.max(failureCount, selector + 1);
+          }
+        });
+  }
+
+  /** Repeats {@code attempt} until it succeeds, or fails with status 503 after the timeout. */
+  <R> CompletableFuture<R> retryUntilTimeout(Supplier<CompletableFuture<R>> attempt) {
+    CompletableFuture<R> result = new CompletableFuture<>();
+    loop.schedule(TOTAL_TIMEOUT_NANOS, () -> result.completeExceptionally(createNoMajorityError()));
+    runAttempt(attempt, result);
+    return result;
+  }
+
+  private <R> void runAttempt(Supplier<CompletableFuture<R>> attempt, CompletableFuture<R> result) {
+    if (result.isDone()) {
+      return;
+    }
+    attempt
+        .get()
+        .whenComplete(
+            (value, failure) -> {
+              if (failure == null) {
+                result.complete(value);
+              } else {
+                loop.schedule(RETRY_DELAY_NANOS, () -> runAttempt(attempt, result));
+              }
+            });
+  }
+
+  private DatabaseException createNoMajorityError() {
+    return DatabaseException.createUnavailable(
+        "No majority of the metadata voters " + voterIds.get() + " is available.");
+  }
+}

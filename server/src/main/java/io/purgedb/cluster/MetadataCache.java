@@ -1,0 +1,106 @@
+package io.purgedb.cluster;
+
+import io.purgedb.cluster.raft.StateFile;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.runtime.EventLoop;
+import io.purgedb.runtime.FileSystem;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The newest committed state that a node has seen, stored in the {@link StateFile} {@code cache}.
+ * Only {@link #getCurrent} and {@link #addListener} may be called from other threads.
+ */
+final class MetadataCache {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MetadataCache.class);
+
+  /** A node with a full disk must still learn of a deleted database, which frees space. */
+  private static final long WRITE_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private final EventLoop loop;
+  private final StateFile<ClusterMetadata> file;
+  private final List<Consumer<ClusterMetadata>> listeners = new CopyOnWriteArrayList<>();
+  private volatile ClusterMetadata current;
+  private ClusterMetadata newest;
+  private CompletableFuture<Void> newestPublication = CompletableFuture.completedFuture(null);
+  private boolean hasReportedOtherCluster;
+
+  /** Reads the cached state, or starts at version 0 with {@code nodes}. Blocks. */
+  MetadataCache(EventLoop loop, FileSystem fileSystem, Path directory, List<NodeInfo> nodes)
+      throws IOException {
+    this.loop = loop;
+    file = new StateFile<>(loop, fileSystem, directory, "cache", MetadataCodec.STATE);
+    ClusterMetadata stored = null;
+    try {
+      stored = file.read();
+    } catch (StateFile.CorruptFileException exception) {
+      LOGGER.error("Fetching the metadata again because {}", exception.getMessage());
+    }
+    newest = stored != null ? stored : MetadataRules.createEmpty(0, "", nodes);
+    current = newest;
+  }
+
+  ClusterMetadata getCurrent() {
+    return current;
+  }
+
+  synchronized void addListener(Consumer<ClusterMetadata> listener) {
+    listeners.add(listener);
+    listener.accept(current);
+  }
+
+  /**
+   * Takes a committed state, and returns the current state once that is at least as new. Fails with
+   * status 503 if {@code state} belongs to another cluster.
+   */
+  CompletableFuture<ClusterMetadata> advanceTo(ClusterMetadata state) {
+    if (state.version() > 0
+        && newest.version() > 0
+        && !state.clusterId().equals(newest.clusterId())) {
+      return CompletableFuture.failedFuture(reportOtherCluster(state));
+    }
+    if (state.version() > newest.version()) {
+      newest = state;
+      file.write(state);
+      CompletableFuture<Void> publication = new CompletableFuture<>();
+      newestPublication = publication;
+      Runnable task =
+          () -> {
+            publish(state);
+            publication.complete(null);
+          };
+      if (!file.isBacklogged()) {
+        file.runWhenDurable(task);
+      }
+      loop.schedule(WRITE_TIMEOUT_NANOS, task);
+    }
+    return state.version() <= current.version()
+        ? CompletableFuture.completedFuture(current)
+        : newestPublication.thenApply(_ -> current);
+  }
+
+  private synchronized void publish(ClusterMetadata state) {
+    if (state.version() > current.version()) {
+      current = state;
+      listeners.forEach(listener -> listener.accept(state));
+    }
+  }
+
+  private DatabaseException reportOtherCluster(ClusterMetadata state) {
+    String message =
+        "This node's data belongs to cluster %s, but the metadata group is that of cluster %s."
+            .formatted(newest.clusterId(), state.clusterId());
+    if (!hasReportedOtherCluster) {
+      hasReportedOtherCluster = true;
+      LOGGER.error(message);
+    }
+    return DatabaseException.createUnavailable(message);
+  }
+}

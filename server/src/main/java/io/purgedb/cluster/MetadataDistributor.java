@@ -1,0 +1,114 @@
+package io.purgedb.cluster;
+
+import io.netty.buffer.ByteBuf;
+import io.purgedb.cluster.raft.Codecs;
+import io.purgedb.runtime.EventLoop;
+import io.purgedb.transport.Codec;
+import io.purgedb.transport.Method;
+import io.purgedb.transport.Rpc;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Copies committed states between the caches of all nodes, outside Raft. The node that submitted a
+ * command pushes the result, and every node polls the voters in turn for what it missed.
+ */
+final class MetadataDistributor {
+  private static final Method<ClusterMetadata, Boolean> PUSH =
+      new Method<>(66, MetadataCodec.STATE, Codecs.EMPTY);
+  private static final Method<Long, Optional<ClusterMetadata>> POLL =
+      new Method<>(
+          67,
+          new Codec<>(ByteBuf::writeLong, ByteBuf::readLong),
+          Codecs.createOptional(MetadataCodec.STATE));
+  private static final long POLL_PERIOD_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long RETRY_DELAY_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long CALL_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
+
+  /** Long enough to reconnect to a node that has just restarted. */
+  private static final long UNRESPONSIVE_TIMEOUT_NANOS = Duration.ofMillis(750).toNanos();
+
+  private final EventLoop loop;
+  private final Rpc rpc;
+  private final MetadataCache cache;
+  private final SingleFlight<Void> broadcasts = new SingleFlight<>(this::pushToAllNodes);
+  private long pollCount;
+  private boolean hasPollSucceeded;
+
+  MetadataDistributor(EventLoop loop, Rpc rpc, MetadataCache cache) {
+    this.loop = loop;
+    this.rpc = rpc;
+    this.cache = cache;
+    rpc.register(PUSH, state -> cache.advanceTo(state).thenApply(_ -> true));
+    rpc.register(
+        POLL,
+        knownVersion ->
+            CompletableFuture.completedFuture(
+                Optional.of(cache.getCurrent()).filter(state -> state.version() > knownVersion)));
+  }
+
+  /** Completes once every node has this node's current state, or has timed out. Never fails. */
+  CompletableFuture<Void> broadcastState() {
+    return broadcasts.requestRun();
+  }
+
+  /** Polls the next voter, and schedules the next poll. */
+  void pollVoter() {
+    ClusterMetadata current = cache.getCurrent();
+    int localNodeId = rpc.getLocalNodeId();
+    List<Integer> voterIds =
+        current.getVoterIds().stream().filter(id -> id != localNodeId).toList();
+    if (voterIds.isEmpty()) {
+      return;
+    }
+    int voterId = voterIds.get(Math.floorMod(localNodeId + pollCount++, voterIds.size()));
+    rpc.call(voterId, POLL, current.version(), CALL_TIMEOUT_NANOS)
+        .thenAccept(
+            state -> {
+              hasPollSucceeded = true;
+              state.ifPresent(cache::advanceTo);
+            });
+    boolean isStarting = current.version() == 0 || !hasPollSucceeded;
+    loop.schedule(isStarting ? RETRY_DELAY_NANOS : POLL_PERIOD_NANOS, this::pollVoter);
+  }
+
+  private CompletableFuture<Void> pushToAllNodes() {
+    ClusterMetadata state = cache.getCurrent();
+    return CompletableFuture.allOf(
+        state.nodes().keySet().stream()
+            .map(nodeId -> pushWithTimeout(nodeId, state))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  private CompletableFuture<Void> pushWithTimeout(int nodeId, ClusterMetadata state) {
+    CompletableFuture<Void> completion = new CompletableFuture<>();
+    pushUntilDone(nodeId, state, completion);
+    loop.schedule(
+        UNRESPONSIVE_TIMEOUT_NANOS,
+        () -> {
+          if (!rpc.isResponsive(nodeId)) {
+            completion.complete(null);
+          }
+        });
+    loop.schedule(CALL_TIMEOUT_NANOS, () -> completion.complete(null));
+    return completion;
+  }
+
+  private void pushUntilDone(
+      int nodeId, ClusterMetadata state, CompletableFuture<Void> completion) {
+    if (completion.isDone()) {
+      return;
+    }
+    rpc.call(nodeId, PUSH, state, POLL_PERIOD_NANOS)
+        .whenComplete(
+            (_, failure) -> {
+              if (failure == null) {
+                completion.complete(null);
+              } else {
+                loop.schedule(RETRY_DELAY_NANOS, () -> pushUntilDone(nodeId, state, completion));
+              }
+            });
+  }
+}

@@ -1,0 +1,133 @@
+package io.purgedb.cluster;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.purgedb.cluster.raft.ReplicatedState;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Encoding;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.function.BooleanSupplier;
+
+/**
+ * The state that the voters replicate: the metadata, and the outcomes of the latest proposals.
+ *
+ * <p>An operation is a type byte and its body. A snapshot is the metadata followed by a list of
+ * proposal ids (8 bytes) with their outcomes, oldest first.
+ */
+final class MetadataStateMachine implements ReplicatedState {
+  static final int MAX_OUTCOME_COUNT = 1024;
+
+  private static final int NO_OPERATION = 0;
+  private static final int INITIALIZE = 1;
+  private static final int PROPOSE = 2;
+  private static final Outcome UNKNOWN_OUTCOME =
+      Outcome.createFailure(
+          DatabaseException.createUnavailable("The outcome of the metadata change is unknown."));
+
+  private final ClusterMetadata initialState;
+  private final BooleanSupplier hasCachedState;
+  private final Runnable onChange;
+
+  /** One entry for each of the latest versions, because a failed proposal takes a version too. */
+  private final SequencedMap<Long, Outcome> outcomes = new LinkedHashMap<>();
+
+  private ClusterMetadata state;
+
+  /**
+   * Creates the state machine at version 0.
+   *
+   * @param initialState the version 1 that this node proposes if it is the first leader
+   */
+  MetadataStateMachine(
+      ClusterMetadata initialState, BooleanSupplier hasCachedState, Runnable onChange) {
+    this.initialState = initialState;
+    this.hasCachedState = hasCachedState;
+    this.onChange = onChange;
+    this.state = MetadataRules.createEmpty(0, "", initialState.nodes().values());
+  }
+
+  static byte[] encodeOperation(Proposal proposal) {
+    ByteBuf buffer = Unpooled.buffer().writeByte(PROPOSE);
+    Proposal.write(buffer, proposal);
+    return ByteBufUtil.getBytes(buffer);
+  }
+
+  ClusterMetadata getState() {
+    return state;
+  }
+
+  /** Returns the outcome of a proposal that has been committed. */
+  Outcome getOutcome(long proposalId) {
+    return outcomes.getOrDefault(proposalId, UNKNOWN_OUTCOME);
+  }
+
+  @Override
+  public void apply(byte[] operation) {
+    ByteBuf buffer = Unpooled.wrappedBuffer(operation);
+    int type = buffer.readByte();
+    switch (type) {
+      case NO_OPERATION -> {}
+      case INITIALIZE -> state = state.version() == 0 ? MetadataCodec.readState(buffer) : state;
+      case PROPOSE -> applyProposal(Proposal.read(buffer));
+      default -> throw new IllegalArgumentException("unknown metadata operation type " + type);
+    }
+    onChange.run();
+  }
+
+  @Override
+  public byte[] createSnapshot() {
+    ByteBuf buffer = Unpooled.buffer();
+    MetadataCodec.writeState(buffer, state);
+    Encoding.writeList(
+        buffer,
+        outcomes.entrySet(),
+        (_, entry) -> Outcome.write(buffer.writeLong(entry.getKey()), entry.getValue()));
+    return ByteBufUtil.getBytes(buffer);
+  }
+
+  @Override
+  public void installSnapshot(byte[] snapshot) {
+    ByteBuf buffer = Unpooled.wrappedBuffer(snapshot);
+    state = MetadataCodec.readState(buffer);
+    outcomes.clear();
+    for (int count = Encoding.readVarInt(buffer); count > 0; count--) {
+      outcomes.put(buffer.readLong(), Outcome.read(buffer));
+    }
+    onChange.run();
+  }
+
+  @Override
+  public byte[] createNewTermOperation() {
+    ByteBuf buffer = Unpooled.buffer();
+    if (state.version() == 0) {
+      MetadataCodec.writeState(buffer.writeByte(INITIALIZE), initialState);
+    } else {
+      buffer.writeByte(NO_OPERATION);
+    }
+    return ByteBufUtil.getBytes(buffer);
+  }
+
+  @Override
+  public boolean hasEvidenceOfCommit() {
+    return hasCachedState.getAsBoolean();
+  }
+
+  private void applyProposal(Proposal proposal) {
+    boolean mayBeForgotten = proposal.baseVersion() < state.version() - outcomes.size();
+    if (mayBeForgotten || outcomes.containsKey(proposal.id())) {
+      return;
+    }
+    try {
+      state = MetadataRules.apply(state, proposal.command(), proposal.hashKey());
+      outcomes.put(proposal.id(), Outcome.SUCCESS);
+    } catch (DatabaseException exception) {
+      state = MetadataRules.incrementVersion(state);
+      outcomes.put(proposal.id(), Outcome.createFailure(exception));
+    }
+    if (outcomes.size() > MAX_OUTCOME_COUNT) {
+      outcomes.pollFirstEntry();
+    }
+  }
+}

@@ -1,0 +1,233 @@
+package io.purgedb.cluster;
+
+import io.purgedb.cluster.raft.Codecs;
+import io.purgedb.cluster.raft.RaftVoter;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Encoding;
+import io.purgedb.runtime.EventLoop;
+import io.purgedb.runtime.FileSystem;
+import io.purgedb.transport.Codec;
+import io.purgedb.transport.Method;
+import io.purgedb.transport.Network;
+import io.purgedb.transport.Rpc;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/** The {@link MetadataService} of a node: its cache, its voter if it is one, and its client. */
+public final class RaftMetadataService implements MetadataService {
+  /** The state that the caller of a read has already. */
+  private record KnownState(String clusterId, long version) {}
+
+  private record Reply(Outcome outcome, ClusterMetadata state) {}
+
+  private static final Method<KnownState, Optional<ClusterMetadata>> READ =
+      new Method<>(
+          68,
+          new Codec<>(
+              (buffer, known) -> {
+                Encoding.writeString(buffer, known.clusterId());
+                buffer.writeLong(known.version());
+              },
+              buffer -> new KnownState(Encoding.readString(buffer), buffer.readLong())),
+          Codecs.createOptional(MetadataCodec.STATE));
+  private static final Method<Proposal, Reply> PROPOSE =
+      new Method<>(
+          69,
+          Proposal.CODEC,
+          new Codec<>(
+              (buffer, reply) -> {
+                Outcome.write(buffer, reply.outcome());
+                MetadataCodec.writeState(buffer, reply.state());
+              },
+              buffer -> new Reply(Outcome.read(buffer), MetadataCodec.readState(buffer))));
+  private static final int MAX_PENDING_READ_COUNT = 16_384;
+  private static final int MAX_PENDING_COMMAND_COUNT = 256;
+  private static final int CLUSTER_ID_BYTES = 16;
+
+  private final EventLoop loop;
+  private final RandomGenerator secureRandom;
+  private final MetadataCache cache;
+  private final MetadataDistributor distributor;
+  private final LeaderClient leader;
+  private final MetadataStateMachine stateMachine;
+  private final RaftVoter voter;
+  private final SingleFlight<Optional<ClusterMetadata>> readAttempts =
+      new SingleFlight<>(this::attemptRead);
+  private final Semaphore readPermits = new Semaphore(MAX_PENDING_READ_COUNT);
+  private final Semaphore commandPermits = new Semaphore(MAX_PENDING_COMMAND_COUNT);
+
+  /**
+   * Loads the cache from {@code directory} and starts the service. Blocks for the disk, never for
+   * other nodes. Call it on {@code loop}, or before {@code network} delivers messages.
+   *
+   * @param members all nodes, used only until the node has joined a cluster; {@link
+   *     NodeInfo#isVoter} is ignored
+   */
+  public static RaftMetadataService open(
+      EventLoop loop,
+      Network network,
+      FileSystem fileSystem,
+      Path directory,
+      List<NodeInfo> members)
+      throws IOException {
+    return open(loop, network, fileSystem, directory, members, new SecureRandom());
+  }
+
+  /** Starts the service with {@code secureRandom} as the source of the cluster id and hash keys. */
+  public static RaftMetadataService open(
+      EventLoop loop,
+      Network network,
+      FileSystem fileSystem,
+      Path directory,
+      List<NodeInfo> members,
+      RandomGenerator secureRandom)
+      throws IOException {
+    fileSystem.createDirectories(directory);
+    RaftMetadataService service =
+        new RaftMetadataService(
+            loop,
+            new Rpc(loop, network),
+            fileSystem,
+            directory,
+            Placement.assignVoters(members),
+            secureRandom);
+    loop.execute(service.voter::start);
+    loop.execute(service.distributor::pollVoter);
+    return service;
+  }
+
+  private RaftMetadataService(
+      EventLoop loop,
+      Rpc rpc,
+      FileSystem fileSystem,
+      Path directory,
+      List<NodeInfo> nodes,
+      RandomGenerator secureRandom)
+      throws IOException {
+    this.loop = loop;
+    this.secureRandom = secureRandom;
+    cache = new MetadataCache(loop, fileSystem, directory, nodes);
+    distributor = new MetadataDistributor(loop, rpc, cache);
+    leader = new LeaderClient(loop, rpc, () -> getCurrent().getVoterIds());
+    String clusterId = HexFormat.of().formatHex(createRandomBytes(CLUSTER_ID_BYTES));
+    stateMachine =
+        new MetadataStateMachine(
+            MetadataRules.createEmpty(1, clusterId, nodes),
+            () -> getCurrent().version() > 0,
+            this::publishAppliedState);
+    voter =
+        new RaftVoter(
+            loop, rpc, fileSystem, directory, cache.getCurrent().getVoterIds(), stateMachine);
+    rpc.register(READ, this::serveRead);
+    rpc.register(PROPOSE, this::serveProposal);
+  }
+
+  @Override
+  public ClusterMetadata getCurrent() {
+    return cache.getCurrent();
+  }
+
+  @Override
+  public void addListener(Consumer<ClusterMetadata> listener) {
+    cache.addListener(listener);
+  }
+
+  @Override
+  public CompletableFuture<ClusterMetadata> readLatest() {
+    return runOnLoop(readPermits, this::readFromLeader);
+  }
+
+  @Override
+  public CompletableFuture<ClusterMetadata> submit(MetadataCommand command) {
+    return runOnLoop(
+        commandPermits, () -> readFromLeader().thenCompose(state -> propose(state, command)));
+  }
+
+  private CompletableFuture<ClusterMetadata> runOnLoop(
+      Semaphore permits, Supplier<CompletableFuture<ClusterMetadata>> action) {
+    if (!permits.tryAcquire()) {
+      return CompletableFuture.failedFuture(
+          DatabaseException.createUnavailable("Too many metadata requests are pending."));
+    }
+    CompletableFuture<ClusterMetadata> result = new CompletableFuture<>();
+    loop.execute(
+        () ->
+            action
+                .get()
+                .whenComplete(
+                    (state, failure) -> {
+                      permits.release();
+                      if (failure == null) {
+                        result.complete(state);
+                      } else {
+                        result.completeExceptionally(DatabaseException.unwrap(failure));
+                      }
+                    }));
+    return result;
+  }
+
+  private CompletableFuture<ClusterMetadata> readFromLeader() {
+    return leader
+        .retryUntilTimeout(readAttempts::requestRun)
+        .thenCompose(state -> cache.advanceTo(state.orElseGet(this::getCurrent)));
+  }
+
+  private CompletableFuture<Optional<ClusterMetadata>> attemptRead() {
+    ClusterMetadata current = getCurrent();
+    return leader.callLeader(READ, new KnownState(current.clusterId(), current.version()));
+  }
+
+  private CompletableFuture<ClusterMetadata> propose(
+      ClusterMetadata latest, MetadataCommand command) {
+    byte[] hashKey = createRandomBytes(MetadataRules.HASH_KEY_BYTES);
+    // A command that fails on the latest state is refused here, and costs no log entry.
+    MetadataRules.apply(latest, command, hashKey);
+    Proposal proposal = new Proposal(secureRandom.nextLong(), latest.version(), hashKey, command);
+    return leader
+        .retryUntilTimeout(() -> leader.callLeader(PROPOSE, proposal))
+        .thenCompose(
+            reply ->
+                cache
+                    .advanceTo(reply.state())
+                    .thenRun(reply.outcome()::throwIfFailed)
+                    .thenCompose(_ -> distributor.broadcastState())
+                    .thenApply(_ -> reply.state()));
+  }
+
+  private CompletableFuture<Optional<ClusterMetadata>> serveRead(KnownState known) {
+    return voter.read(
+        () ->
+            Optional.of(stateMachine.getState())
+                .filter(
+                    state -> !known.equals(new KnownState(state.clusterId(), state.version()))));
+  }
+
+  private CompletableFuture<Reply> serveProposal(Proposal proposal) {
+    return voter.replicate(
+        MetadataStateMachine.encodeOperation(proposal),
+        () -> new Reply(stateMachine.getOutcome(proposal.id()), stateMachine.getState()));
+  }
+
+  /**
+   * Publishes in a separate task, so that no listener runs inside a handler of the Raft library.
+   */
+  private void publishAppliedState() {
+    loop.execute(
+        () -> voter.revealWhenDurable(stateMachine.getState()).thenAccept(cache::advanceTo));
+  }
+
+  private byte[] createRandomBytes(int count) {
+    byte[] bytes = new byte[count];
+    secureRandom.nextBytes(bytes);
+    return bytes;
+  }
+}

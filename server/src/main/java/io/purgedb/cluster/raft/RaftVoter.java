@@ -1,0 +1,182 @@
+package io.purgedb.cluster.raft;
+
+import io.microraft.QueryPolicy;
+import io.microraft.RaftEndpoint;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.statemachine.NoOp;
+import io.microraft.model.message.RaftMessage;
+import io.microraft.transport.Transport;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.runtime.EventLoop;
+import io.purgedb.runtime.FileSystem;
+import io.purgedb.transport.Codec;
+import io.purgedb.transport.Method;
+import io.purgedb.transport.Rpc;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One node's part in a Raft group. On a node that is no voter, it only refuses calls. A voter whose
+ * disk is not provably current takes no part in Raft until its {@link VoterRecovery} completes.
+ */
+public final class RaftVoter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RaftVoter.class);
+  private static final Method<RaftMessage, Boolean> DELIVER =
+      new Method<>(
+          64,
+          new Codec<>(RaftMessageCodec::writeMessage, RaftMessageCodec::readMessage),
+          Codecs.EMPTY);
+  private static final long DELIVER_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final int MAX_UNCOMMITTED_ENTRY_COUNT = 128;
+
+  private final EventLoop loop;
+  private final Rpc rpc;
+  private final ReplicatedState state;
+  private final VoterStore store;
+  private final RaftMessageGuard guard = new RaftMessageGuard();
+  private @Nullable RaftNodeImpl node;
+  private int pendingOperationCount;
+
+  /**
+   * Reads the voter's file from {@code directory}, and registers its methods. Blocks.
+   *
+   * @param voterIds the voters, if the directory names none
+   */
+  public RaftVoter(
+      EventLoop loop,
+      Rpc rpc,
+      FileSystem fileSystem,
+      Path directory,
+      List<Integer> voterIds,
+      ReplicatedState state)
+      throws IOException {
+    this.loop = loop;
+    this.rpc = rpc;
+    this.state = state;
+    this.store = new VoterStore(loop, fileSystem, directory, voterIds);
+    rpc.register(DELIVER, this::receiveMessage);
+    rpc.register(VoterRecovery.FETCH_IMAGE, _ -> revealWhenDurable(store.getImage()));
+  }
+
+  /** Joins the group if this node is a voter. */
+  public void start() {
+    if (store.wasProvenAtOpen()) {
+      startNode();
+    } else if (isVoter()) {
+      new VoterRecovery(
+              loop,
+              rpc,
+              store.getImage(),
+              state::hasEvidenceOfCommit,
+              image -> {
+                store.adoptImage(image);
+                store.runWhenDurable(this::startNode);
+              })
+          .fetchImages();
+    }
+  }
+
+  /**
+   * Commits and applies {@code operation}, and then returns the result of {@code query}. Fails with
+   * status 503, and an unknown outcome, unless this node is the leader.
+   */
+  public <T> CompletableFuture<T> replicate(byte[] operation, Supplier<T> query) {
+    if (pendingOperationCount >= MAX_UNCOMMITTED_ENTRY_COUNT) {
+      return CompletableFuture.failedFuture(createUnavailableError());
+    }
+    pendingOperationCount++;
+    return queryAfter(leader -> leader.replicate(operation), query)
+        .whenComplete((_, _) -> pendingOperationCount--);
+  }
+
+  /**
+   * Returns the result of {@code query} on a state that includes every operation committed before
+   * this call. Fails with status 503 unless this node is the leader.
+   */
+  public <T> CompletableFuture<T> read(Supplier<T> query) {
+    return queryAfter(
+        leader ->
+            leader.query(
+                NoOp.INSTANCE, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty()),
+        query);
+  }
+
+  /**
+   * Returns {@code value} once this voter's log is durable, or fails with status 503 if the disk
+   * has a backlog. Anything derived from the {@link ReplicatedState} must pass through here,
+   * because the only voter of a group applies an operation before its write finishes.
+   */
+  public <T> CompletableFuture<T> revealWhenDurable(T value) {
+    if (store.isBacklogged()) {
+      return CompletableFuture.failedFuture(createUnavailableError());
+    }
+    CompletableFuture<T> result = new CompletableFuture<>();
+    store.runWhenDurable(() -> result.complete(value));
+    return result;
+  }
+
+  private <T> CompletableFuture<T> queryAfter(
+      Function<RaftNodeImpl, CompletableFuture<?>> action, Supplier<T> query) {
+    if (node == null || store.isBacklogged()) {
+      return CompletableFuture.failedFuture(createUnavailableError());
+    }
+    // Asynchronous, so that no continuation calls MicroRaft from inside one of its handlers.
+    return action
+        .apply(node)
+        .handleAsync((_, failure) -> failure == null, loop)
+        .thenCompose(
+            isSuccessful ->
+                isSuccessful
+                    ? revealWhenDurable(query.get())
+                    : CompletableFuture.failedFuture(createUnavailableError()));
+  }
+
+  private boolean isVoter() {
+    return store.getImage().getVoterIds().contains(rpc.getLocalNodeId());
+  }
+
+  private void startNode() {
+    if (!isVoter()) {
+      return;
+    }
+    LOGGER.info("Voting in the metadata group of the nodes {}", store.getImage().getVoterIds());
+    Transport transport =
+        new Transport() {
+          @Override
+          public void send(RaftEndpoint target, RaftMessage message) {
+            RaftMessage corrected = guard.correctOutgoing(message);
+            store.runWhenDurable(
+                () ->
+                    rpc.call(
+                        Endpoint.getNodeId(target), DELIVER, corrected, DELIVER_TIMEOUT_NANOS));
+          }
+
+          @Override
+          public boolean isReachable(RaftEndpoint endpoint) {
+            return rpc.isResponsive(Endpoint.getNodeId(endpoint));
+          }
+        };
+    node = RaftNodeFactory.createNode(loop, rpc.getLocalNodeId(), store, transport, state);
+    node.start().join();
+  }
+
+  private CompletableFuture<Boolean> receiveMessage(RaftMessage message) {
+    if (node != null && !store.isBacklogged()) {
+      guard.deliver(node, message);
+    }
+    return CompletableFuture.completedFuture(true);
+  }
+
+  private static DatabaseException createUnavailableError() {
+    return DatabaseException.createUnavailable("This node does not lead the metadata group.");
+  }
+}

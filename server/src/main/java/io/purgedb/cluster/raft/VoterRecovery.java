@@ -1,0 +1,106 @@
+package io.purgedb.cluster.raft;
+
+import io.purgedb.runtime.EventLoop;
+import io.purgedb.transport.Method;
+import io.purgedb.transport.Rpc;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Computes a safe state for a voter that may have forgotten votes and log entries: the most
+ * advanced log and the highest term of all voters, with the vote of that term used up.
+ *
+ * <p>Whatever the voter promised was durable on the candidate or leader that asked for it, so all
+ * other voters are needed, not a majority. Recovering voters answer too, so a cold start completes;
+ * the first start of a cluster is a cold start with empty logs.
+ */
+final class VoterRecovery {
+  static final Method<Boolean, RaftImage> FETCH_IMAGE =
+      new Method<>(65, Codecs.EMPTY, RaftImage.CODEC);
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(VoterRecovery.class);
+  private static final long CALL_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
+  private static final long RETRY_DELAY_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long LOG_PERIOD_NANOS = Duration.ofSeconds(10).toNanos();
+
+  private final EventLoop loop;
+  private final Rpc rpc;
+  private final RaftImage localImage;
+  private final BooleanSupplier hasEvidenceOfCommit;
+  private final Consumer<RaftImage> onRecovered;
+  private final Map<Integer, RaftImage> images = new TreeMap<>();
+  private long lastLogNanos;
+
+  VoterRecovery(
+      EventLoop loop,
+      Rpc rpc,
+      RaftImage localImage,
+      BooleanSupplier hasEvidenceOfCommit,
+      Consumer<RaftImage> onRecovered) {
+    this.loop = loop;
+    this.rpc = rpc;
+    this.localImage = localImage;
+    this.hasEvidenceOfCommit = hasEvidenceOfCommit;
+    this.onRecovered = onRecovered;
+    this.lastLogNanos = loop.getNanos();
+  }
+
+  /** Asks the voters that have not answered, until the recovery completes. */
+  void fetchImages() {
+    images.put(rpc.getLocalNodeId(), localImage);
+    CompletableFuture<?>[] calls =
+        getMissingVoterIds().stream()
+            .map(
+                voterId ->
+                    rpc.call(voterId, FETCH_IMAGE, true, CALL_TIMEOUT_NANOS)
+                        .thenAccept(image -> images.put(voterId, image)))
+            .toArray(CompletableFuture<?>[]::new);
+    CompletableFuture.allOf(calls).whenComplete((_, _) -> loop.execute(this::mergeImages));
+  }
+
+  private void mergeImages() {
+    List<Integer> missingVoterIds = getMissingVoterIds();
+    if (!missingVoterIds.isEmpty()) {
+      retry("the voters " + missingVoterIds + " have not answered");
+      return;
+    }
+    RaftImage best = getMostAdvancedImage();
+    if (best.isLogEmpty() && hasEvidenceOfCommit.getAsBoolean()) {
+      images.clear();
+      retry("every voter has an empty log, although this node has cached the cluster's metadata");
+    } else if (best.isLogEmpty()
+        && images.values().stream().map(RaftImage::getVoterIds).distinct().count() > 1) {
+      images.clear();
+      retry("the voters are configured with different member lists");
+    } else {
+      int term = images.values().stream().mapToInt(RaftImage::term).max().orElseThrow();
+      onRecovered.accept(best.withTerm(term, new Endpoint(rpc.getLocalNodeId())));
+    }
+  }
+
+  private List<Integer> getMissingVoterIds() {
+    RaftImage best = getMostAdvancedImage();
+    return (best.isLogEmpty() ? localImage : best)
+        .getVoterIds().stream().filter(voterId -> !images.containsKey(voterId)).toList();
+  }
+
+  private RaftImage getMostAdvancedImage() {
+    return Collections.max(images.values(), RaftImage.LOG_ORDER);
+  }
+
+  private void retry(String reason) {
+    if (loop.getNanos() - lastLogNanos >= LOG_PERIOD_NANOS) {
+      lastLogNanos = loop.getNanos();
+      LOGGER.warn("This node cannot vote in the metadata group yet: {}", reason);
+    }
+    loop.schedule(RETRY_DELAY_NANOS, this::fetchImages);
+  }
+}

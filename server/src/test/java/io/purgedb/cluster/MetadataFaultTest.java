@@ -1,0 +1,173 @@
+package io.purgedb.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.purgedb.cluster.MetadataCommand.SetClusterProperty;
+import io.purgedb.cluster.raft.Codecs;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.testing.SimulatedFileSystem;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Submits commands under random faults. Each command adds its own property with compare-and-set, so
+ * a second application would fail with 409. {@code -Dmetadata.seeds=N} runs more seeds.
+ */
+final class MetadataFaultTest {
+  private static final int STEP_COUNT = 600;
+
+  private final Map<Long, byte[]> statesByVersion = new HashMap<>();
+  private final Map<Integer, SimulatedFileSystem.Snapshot> oldDisks = new HashMap<>();
+  private final List<String> savedNames = new ArrayList<>();
+  private SimulatedMetadataGroup group;
+  private SplittableRandom random;
+  private long observedVersion;
+
+  static LongStream listSeeds() {
+    return LongStream.range(0, Long.getLong("metadata.seeds", 20));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void keepsOneHistoryAndEverySavedCommand(long seed) {
+    int nodeCount = seed % 4 == 0 ? 9 : 4;
+    group = new SimulatedMetadataGroup(seed, nodeCount);
+    random = group.scheduler.createRandom();
+    group.listener = this::checkSingleHistory;
+    group.startAllNodes();
+    group.readLatest(0);
+    group.scheduler.runFor(Duration.ofSeconds(1));
+    group.network.setLossRate(random.nextDouble(0.05));
+    group.network.setDuplicationRate(0.02);
+    group.network.setReordering(0.05, Duration.ofSeconds(10));
+    List<Integer> voterIds = group.services[0].getCurrent().getVoterIds();
+    // The disks of at most a minority of the voters lose data.
+    List<Integer> faultyDiskIds = voterIds.subList(0, voterIds.size() / 2);
+
+    for (int step = 0; step < STEP_COUNT; step++) {
+      if (random.nextInt(12) == 0) {
+        injectFault(random.nextInt(voterIds.size()), faultyDiskIds);
+      }
+      int nodeId = random.nextInt(nodeCount);
+      if (group.isRunning(nodeId)) {
+        startRequests(nodeId, "name" + step);
+      }
+      group.scheduler.runFor(Duration.ofMillis(random.nextLong(1L << random.nextInt(12))));
+    }
+    group.network.setLossRate(0);
+    group.network.setReordering(0, Duration.ZERO);
+    repairFaults();
+    group.scheduler.runFor(Duration.ofSeconds(30));
+
+    assertThat(savedNames).isNotEmpty();
+    // Every voter must be able to complete a majority.
+    for (int first = 0; first < voterIds.size(); first++) {
+      List<Integer> stoppedIds =
+          IntStream.range(first, first + voterIds.size() / 2)
+              .mapToObj(index -> voterIds.get(index % voterIds.size()))
+              .toList();
+      stoppedIds.forEach(group::killNode);
+      group.scheduler.runFor(Duration.ofSeconds(10));
+      assertThat(group.createDatabase(nodeCount - 1, "db" + first).properties().keySet())
+          .containsAll(savedNames);
+      group.startAllNodes();
+      group.scheduler.runFor(Duration.ofSeconds(5));
+    }
+    for (MetadataService service : group.services) {
+      assertThat(service.getCurrent().databases()).hasSize(voterIds.size());
+    }
+  }
+
+  private void injectFault(int nodeId, List<Integer> faultyDiskIds) {
+    int faultType = random.nextInt(14);
+    if (faultType >= 8 || !group.isRunning(nodeId)) {
+      repairFaults();
+      return;
+    }
+    switch (faultType) {
+      case 0 -> group.killNode(nodeId);
+      case 1 -> group.losePower(nodeId);
+      case 2 -> group.processes[nodeId].pause();
+      case 3 -> group.network.isolate(nodeId);
+      case 4 -> group.network.blockOneWay(nodeId, random.nextInt(group.disks.length));
+      case 5 -> {
+        group.processes[nodeId].setMaxOffloadDelay(Duration.ofMillis(random.nextInt(500)));
+        oldDisks.put(nodeId, group.disks[nodeId].createSnapshot());
+      }
+      case 6 -> group.disks[nodeId].failAtOperation(1 + random.nextInt(20));
+      default -> {
+        group.killNode(nodeId);
+        if (faultyDiskIds.contains(nodeId) && oldDisks.containsKey(nodeId)) {
+          group.disks[nodeId].restore(oldDisks.remove(nodeId));
+        } else if (faultyDiskIds.contains(nodeId)) {
+          group.replaceDisk(nodeId);
+        }
+        startNode(nodeId);
+      }
+    }
+  }
+
+  private void repairFaults() {
+    group.network.heal();
+    for (int nodeId = 0; nodeId < group.disks.length; nodeId++) {
+      if (group.isRunning(nodeId)) {
+        group.processes[nodeId].resume();
+      } else {
+        startNode(nodeId);
+      }
+    }
+  }
+
+  /** Cancels a pending I/O error, which would fail the start of the process. */
+  private void startNode(int nodeId) {
+    group.disks[nodeId].failAtOperation(Integer.MAX_VALUE);
+    group.startNode(nodeId);
+  }
+
+  private void startRequests(int nodeId, String name) {
+    long minVersion = observedVersion;
+    group
+        .services[nodeId]
+        .readLatest()
+        .whenComplete((state, failure) -> checkResult(state, failure, minVersion));
+    group
+        .services[nodeId]
+        .submit(new SetClusterProperty(name, null, "1"))
+        .whenComplete(
+            (state, failure) -> {
+              checkResult(state, failure, minVersion + 1);
+              if (failure == null) {
+                savedNames.add(name);
+              }
+            });
+  }
+
+  private void checkResult(ClusterMetadata state, Throwable failure, long minVersion) {
+    if (failure == null) {
+      observedVersion = Math.max(observedVersion, state.version());
+      if (state.version() < minVersion) {
+        group.scheduler.fail(
+            new AssertionError("version " + state.version() + " is below " + minVersion));
+      }
+    } else if (!(failure instanceof DatabaseException exception && exception.getStatus() == 503)) {
+      group.scheduler.fail(failure);
+    }
+  }
+
+  private void checkSingleHistory(ClusterMetadata state) {
+    byte[] actual = Codecs.encode(MetadataCodec::writeState, state);
+    byte[] expected = statesByVersion.putIfAbsent(state.version(), actual);
+    if (expected != null && !Arrays.equals(expected, actual)) {
+      group.scheduler.fail(new AssertionError("two states have version " + state.version()));
+    }
+  }
+}

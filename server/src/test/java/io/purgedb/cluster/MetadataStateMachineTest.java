@@ -1,0 +1,160 @@
+package io.purgedb.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.purgedb.cluster.MetadataCommand.CreateDatabase;
+import io.purgedb.cluster.MetadataCommand.DeleteDatabase;
+import io.purgedb.cluster.MetadataCommand.SetClusterProperty;
+import io.purgedb.cluster.MetadataCommand.SetDatabaseProperty;
+import io.purgedb.cluster.MetadataCommand.SetIndexes;
+import io.purgedb.cluster.MetadataCommand.SetRevsLimit;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Passes every command through its binary form, the rules and the record of outcomes. */
+final class MetadataStateMachineTest {
+  private final MetadataStateMachine machine = createMachine();
+  private long nextProposalId;
+  private long databaseId;
+
+  @BeforeEach
+  void createDatabase() {
+    machine.apply(machine.createNewTermOperation());
+    submit(new CreateDatabase("patients", 8));
+    databaseId = getDatabase().id();
+  }
+
+  @Test
+  void refusesInvalidCommandsWithCouchDbErrors() {
+    assertFailure(new CreateDatabase("patients", 8), 412, "file_exists");
+    for (String name : List.of("", "Upper", "1st", "_other", "a.b", "a\n", "a".repeat(239))) {
+      assertFailure(new CreateDatabase(name, 8), 400, "illegal_database_name");
+    }
+    assertFailure(new CreateDatabase("other", 0), 400, "bad_request");
+    assertFailure(new CreateDatabase("other", 1025), 400, "bad_request");
+    assertFailure(new DeleteDatabase("other"), 404, "not_found");
+    assertFailure(new SetRevsLimit(databaseId, 0), 400, "bad_request");
+    assertFailure(new SetDatabaseProperty(databaseId, "_indexes_version", "x"), 400, "bad_request");
+    assertFailure(new SetClusterProperty("name", null, "x".repeat(65_536)), 413, "too_large");
+    assertThat(machine.getState().databases()).containsOnlyKeys("patients");
+    assertThat(machine.getState().properties()).isEmpty();
+  }
+
+  @Test
+  void commandForDeletedDatabaseDoesNotAffectItsSuccessor() {
+    submit(new DeleteDatabase("patients"));
+    submit(new CreateDatabase("patients", 8));
+
+    assertFailure(new SetRevsLimit(databaseId, 5), 404, "not_found");
+    assertThat(getDatabase().revsLimit()).isEqualTo(1000);
+  }
+
+  @Test
+  void setsAndRemovesProperties() {
+    submit(new SetRevsLimit(databaseId, 5));
+    submit(new SetDatabaseProperty(databaseId, "security", "{}"));
+    submit(new SetDatabaseProperty(databaseId, "removed", "1"));
+    submit(new SetDatabaseProperty(databaseId, "removed", null));
+    submit(new SetClusterProperty("policy", null, "1"));
+    assertFailure(new SetClusterProperty("policy", null, "3"), 409, "conflict");
+    submit(new SetClusterProperty("policy", "1", "2"));
+
+    assertThat(getDatabase().revsLimit()).isEqualTo(5);
+    assertThat(getDatabase().properties()).hasSize(1).containsEntry("security", "{}");
+    assertThat(machine.getState().properties()).hasSize(1).containsEntry("policy", "2");
+  }
+
+  @Test
+  void onlyChangedIndexGetsNewId() {
+    setIndexes("_design/other", createIndex("text", "*"));
+    setIndexes("_design/search", createIndex("kept", "a"), createIndex("changed", "b"));
+    List<IndexDefinition> before = getDatabase().indexes();
+
+    setIndexes("_design/search", createIndex("kept", "a"), createIndex("changed", "c"));
+
+    assertThat(before).extracting(IndexDefinition::id).hasSize(3).doesNotHaveDuplicates();
+    assertThat(getDatabase().indexes()).hasSize(3).startsWith(before.get(0), before.get(1));
+    assertThat(getDatabase().indexes().getLast().id()).isGreaterThan(before.getLast().id());
+  }
+
+  @Test
+  void staleDesignDocumentDoesNotReplaceNewerIndexes() {
+    long staleVersion = machine.getState().version();
+    setIndexes("_design/search");
+
+    assertFailure(
+        new SetIndexes(databaseId, "_design/search", List.of(createIndex("a", "*")), staleVersion),
+        409,
+        "conflict");
+  }
+
+  @Test
+  void retryAfterSnapshotRepeatsOutcomeWithoutEffect() {
+    Proposal failed = createProposal(new CreateDatabase("patients", 8));
+    Proposal succeeded = createProposal(new DeleteDatabase("patients"));
+    machine.apply(MetadataStateMachine.encodeOperation(failed));
+    machine.apply(MetadataStateMachine.encodeOperation(succeeded));
+    MetadataStateMachine restored = createMachine();
+    restored.installSnapshot(machine.createSnapshot());
+
+    restored.apply(MetadataStateMachine.encodeOperation(succeeded));
+    restored.apply(MetadataStateMachine.encodeOperation(failed));
+
+    assertThat(restored.getOutcome(succeeded.id())).isEqualTo(Outcome.SUCCESS);
+    assertThat(restored.getOutcome(failed.id()).status()).isEqualTo(412);
+    assertThat(restored.getState()).usingRecursiveComparison().isEqualTo(machine.getState());
+  }
+
+  @Test
+  void retryOfForgottenProposalHasNoEffect() {
+    Proposal proposal = createProposal(new SetRevsLimit(databaseId, 1));
+    machine.apply(MetadataStateMachine.encodeOperation(proposal));
+    for (int count = 0; count < MetadataStateMachine.MAX_OUTCOME_COUNT; count++) {
+      submit(new SetRevsLimit(databaseId, 2));
+    }
+
+    machine.apply(MetadataStateMachine.encodeOperation(proposal));
+
+    assertThat(machine.getOutcome(proposal.id()).status()).isEqualTo(503);
+    assertThat(getDatabase().revsLimit()).isEqualTo(2);
+  }
+
+  private static MetadataStateMachine createMachine() {
+    return new MetadataStateMachine(
+        new InMemoryMetadataService(3).getCurrent(), () -> false, () -> {});
+  }
+
+  private static IndexDefinition createIndex(String name, String field) {
+    return new IndexDefinition(0, "", name, IndexDefinition.Type.TEXT, List.of(field));
+  }
+
+  private void setIndexes(String designDocumentId, IndexDefinition... indexes) {
+    long version = machine.getState().version();
+    submit(new SetIndexes(databaseId, designDocumentId, List.of(indexes), version));
+  }
+
+  private DatabaseInfo getDatabase() {
+    return machine.getState().databases().get("patients");
+  }
+
+  private Proposal createProposal(MetadataCommand command) {
+    return new Proposal(nextProposalId++, machine.getState().version(), new byte[16], command);
+  }
+
+  private Outcome applyCommand(MetadataCommand command) {
+    Proposal proposal = createProposal(command);
+    machine.apply(MetadataStateMachine.encodeOperation(proposal));
+    return machine.getOutcome(proposal.id());
+  }
+
+  private void submit(MetadataCommand command) {
+    assertThat(applyCommand(command)).isEqualTo(Outcome.SUCCESS);
+  }
+
+  private void assertFailure(MetadataCommand command, int status, String error) {
+    assertThat(applyCommand(command))
+        .extracting(Outcome::status, Outcome::error)
+        .containsExactly(status, error);
+  }
+}
