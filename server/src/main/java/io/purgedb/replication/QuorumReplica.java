@@ -12,6 +12,7 @@ import io.purgedb.replication.QuorumProtocol.StoreResponse;
 import io.purgedb.transport.Rpc;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Serves the {@link QuorumProtocol} from the local copies. A final response waits for the sync. */
 final class QuorumReplica {
@@ -35,20 +36,22 @@ final class QuorumReplica {
   private CompletableFuture<ReadResponse> read(ReadRequest request) {
     ShardCopy copy = copies.getServingCopy(request.shard());
     DocumentKey key = request.key();
-    Vote vote = copy.getVote();
-    boolean isCatchingUp = copy.isCatchingUp();
     if (request.detail() == Detail.DIGEST) {
-      return respondAfterSync(
-          copy, key, new ReadResponse(vote, isCatchingUp, copy.store.getDigest(key), null));
+      return respondWithState(copy, key, copy.store.getDigest(key), null);
     }
     return copy.store
         .load(key, request.detail() == Detail.FULL_HISTORY)
-        .thenCompose(
-            document ->
-                respondAfterSync(
-                    copy,
-                    key,
-                    new ReadResponse(vote, isCatchingUp, document.computeDigest(), document)));
+        .thenCompose(document -> respondWithState(copy, key, document.computeDigest(), document));
+  }
+
+  /** The vote is taken with the state, so that it names every incarnation that missed the state. */
+  private CompletableFuture<ReadResponse> respondWithState(
+      ShardCopy copy, DocumentKey key, long digest, @Nullable Document document) {
+    if (!copy.isServing()) {
+      throw copies.createRefusal(copy.getShard());
+    }
+    return respondAfterSync(
+        copy, key, new ReadResponse(copy.getVote(), copy.isCatchingUp(), digest, document));
   }
 
   private CompletableFuture<StoreResponse> propose(
