@@ -34,6 +34,11 @@ public record DocumentRenderer(
         request.getDatabase().revsLimit());
   }
 
+  /** Returns whether no optional member is selected. */
+  public boolean isPlain() {
+    return !needsFullHistory() && !includesConflicts && !includesDeletedConflicts;
+  }
+
   /** Returns whether {@link #render} needs the leaf's archive. */
   public boolean needsFullHistory() {
     return includesRevisions || includesRevisionsInfo;

@@ -15,10 +15,19 @@ public final class Json {
 
   /** Parses one JSON value, or throws a {@link DatabaseException} with status 400. */
   public static JsonNode parse(byte[] bytes) {
+    JsonScanner scanner = new JsonScanner(bytes);
+    int start = scanner.getOffset();
+    scanner.skipValue();
+    scanner.expectEnd();
+    return parseValidated(bytes, start, bytes.length);
+  }
+
+  /** Parses a range that {@link JsonScanner} accepted. Jackson's limits on numbers still apply. */
+  static JsonNode parseValidated(byte[] bytes, int start, int end) {
     try {
-      return MAPPER.readValue(bytes, JsonNode.class);
-    } catch (JacksonException exception) {
-      throw DatabaseException.createBadRequest("Invalid JSON: " + exception.getOriginalMessage());
+      return MAPPER.readValue(bytes, start, end - start, JsonNode.class);
+    } catch (JacksonException | NumberFormatException exception) {
+      throw DatabaseException.createBadRequest("A JSON name or number is too long.");
     }
   }
 

@@ -43,7 +43,11 @@ public final class JsonWriter {
   }
 
   public JsonWriter writeName(String name) {
-    writeString(name).append(':');
+    return writeName(name.getBytes(StandardCharsets.UTF_8));
+  }
+
+  public JsonWriter writeName(byte[] utf8) {
+    writeString(utf8).append(':');
     needsComma = false;
     return this;
   }

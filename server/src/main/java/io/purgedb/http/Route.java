@@ -10,7 +10,7 @@ import io.netty.handler.codec.http.HttpMethod;
  *     Request#getDatabase} returns it
  * @param maxBodyBytes the limit of the request body, both before and after decompression
  * @param streamsBody whether the handler starts before the body arrives, and reads it from {@link
- *     Request#getBodySource}
+ *     Request#getBodySource}, without decompression
  */
 public record Route(
     HttpMethod method,
@@ -19,8 +19,6 @@ public record Route(
     int maxBodyBytes,
     boolean streamsBody,
     Handler handler) {
-  public static final int DEFAULT_MAX_BODY_BYTES = 8 << 20;
-
   boolean needsDatabase() {
     return pattern.startsWith("/{db}");
   }

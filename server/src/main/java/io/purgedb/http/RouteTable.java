@@ -34,9 +34,10 @@ public final class RouteTable {
     }
   }
 
-  /** Adds a route whose body is buffered, up to {@link Route#DEFAULT_MAX_BODY_BYTES}. */
+  /** Adds a route whose body is buffered, up to 8 MiB, or 16 KiB if it needs no credentials. */
   public void add(HttpMethod method, String pattern, Access access, Handler handler) {
-    add(new Route(method, pattern, access, Route.DEFAULT_MAX_BODY_BYTES, false, handler));
+    int maxBodyBytes = access == Access.PUBLIC ? 16 << 10 : 8 << 20;
+    add(new Route(method, pattern, access, maxBodyBytes, false, handler));
   }
 
   public void add(Route route) {

@@ -22,7 +22,7 @@ final class Uris {
     int queryIndex = target.indexOf('?');
     int pathEnd = queryIndex < 0 ? target.length() : queryIndex;
     List<String> segments = new ArrayList<>(4);
-    for (int start = 0; start < pathEnd; ) {
+    for (int start = findPathStart(target, pathEnd); start < pathEnd; ) {
       int end = findSeparator(target, '/', start, pathEnd);
       if (end > start) {
         segments.add(decode(target, start, end));
@@ -47,6 +47,12 @@ final class Uris {
       start = end + 1;
     }
     return parameters;
+  }
+
+  /** Skips the scheme and authority of a target in absolute form, as proxies send it. */
+  private static int findPathStart(String target, int pathEnd) {
+    int schemeEnd = target.startsWith("/") ? -1 : target.indexOf("://", 0, pathEnd);
+    return schemeEnd < 0 ? 0 : findSeparator(target, '/', schemeEnd + 3, pathEnd);
   }
 
   private static int findSeparator(String text, char separator, int start, int end) {

@@ -1,0 +1,255 @@
+package io.purgedb.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.purgedb.model.DatabaseException;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One request and its response: routing, admission, the request body, the handler, and the write. A
+ * refusal skips to the write, and the rest of the request body is then discarded. All methods run
+ * on the connection's loop.
+ */
+final class Exchange {
+  /** A larger body that a refusal leaves unread costs the client its connection. */
+  private static final long MAX_DISCARDED_BODY_BYTES = 1 << 20;
+
+  private final HttpServer server;
+  private final HttpConnection connection;
+  private final HttpRequest head;
+
+  private InFlightBudget.@Nullable Reservation reservation;
+  private @Nullable Route route;
+  private @Nullable Request request;
+  private @Nullable BodyReceiver receiver;
+  private @Nullable ResponseStreamer streamer;
+  private long contentLength;
+
+  /** Whether the end of the request body is known to arrive soon, unprompted. */
+  private boolean canDiscardBody;
+
+  private boolean isRequestComplete;
+  private boolean isHandlerRunning;
+  private boolean isResponseComplete;
+  private boolean isAborted;
+
+  Exchange(HttpServer server, HttpConnection connection, HttpRequest head) {
+    this.server = server;
+    this.connection = connection;
+    this.head = head;
+  }
+
+  void start() {
+    try {
+      checkFraming();
+      request = new Request(head, connection.getLoop());
+      route = server.routes.find(head.method(), request.getSegments());
+      reservation = server.budget.reserveRequest();
+      server
+          .admission
+          .admit(route, request)
+          .whenComplete((_, failure) -> connection.runOnLoop(() -> finishAdmission(failure)));
+    } catch (RuntimeException failure) {
+      respondWithFailure(failure);
+    }
+  }
+
+  /** Returns whether {@link #handleContent} may be called now. */
+  boolean acceptsContent() {
+    return !isRequestComplete && (isResponseComplete || (receiver != null && receiver.isReady()));
+  }
+
+  /** Returns whether the next request of the connection may start. */
+  boolean isComplete() {
+    return isRequestComplete && isResponseComplete;
+  }
+
+  void handleContent(HttpContent content) {
+    boolean isValid = content.decoderResult().isSuccess();
+    isRequestComplete = isValid && content instanceof LastHttpContent;
+    BodyReceiver currentReceiver = receiver;
+    if (currentReceiver == null) {
+      if (!isValid) {
+        connection.closeGracefully();
+      }
+      return;
+    }
+    try {
+      if (!isValid) {
+        canDiscardBody = false;
+        throw Failures.toProtocolError(content.decoderResult().cause());
+      }
+      currentReceiver.receive(content.content(), isRequestComplete);
+    } catch (DatabaseException error) {
+      abortReceiver(error);
+      if (currentReceiver instanceof BufferedBody) {
+        respondWithFailure(error);
+      }
+      return;
+    }
+    if (isRequestComplete && currentReceiver instanceof BufferedBody body) {
+      receiver = null;
+      isHandlerRunning = true;
+      if (body.needsBackgroundThread()) {
+        server.backgroundExecutor.execute(() -> runHandler(body));
+      } else {
+        runHandler(body);
+      }
+    }
+  }
+
+  /** Reports that the connection is closed. A running handler keeps its reservation. */
+  void abort() {
+    isAborted = true;
+    if (receiver != null) {
+      abortReceiver(DatabaseException.createBadRequest("The request body is incomplete."));
+    }
+    if (streamer != null) {
+      streamer.close();
+    }
+    if (!isHandlerRunning) {
+      releaseReservation();
+    }
+  }
+
+  void respond(Response response) {
+    boolean mayKeepAlive = (isRequestComplete || canDiscardBody) && HttpUtil.isKeepAlive(head);
+    ResponseEncoder encoder =
+        new ResponseEncoder(connection.getAllocator(), head, response, mayKeepAlive);
+    if (response.source != null) {
+      streamer = new ResponseStreamer(this, connection, encoder, response.source);
+    }
+    if (isAborted) {
+      abort();
+    } else if (response.source != null) {
+      Objects.requireNonNull(streamer).start();
+    } else {
+      writeLast(encoder.encodeResponse(), encoder.keepsAlive());
+    }
+  }
+
+  /** Writes the last bytes of the response. */
+  void writeLast(ByteBuf buffer, boolean keepsAlive) {
+    int sizeBytes = buffer.readableBytes();
+    connection.write(buffer, () -> finishResponse(keepsAlive));
+    if (reservation != null) {
+      reservation.chargeBytes(sizeBytes);
+    }
+  }
+
+  private void checkFraming() {
+    if (head.decoderResult().isFailure()) {
+      throw Failures.toProtocolError(head.decoderResult().cause());
+    }
+    String transferEncoding = head.headers().get(HttpHeaderNames.TRANSFER_ENCODING);
+    if (transferEncoding != null && !transferEncoding.equalsIgnoreCase("chunked")) {
+      throw DatabaseException.createBadRequest("Transfer-Encoding must be chunked.");
+    }
+    if (transferEncoding == null) {
+      contentLength = HttpUtil.getContentLength(head, 0L);
+      canDiscardBody =
+          contentLength <= MAX_DISCARDED_BODY_BYTES && !HttpUtil.is100ContinueExpected(head);
+    }
+  }
+
+  private void finishAdmission(@Nullable Throwable failure) {
+    if (isAborted) {
+      return;
+    }
+    if (failure != null) {
+      respondWithFailure(failure);
+      return;
+    }
+    try {
+      startBody(Objects.requireNonNull(route), Objects.requireNonNull(request));
+    } catch (DatabaseException error) {
+      respondWithFailure(error);
+    }
+    connection.processInbound();
+  }
+
+  private void startBody(Route route, Request request) {
+    BodyReceiver.checkSize(contentLength, route.maxBodyBytes());
+    if (route.streamsBody()) {
+      StreamedBody body = new StreamedBody(route.maxBodyBytes(), connection);
+      request.bodySource = body;
+      receiver = body;
+    } else {
+      receiver =
+          new BufferedBody(
+              (int) contentLength,
+              route.maxBodyBytes(),
+              request.findHeader(HttpHeaderNames.CONTENT_ENCODING),
+              Objects.requireNonNull(reservation));
+    }
+    if (!canDiscardBody && HttpUtil.is100ContinueExpected(head)) {
+      connection.write(Unpooled.wrappedBuffer(ResponseEncoder.CONTINUE), () -> {});
+    }
+    if (route.streamsBody()) {
+      isHandlerRunning = true;
+      runHandler(null);
+    }
+  }
+
+  /** The only method that may run on a background thread. */
+  private void runHandler(@Nullable BufferedBody body) {
+    CompletableFuture<Response> result;
+    try {
+      Request admitted = Objects.requireNonNull(request);
+      if (body != null) {
+        admitted.body = body.decode();
+      }
+      result = Objects.requireNonNull(route).handler().handle(admitted);
+    } catch (RuntimeException | StackOverflowError failure) {
+      result = CompletableFuture.failedFuture(failure);
+    }
+    result.whenComplete(
+        (response, failure) -> connection.runOnLoop(() -> finishHandler(response, failure)));
+  }
+
+  private void finishHandler(Response response, @Nullable Throwable failure) {
+    isHandlerRunning = false;
+    if (failure != null) {
+      respondWithFailure(failure);
+    } else {
+      respond(response);
+    }
+  }
+
+  private void respondWithFailure(Throwable failure) {
+    respond(Response.createError(Failures.toError(failure)));
+  }
+
+  private void finishResponse(boolean keepsAlive) {
+    isResponseComplete = true;
+    if (receiver != null) {
+      abortReceiver(DatabaseException.createBadRequest("The response is already complete."));
+    }
+    releaseReservation();
+    if (keepsAlive) {
+      connection.processInbound();
+    } else {
+      connection.closeGracefully();
+    }
+  }
+
+  private void abortReceiver(DatabaseException cause) {
+    BodyReceiver aborted = Objects.requireNonNull(receiver);
+    receiver = null;
+    aborted.abort(cause);
+  }
+
+  private void releaseReservation() {
+    if (reservation != null) {
+      reservation.release();
+      reservation = null;
+    }
+  }
+}

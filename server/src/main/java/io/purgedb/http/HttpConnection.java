@@ -1,0 +1,225 @@
+package io.purgedb.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelProgressiveFuture;
+import io.netty.channel.ChannelProgressiveFutureListener;
+import io.netty.channel.ChannelPromise;
+import io.netty.channel.EventLoop;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.util.ReferenceCountUtil;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Feeds the decoded messages of one socket to one {@link Exchange} at a time, so pipelined requests
+ * take effect and are answered in order. The socket is not read while messages are queued.
+ */
+final class HttpConnection extends ChannelInboundHandlerAdapter {
+  /** A periodic check counts idle time, so that no request reads the clock or sets a timer. */
+  private static final int IDLE_CHECKS_PER_TIMEOUT = 8;
+
+  private static final long LINGER_SECONDS = 5;
+  private static final int MIN_PROGRESSIVE_WRITE_BYTES = 64 << 10;
+
+  private final HttpServer server;
+  private final SocketChannel channel;
+  private final Queue<Object> inbound = new ArrayDeque<>(4);
+
+  private @Nullable Exchange exchange;
+  private @Nullable Future<?> idleTimer;
+  private int idleCheckCount;
+  private int pendingWriteCount;
+  private boolean isProcessing;
+  private boolean isClosing;
+
+  HttpConnection(HttpServer server, SocketChannel channel) {
+    this.server = server;
+    this.channel = channel;
+  }
+
+  EventLoop getLoop() {
+    return channel.eventLoop();
+  }
+
+  ByteBufAllocator getAllocator() {
+    return channel.alloc();
+  }
+
+  /** Runs {@code task} now if this is the connection's loop. The only thread-safe method. */
+  void runOnLoop(Runnable task) {
+    if (getLoop().inEventLoop()) {
+      runOrClose(task);
+    } else {
+      getLoop().execute(() -> runOrClose(task));
+    }
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    long periodNanos = server.limits.idleTimeout().toNanos() / IDLE_CHECKS_PER_TIMEOUT;
+    idleTimer =
+        getLoop()
+            .scheduleWithFixedDelay(
+                this::checkIdleTimeout, periodNanos, periodNanos, TimeUnit.NANOSECONDS);
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    if (isClosing) {
+      ReferenceCountUtil.release(message);
+    } else {
+      inbound.add(message);
+      processInbound();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    discardInbound();
+    if (idleTimer != null) {
+      idleTimer.cancel(false);
+    }
+    if (exchange != null) {
+      exchange.abort();
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    closeAfterFailure(cause);
+  }
+
+  /** Passes on the queued messages that the current exchange accepts. */
+  void processInbound() {
+    if (isProcessing) {
+      return;
+    }
+    isProcessing = true;
+    try {
+      while (!inbound.isEmpty() && isWaitingForInput()) {
+        idleCheckCount = 0;
+        processMessage(inbound.remove());
+      }
+    } finally {
+      isProcessing = false;
+    }
+    if (exchange != null && exchange.isComplete()) {
+      // An idle connection must not retain the bodies of its last request.
+      exchange = null;
+    }
+    if (channel.config().isAutoRead() != inbound.isEmpty()) {
+      channel.config().setAutoRead(inbound.isEmpty());
+    }
+  }
+
+  /** Queues {@code buffer} for the next {@link #write}. */
+  void enqueueWrite(ByteBuf buffer) {
+    channel.write(buffer);
+  }
+
+  /** Writes {@code buffer}, and runs {@code onWritten} once the socket has accepted all of it. */
+  void write(ByteBuf buffer, Runnable onWritten) {
+    ChannelFuture write = channel.writeAndFlush(buffer, createWritePromise(buffer));
+    idleCheckCount = 0;
+    if (write.isSuccess()) {
+      onWritten.run();
+      return;
+    }
+    pendingWriteCount++;
+    write.addListener(
+        _ -> {
+          pendingWriteCount--;
+          idleCheckCount = 0;
+          runOrClose(write.isSuccess() ? onWritten : channel::close);
+        });
+  }
+
+  /**
+   * Ends the output and discards the input until the client closes. Closing with unread input would
+   * reset the connection, and the client could lose the response.
+   */
+  void closeGracefully() {
+    discardInbound();
+    channel.config().setAutoRead(true);
+    channel.shutdownOutput();
+    Future<?> timer = getLoop().schedule(() -> channel.close(), LINGER_SECONDS, TimeUnit.SECONDS);
+    channel.closeFuture().addListener(_ -> timer.cancel(false));
+  }
+
+  private boolean isWaitingForInput() {
+    return exchange == null || exchange.isComplete() || exchange.acceptsContent();
+  }
+
+  private void processMessage(Object message) {
+    try {
+      if (exchange == null || exchange.isComplete()) {
+        exchange = new Exchange(server, this, (HttpRequest) message);
+        exchange.start();
+      } else {
+        exchange.handleContent((HttpContent) message);
+      }
+    } finally {
+      ReferenceCountUtil.release(message);
+    }
+  }
+
+  private ChannelPromise createWritePromise(ByteBuf buffer) {
+    if (buffer.readableBytes() < MIN_PROGRESSIVE_WRITE_BYTES) {
+      return channel.newPromise();
+    }
+    return channel
+        .newProgressivePromise()
+        .addListener(
+            new ChannelProgressiveFutureListener() {
+              @Override
+              public void operationProgressed(
+                  ChannelProgressiveFuture future, long progress, long total) {
+                idleCheckCount = 0;
+              }
+
+              @Override
+              public void operationComplete(ChannelProgressiveFuture future) {}
+            });
+  }
+
+  private void checkIdleTimeout() {
+    if (pendingWriteCount == 0 && !isWaitingForInput()) {
+      idleCheckCount = 0;
+    } else if (++idleCheckCount > IDLE_CHECKS_PER_TIMEOUT) {
+      channel.close();
+    }
+  }
+
+  private void runOrClose(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException | OutOfMemoryError failure) {
+      closeAfterFailure(failure);
+    }
+  }
+
+  private void closeAfterFailure(Throwable failure) {
+    if (!(failure instanceof IOException)) {
+      Failures.logDefect(failure);
+    }
+    discardInbound();
+    channel.close();
+  }
+
+  private void discardInbound() {
+    isClosing = true;
+    while (!inbound.isEmpty()) {
+      ReferenceCountUtil.release(inbound.remove());
+    }
+  }
+}

@@ -1,0 +1,138 @@
+package io.purgedb.http;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.purgedb.cluster.MetadataService;
+import io.purgedb.http.auth.Authenticator;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/** Accepts HTTP connections and assigns them to the workers' event loops in rotation. */
+public final class HttpServer implements AutoCloseable {
+  /** The request line can hold a change token, which grows with the number of shards. */
+  private static final int MAX_REQUEST_LINE_BYTES = 64 << 10;
+
+  private static final int MAX_HEADER_BYTES = 32 << 10;
+  private static final int MAX_READ_BYTES = 64 << 10;
+
+  /** Large enough that a typical write request takes one system call. */
+  private static final int MIN_READ_BYTES = 4 << 10;
+
+  final RouteTable routes;
+  final Admission admission;
+  final HttpLimits limits;
+  final InFlightBudget budget;
+
+  /** Runs the handlers of large bodies. The in-flight budget bounds its queue. */
+  final ExecutorService backgroundExecutor;
+
+  private final List<? extends EventLoop> loops;
+  private final Set<Channel> connections = ConcurrentHashMap.newKeySet();
+  private final ChannelFuture binding;
+  private int nextLoopIndex;
+
+  private HttpServer(
+      InetSocketAddress address,
+      List<? extends EventLoop> loops,
+      RouteTable routes,
+      Admission admission,
+      HttpLimits limits) {
+    this.loops = loops;
+    this.routes = routes;
+    this.admission = admission;
+    this.limits = limits;
+    budget = new InFlightBudget(limits);
+    backgroundExecutor =
+        Executors.newFixedThreadPool(loops.size(), new DefaultThreadFactory("http-body", true));
+    binding =
+        new ServerBootstrap()
+            .group(loops.getFirst())
+            .channel(EpollServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .handler(
+                new ChannelInboundHandlerAdapter() {
+                  @Override
+                  public void channelRead(ChannelHandlerContext context, Object socket) {
+                    registerConnection((SocketChannel) socket);
+                  }
+                })
+            // The bootstrap's acceptor gets no sockets; it only pauses accepting after an error.
+            .childHandler(new ChannelInboundHandlerAdapter())
+            .bind(address);
+  }
+
+  /** Binds {@code address}. Blocks, so call it outside {@code loops}, which must use epoll. */
+  public static HttpServer start(
+      InetSocketAddress address,
+      List<? extends EventLoop> loops,
+      RouteTable routes,
+      MetadataService metadata,
+      Authenticator authenticator,
+      HttpLimits limits)
+      throws IOException {
+    HttpServer server =
+        new HttpServer(address, loops, routes, new Admission(authenticator, metadata), limits);
+    if (!server.binding.awaitUninterruptibly().isSuccess()) {
+      Throwable cause = server.binding.cause();
+      throw new IOException(
+          "cannot listen for HTTP on %s:%d: %s"
+              .formatted(address.getHostString(), address.getPort(), cause.getMessage()),
+          cause);
+    }
+    return server;
+  }
+
+  public InetSocketAddress getAddress() {
+    return (InetSocketAddress) binding.channel().localAddress();
+  }
+
+  /** Closes the listener and every connection. Call it outside the loops, before they stop. */
+  @Override
+  public void close() {
+    binding.channel().close().awaitUninterruptibly();
+    for (Channel connection : connections) {
+      connection.close().awaitUninterruptibly();
+    }
+    backgroundExecutor.shutdown();
+  }
+
+  private void registerConnection(SocketChannel socket) {
+    if (connections.size() >= limits.maxConnectionCount()) {
+      socket.unsafe().closeForcibly();
+      return;
+    }
+    socket
+        .config()
+        .setKeepAlive(true)
+        .setRecvByteBufAllocator(
+            new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES));
+    HttpDecoderConfig decoderConfig =
+        new HttpDecoderConfig()
+            .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
+            .setMaxHeaderSize(MAX_HEADER_BYTES)
+            .setMaxChunkSize(MAX_READ_BYTES);
+    socket
+        .pipeline()
+        .addLast(new HttpRequestDecoder(decoderConfig), new HttpConnection(this, socket));
+    nextLoopIndex = (nextLoopIndex + 1) % loops.size();
+    loops.get(nextLoopIndex).register(socket);
+    connections.add(socket);
+    socket.closeFuture().addListener(_ -> connections.remove(socket));
+  }
+}

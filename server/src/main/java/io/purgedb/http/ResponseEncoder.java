@@ -1,0 +1,118 @@
+package io.purgedb.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.codec.DateFormatter;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.util.Date;
+
+/**
+ * Encodes the response to one request. Head and body share one buffer, which Netty's encoder would
+ * build from a header map and then write as two.
+ */
+final class ResponseEncoder {
+  static final byte[] CONTINUE = toBytes("HTTP/1.1 100 Continue\r\n\r\n");
+
+  private static final byte[] LINE_END = toBytes("\r\n");
+  private static final int MAX_FIXED_HEAD_BYTES = 320;
+  private static final int MAX_CHUNK_FRAMING_BYTES = 12;
+  private static final String[] STATUS_LINES = new String[600];
+
+  private record DateHeader(long epochSecond, String line) {}
+
+  private static volatile DateHeader dateHeader = new DateHeader(0, "");
+
+  static {
+    for (int status = 100; status < STATUS_LINES.length; status++) {
+      STATUS_LINES[status] =
+          "HTTP/1.1 "
+              + HttpResponseStatus.valueOf(status)
+              + "\r\nCache-Control: must-revalidate\r\n"
+              + (status == 401 ? "WWW-Authenticate: Basic realm=\"PurgeDB\"\r\n" : "")
+              + (status == 503 ? "Retry-After: 1\r\n" : "");
+    }
+  }
+
+  private final ByteBufAllocator allocator;
+  private final Response response;
+  private final boolean isHeadRequest;
+  private final boolean isHttp10;
+  private final boolean keepsAlive;
+
+  ResponseEncoder(
+      ByteBufAllocator allocator, HttpRequest request, Response response, boolean mayKeepAlive) {
+    this.allocator = allocator;
+    this.response = response;
+    isHeadRequest = request.method().equals(HttpMethod.HEAD);
+    isHttp10 = request.protocolVersion().equals(HttpVersion.HTTP_1_0);
+    // HTTP/1.0 has no chunks, so closing the connection ends a stream.
+    keepsAlive = mayKeepAlive && !(isHttp10 && response.source != null);
+  }
+
+  boolean keepsAlive() {
+    return keepsAlive;
+  }
+
+  boolean hasBody() {
+    return !isHeadRequest && response.status != 304;
+  }
+
+  /** Returns the head, followed by the body unless the response is a stream. */
+  ByteBuf encodeResponse() {
+    int bodySizeBytes = hasBody() ? response.bodySizeBytes : 0;
+    StringBuilder head = new StringBuilder(MAX_FIXED_HEAD_BYTES);
+    head.append(STATUS_LINES[response.status]).append(getDateLine());
+    if (response.status != 304) {
+      head.append("Content-Type: ").append(response.contentType).append("\r\n");
+      if (response.source == null) {
+        head.append("Content-Length: ").append(response.bodySizeBytes).append("\r\n");
+      } else if (!isHttp10) {
+        head.append("Transfer-Encoding: chunked\r\n");
+      }
+    }
+    for (int index = 0; index < response.headers.size(); index += 2) {
+      head.append(response.headers.get(index)).append(": ");
+      head.append(response.headers.get(index + 1)).append("\r\n");
+    }
+    if (!keepsAlive) {
+      head.append("Connection: close\r\n");
+    } else if (isHttp10) {
+      head.append("Connection: keep-alive\r\n");
+    }
+    byte[] headBytes = toBytes(head.append("\r\n").toString());
+    return allocator
+        .ioBuffer(headBytes.length + bodySizeBytes)
+        .writeBytes(headBytes)
+        .writeBytes(response.body, 0, bodySizeBytes);
+  }
+
+  /** Returns one chunk of a stream; an empty {@code chunk} is the terminator. */
+  ByteBuf encodeChunk(byte[] chunk) {
+    ByteBuf buffer = allocator.ioBuffer(chunk.length + MAX_CHUNK_FRAMING_BYTES);
+    if (isHttp10) {
+      return buffer.writeBytes(chunk);
+    }
+    buffer.writeBytes(toBytes(Integer.toHexString(chunk.length))).writeBytes(LINE_END);
+    return buffer.writeBytes(chunk).writeBytes(LINE_END);
+  }
+
+  private static String getDateLine() {
+    long epochSecond = System.currentTimeMillis() / 1000;
+    DateHeader header = dateHeader;
+    if (header.epochSecond() != epochSecond) {
+      String date = DateFormatter.format(Date.from(Instant.ofEpochSecond(epochSecond)));
+      header = new DateHeader(epochSecond, "Date: " + date + "\r\n");
+      dateHeader = header;
+    }
+    return header.line();
+  }
+
+  private static byte[] toBytes(String text) {
+    return text.getBytes(StandardCharsets.ISO_8859_1);
+  }
+}

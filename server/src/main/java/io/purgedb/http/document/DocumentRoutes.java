@@ -1,0 +1,205 @@
+package io.purgedb.http.document;
+
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.purgedb.coordinator.DocumentService;
+import io.purgedb.http.Access;
+import io.purgedb.http.DocumentRenderer;
+import io.purgedb.http.Handler;
+import io.purgedb.http.JsonWriter;
+import io.purgedb.http.Parameters;
+import io.purgedb.http.Request;
+import io.purgedb.http.Response;
+import io.purgedb.http.Route;
+import io.purgedb.http.RouteTable;
+import io.purgedb.model.Content;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Document;
+import io.purgedb.model.Edit;
+import io.purgedb.model.EditResult;
+import io.purgedb.model.Leaf;
+import io.purgedb.model.Revision;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Registers the document routes, and serves those of single documents. */
+public final class DocumentRoutes {
+  /** Leaves room for whitespace and reserved members around a body of the maximum size. */
+  static final int MAX_REQUEST_BYTES = 2 * DocumentParser.MAX_BODY_BYTES;
+
+  /** Covers {@code _rev} and the punctuation, so that rendering a plain leaf allocates once. */
+  private static final int RENDERING_OVERHEAD_BYTES = 96;
+
+  private final DocumentService documents;
+
+  public DocumentRoutes(DocumentService documents) {
+    this.documents = documents;
+  }
+
+  public void addTo(RouteTable routes) {
+    addSingleDocumentRoutes(routes, "/{db}/{id}", Access.MEMBER);
+    addSingleDocumentRoutes(routes, "/{db}/_design/{name}", Access.DATABASE_ADMIN);
+    routes.add(createWriteRoute(HttpMethod.POST, "/{db}", Access.MEMBER, this::postDocument));
+    routes.add(
+        new Route(
+            HttpMethod.POST,
+            "/{db}/_bulk_docs",
+            Access.MEMBER,
+            BulkDocsHandler.MAX_BODY_BYTES,
+            false,
+            new BulkDocsHandler(documents)));
+    routes.add(
+        createWriteRoute(
+            HttpMethod.POST, "/{db}/_purge", Access.DATABASE_ADMIN, new PurgeHandler(documents)));
+  }
+
+  static JsonWriter writeSavedRow(JsonWriter writer, Edit edit, EditResult result) {
+    writer.beginObject().writeName("ok").writeBoolean(true);
+    writer.writeName("id").writeString(edit.id());
+    return writer.writeName("rev").writeRevision(result.revisions().getFirst()).endObject();
+  }
+
+  private void addSingleDocumentRoutes(RouteTable routes, String pattern, Access writeAccess) {
+    routes.add(HttpMethod.GET, pattern, Access.MEMBER, this::getDocument);
+    routes.add(createWriteRoute(HttpMethod.PUT, pattern, writeAccess, this::putDocument));
+    routes.add(HttpMethod.DELETE, pattern, writeAccess, this::deleteDocument);
+  }
+
+  private static Route createWriteRoute(
+      HttpMethod method, String pattern, Access access, Handler handler) {
+    return new Route(method, pattern, access, MAX_REQUEST_BYTES, false, handler);
+  }
+
+  private CompletableFuture<Response> getDocument(Request request) {
+    Parameters parameters = request.getParameters();
+    if (parameters.findString("open_revs") != null) {
+      throw DatabaseException.createBadRequest("`open_revs` is not supported.");
+    }
+    DocumentRenderer renderer = DocumentRenderer.create(request);
+    Revision revision = findRevisionParameter(request);
+    boolean followsDescendants = parameters.getBoolean("latest", false) && revision != null;
+    boolean needsFullHistory = followsDescendants || renderer.needsFullHistory();
+    return documents
+        .read(request.getDatabase(), getId(request), needsFullHistory)
+        .thenApply(
+            document -> {
+              Leaf leaf;
+              if (revision == null) {
+                leaf = document.getWinner();
+              } else if (followsDescendants) {
+                leaf = document.findDescendant(revision);
+              } else {
+                leaf = document.findLeaf(revision);
+              }
+              return leaf == null || (revision == null && leaf.isDeleted())
+                  ? Response.createError(createNotFound(leaf))
+                  : createReadResponse(request, renderer, document, leaf);
+            });
+  }
+
+  private static Response createReadResponse(
+      Request request, DocumentRenderer renderer, Document document, Leaf leaf) {
+    // With optional members, the representation can change while the revision stays the same.
+    String entityTag = renderer.isPlain() ? formatEntityTag(leaf.revision()) : null;
+    String cachedTags = request.findHeader(HttpHeaderNames.IF_NONE_MATCH);
+    if (entityTag != null && cachedTags != null && cachedTags.contains(entityTag)) {
+      return Response.create(304, Response.JSON_CONTENT_TYPE, new byte[0])
+          .addHeader("ETag", entityTag);
+    }
+    JsonWriter writer =
+        new JsonWriter(
+            leaf.content().getSizeBytes() + document.id().length + RENDERING_OVERHEAD_BYTES);
+    renderer.render(writer, document, leaf);
+    Response response = Response.createJson(200, writer);
+    return entityTag != null ? response.addHeader("ETag", entityTag) : response;
+  }
+
+  private CompletableFuture<Response> putDocument(Request request) {
+    byte[] id = getId(request);
+    request.requireUtf8Charset();
+    ParsedDocument document = DocumentParser.parse(request.getBody());
+    return saveDocument(request, document.withId(id).withRevision(findNamedRevision(request)));
+  }
+
+  private CompletableFuture<Response> postDocument(Request request) {
+    request.requireJsonContentType();
+    return saveDocument(request, DocumentParser.parse(request.getBody()));
+  }
+
+  private CompletableFuture<Response> saveDocument(Request request, ParsedDocument document) {
+    Edit edit = document.toEdit(request.getParameters().getBoolean("new_edits", true));
+    return saveEdit(request, edit, 201);
+  }
+
+  private CompletableFuture<Response> deleteDocument(Request request) {
+    byte[] id = getId(request);
+    Revision revision = findNamedRevision(request);
+    if (revision == null) {
+      return explainRefusedDeletion(request, id);
+    }
+    return saveEdit(request, new Edit.Update(id, revision, Content.TOMBSTONE), 200)
+        .exceptionallyCompose(
+            failure ->
+                DatabaseException.unwrap(failure) instanceof DatabaseException error
+                        && error.getStatus() == 409
+                    ? explainRefusedDeletion(request, id)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  /** CouchDB answers 409 only if the document exists, and 404 otherwise. */
+  private CompletableFuture<Response> explainRefusedDeletion(Request request, byte[] id) {
+    return documents
+        .read(request.getDatabase(), id, false)
+        .thenApply(
+            document -> {
+              Leaf winner = document.getWinner();
+              return Response.createError(
+                  winner == null || winner.isDeleted()
+                      ? createNotFound(winner)
+                      : DatabaseException.createConflict());
+            });
+  }
+
+  private CompletableFuture<Response> saveEdit(Request request, Edit edit, int status) {
+    return documents
+        .edit(request.getDatabase(), edit)
+        .thenApply(
+            result ->
+                Response.createJson(status, writeSavedRow(new JsonWriter(), edit, result))
+                    .addHeader("ETag", formatEntityTag(result.revisions().getFirst())));
+  }
+
+  private static byte[] getId(Request request) {
+    List<String> segments = request.getSegments();
+    return DocumentIds.encode(
+        segments.size() == 2 ? segments.get(1) : DocumentIds.DESIGN_PREFIX + segments.get(2));
+  }
+
+  private static @Nullable Revision findRevisionParameter(Request request) {
+    String text = request.getParameters().findString("rev");
+    return text != null ? Revision.parse(text) : null;
+  }
+
+  /** Returns the revision in the {@code rev} parameter or the {@code If-Match} header. */
+  private static @Nullable Revision findNamedRevision(Request request) {
+    Revision parameter = findRevisionParameter(request);
+    String entityTag = request.findHeader(HttpHeaderNames.IF_MATCH);
+    if (entityTag == null) {
+      return parameter;
+    }
+    Revision header = Revision.parse(entityTag.replace("\"", ""));
+    if (parameter != null && !parameter.equals(header)) {
+      throw DatabaseException.createBadRequest("`rev` and If-Match name different revisions.");
+    }
+    return header;
+  }
+
+  private static DatabaseException createNotFound(@Nullable Leaf tombstone) {
+    return DatabaseException.createNotFound(tombstone == null ? "missing" : "deleted");
+  }
+
+  private static String formatEntityTag(Revision revision) {
+    return "\"" + revision + "\"";
+  }
+}

@@ -1,0 +1,48 @@
+package io.purgedb.http.document;
+
+import io.purgedb.model.Content;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Edit;
+import io.purgedb.model.Revision;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A document as a client sent it.
+ *
+ * @param id the valid {@code _id}, if present
+ * @param path the revision that the client named and its ancestors, or no revisions
+ */
+record ParsedDocument(byte @Nullable [] id, List<Revision> path, Content content) {
+  ParsedDocument withId(byte[] newId) {
+    return new ParsedDocument(newId, path, content);
+  }
+
+  /** Adds the revision from the URL or {@code If-Match}, which must agree with the body's. */
+  ParsedDocument withRevision(@Nullable Revision revision) {
+    if (revision == null) {
+      return this;
+    }
+    if (path.isEmpty()) {
+      return new ParsedDocument(id, List.of(revision), content);
+    }
+    if (!path.getFirst().equals(revision)) {
+      throw DatabaseException.createBadRequest(
+          "The revision in the body differs from that in `rev` or If-Match.");
+    }
+    return this;
+  }
+
+  /** {@code isNewEdit} is CouchDB's {@code new_edits}. A new edit without an id gets one. */
+  Edit toEdit(boolean isNewEdit) {
+    if (isNewEdit) {
+      Revision parent = path.isEmpty() ? null : path.getFirst();
+      return new Edit.Update(id != null ? id : DocumentIds.generate(), parent, content);
+    }
+    if (id == null || path.isEmpty()) {
+      throw DatabaseException.createBadRequest(
+          "With `new_edits=false`, a document needs `_id`, and `_rev` or `_revisions`.");
+    }
+    return new Edit.Replicate(id, path, content);
+  }
+}

@@ -1,0 +1,117 @@
+package io.purgedb.http.document;
+
+import io.purgedb.coordinator.DocumentService;
+import io.purgedb.http.Handler;
+import io.purgedb.http.JsonScanner;
+import io.purgedb.http.JsonWriter;
+import io.purgedb.http.Request;
+import io.purgedb.http.Response;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Edit;
+import io.purgedb.model.EditResult;
+import io.purgedb.model.Revision;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Serves {@code POST /{db}/_purge}. */
+final class PurgeHandler implements Handler {
+  static final int MAX_ID_COUNT = 10_000;
+  static final int MAX_REVISIONS_PER_ID = 1_000;
+
+  private static final String VALUE_ERROR = "Each value must be an array of revisions, or \"*\".";
+
+  private final DocumentService documents;
+
+  PurgeHandler(DocumentService documents) {
+    this.documents = documents;
+  }
+
+  @Override
+  public CompletableFuture<Response> handle(Request request) {
+    request.requireJsonContentType();
+    List<Edit> edits = parseEdits(new JsonScanner(request.getBody()));
+    return EditBatch.run(documents, request.getDatabase(), edits)
+        .thenApply(outcomes -> createResponse(edits, requireAllSaved(outcomes)));
+  }
+
+  private static List<Edit> parseEdits(JsonScanner scanner) {
+    DocumentParser.requireValue(scanner, '{', "Request body must be a JSON object");
+    List<Edit> edits = new ArrayList<>();
+    Set<String> ids = new HashSet<>();
+    for (boolean hasNext = scanner.beginObject(); hasNext; hasNext = scanner.continueObject()) {
+      if (edits.size() == MAX_ID_COUNT) {
+        throw DatabaseException.createBadRequest(
+            "The request exceeds the limit of " + MAX_ID_COUNT + " document ids.");
+      }
+      String id = scanner.readName();
+      if (!ids.add(id)) {
+        throw DatabaseException.createBadRequest("The request has a duplicate document id: " + id);
+      }
+      edits.add(parseEdit(scanner, DocumentIds.encodeAllowingReserved(id)));
+    }
+    scanner.expectEnd();
+    return edits;
+  }
+
+  private static Edit parseEdit(JsonScanner scanner, byte[] id) {
+    if (scanner.peekByte() == '"') {
+      if (!scanner.readString().equals("*")) {
+        throw DatabaseException.createBadRequest(VALUE_ERROR);
+      }
+      return new Edit.PurgeAll(id);
+    }
+    DocumentParser.requireValue(scanner, '[', VALUE_ERROR);
+    List<Revision> revisions = new ArrayList<>(1);
+    for (boolean hasNext = scanner.beginArray(); hasNext; hasNext = scanner.continueArray()) {
+      if (revisions.size() == MAX_REVISIONS_PER_ID) {
+        throw DatabaseException.createBadRequest(
+            "An id exceeds the limit of " + MAX_REVISIONS_PER_ID + " revisions.");
+      }
+      revisions.add(DocumentParser.readRevision(scanner));
+    }
+    return new Edit.Purge(id, revisions);
+  }
+
+  /** The response has no error for a single id, and a 4xx status means that nothing was stored. */
+  private static List<EditResult> requireAllSaved(List<EditBatch.Outcome> outcomes) {
+    List<EditResult> results = new ArrayList<>(outcomes.size());
+    DatabaseException refusal = null;
+    for (EditBatch.Outcome outcome : outcomes) {
+      switch (outcome) {
+        case EditBatch.Saved saved -> results.add(saved.result());
+        case EditBatch.Refused refused -> refusal = refused.error();
+      }
+    }
+    if (refusal != null) {
+      throw results.isEmpty()
+          ? refusal
+          : DatabaseException.createUnavailable(
+              "Only some ids were purged: " + refusal.getReason());
+    }
+    return results;
+  }
+
+  private static Response createResponse(List<Edit> edits, List<EditResult> results) {
+    JsonWriter writer = new JsonWriter().beginObject().writeName("purge_seq").writeNull();
+    writeRevisionsById(writer.writeName("purged"), edits, results, EditResult::revisions);
+    writeRevisionsById(writer.writeName("remaining"), edits, results, EditResult::remaining);
+    return Response.createJson(201, writer.endObject());
+  }
+
+  private static void writeRevisionsById(
+      JsonWriter writer,
+      List<Edit> edits,
+      List<EditResult> results,
+      Function<EditResult, List<Revision>> getRevisions) {
+    writer.beginObject();
+    for (int index = 0; index < edits.size(); index++) {
+      writer.writeName(edits.get(index).id());
+      writer.writeRevisions(getRevisions.apply(results.get(index)));
+    }
+    writer.endObject();
+  }
+}
