@@ -20,13 +20,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShardRouter {
   /** How often a pending call checks whether its node has become unresponsive. */
-  private static final long HEDGE_CHECK_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final long CHECK_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   /** A responsive node gets this long, so that a load peak does not multiply the load. */
   private static final long HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** A query may have to wait for the first build of an index. */
   private static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+  /** A call to a node that stays unresponsive this long has failed. */
+  private static final long SILENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** Copies decline until their node learns of a new database or index, so refusals are retried. */
   private static final long RETRY_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -69,9 +72,7 @@ final class ShardRouter {
         selector.assignShards(
             query.database().placement(), shards, query.getPreferredCopy(), excludedNodes);
     if (assignment == null) {
-      return CompletableFuture.failedFuture(
-          DatabaseException.createUnavailable(
-              "At least one shard has no copy that is current and can reach a second copy."));
+      return CompletableFuture.failedFuture(createUnavailableError());
     }
     List<CompletableFuture<List<Answer<R>>>> futures = new ArrayList<>(assignment.size());
     assignment.forEach(
@@ -83,26 +84,27 @@ final class ShardRouter {
   private void scheduleCheck() {
     if (!isCheckScheduled && !watchedCalls.isEmpty()) {
       isCheckScheduled = true;
-      loop.schedule(HEDGE_CHECK_PERIOD_NANOS, this::hedgeSlowCalls);
+      loop.schedule(CHECK_PERIOD_NANOS, this::checkCalls);
     }
   }
 
-  private void hedgeSlowCalls() {
+  private void checkCalls() {
     isCheckScheduled = false;
     long nowNanos = loop.getNanos();
     List<Call<?, ?>> calls = List.copyOf(watchedCalls);
     watchedCalls.clear();
     for (Call<?, ?> call : calls) {
-      if (call.hasResponse) {
-        continue;
-      }
-      if (nowNanos - call.startNanos >= HEDGE_DELAY_NANOS || !rpc.isResponsive(call.nodeId)) {
-        call.startFallback();
-      } else {
+      if (call.isPending()) {
         watchedCalls.add(call);
+        call.checkProgress(nowNanos);
       }
     }
     scheduleCheck();
+  }
+
+  private static DatabaseException createUnavailableError() {
+    return DatabaseException.createUnavailable(
+        "At least one shard has no copy that can answer: it lacks a quorum, or its index is building.");
   }
 
   /**
@@ -116,6 +118,7 @@ final class ShardRouter {
     private final BitSet excludedNodes;
     private final long startNanos = loop.getNanos();
     private final CompletableFuture<List<Answer<R>>> result = new CompletableFuture<>();
+    private long lastResponsiveNanos = startNanos;
     private boolean hasResponse;
     private boolean hasFallback;
     private int pendingBranchCount = 1;
@@ -136,7 +139,7 @@ final class ShardRouter {
               query.createParameters().apply(shards));
       rpc.call(nodeId, query.method().method(), request, CALL_TIMEOUT_NANOS)
           .whenComplete(this::receiveResponse);
-      if (!hasResponse) {
+      if (isPending()) {
         watchedCalls.add(this);
         scheduleCheck();
       }
@@ -144,10 +147,10 @@ final class ShardRouter {
     }
 
     private void receiveResponse(@Nullable Response<R> response, @Nullable Throwable failure) {
-      hasResponse = true;
-      if (result.isDone()) {
+      if (!isPending()) {
         return;
       }
+      hasResponse = true;
       if (failure != null && !Futures.hasStatus(failure, 503)) {
         result.completeExceptionally(failure);
         return;
@@ -161,8 +164,8 @@ final class ShardRouter {
       }
       if (declinedShards.isEmpty()) {
         result.complete(answers);
-      } else if (hasFallback && answers.isEmpty() && pendingBranchCount > 1) {
-        pendingBranchCount--;
+      } else if (hasFallback && answers.isEmpty()) {
+        finishBranch(CompletableFuture.failedFuture(createUnavailableError()));
       } else {
         finishBranch(
             Futures.concatenateAll(
@@ -171,10 +174,21 @@ final class ShardRouter {
       }
     }
 
-    void startFallback() {
-      hasFallback = true;
-      pendingBranchCount++;
-      finishBranch(callOtherNodes(shards));
+    boolean isPending() {
+      return !hasResponse && !result.isDone();
+    }
+
+    void checkProgress(long nowNanos) {
+      boolean isResponsive = rpc.isResponsive(nodeId);
+      lastResponsiveNanos = isResponsive ? nowNanos : lastResponsiveNanos;
+      if (!hasFallback && (!isResponsive || nowNanos - startNanos >= HEDGE_DELAY_NANOS)) {
+        hasFallback = true;
+        pendingBranchCount++;
+        finishBranch(callOtherNodes(shards));
+      } else if (nowNanos - lastResponsiveNanos >= SILENCE_TIMEOUT_NANOS
+          || nowNanos - startNanos >= CALL_TIMEOUT_NANOS) {
+        receiveResponse(null, createUnavailableError());
+      }
     }
 
     private CompletableFuture<List<Answer<R>>> callOtherNodes(BitSet remainingShards) {

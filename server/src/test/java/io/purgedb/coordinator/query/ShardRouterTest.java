@@ -1,0 +1,202 @@
+package io.purgedb.coordinator.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.InMemoryMetadataService;
+import io.purgedb.coordinator.query.ShardMethod.Response;
+import io.purgedb.coordinator.query.ShardQuery.Answer;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.testing.Scheduler;
+import io.purgedb.testing.SimulatedEventLoop;
+import io.purgedb.testing.SimulatedNetwork;
+import io.purgedb.testing.SimulatedProcess;
+import io.purgedb.transport.Codec;
+import io.purgedb.transport.Rpc;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.IntUnaryOperator;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Node 0 routes; each node answers with its own id. */
+class ShardRouterTest {
+  private static final int NODE_COUNT = 9;
+  private static final int SHARD_COUNT = 64;
+  private static final Codec<Integer> INTEGER = new Codec<>(ByteBuf::writeInt, ByteBuf::readInt);
+  private static final ShardMethod<Integer, Integer> METHOD =
+      ShardMethod.create(32, INTEGER, INTEGER);
+
+  private final Scheduler scheduler = new Scheduler(1);
+  private final SimulatedNetwork network = new SimulatedNetwork(scheduler);
+  private final DatabaseInfo database =
+      new InMemoryMetadataService(NODE_COUNT).createDatabase("patients", SHARD_COUNT);
+  private final List<SimulatedProcess> processes = new ArrayList<>();
+  private final List<Integer> calledNodeIds = new ArrayList<>();
+  private BiFunction<Integer, BitSet, CompletableFuture<Response<Integer>>> responder =
+      ShardRouterTest::answer;
+  private SimulatedEventLoop routerLoop;
+  private ShardRouter router;
+
+  @BeforeEach
+  void startNodes() {
+    for (int index = 0; index < NODE_COUNT; index++) {
+      int nodeId = index;
+      processes.add(scheduler.createProcess("node" + nodeId));
+      SimulatedEventLoop loop = processes.getLast().createLoop();
+      Rpc rpc = new Rpc(loop, network.createEndpoint(nodeId, 0, loop));
+      rpc.register(
+          METHOD.method(),
+          request -> {
+            calledNodeIds.add(nodeId);
+            return responder.apply(nodeId, request.shards());
+          });
+      if (nodeId == 0) {
+        routerLoop = loop;
+        router = new ShardRouter(loop, rpc);
+      }
+    }
+  }
+
+  @Test
+  void usesLocalCopiesFirstAndOneMessagePerNode() {
+    Map<Integer, Integer> nodeIdsByShard = routeAll(_ -> ShardQuery.ANY_COPY);
+    nodeIdsByShard.forEach(
+        (shard, nodeId) ->
+            assertThat(nodeId == 0).isEqualTo(database.placement().get(shard).contains(0)));
+    assertThat(calledNodeIds).doesNotHaveDuplicates().hasSizeLessThan(NODE_COUNT);
+  }
+
+  @Test
+  void preferredCopyTakesPrecedenceOverTheLocalCopy() {
+    routeAll(_ -> 2)
+        .forEach(
+            (shard, nodeId) ->
+                assertThat(nodeId).isEqualTo(database.placement().get(shard).get(2)));
+  }
+
+  @Test
+  void killedAndPausedNodesFailNoQueryAndAreSkippedAfterwards() {
+    processes.get(1).crash();
+    processes.get(2).pause();
+    assertThat(routeAll(_ -> 0).values()).doesNotContain(1, 2);
+    calledNodeIds.clear();
+    routeAll(_ -> 0);
+    assertThat(calledNodeIds).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void hedgesAroundResponsiveNodesThatNeverAnswer() {
+    responder = (nodeId, shards) -> nodeId < 2 ? new CompletableFuture<>() : answer(nodeId, shards);
+    assertThat(routeAll(_ -> 0).values()).doesNotContain(0, 1);
+  }
+
+  @Test
+  void lateAnswerIsNotCountedBesideItsHedge() {
+    responder =
+        (nodeId, shards) -> {
+          CompletableFuture<Response<Integer>> response = new CompletableFuture<>();
+          if (nodeId != 0) {
+            return answer(nodeId, shards);
+          }
+          routerLoop.schedule(
+              Duration.ofSeconds(1).toNanos(), () -> response.complete(new Response<>(shards, 0)));
+          return response;
+        };
+    assertThat(routeAll(_ -> ShardQuery.ANY_COPY).values()).doesNotContain(0);
+    scheduler.runFor(Duration.ofSeconds(2));
+  }
+
+  @Test
+  void findsTheOnlyCopyThatDoesNotDecline() {
+    responder =
+        (nodeId, shards) -> {
+          BitSet accepted = new BitSet();
+          shards.stream()
+              .filter(shard -> getNodeId(shard, shard % 3) == nodeId)
+              .forEach(accepted::set);
+          return answer(nodeId, accepted);
+        };
+    routeAll(_ -> ShardQuery.ANY_COPY)
+        .forEach((shard, nodeId) -> assertThat(nodeId).isEqualTo(getNodeId(shard, shard % 3)));
+  }
+
+  @Test
+  void retriesWhileEveryCopyDeclinesBriefly() {
+    long readyNanos = scheduler.getNanos() + Duration.ofMillis(300).toNanos();
+    responder =
+        (nodeId, shards) ->
+            answer(nodeId, scheduler.getNanos() < readyNanos ? new BitSet() : shards);
+    assertThat(routeAll(_ -> ShardQuery.ANY_COPY)).hasSize(SHARD_COUNT);
+  }
+
+  @Test
+  void failsWith503IfEveryCopyOfOneShardDeclines() {
+    responder =
+        (nodeId, shards) -> {
+          BitSet accepted = (BitSet) shards.clone();
+          accepted.clear(7);
+          return answer(nodeId, accepted);
+        };
+    assertThat(awaitFailureStatus()).isEqualTo(503);
+  }
+
+  @Test
+  void isolatedNodeFailsWith503BeforeTheCallTimeout() {
+    network.isolate(0);
+    assertThat(awaitFailureStatus()).isEqualTo(503);
+    assertThat(scheduler.getNanos()).isLessThan(Duration.ofSeconds(5).toNanos());
+  }
+
+  @Test
+  void passesOnAClientErrorWithoutAskingOtherCopies() {
+    responder = (_, _) -> CompletableFuture.failedFuture(DatabaseException.createBadRequest("bad"));
+    assertThat(awaitFailureStatus()).isEqualTo(400);
+    assertThat(calledNodeIds).doesNotHaveDuplicates();
+  }
+
+  private int getNodeId(int shard, int copyIndex) {
+    return database.placement().get(shard).get(copyIndex);
+  }
+
+  private static CompletableFuture<Response<Integer>> answer(int nodeId, BitSet shards) {
+    return CompletableFuture.completedFuture(
+        new Response<>(shards, shards.isEmpty() ? null : nodeId));
+  }
+
+  private CompletableFuture<List<Answer<Integer>>> startQuery(IntUnaryOperator getPreferredCopy) {
+    BitSet shards = ShardQuery.getAllShards(database);
+    ShardQuery<Integer, Integer> query =
+        new ShardQuery<>(database, METHOD, shards, _ -> 0, getPreferredCopy);
+    return CompletableFuture.supplyAsync(() -> router.route(query, shards), routerLoop)
+        .thenCompose(future -> future);
+  }
+
+  private int awaitFailureStatus() {
+    CompletableFuture<?> query = startQuery(_ -> ShardQuery.ANY_COPY);
+    scheduler.runUntil(query::isDone);
+    return ((DatabaseException) query.exceptionNow()).getStatus();
+  }
+
+  /** Returns the node that answered each shard, and asserts that exactly one did. */
+  private Map<Integer, Integer> routeAll(IntUnaryOperator getPreferredCopy) {
+    Map<Integer, Integer> nodeIdsByShard = new TreeMap<>();
+    for (Answer<Integer> answer : scheduler.await(startQuery(getPreferredCopy))) {
+      answer.shards().stream()
+          .forEach(
+              shard -> {
+                assertThat(database.placement().get(shard)).contains(answer.result());
+                assertThat(nodeIdsByShard.put(shard, answer.result())).isNull();
+              });
+    }
+    assertThat(nodeIdsByShard).hasSize(SHARD_COUNT);
+    return nodeIdsByShard;
+  }
+}
