@@ -4,6 +4,7 @@ import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.IndexDefinition;
 import io.purgedb.cluster.MetadataService;
+import io.purgedb.coordinator.query.QueryWorker;
 import io.purgedb.index.IndexConfig;
 import io.purgedb.index.IndexManager;
 import io.purgedb.replication.Replication;
@@ -41,6 +42,7 @@ public final class Worker {
   private final Store store;
   private final Replication replication;
   private final IndexManager indexManager;
+  private final QueryWorker queryWorker;
 
   /** Opens the worker's files in {@code directory} and starts it. Blocks; call it on the loop. */
   public Worker(
@@ -60,6 +62,9 @@ public final class Worker {
     replication =
         new Replication(
             loop, rpc, store, metadataService, workerIndex, workerCount, config.replication());
+    queryWorker =
+        new QueryWorker(
+            loop, rpc, store, replication.getBarrier(), replication, indexManager, metadataService);
     replication.start(this::updateIndexes);
   }
 
@@ -81,6 +86,10 @@ public final class Worker {
 
   public IndexManager getIndexManager() {
     return indexManager;
+  }
+
+  public QueryWorker getQueryWorker() {
+    return queryWorker;
   }
 
   /** Returns why this worker cannot serve all of its shards, if it cannot. */
