@@ -7,7 +7,6 @@ import io.purgedb.model.Mutation;
 import io.purgedb.storage.Store;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 
 /** The only path by which documents enter the local copies. */
 final class CopyWriter {
@@ -54,12 +53,14 @@ final class CopyWriter {
     return copy.store
         .load(key, needsFullHistory)
         .thenCompose(
-            document -> {
-              CompletableFuture<Void> sync = copy.store.awaitSync(key);
-              return sync.state() == Future.State.SUCCESS
-                  ? CompletableFuture.completedFuture(document)
-                  : sync.thenCompose(_ -> loadSynced(copy, key, needsFullHistory));
-            });
+            document ->
+                copy.store
+                    .awaitSync(key)
+                    .thenCompose(
+                        _ ->
+                            copy.store.getDigest(key) == document.computeDigest()
+                                ? CompletableFuture.completedFuture(document)
+                                : loadSynced(copy, key, needsFullHistory)));
   }
 
   /** Replaces {@code previous}, the current state, by {@code next}. */
