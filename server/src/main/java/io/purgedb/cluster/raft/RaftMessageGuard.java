@@ -6,13 +6,14 @@ import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.log.RaftLog;
 import io.microraft.model.message.AppendEntriesFailureResponse;
 import io.microraft.model.message.AppendEntriesRequest;
+import io.microraft.model.message.AppendEntriesRequest.AppendEntriesRequestBuilder;
 import io.microraft.model.message.AppendEntriesSuccessResponse;
 import io.microraft.model.message.InstallSnapshotRequest;
 import io.microraft.model.message.InstallSnapshotResponse;
 import io.microraft.model.message.RaftMessage;
 
 /**
- * Corrects three defects of MicroRaft 0.7 at its message boundary. It relies on {@link
+ * Corrects four defects of MicroRaft 0.7 at its message boundary. It relies on {@link
  * RaftNodeImpl#handle} running the handler synchronously. See journal/metadata-raft.md.
  */
 final class RaftMessageGuard {
@@ -33,14 +34,8 @@ final class RaftMessageGuard {
         && node.state().preCandidateState() != null) {
       node.toFollower(term);
     }
-    RaftLog log = node.state().log();
-    if (message instanceof AppendEntriesRequest request
-        && log.snapshotIndex() > 0
-        && request.getPreviousLogIndex() <= log.snapshotIndex()
-        && request.getPreviousLogIndex() != log.lastLogOrSnapshotIndex()) {
-      responseIndexOffset = log.lastLogOrSnapshotIndex() - log.snapshotIndex();
-      node.handle(bypassConsistencyCheck(request, log));
-      responseIndexOffset = 0;
+    if (message instanceof AppendEntriesRequest request) {
+      deliverEntries(node, request);
     } else {
       node.handle(message);
     }
@@ -62,6 +57,25 @@ final class RaftMessageGuard {
         .build();
   }
 
+  private void deliverEntries(RaftNodeImpl node, AppendEntriesRequest request) {
+    RaftLog log = node.state().log();
+    long previousIndex = request.getPreviousLogIndex();
+    if (log.snapshotIndex() > 0
+        && previousIndex <= log.snapshotIndex()
+        && previousIndex != log.lastLogOrSnapshotIndex()) {
+      responseIndexOffset = log.lastLogOrSnapshotIndex() - log.snapshotIndex();
+      node.handle(bypassConsistencyCheck(request, log));
+      responseIndexOffset = 0;
+    } else {
+      // MicroRaft would lower its commit index to the end of a request that ends below it.
+      long lastIndex = previousIndex + request.getLogEntries().size();
+      node.handle(
+          copyRequest(request)
+              .setCommitIndex(Math.min(request.getCommitIndex(), lastIndex))
+              .build());
+    }
+  }
+
   /**
    * MicroRaft rejects a request whose previous entry is inside the follower's snapshot, and the
    * leader then repeats it forever. A snapshot is committed, so it matches the leader's log. The
@@ -70,11 +84,7 @@ final class RaftMessageGuard {
    * MicroRaft would derive the commit limit from the false previous index.
    */
   private static RaftMessage bypassConsistencyCheck(AppendEntriesRequest request, RaftLog log) {
-    return FACTORY
-        .createAppendEntriesRequestBuilder()
-        .setGroupId(request.getGroupId())
-        .setSender(request.getSender())
-        .setTerm(request.getTerm())
+    return copyRequest(request)
         .setPreviousLogIndex(log.lastLogOrSnapshotIndex())
         .setPreviousLogTerm(log.lastLogOrSnapshotTerm())
         .setCommitIndex(0)
@@ -82,9 +92,21 @@ final class RaftMessageGuard {
             request.getLogEntries().stream()
                 .filter(entry -> entry.getIndex() > log.snapshotIndex())
                 .toList())
-        .setQuerySequenceNumber(request.getQuerySequenceNumber())
-        .setFlowControlSequenceNumber(request.getFlowControlSequenceNumber())
         .build();
+  }
+
+  /** Returns a builder with every field of {@code request} except the commit index. */
+  private static AppendEntriesRequestBuilder copyRequest(AppendEntriesRequest request) {
+    return FACTORY
+        .createAppendEntriesRequestBuilder()
+        .setGroupId(request.getGroupId())
+        .setSender(request.getSender())
+        .setTerm(request.getTerm())
+        .setPreviousLogIndex(request.getPreviousLogIndex())
+        .setPreviousLogTerm(request.getPreviousLogTerm())
+        .setLogEntries(request.getLogEntries())
+        .setQuerySequenceNumber(request.getQuerySequenceNumber())
+        .setFlowControlSequenceNumber(request.getFlowControlSequenceNumber());
   }
 
   private static boolean isFollowerResponse(RaftMessage message) {
