@@ -12,7 +12,6 @@ import io.purgedb.transport.Network;
 import io.purgedb.transport.Rpc;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -71,18 +70,8 @@ public final class RaftMetadataService implements MetadataService {
    *
    * @param members all nodes, used only until the node has joined a cluster; {@link
    *     NodeInfo#isVoter} is ignored
+   * @param secureRandom the source of the cluster id and hash keys
    */
-  public static RaftMetadataService open(
-      EventLoop loop,
-      Network network,
-      FileSystem fileSystem,
-      Path directory,
-      List<NodeInfo> members)
-      throws IOException {
-    return open(loop, network, fileSystem, directory, members, new SecureRandom());
-  }
-
-  /** Starts the service with {@code secureRandom} as the source of the cluster id and hash keys. */
   public static RaftMetadataService open(
       EventLoop loop,
       Network network,

@@ -23,10 +23,12 @@ public final class ServerRoutes {
   private static final int DEFAULT_SHARD_COUNT = 8;
 
   private final MetadataService metadata;
-  private final Supplier<Optional<String>> unavailabilityReason;
+  private final Supplier<CompletableFuture<Optional<String>>> unavailabilityReason;
 
   /** {@code unavailabilityReason} is empty while the node can serve. Any loop may call it. */
-  public ServerRoutes(MetadataService metadata, Supplier<Optional<String>> unavailabilityReason) {
+  public ServerRoutes(
+      MetadataService metadata,
+      Supplier<CompletableFuture<Optional<String>>> unavailabilityReason) {
     this.metadata = metadata;
     this.unavailabilityReason = unavailabilityReason;
   }
@@ -34,7 +36,11 @@ public final class ServerRoutes {
   public void addTo(RouteTable routes) {
     routes.add(
         HttpMethod.GET, "/", Access.USER, _ -> getMetadata().thenApply(this::describeServer));
-    routes.add(HttpMethod.GET, "/_up", Access.PUBLIC, _ -> completedFuture(checkHealth()));
+    routes.add(
+        HttpMethod.GET,
+        "/_up",
+        Access.PUBLIC,
+        _ -> unavailabilityReason.get().thenApply(ServerRoutes::describeHealth));
     routes.add(HttpMethod.GET, "/_all_dbs", Access.SERVER_ADMIN, this::listDatabases);
     routes.add(HttpMethod.PUT, "/{name}", Access.SERVER_ADMIN, this::createDatabase);
     routes.add(HttpMethod.DELETE, "/{db}", Access.SERVER_ADMIN, this::deleteDatabase);
@@ -59,8 +65,7 @@ public final class ServerRoutes {
     return Response.createJson(200, writer.endObject().endObject());
   }
 
-  private Response checkHealth() {
-    Optional<String> reason = unavailabilityReason.get();
+  private static Response describeHealth(Optional<String> reason) {
     JsonWriter writer = new JsonWriter().beginObject();
     writer.writeName("status").writeString(reason.isEmpty() ? "ok" : "unavailable");
     reason.map(DatabaseException::createUnavailable).ifPresent(writer::writeErrorMembers);

@@ -1,0 +1,51 @@
+package io.purgedb.cli;
+
+import io.purgedb.node.ConfigException;
+import java.io.IOException;
+import java.nio.file.FileSystemException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
+
+/** The entry point of the server jar. */
+@Command(
+    name = "purgedb",
+    description = "A replicated document store in which purged documents stay gone.",
+    subcommands = {DevCommand.class, ServerCommand.class, HashPasswordCommand.class})
+public final class PurgeDbCommand {
+  /** The exit status of a command that failed with a reported error. */
+  static final int FAILURE_EXIT_CODE = 1;
+
+  @CommandLine.Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Show this help.")
+  boolean isHelpRequested;
+
+  private PurgeDbCommand() {}
+
+  public static void main(String[] arguments) {
+    CommandLine commandLine = new CommandLine(new PurgeDbCommand());
+    // bin/purgedb runs the load generator from its own jar.
+    commandLine
+        .getCommandSpec()
+        .usageMessage()
+        .footer("  bench   Run the checked main workload against a CouchDB-compatible URL.");
+    System.exit(
+        commandLine.setExecutionExceptionHandler(PurgeDbCommand::reportFailure).execute(arguments));
+  }
+
+  private static int reportFailure(Exception failure, CommandLine commandLine, ParseResult unused)
+      throws Exception {
+    if (!(failure instanceof ConfigException || failure instanceof IOException)) {
+      throw failure;
+    }
+    // The message of a FileSystemException may be only a path.
+    String message =
+        failure instanceof FileSystemException ? failure.toString() : failure.getMessage();
+    commandLine.getErr().println("purgedb: " + message);
+    return FAILURE_EXIT_CODE;
+  }
+}

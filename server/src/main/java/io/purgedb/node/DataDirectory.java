@@ -1,0 +1,75 @@
+package io.purgedb.node;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.purgedb.runtime.FileSystem;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+
+/**
+ * Exclusive use of a node's data directory. Beside the subdirectories of the workers and of the
+ * metadata group, it holds two empty files: {@code lock}, which the running node locks, and {@code
+ * identity-node<id>-workers<count>}, which records the settings that the data depends on.
+ */
+final class DataDirectory implements Closeable {
+  private static final String IDENTITY_PREFIX = "identity-";
+
+  private final Path path;
+  private final FileChannel lockChannel;
+
+  private DataDirectory(Path path, FileChannel lockChannel) {
+    this.path = path;
+    this.lockChannel = lockChannel;
+  }
+
+  /**
+   * Creates {@code path} if needed, and locks it.
+   *
+   * @throws ConfigException if another process uses it, or it was created with other settings
+   */
+  static DataDirectory open(FileSystem fileSystem, Path path, int nodeId, int workerCount)
+      throws IOException {
+    fileSystem.createDirectories(path);
+    FileChannel lockChannel = FileChannel.open(path.resolve("lock"), CREATE, WRITE);
+    try {
+      if (lockChannel.tryLock() == null) {
+        throw new ConfigException("data_directory " + path + " is in use by another process");
+      }
+      checkIdentity(fileSystem, path, IDENTITY_PREFIX + "node" + nodeId + "-workers" + workerCount);
+      return new DataDirectory(path.toRealPath(), lockChannel);
+    } catch (IOException | RuntimeException failure) {
+      lockChannel.close();
+      throw failure;
+    }
+  }
+
+  Path getMetadataDirectory() {
+    return path.resolve("metadata");
+  }
+
+  Path getWorkerDirectory(int workerIndex) {
+    return path.resolve("worker" + workerIndex);
+  }
+
+  @Override
+  public void close() throws IOException {
+    lockChannel.close();
+  }
+
+  private static void checkIdentity(FileSystem fileSystem, Path path, String expectedName)
+      throws IOException {
+    for (Path entry : fileSystem.list(path)) {
+      String name = String.valueOf(entry.getFileName());
+      if (name.startsWith(IDENTITY_PREFIX) && !name.equals(expectedName)) {
+        throw new ConfigException(
+            "node_id and cluster.worker_count cannot change: data_directory %s has %s, expected %s"
+                .formatted(path, name, expectedName));
+      }
+    }
+    fileSystem.open(path.resolve(expectedName)).close();
+    fileSystem.syncDirectory(path);
+  }
+}

@@ -1,0 +1,63 @@
+package io.purgedb.node;
+
+import io.purgedb.cluster.MetadataService;
+import io.purgedb.coordinator.DocumentCoordinator;
+import io.purgedb.coordinator.WriteRouting;
+import io.purgedb.coordinator.query.QueryService;
+import io.purgedb.http.HttpLimits;
+import io.purgedb.http.HttpServer;
+import io.purgedb.http.RouteTable;
+import io.purgedb.http.ServerRoutes;
+import io.purgedb.http.auth.Authenticator;
+import io.purgedb.http.auth.PasswordHash;
+import io.purgedb.http.document.DocumentRoutes;
+import io.purgedb.http.query.QueryRoutes;
+import io.purgedb.runtime.linux.EpollEventLoop;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Wires the coordinators and the HTTP routes on top of a node's workers. */
+final class HttpApi {
+  private HttpApi() {}
+
+  static HttpServer start(
+      InetSocketAddress address,
+      NodeConfig.Admin admin,
+      MetadataService metadata,
+      List<EpollEventLoop> loops,
+      List<Worker> workers)
+      throws IOException {
+    DocumentCoordinator documents =
+        new DocumentCoordinator(
+            workers.stream().map(Worker::getReplication).toList(), WriteRouting.LOCAL_COPY);
+    QueryService queries =
+        new QueryService(
+            workers.stream().map(Worker::getQueryWorker).toList(), documents, metadata);
+    RouteTable routes = new RouteTable();
+    new ServerRoutes(metadata, () -> findUnavailabilityReason(workers)).addTo(routes);
+    new DocumentRoutes(queries.getDocumentService()).addTo(routes);
+    new QueryRoutes(queries).addTo(routes);
+    return HttpServer.start(
+        address,
+        loops.stream().map(EpollEventLoop::getNettyLoop).toList(),
+        routes,
+        metadata,
+        new Authenticator(admin.user(), PasswordHash.parse(admin.passwordHash())),
+        HttpLimits.DEFAULT);
+  }
+
+  private static CompletableFuture<Optional<String>> findUnavailabilityReason(
+      List<Worker> workers) {
+    CompletableFuture<Optional<String>> reason =
+        CompletableFuture.completedFuture(Optional.empty());
+    for (Worker worker : workers) {
+      reason =
+          reason.thenApplyAsync(
+              found -> found.or(worker::findUnavailabilityReason), worker.getLoop());
+    }
+    return reason;
+  }
+}

@@ -1,0 +1,233 @@
+package io.purgedb.node;
+
+import io.purgedb.cluster.ClusterMetadata;
+import io.purgedb.cluster.MetadataService;
+import io.purgedb.cluster.NodeInfo;
+import io.purgedb.cluster.RaftMetadataService;
+import io.purgedb.node.NodeConfig.Listen;
+import io.purgedb.runtime.EventLoop;
+import io.purgedb.runtime.FileSystem;
+import io.purgedb.runtime.linux.EpollEventLoop;
+import io.purgedb.runtime.linux.LinuxFileSystem;
+import io.purgedb.transport.tcp.TcpTransport;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.security.SecureRandom;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A running node: its data directory, event loops, transport, metadata service, workers and HTTP
+ * server. They start in that order and stop in reverse.
+ */
+public final class Node implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
+
+  /** Everything acknowledged is already durable, so a timeout only lengthens the next start. */
+  private static final long WORKER_CLOSE_TIMEOUT_SECONDS = 5;
+
+  private final NodeConfig config;
+  private final Consumer<Throwable> haltHandler;
+  private final FileSystem fileSystem = new LinuxFileSystem();
+  private final Deque<AutoCloseable> startedParts = new ArrayDeque<>();
+
+  private Node(NodeConfig config, Consumer<Throwable> haltHandler) {
+    this.config = config;
+    this.haltHandler = haltHandler;
+  }
+
+  /**
+   * Starts a node, and returns once it listens for clients. It does not wait for other nodes.
+   *
+   * @param baseDirectory the directory that relative paths in {@code config} start at
+   * @param haltHandler ends the process after a defect; called on any thread
+   */
+  public static Node start(NodeConfig config, Path baseDirectory, Consumer<Throwable> haltHandler)
+      throws IOException {
+    Node node = new Node(config, haltHandler);
+    try {
+      node.startParts(baseDirectory);
+      return node;
+    } catch (IOException | RuntimeException failure) {
+      node.close();
+      throw failure;
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    while (!startedParts.isEmpty()) {
+      try {
+        startedParts.pop().close();
+      } catch (Exception failure) {
+        LOGGER.warn("a part of node {} did not stop cleanly", config.nodeId(), failure);
+      }
+    }
+    LOGGER.info("node {} stopped", config.nodeId());
+  }
+
+  private void startParts(Path baseDirectory) throws IOException {
+    int workerCount = config.cluster().workerCount();
+    DataDirectory directory =
+        DataDirectory.open(
+            fileSystem,
+            baseDirectory.resolve(config.dataDirectory()),
+            config.nodeId(),
+            workerCount);
+    startedParts.push(directory);
+    writePidFile(baseDirectory.resolve(config.pidFile()));
+
+    EpollEventLoop metadataLoop = startLoop("metadata");
+    List<EpollEventLoop> workerLoops = new ArrayList<>();
+    for (int workerIndex = 0; workerIndex < workerCount; workerIndex++) {
+      workerLoops.add(startLoop("worker" + workerIndex));
+    }
+    TcpTransport transport =
+        new TcpTransport(config.nodeId(), config.cluster().secret(), workerLoops, metadataLoop);
+    transport.listen(resolveAddress(config.cluster().listen()));
+    MetadataService metadata = startMetadataService(metadataLoop, transport, directory);
+    List<Worker> workers = startWorkers(workerLoops, transport, metadata, directory);
+    startedParts.push(
+        HttpApi.start(
+            resolveAddress(config.http()), config.admin(), metadata, workerLoops, workers));
+    LOGGER.info(
+        "node {} listens for clients on {}:{}, with {} worker(s)",
+        config.nodeId(),
+        config.http().host(),
+        config.http().port(),
+        workerCount);
+  }
+
+  private EpollEventLoop startLoop(String name) {
+    EpollEventLoop loop = new EpollEventLoop(name, haltHandler);
+    startedParts.push(loop);
+    return loop;
+  }
+
+  private MetadataService startMetadataService(
+      EventLoop loop, TcpTransport transport, DataDirectory directory) throws IOException {
+    List<NodeInfo> members =
+        config.cluster().nodes().stream()
+            .map(node -> new NodeInfo(node.id(), node.zone(), node.host(), node.port(), false))
+            .toList();
+    transport.setAddresses(collectAddresses(members));
+    MetadataService metadata =
+        waitForResult(
+            callOnLoop(
+                loop,
+                () ->
+                    RaftMetadataService.open(
+                        loop,
+                        transport.getMetadataNetwork(),
+                        fileSystem,
+                        directory.getMetadataDirectory(),
+                        members,
+                        new SecureRandom())));
+    metadata.addListener(
+        (ClusterMetadata state) -> {
+          // node.yaml takes precedence, so that an operator can change a member's address.
+          Map<Integer, InetSocketAddress> addresses = collectAddresses(state.nodes().values());
+          addresses.putAll(collectAddresses(members));
+          transport.setAddresses(addresses);
+        });
+    return metadata;
+  }
+
+  /** Opens the workers concurrently, each on its own loop. */
+  private List<Worker> startWorkers(
+      List<EpollEventLoop> loops,
+      TcpTransport transport,
+      MetadataService metadata,
+      DataDirectory directory)
+      throws IOException {
+    List<CompletableFuture<Worker>> futures = new ArrayList<>();
+    for (EpollEventLoop loop : loops) {
+      int workerIndex = futures.size();
+      futures.add(
+          callOnLoop(
+              loop,
+              () ->
+                  new Worker(
+                      loop,
+                      fileSystem,
+                      transport.getWorkerNetwork(workerIndex),
+                      metadata,
+                      directory.getWorkerDirectory(workerIndex),
+                      workerIndex,
+                      loops.size(),
+                      Worker.Config.DEFAULT)));
+    }
+    waitForResult(CompletableFuture.allOf(futures.toArray(CompletableFuture[]::new)));
+    List<Worker> workers = futures.stream().map(CompletableFuture::join).toList();
+    startedParts.push(
+        () ->
+            CompletableFuture.allOf(
+                    workers.stream()
+                        .map(
+                            worker ->
+                                callOnLoop(worker.getLoop(), worker::close)
+                                    .thenCompose(closing -> closing))
+                        .toArray(CompletableFuture[]::new))
+                .get(WORKER_CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS));
+    return workers;
+  }
+
+  private static Map<Integer, InetSocketAddress> collectAddresses(Iterable<NodeInfo> nodes) {
+    Map<Integer, InetSocketAddress> addresses = new HashMap<>();
+    for (NodeInfo node : nodes) {
+      addresses.put(node.id(), InetSocketAddress.createUnresolved(node.host(), node.port()));
+    }
+    return addresses;
+  }
+
+  private static InetSocketAddress resolveAddress(Listen listen) {
+    InetSocketAddress address = new InetSocketAddress(listen.host(), listen.port());
+    if (address.isUnresolved()) {
+      throw new ConfigException("host " + listen.host() + " does not resolve to an address");
+    }
+    return address;
+  }
+
+  private static void writePidFile(Path file) throws IOException {
+    Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
+    Files.writeString(temporaryFile, ProcessHandle.current().pid() + "\n");
+    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  private static <T> CompletableFuture<T> callOnLoop(EventLoop loop, Callable<T> task) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            return task.call();
+          } catch (Exception failure) {
+            throw new CompletionException(failure);
+          }
+        },
+        loop);
+  }
+
+  private static <T> T waitForResult(CompletableFuture<T> future) throws IOException {
+    try {
+      return future.join();
+    } catch (CompletionException failure) {
+      if (failure.getCause() instanceof IOException cause) {
+        throw cause;
+      }
+      throw failure;
+    }
+  }
+}

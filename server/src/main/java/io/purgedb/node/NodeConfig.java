@@ -1,0 +1,110 @@
+package io.purgedb.node;
+
+import io.purgedb.http.auth.PasswordHash;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The validated settings of {@code node.yaml}, described in {@code docs/configuration.md}. Each
+ * constructor throws {@link ConfigException} for an invalid value.
+ *
+ * @param dataDirectory absolute, or relative to the directory of {@code node.yaml}
+ * @param pidFile absolute, or relative to the directory of {@code node.yaml}
+ */
+public record NodeConfig(
+    int nodeId, String dataDirectory, String pidFile, Listen http, Admin admin, Cluster cluster) {
+  public static final int COPY_COUNT = 3;
+  public static final int MAX_WORKER_COUNT = 64;
+  public static final int MAX_PORT = 65_535;
+  public static final String LOOPBACK_HOST = "127.0.0.1";
+
+  private static final int MIN_SECRET_LENGTH = 32;
+
+  public NodeConfig {
+    if (cluster.nodes().stream().noneMatch(member -> member.id() == nodeId)) {
+      throw new ConfigException("node_id is " + nodeId + ", which is not an id in cluster.nodes");
+    }
+  }
+
+  /** A local address to bind. */
+  public record Listen(String host, int port) {
+    public Listen {
+      checkAddress(host, port);
+    }
+  }
+
+  /** The server administrator's credentials. */
+  public record Admin(String user, String passwordHash) {
+    public Admin {
+      if (user.isEmpty() || user.contains(":")) {
+        throw new ConfigException("user must not be empty or contain ':'");
+      }
+      try {
+        PasswordHash.parse(passwordHash);
+      } catch (IllegalArgumentException failure) {
+        throw new ConfigException("password_hash must be the output of 'purgedb hash-password'");
+      }
+    }
+
+    @Override
+    public String toString() {
+      return "Admin[user=" + user + "]";
+    }
+  }
+
+  /** The members, and how this node communicates with them. */
+  public record Cluster(String secret, int workerCount, Listen listen, List<Member> nodes) {
+    public Cluster {
+      if (secret.length() < MIN_SECRET_LENGTH) {
+        throw new ConfigException(
+            "secret has "
+                + secret.length()
+                + " characters, expected at least "
+                + MIN_SECRET_LENGTH);
+      }
+      checkRange("worker_count", workerCount, 1, MAX_WORKER_COUNT);
+      if (nodes.size() != 1 && nodes.size() < COPY_COUNT) {
+        throw new ConfigException(
+            "nodes has " + nodes.size() + " entries, expected 1 or at least " + COPY_COUNT);
+      }
+      Set<String> values = new HashSet<>();
+      for (Member member : nodes) {
+        for (String value :
+            List.of("id " + member.id(), "address " + member.host() + ":" + member.port())) {
+          if (!values.add(value)) {
+            throw new ConfigException("nodes has two entries with the " + value);
+          }
+        }
+      }
+      nodes = List.copyOf(nodes);
+    }
+
+    @Override
+    public String toString() {
+      return "Cluster[workerCount=" + workerCount + ", listen=" + listen + ", nodes=" + nodes + "]";
+    }
+  }
+
+  /** A node, and the address at which this node reaches it. */
+  public record Member(int id, String host, int port, String zone) {
+    public Member {
+      checkRange("id", id, 0, Integer.MAX_VALUE);
+      checkAddress(host, port);
+    }
+  }
+
+  /** Throws {@link ConfigException} unless {@code value} is within the inclusive bounds. */
+  public static void checkRange(String name, int value, int minimum, int maximum) {
+    if (value < minimum || value > maximum) {
+      throw new ConfigException(name + " is " + value + ", expected " + minimum + " to " + maximum);
+    }
+  }
+
+  private static void checkAddress(String host, int port) {
+    if (host.isBlank()) {
+      throw new ConfigException("host must not be empty");
+    }
+    checkRange("port", port, 1, MAX_PORT);
+  }
+}

@@ -1,0 +1,142 @@
+package io.purgedb.node;
+
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.TokenStreamLocation;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.cfg.CoercionAction;
+import tools.jackson.databind.cfg.CoercionInputShape;
+import tools.jackson.databind.exc.MismatchedInputException;
+import tools.jackson.databind.exc.UnrecognizedPropertyException;
+import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.type.LogicalType;
+import tools.jackson.dataformat.yaml.YAMLMapper;
+import tools.jackson.dataformat.yaml.YAMLWriteFeature;
+
+/** Converts between {@code node.yaml} and {@link NodeConfig}, and supplies the defaults. */
+public final class NodeConfigFile {
+  public static final int DEFAULT_HTTP_PORT = 5984;
+
+  private static final int DEFAULT_CLUSTER_PORT = 6484;
+  private static final int DEFAULT_WORKER_COUNT = 4;
+
+  private static final YAMLMapper MAPPER =
+      YAMLMapper.builder()
+          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
+          .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
+          .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+          .disable(YAMLWriteFeature.WRITE_DOC_START_MARKER)
+          .changeDefaultNullHandling(_ -> JsonSetter.Value.forContentNulls(Nulls.FAIL))
+          // Coercion would turn the unquoted zone 1.50 into "1.5".
+          .withCoercionConfig(
+              LogicalType.Textual,
+              coercion ->
+                  coercion
+                      .setCoercion(CoercionInputShape.Integer, CoercionAction.Fail)
+                      .setCoercion(CoercionInputShape.Float, CoercionAction.Fail)
+                      .setCoercion(CoercionInputShape.Boolean, CoercionAction.Fail))
+          .build();
+
+  private NodeConfigFile() {}
+
+  /**
+   * Reads and validates {@code file}.
+   *
+   * @throws ConfigException with the file and the setting in its message
+   */
+  public static NodeConfig read(Path file) throws IOException {
+    if (!Files.exists(file)) {
+      throw new ConfigException(file + " does not exist");
+    }
+    ObjectNode root = parseYaml(file);
+    addDefaults(root);
+    try {
+      return MAPPER.treeToValue(root, NodeConfig.class);
+    } catch (JacksonException failure) {
+      throw new ConfigException(file + ": " + describeFailure(root, failure));
+    }
+  }
+
+  public static String toYaml(NodeConfig config) {
+    return MAPPER.writeValueAsString(config);
+  }
+
+  private static ObjectNode parseYaml(Path file) throws IOException {
+    try {
+      if (MAPPER.readTree(Files.readAllBytes(file)) instanceof ObjectNode root) {
+        return root;
+      }
+      throw new ConfigException(file + " is not a YAML mapping");
+    } catch (JacksonException failure) {
+      // The parser's message quotes the source line, which may hold a secret.
+      TokenStreamLocation location = failure.getLocation();
+      String position = location == null ? "" : " near line " + location.getLineNr();
+      throw new ConfigException(file + ": invalid YAML or a duplicate key" + position);
+    }
+  }
+
+  private static void addDefaults(ObjectNode root) {
+    addMissing(root, Map.of("data_directory", "data", "pid_file", "pid", "http", Map.of()));
+    addMissing(
+        root.path("http"), Map.of("host", NodeConfig.LOOPBACK_HOST, "port", DEFAULT_HTTP_PORT));
+    JsonNode cluster = root.path("cluster");
+    addMissing(cluster, Map.of("worker_count", DEFAULT_WORKER_COUNT, "listen", Map.of()));
+    Map<String, Object> addressDefaults =
+        Map.of("host", NodeConfig.LOOPBACK_HOST, "port", DEFAULT_CLUSTER_PORT);
+    for (JsonNode member : cluster.path("nodes")) {
+      addMissing(member, addressDefaults);
+      addMissing(member, Map.of("zone", ""));
+      if (member.has("id") && member.get("id").equals(root.path("node_id"))) {
+        addMissing(
+            cluster.path("listen"), Map.of("host", member.get("host"), "port", member.get("port")));
+      }
+    }
+    addMissing(cluster.path("listen"), addressDefaults);
+  }
+
+  private static void addMissing(JsonNode section, Map<String, Object> defaults) {
+    if (section instanceof ObjectNode mapping) {
+      defaults.forEach((name, value) -> mapping.putIfAbsent(name, MAPPER.valueToTree(value)));
+    }
+  }
+
+  private static String describeFailure(JsonNode root, JacksonException failure) {
+    StringBuilder path = new StringBuilder();
+    JsonNode value = root;
+    for (JacksonException.Reference reference : failure.getPath()) {
+      String name = reference.getPropertyName();
+      if (name == null) {
+        path.append('[').append(reference.getIndex()).append(']');
+        value = value.path(reference.getIndex());
+      } else {
+        path.append(path.isEmpty() ? "" : ".").append(name);
+        value = value.path(name);
+      }
+    }
+    if (failure.getCause() instanceof ConfigException cause) {
+      return path + (path.isEmpty() ? "" : ".") + cause.getMessage();
+    }
+    if (failure instanceof UnrecognizedPropertyException) {
+      return path + " is not a known setting";
+    }
+    if (value.isMissingNode() || value.isNull()) {
+      return path + " is required";
+    }
+    boolean isStringExpected =
+        failure instanceof MismatchedInputException mismatch
+            && String.class.equals(mismatch.getTargetType());
+    return path
+        + (isStringExpected ? " must be a quoted string" : " has a value of the wrong type");
+  }
+}

@@ -1,0 +1,132 @@
+package io.purgedb;
+
+import static com.tngtech.archunit.base.DescribedPredicate.describe;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+
+import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ImportOption;
+import com.tngtech.archunit.junit.AnalyzeClasses;
+import com.tngtech.archunit.junit.ArchTest;
+import com.tngtech.archunit.lang.ArchRule;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/** Enforces the direction of dependencies, and the rules that let a seed reproduce a simulation. */
+@AnalyzeClasses(packages = "io.purgedb", importOptions = ImportOption.DoNotIncludeTests.class)
+class ArchitectureTest {
+  /** From the top down. A package may depend only on those that follow it. */
+  private static final List<String> LAYERS =
+      List.of(
+          "cli",
+          "node",
+          "http",
+          "coordinator",
+          "replication",
+          "index",
+          "storage",
+          "cluster",
+          "transport",
+          "runtime",
+          "model");
+
+  private static final String[] PROTOCOL_PACKAGES = {
+    "io.purgedb.coordinator..",
+    "io.purgedb.replication..",
+    "io.purgedb.index..",
+    "io.purgedb.storage..",
+    "io.purgedb.cluster..",
+    "io.purgedb.model..",
+    "io.purgedb.transport",
+    "io.purgedb.runtime"
+  };
+
+  private static final Pattern NONDETERMINISTIC_METHOD =
+      Pattern.compile(
+          String.join(
+              "|",
+              "java\\.lang\\.System\\.(nanoTime|currentTimeMillis|getenv|getProperty)\\(.*",
+              "java\\.lang\\.(Strict)?Math\\.random\\(\\)",
+              "java\\.time\\.\\w+\\.(now|system\\w*)\\(.*",
+              "java\\.util\\.(Date|Random|SplittableRandom)\\.<init>\\(\\)",
+              "java\\.util\\.UUID\\.randomUUID\\(\\)",
+              "java\\.util\\.Collections\\.shuffle\\(java\\.util\\.List\\)",
+              "java\\.util\\..*\\.parallel\\w*\\(.*",
+              "java\\.util\\.concurrent\\.CompletableFuture\\.(orTimeout|completeOnTimeout|delayedExecutor)\\(.*",
+              "java\\.util\\.concurrent\\.Complet\\w+\\.\\w+Async\\((?!.*Executor).*"));
+
+  @ArchTest
+  static final ArchRule PACKAGES_HAVE_NO_CYCLES =
+      slices().matching("io.purgedb.(*)..").should().beFreeOfCycles();
+
+  @ArchTest
+  static final ArchRule STORAGE_KNOWS_NO_OTHER_NODES =
+      noClasses()
+          .that()
+          .resideInAPackage("io.purgedb.storage..")
+          .should()
+          .dependOnClassesThat()
+          .resideInAnyPackage("io.purgedb.cluster..", "io.purgedb.transport..");
+
+  @ArchTest
+  static final ArchRule PROTOCOL_CODE_USES_NO_FILES_SOCKETS_THREADS_OR_ENTROPY =
+      noClasses()
+          .that()
+          .resideInAnyPackage(PROTOCOL_PACKAGES)
+          .should()
+          .dependOnClassesThat(
+              resideInAnyPackage(
+                      "io.purgedb.runtime.linux..",
+                      "io.purgedb.transport.tcp..",
+                      "io.netty.channel..",
+                      "java.net..",
+                      "java.nio.channels..")
+                  .or(
+                      belongToAnyOf(
+                          java.io.File.class,
+                          java.io.FileInputStream.class,
+                          java.io.FileOutputStream.class,
+                          java.io.RandomAccessFile.class,
+                          java.nio.file.Files.class,
+                          Thread.class,
+                          java.util.Timer.class,
+                          java.util.concurrent.Executors.class,
+                          java.util.concurrent.ForkJoinPool.class,
+                          java.util.concurrent.ThreadPoolExecutor.class,
+                          java.util.concurrent.ScheduledThreadPoolExecutor.class,
+                          java.util.concurrent.ThreadLocalRandom.class,
+                          java.security.SecureRandom.class)));
+
+  @ArchTest
+  static final ArchRule PROTOCOL_CODE_CALLS_NO_NONDETERMINISTIC_METHOD =
+      noClasses()
+          .that()
+          .resideInAnyPackage(PROTOCOL_PACKAGES)
+          .should()
+          .accessTargetWhere(
+              describe(
+                  "the target uses a clock, a random source or a thread pool",
+                  (JavaAccess<?> access) ->
+                      NONDETERMINISTIC_METHOD.matcher(access.getTarget().getFullName()).matches()));
+
+  @ArchTest
+  static void dependenciesPointDownward(JavaClasses classes) {
+    List<String> higherPackages = new ArrayList<>();
+    for (String layer : LAYERS) {
+      String pattern = "io.purgedb." + layer + "..";
+      noClasses()
+          .that()
+          .resideInAPackage(pattern)
+          .should()
+          .dependOnClassesThat()
+          .resideInAnyPackage(higherPackages.toArray(String[]::new))
+          .allowEmptyShould(true)
+          .check(classes);
+      higherPackages.add(pattern);
+    }
+  }
+}
