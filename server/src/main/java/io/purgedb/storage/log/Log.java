@@ -78,7 +78,12 @@ public final class Log {
     this.files = files;
     this.marker = marker;
     this.config = config;
-    files.finishRecovery(endPosition);
+    try {
+      files.finishRecovery(endPosition);
+    } catch (IOException failure) {
+      marker.invalidate();
+      throw failure;
+    }
     openBatch.position = endPosition;
     syncedPosition = endPosition;
     isCommitPending = true;
@@ -102,6 +107,11 @@ public final class Log {
 
   public long getEndPosition() {
     return openBatch.getEndPosition();
+  }
+
+  /** Returns the size of the last record, which starts at {@code position}. */
+  public int getSizeBytesFrom(long position) {
+    return (int) (getEndPosition() - position);
   }
 
   public long getSyncedPosition() {

@@ -57,6 +57,7 @@ public final class SegmentFiles {
   private TaskGroup tasks = new TaskGroup();
   private CompletableFuture<Void> earlierTasks = CompletableFuture.completedFuture(null);
   private long startPosition;
+  private long allocatedPosition;
   private long largestCapacityBytes;
   private boolean isAllocating;
   private boolean isDiskFull;
@@ -178,12 +179,29 @@ public final class SegmentFiles {
     for (Segment segment : view.segments) {
       segment.file().sync();
     }
+    deleteDetachedSegments(endPosition);
     removeWipedSegments();
+  }
+
+  /** Deletes the unused segments that a lost or truncated file separates from the log's end. */
+  private void deleteDetachedSegments(long endPosition) throws IOException {
+    allocatedPosition = endPosition;
+    List<Segment> retained = new ArrayList<>();
+    for (Segment segment : view.segments) {
+      if (segment.basePosition() <= allocatedPosition && segment.capacityBytes() > 0) {
+        allocatedPosition = Math.max(allocatedPosition, segment.getEndPosition());
+        retained.add(segment);
+      } else {
+        segment.delete(fileSystem, directory);
+        fileSystem.syncDirectory(directory);
+      }
+    }
+    setSegments(retained);
   }
 
   /** Returns the position below which the log can be written. */
   long getAllocatedPosition() {
-    return Math.max(startPosition, view.getEndPosition());
+    return allocatedPosition;
   }
 
   /** Returns whether the disk is full and only the space that compaction needs is left. */
@@ -283,6 +301,7 @@ public final class SegmentFiles {
     List<Segment> segments = new ArrayList<>(view.segments);
     segments.add(segment);
     setSegments(segments);
+    allocatedPosition = segment.getEndPosition();
   }
 
   private void setSegments(List<Segment> segments) {

@@ -11,8 +11,7 @@ import java.util.List;
  * holds reads as zeros, so a lost file appears as damage.
  */
 public final class SegmentView {
-  /** Bounds the direct buffer that the JDK caches for each thread that transfers heap bytes. */
-  private static final int MAX_TRANSFER_BYTES = 512 << 10;
+  private static final int MAX_TRANSFER_BYTES = 256 << 10;
 
   private interface RangeAction {
     void apply(int segmentIndex, long fromPosition, long toPosition) throws IOException;

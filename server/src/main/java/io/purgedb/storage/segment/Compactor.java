@@ -9,6 +9,7 @@ import io.purgedb.storage.log.LogScanner;
 import io.purgedb.storage.log.RecordType;
 import io.purgedb.storage.log.SegmentFiles;
 import io.purgedb.storage.log.SegmentView;
+import io.purgedb.storage.table.ArchiveTable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -143,13 +144,72 @@ final class Compactor {
   private void moveIfLive(LogRecord record) {
     if (record.type() == RecordType.GAP) {
       store.forgetRange(record);
-    } else if (record.type() != RecordType.COMMIT && record.type() != RecordType.STATE) {
-      ByteBuf metadata = record.getMetadata();
-      ShardState shard = store.state.shards.get(Encoding.readVarInt(metadata));
-      if (shard != null && !DataRecords.moveIfLive(log, record, metadata, shard)) {
-        store.forgetRange(record);
-      }
+      return;
     }
+    if (record.type() == RecordType.COMMIT || record.type() == RecordType.STATE) {
+      return;
+    }
+    ByteBuf metadata = record.getMetadata();
+    ShardState shard = store.state.shards.get(Encoding.readVarInt(metadata));
+    if (shard == null) {
+      return;
+    }
+    if (record.type() == RecordType.PURGE) {
+      movePurge(record, shard, DataRecords.readSequence(metadata));
+    } else if (record.type() == RecordType.ARCHIVE) {
+      moveArchive(record, shard, Encoding.readVarInt(metadata), metadata.readLong());
+    } else {
+      moveDocument(record, shard, Encoding.readVarInt(metadata));
+    }
+  }
+
+  private void moveDocument(LogRecord record, ShardState shard, int ordinal) {
+    if (shard.keys.getPosition(ordinal) != record.position()) {
+      return;
+    }
+    if (record.isIntact()) {
+      long position = appendCopy(record);
+      shard.keys.moveEntry(ordinal, position, log.getSizeBytesFrom(position));
+    } else {
+      store.getShard(shard).reportLostKey(ordinal, record);
+    }
+  }
+
+  private void moveArchive(LogRecord record, ShardState shard, int ordinal, long archiveId) {
+    ArchiveTable.Entry entry = shard.archives.findEntry(ordinal, archiveId);
+    if (entry == null || entry.position() != record.position()) {
+      return;
+    }
+    if (record.isIntact()) {
+      long position = appendCopy(record);
+      shard.archives.setEntry(ordinal, archiveId, position, log.getSizeBytesFrom(position));
+    } else {
+      store.getShard(shard).reportLostKey(ordinal, record);
+    }
+  }
+
+  private void movePurge(LogRecord record, ShardState shard, long sequence) {
+    if (sequence <= shard.purgeFloor || shard.purges.getPosition(sequence) != record.position()) {
+      return;
+    }
+    if (record.isIntact()) {
+      long position = appendCopy(record);
+      shard.purges.setEntry(sequence, position, log.getSizeBytesFrom(position));
+    } else {
+      store.getShard(shard).getPurgeLog().reportLostRecord(sequence, record);
+    }
+  }
+
+  /** Appends a copy that links to {@code record}, which the eraser must find until it is wiped. */
+  private long appendCopy(LogRecord record) {
+    // A purge's registry record has neither content nor a chain, so its copy saves the link.
+    boolean needsLink =
+        record.type() != RecordType.REGISTRY || record.previousPosition() != LogRecord.NO_POSITION;
+    return log.append(
+        record.type(),
+        needsLink ? record.position() : LogRecord.NO_POSITION,
+        record.getMetadata(),
+        record.getPayload());
   }
 
   private CompletableFuture<Void> awaitBudget(long scannedBytes) {

@@ -27,7 +27,7 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 
 /**
- * Writes, replays and moves the records of documents, archives and purges, and keeps the tables of
+ * Writes, reads and replays the records of documents, archives and purges, and keeps the tables of
  * their {@link ShardState} in step. The metadata starts with the shard's handle, and never holds an
  * id or content. A sequence is stored as its incarnation and its counter.
  *
@@ -81,7 +81,7 @@ final class DataRecords {
         shard.updateSequence,
         flags,
         position,
-        getSizeBytes(log, position));
+        log.getSizeBytesFrom(position));
     shard.archives.retainEntries(ordinal, archiveIds);
   }
 
@@ -96,7 +96,7 @@ final class DataRecords {
     writeBytes(payload, id);
     DocumentCodec.writeDocument(payload, registryEntry);
     long position = log.append(RecordType.PURGE, LogRecord.NO_POSITION, metadata, payload);
-    shard.purges.setEntry(shard.purgeSequence, position, getSizeBytes(log, position));
+    shard.purges.setEntry(shard.purgeSequence, position, log.getSizeBytesFrom(position));
   }
 
   /** Decodes an intact DOCUMENT or REGISTRY record. Its archives are not loaded. */
@@ -164,37 +164,6 @@ final class DataRecords {
         ordinal, key, digest, sequence, flags, record.position(), record.getSizeBytes());
   }
 
-  /**
-   * Copies a record to the end of the log if {@code shard} still uses it; {@code metadata} is
-   * positioned after the handle. The copy links to the original, which the eraser must find until
-   * it is wiped.
-   *
-   * @return false if the record is in use and damaged
-   */
-  static boolean moveIfLive(Log log, LogRecord record, ByteBuf metadata, ShardState shard) {
-    if (record.type() == RecordType.PURGE) {
-      long sequence = readSequence(metadata);
-      return sequence <= shard.purgeFloor
-          || shard.purges.getPosition(sequence) != record.position()
-          || copyRecord(
-              log, record, (position, size) -> shard.purges.setEntry(sequence, position, size));
-    }
-    int ordinal = readVarInt(metadata);
-    if (record.type() == RecordType.ARCHIVE) {
-      long archiveId = metadata.readLong();
-      var entry = shard.archives.findEntry(ordinal, archiveId);
-      return entry == null
-          || entry.position() != record.position()
-          || copyRecord(
-              log,
-              record,
-              (position, size) -> shard.archives.setEntry(ordinal, archiveId, position, size));
-    }
-    return shard.keys.getPosition(ordinal) != record.position()
-        || copyRecord(
-            log, record, (position, size) -> shard.keys.moveEntry(ordinal, position, size));
-  }
-
   /** Returns {@code document} with {@code mapper} applied to each nonempty archive. */
   static Document mapArchives(Document document, UnaryOperator<Archive> mapper) {
     List<Leaf> leaves = new ArrayList<>(document.leaves().size());
@@ -224,25 +193,6 @@ final class DataRecords {
     return ids;
   }
 
-  private interface MoveListener {
-    void recordMove(long position, int sizeBytes);
-  }
-
-  private static boolean copyRecord(Log log, LogRecord record, MoveListener listener) {
-    if (!record.isIntact()) {
-      return false;
-    }
-    // A purge's registry record has neither content nor a chain, so its copy needs no link.
-    long previousPosition =
-        record.type() == RecordType.REGISTRY && record.previousPosition() == LogRecord.NO_POSITION
-            ? LogRecord.NO_POSITION
-            : record.position();
-    long position =
-        log.append(record.type(), previousPosition, record.getMetadata(), record.getPayload());
-    listener.recordMove(position, getSizeBytes(log, position));
-    return true;
-  }
-
   private static void appendArchive(Log log, ShardState shard, int ordinal, Archive archive) {
     long[] hashes = archive.hashes();
     if (archive.revisionCount() == 0
@@ -256,7 +206,7 @@ final class DataRecords {
     ByteBuf payload = log.beginPayload();
     writeLongs(payload, hashes);
     long position = log.append(RecordType.ARCHIVE, LogRecord.NO_POSITION, metadata, payload);
-    shard.archives.setEntry(ordinal, archive.id(), position, getSizeBytes(log, position));
+    shard.archives.setEntry(ordinal, archive.id(), position, log.getSizeBytesFrom(position));
   }
 
   private static int computeFlags(Document document) {
@@ -279,17 +229,13 @@ final class DataRecords {
     return metadata;
   }
 
-  private static int getSizeBytes(Log log, long lastRecordPosition) {
-    return (int) (log.getEndPosition() - lastRecordPosition);
-  }
-
   private static void writeSequence(ByteBuf buffer, long sequence) {
     int incarnation = Sequences.getIncarnation(sequence);
     writeVarLong(buffer, incarnation);
     writeVarLong(buffer, sequence - Sequences.getBase(incarnation));
   }
 
-  private static long readSequence(ByteBuf buffer) {
+  static long readSequence(ByteBuf buffer) {
     return Sequences.getBase(readVarInt(buffer)) + readVarLong(buffer);
   }
 }

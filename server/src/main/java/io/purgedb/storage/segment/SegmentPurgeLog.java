@@ -143,6 +143,12 @@ final class SegmentPurgeLog implements PurgeLog {
     shard.saveState();
   }
 
+  /** Forgets the damaged {@code record} with {@code sequence}. */
+  void reportLostRecord(long sequence, LogRecord record) {
+    state.purges.removeEntry(sequence);
+    store.reportLoss(shard, record);
+  }
+
   /** Removes the retained records in a damaged range of the log; returns whether there were any. */
   boolean forgetRange(long fromPosition, long toPosition) {
     LongArrayList lostSequences = new LongArrayList();
@@ -204,8 +210,7 @@ final class SegmentPurgeLog implements PurgeLog {
                 } else if (state.purges.getPosition(sequence) != record.position()) {
                   return readRange(afterSequence, throughSequence, maxCount);
                 } else {
-                  state.purges.removeEntry(sequence);
-                  store.reportLoss(shard, record);
+                  reportLostRecord(sequence, record);
                   return CompletableFuture.failedFuture(shard.createDamageFailure());
                 }
               }

@@ -240,6 +240,12 @@ final class SegmentShard implements ShardStore {
     return hasLoss;
   }
 
+  /** Forgets the key of {@code ordinal}, which needs the damaged {@code record}. */
+  void reportLostKey(int ordinal, LogRecord record) {
+    forgetKey(ordinal);
+    store.reportLoss(this, record);
+  }
+
   DatabaseException createDroppedFailure() {
     return DatabaseException.createUnavailable("The copy of shard " + getShard() + " was removed.");
   }
@@ -261,7 +267,7 @@ final class SegmentShard implements ShardStore {
       List<LogRecord> records) {
     for (LogRecord record : records) {
       if (record.type() == RecordType.GAP) {
-        return reportDamagedKey(ordinal, record);
+        return failDamagedLoad(ordinal, record);
       }
     }
     Document document = DataRecords.readDocument(records.getFirst(), key);
@@ -278,15 +284,14 @@ final class SegmentShard implements ShardStore {
                   new Archive(
                       each.id(), each.version(), each.revisionCount(), hashesById.get(each.id())));
       if (!document.hasFullHistory()) {
-        return reportDamagedKey(ordinal, records.getFirst());
+        return failDamagedLoad(ordinal, records.getFirst());
       }
     }
     return CompletableFuture.completedFuture(document);
   }
 
-  private CompletableFuture<Document> reportDamagedKey(int ordinal, LogRecord record) {
-    forgetKey(ordinal);
-    store.reportLoss(this, record);
+  private CompletableFuture<Document> failDamagedLoad(int ordinal, LogRecord record) {
+    reportLostKey(ordinal, record);
     return CompletableFuture.failedFuture(createDamageFailure());
   }
 

@@ -193,6 +193,10 @@ public final class SegmentStore implements Store {
     return isClosing;
   }
 
+  SegmentShard getShard(ShardState shardState) {
+    return Objects.requireNonNull(shards.get(shardState.shard));
+  }
+
   List<SegmentShard> getSegmentShards() {
     return shards.values().stream().sorted(Comparator.comparing(SegmentShard::getShard)).toList();
   }

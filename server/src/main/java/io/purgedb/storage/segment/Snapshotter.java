@@ -113,18 +113,12 @@ final class Snapshotter {
             file -> {
               Copy copy = new Copy(file);
               copy.writeNextBlock();
-              return copy.completion
-                  .thenCompose(_ -> publish(file, temporaryPath, startPosition))
-                  .handle(
-                      (_, failure) ->
-                          files
-                              .run(_ -> file.close())
-                              .thenCompose(
-                                  _ ->
-                                      failure == null
-                                          ? CompletableFuture.<Void>completedFuture(null)
-                                          : CompletableFuture.<Void>failedFuture(failure)))
-                  .thenCompose(result -> result);
+              CompletableFuture<Void> result =
+                  copy.completion.thenCompose(_ -> publish(file, temporaryPath, startPosition));
+              return result
+                  .exceptionally(_ -> null)
+                  .thenCompose(_ -> files.run(_ -> file.close()))
+                  .thenCompose(_ -> result);
             })
         .exceptionallyCompose(
             failure ->

@@ -73,6 +73,9 @@ public final class ChangeList {
 
   /** Adds a change whose {@code sequence} exceeds all earlier ones. */
   public void add(long sequence, int ordinal) {
+    if (!blocks.isEmpty() && blocks.getLast().entryCount == BLOCK_CAPACITY) {
+      rewriteIfSparse(blocks.size() - 1);
+    }
     int lastIndex = blocks.size() - 1;
     if (lastIndex < 0
         || blocks.get(lastIndex).entryCount == BLOCK_CAPACITY
@@ -90,8 +93,9 @@ public final class ChangeList {
     Block block = blocks.get(blockIndex);
     block.entries[block.findIndex(sequence - baseSequences.getLong(blockIndex))] |= 0xFFFFFFFFL;
     block.liveCount--;
-    if (block.liveCount * 4 < block.entryCount * 3) {
-      rewriteBlock(blockIndex);
+    // The last block waits until it is full, or each update of a hot key would rewrite it.
+    if (blockIndex < blocks.size() - 1) {
+      rewriteIfSparse(blockIndex);
     }
   }
 
@@ -112,7 +116,7 @@ public final class ChangeList {
     return true;
   }
 
-  /** Returns an upper bound of the changes after {@code afterSequence}; 0 if none was added. */
+  /** Returns an upper bound of the changes after {@code afterSequence}. */
   public long estimateCount(long afterSequence) {
     if (blocks.isEmpty()) {
       return 0;
@@ -125,8 +129,11 @@ public final class ChangeList {
   }
 
   /** Drops the removed entries of a block, and merges it with its predecessor if both fit. */
-  private void rewriteBlock(int blockIndex) {
+  private void rewriteIfSparse(int blockIndex) {
     Block block = blocks.get(blockIndex);
+    if (block.liveCount * 4 >= block.entryCount * 3) {
+      return;
+    }
     int previousIndex = Math.max(0, blockIndex - 1);
     Block previous = blocks.get(previousIndex);
     long distance = baseSequences.getLong(blockIndex) - baseSequences.getLong(previousIndex);

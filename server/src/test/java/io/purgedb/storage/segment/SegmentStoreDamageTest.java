@@ -1,0 +1,175 @@
+package io.purgedb.storage.segment;
+
+import static io.purgedb.storage.segment.StoreFixture.DIRECTORY;
+import static io.purgedb.storage.segment.StoreFixture.encode;
+import static io.purgedb.storage.segment.StoreFixture.toKey;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Document;
+import io.purgedb.runtime.FileHandle;
+import io.purgedb.storage.ShardStore;
+import io.purgedb.storage.log.FileHeader;
+import io.purgedb.testing.SimulatedFileSystem;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.Test;
+
+class SegmentStoreDamageTest {
+  private final StoreFixture fixture = StoreFixture.createWithShard(1, 4096);
+  private final long continuityId = fixture.store.getContinuityId();
+  private final long integrityId = fixture.getShard().getIntegrityId();
+
+  @Test
+  void changesContinuityIdForOldDiskOnlyOnce() {
+    SimulatedFileSystem.Snapshot oldDisk = fixture.fileSystem.createSnapshot();
+    fixture.write("a", "one");
+    fixture.sync();
+    fixture.kill();
+    fixture.fileSystem.restore(oldDisk);
+    fixture.open();
+    fixture.restart();
+    long newContinuityId = fixture.store.getContinuityId();
+    assertThat(newContinuityId).isNotEqualTo(continuityId);
+    fixture.scheduler.await(fixture.getShard().awaitSync());
+    fixture.restart();
+    assertThat(fixture.store.getContinuityId()).isEqualTo(newContinuityId);
+    assertThat(fixture.getShard().getIntegrityId()).isEqualTo(integrityId);
+  }
+
+  @Test
+  void haltsAndInvalidatesMarkerWhenSyncFails() {
+    fixture.runMaintenance();
+    List<Throwable> causes = new ArrayList<>();
+    fixture.process.setHaltHandler(causes::add);
+    fixture.write("a", "one");
+    CompletableFuture<Void> sync = fixture.store.awaitSync();
+    fixture.fileSystem.failAtOperation(2);
+    fixture.runMaintenance();
+    assertThat(causes).singleElement().isInstanceOf(IOException.class);
+    assertThat(sync).isNotDone();
+    fixture.restart();
+    assertThat(fixture.store.getContinuityId()).isNotEqualTo(continuityId);
+  }
+
+  @Test
+  void forgetsDamagedDocumentInsteadOfRevivingOlderState() {
+    List<ShardStore> damaged = new ArrayList<>();
+    fixture.store.setDamageListener(damaged::add);
+    fixture.write("a", "older");
+    fixture.write("a", "newer");
+    Document neighbor = fixture.write("b", "kept");
+    fixture.sync();
+    fixture.flipBitAt("newer".getBytes(UTF_8), 0);
+    assertThatThrownBy(() -> fixture.load("a")).isInstanceOf(DatabaseException.class);
+    assertThat(damaged).containsExactly(fixture.getShard());
+    fixture.sync();
+    fixture.restart();
+    assertThat(fixture.getShard().getIntegrityId()).isNotEqualTo(integrityId);
+    assertThat(fixture.getShard().getDigest(toKey("a"))).isEqualTo(Document.ABSENT_DIGEST);
+    assertThat(encode(fixture.load("b"))).isEqualTo(encode(neighbor));
+    assertThat(encode(fixture.write("a", "refetched"))).isEqualTo(encode(fixture.load("a")));
+  }
+
+  @Test
+  void erasesBodiesBehindDamagedLinkWithoutReportingLoss() {
+    fixture.write("a", "first-secret");
+    Document second = fixture.write("a", "second-secret");
+    fixture.write("a", "third-secret");
+    fixture.sync();
+    flipHeaderBit(second);
+    fixture.purge("a");
+    fixture.runMaintenance();
+    assertThat(fixture.fileSystem.findFilesContaining("secret")).isEmpty();
+    assertThat(fixture.getShard().getIntegrityId()).isEqualTo(integrityId);
+  }
+
+  @Test
+  void skipsDamagedHeaderInReplayAndChangesBothIds() {
+    Document lost = fixture.write("a", "secret");
+    fixture.sync();
+    Document later = fixture.write("b", "kept");
+    fixture.sync();
+    flipHeaderBit(lost);
+    fixture.restart();
+    assertThat(fixture.store.getContinuityId()).isNotEqualTo(continuityId);
+    assertThat(fixture.getShard().getIntegrityId()).isNotEqualTo(integrityId);
+    assertThat(encode(fixture.load("b"))).isEqualTo(encode(later));
+    fixture.runMaintenance();
+    assertThat(fixture.fileSystem.findFilesContaining("secret")).isEmpty();
+  }
+
+  @Test
+  void keepsWritesAfterLosingAnySegmentFile() throws IOException {
+    writeDocuments(20);
+    fixture.runMaintenance();
+    SimulatedFileSystem.Snapshot disk = fixture.fileSystem.createSnapshot();
+    List<Path> segments = fixture.listSegments();
+    for (Path lostPath : segments) {
+      fixture.kill();
+      fixture.fileSystem.restore(disk);
+      fixture.fileSystem.delete(lostPath);
+      fixture.open();
+      if (fixture.getShard() == null) {
+        assertThat(lostPath).isEqualTo(segments.getFirst());
+        fixture.store.createShard(StoreFixture.SHARD);
+      }
+      Document document = fixture.write("new", "x".repeat(40_000));
+      fixture.sync();
+      fixture.restart();
+      assertThat(encode(fixture.load("new"))).isEqualTo(encode(document));
+    }
+  }
+
+  @Test
+  void replaysLogWhenSnapshotOrManifestCopyIsDamaged() {
+    writeDocuments(20);
+    fixture.scheduler.await(fixture.store.close());
+    fixture.fileSystem.flipBit(DIRECTORY.resolve("snapshot"), 100);
+    fixture.fileSystem.flipBit(DIRECTORY.resolve("manifest"), 20);
+    fixture.restart();
+    assertThat(fixture.getShard().getStatistics().documentCount()).isEqualTo(20);
+    assertThat(fixture.store.getContinuityId()).isEqualTo(continuityId);
+  }
+
+  @Test
+  void recoversDocumentsWithoutManifest() throws IOException {
+    writeDocuments(20);
+    fixture.scheduler.await(fixture.store.compact());
+    fixture.kill();
+    fixture.fileSystem.delete(DIRECTORY.resolve("manifest"));
+    fixture.open();
+    assertThat(fixture.getShard().getStatistics().documentCount()).isEqualTo(20);
+  }
+
+  @Test
+  void refusesUnknownFormatVersion() throws IOException {
+    fixture.kill();
+    Path path = DIRECTORY.resolve("manifest");
+    ByteBuffer header = ByteBuffer.wrap(fixture.fileSystem.readAllBytes(path)).putInt(4, 2);
+    CRC32C checksum = new CRC32C();
+    checksum.update(header.array(), 0, FileHeader.SIZE_BYTES - 4);
+    try (FileHandle file = fixture.fileSystem.open(path)) {
+      file.write(header.putInt(FileHeader.SIZE_BYTES - 4, (int) checksum.getValue()), 0);
+    }
+    assertThatThrownBy(fixture::open).hasMessageContaining("format version 2");
+  }
+
+  private void flipHeaderBit(Document document) {
+    fixture.flipBitAt(ByteBuffer.allocate(Long.BYTES).putLong(document.computeDigest()).array(), 0);
+  }
+
+  private void writeDocuments(int count) {
+    for (int index = 0; index < count; index++) {
+      fixture.write("id" + index, "x".repeat(1000));
+      fixture.sync();
+    }
+  }
+}

@@ -1,0 +1,178 @@
+package io.purgedb.storage.segment;
+
+import static io.purgedb.storage.segment.StoreFixture.SHARD;
+import static io.purgedb.storage.segment.StoreFixture.encode;
+import static io.purgedb.storage.segment.StoreFixture.toKey;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Document;
+import io.purgedb.storage.PurgeLog;
+import io.purgedb.storage.PurgeRecord;
+import io.purgedb.storage.Sequences;
+import io.purgedb.storage.ShardStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class SegmentStoreTest {
+  private final StoreFixture fixture = StoreFixture.createWithShard(1, 16 << 10);
+
+  @Test
+  void refusesPutWithStalePreviousState() {
+    Document first = fixture.write("a", "one");
+    Document second = fixture.write("a", "two");
+    assertThatThrownBy(() -> fixture.getShard().put(first, second, new byte[0]))
+        .isInstanceOf(IllegalStateException.class);
+  }
+
+  @Test
+  void loadsArchivesOnlyOnRequestAndKeepsUnloadedOnes() {
+    for (int index = 0; index < StoreFixture.REVS_LIMIT + 1; index++) {
+      fixture.write("a", "text" + index);
+    }
+    Document full = fixture.load("a");
+    Document partial = fixture.scheduler.await(fixture.getShard().load(toKey("a"), false));
+    assertThat(partial.hasFullHistory()).isFalse();
+    var edit = StoreFixture.createUpdate(full, "a", StoreFixture.createContent("last"));
+    fixture.getShard().put(partial, StoreFixture.applyEdit(partial, edit), edit.id());
+    fixture.scheduler.await(fixture.store.compact());
+    fixture.restart();
+    assertThat(encode(fixture.load("a"))).isEqualTo(encode(StoreFixture.applyEdit(full, edit)));
+  }
+
+  @Test
+  void completesSyncWaitersInLogOrder() {
+    List<Integer> order = new ArrayList<>();
+    fixture.write("a", "one");
+    fixture.store.awaitSync().thenRun(() -> fixture.store.awaitSync().thenRun(() -> order.add(2)));
+    fixture.store.awaitSync().thenRun(() -> order.add(1));
+    fixture.runMaintenance();
+    assertThat(order).containsExactly(1, 2);
+  }
+
+  @Test
+  void erasesSupersededBodiesButKeepsIdWhileCheckpointNeedsIt() {
+    PurgeLog purgeLog = fixture.getShard().getPurgeLog();
+    purgeLog.registerCheckpoint("peer/1", 0);
+    fixture.write("patient-7", "first-secret");
+    fixture.write("neighbor", "kept");
+    fixture.write("patient-7", "second-secret");
+    fixture.sync();
+    assertThat(fixture.fileSystem.findFilesContaining("first-secret")).isNotEmpty();
+
+    fixture.purge("patient-7");
+    fixture.runMaintenance();
+    assertThat(fixture.fileSystem.findFilesContaining("secret")).isEmpty();
+    assertThat(fixture.fileSystem.findFilesContaining("patient-7")).isNotEmpty();
+    assertThat(purgeLog.getFloor()).isZero();
+
+    purgeLog.expireCheckpoint("peer/1");
+    fixture.runMaintenance();
+    assertThat(fixture.fileSystem.findFilesContaining("patient-7")).isEmpty();
+    assertThat(purgeLog.advanceCheckpoint("peer/1", 1)).isFalse();
+    assertThatThrownBy(() -> fixture.scheduler.await(purgeLog.read(0, 1)))
+        .isInstanceOfSatisfying(
+            DatabaseException.class, error -> assertThat(error.getStatus()).isEqualTo(410));
+    fixture.restart();
+    assertThat(fixture.load("patient-7").covers().isEmpty()).isFalse();
+    assertThat(fixture.load("neighbor").leaves()).hasSize(1);
+  }
+
+  @Test
+  void retainsAllRecordsForCheckpointBelowFloor() {
+    PurgeLog purgeLog = fixture.getShard().getPurgeLog();
+    fixture.purge("a");
+    fixture.runMaintenance();
+    purgeLog.registerCheckpoint("index/1", 0);
+    fixture.purge("b");
+    fixture.getShard().startIncarnation(3);
+    fixture.purge("c");
+    fixture.runMaintenance();
+    fixture.scheduler.await(fixture.store.compact());
+    assertThat(purgeLog.getFloor()).isEqualTo(1);
+    assertThat(fixture.scheduler.await(purgeLog.read(1, 10)))
+        .extracting(PurgeRecord::sequence)
+        .containsExactly(2L, Sequences.getBase(3) + 1);
+    assertThat(fixture.scheduler.await(purgeLog.read(1, 1))).hasSize(1);
+  }
+
+  @Test
+  void removesBytesOfDroppedShardAcrossRestart() {
+    fixture.write("a", "secret");
+    ShardStore dropped = fixture.getShard();
+    CompletableFuture<Void> removal = fixture.store.dropShard(SHARD);
+    assertThat(dropped.load(toKey("a"), false)).isCompletedExceptionally();
+    fixture.store.createShard(SHARD);
+    fixture.sync();
+    assertThat(removal).isNotDone();
+    assertThat(fixture.fileSystem.findFilesContaining("secret")).isNotEmpty();
+    fixture.restart();
+    fixture.runMaintenance();
+    assertThat(fixture.fileSystem.findFilesContaining("secret")).isEmpty();
+    assertThat(fixture.getShard().findOrdinal(toKey("a"))).isEqualTo(-1);
+    assertThat(fixture.getShard().getIntegrityId()).isNotEqualTo(dropped.getIntegrityId());
+  }
+
+  @Test
+  void keepsDiskUseWithinTwiceTheLiveBytesAndThenStopsWriting() {
+    for (int index = 0; index < 20_000; index++) {
+      fixture.write("id" + index % 2000, index + "x".repeat(1000));
+      if (index % 10 == 0) {
+        fixture.sync();
+      }
+    }
+    fixture.scheduler.runUntil(() -> !fixture.store.isCompacting());
+    fixture.runMaintenance();
+    assertThat(fixture.fileSystem.getUsedBytes())
+        .isLessThan(2 * fixture.getShard().getStatistics().liveBytes());
+    long operationCount = fixture.fileSystem.getOperationCount();
+    fixture.runMaintenance();
+    assertThat(fixture.fileSystem.getOperationCount()).isEqualTo(operationCount);
+  }
+
+  @Test
+  void keepsAtMostFortyBytesForPurgedDocument() {
+    int purgeCount = 1000;
+    for (int index = 0; index < purgeCount; index++) {
+      fixture.write("id" + index, "text");
+      fixture.purge("id" + index);
+    }
+    fixture.runMaintenance();
+    fixture.scheduler.await(fixture.store.compact());
+    assertThat(fixture.getShard().getStatistics().liveBytes())
+        .isLessThanOrEqualTo(40L * purgeCount);
+  }
+
+  @Test
+  void storesDocumentLargerThanSegment() {
+    Document document = fixture.write("large", "x".repeat(1 << 20));
+    fixture.scheduler.await(fixture.store.compact());
+    fixture.restart();
+    assertThat(encode(fixture.load("large"))).isEqualTo(encode(document));
+  }
+
+  @Test
+  void purgesAndRecoversOnFullDisk() {
+    fixture.fileSystem.setCapacityBytes(600 << 10);
+    int documentCount = 0;
+    while (fixture.store.hasSpaceForWrites()) {
+      fixture.write("id" + documentCount++, "secret" + "x".repeat(1000));
+      fixture.sync();
+    }
+    fixture.fileSystem.setCapacityBytes(fixture.fileSystem.getUsedBytes());
+    // The oldest documents stay, so compaction has to copy before it frees anything.
+    for (int index = documentCount / 2; index < documentCount; index++) {
+      fixture.scheduler.runUntil(() -> !fixture.store.isOverloaded());
+      fixture.purge("id" + index);
+      fixture.sync();
+    }
+    fixture.scheduler.runUntil(fixture.store::hasSpaceForWrites);
+    fixture.write("after", "text");
+    fixture.sync();
+    fixture.restart();
+    assertThat(fixture.getShard().getStatistics().documentCount()).isEqualTo(documentCount / 2 + 1);
+  }
+}

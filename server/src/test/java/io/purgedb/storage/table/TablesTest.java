@@ -1,0 +1,96 @@
+package io.purgedb.storage.table;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.purgedb.model.DocumentKey;
+import io.purgedb.storage.Sequences;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+
+/** Compares the tables with JDK collections, at sizes that span many chunks. */
+class TablesTest {
+  private final RandomGenerator random = new SplittableRandom(1);
+
+  @Test
+  void keyTableFindsEveryKeyAfterGrowth() {
+    KeyTable table = new KeyTable();
+    int keyCount = 50_000;
+    for (int ordinal = keyCount - 1; ordinal >= 0; ordinal--) {
+      table.setEntry(ordinal, new DocumentKey(ordinal % 7, ordinal), 1, 1, 1, 1 + ordinal, 10);
+    }
+    for (int ordinal = 0; ordinal < keyCount; ordinal++) {
+      assertThat(table.findOrdinal(new DocumentKey(ordinal % 7, ordinal))).isEqualTo(ordinal);
+      assertThat(table.findOrdinal(new DocumentKey(7, ordinal))).isEqualTo(-1);
+    }
+    assertThat(table.getStatistics(0).liveBytes()).isEqualTo(10L * keyCount);
+  }
+
+  @Test
+  void changeListScansLatestChangesInOrder() {
+    ChangeList changes = new ChangeList();
+    TreeMap<Long, Integer> expected = new TreeMap<>();
+    Map<Integer, Long> sequences = new HashMap<>();
+    long sequence = 0;
+    for (int step = 1; step <= 200_000; step++) {
+      int ordinal = random.nextInt(1 << random.nextInt(step / 10_000 % 2 == 0 ? 14 : 2));
+      sequence = step % 30_000 == 0 ? Sequences.getBase(step) + 1 : sequence + 1;
+      Long previous = sequences.put(ordinal, sequence);
+      if (previous != null) {
+        changes.remove(previous);
+        expected.remove(previous);
+      }
+      changes.add(sequence, ordinal);
+      expected.put(sequence, ordinal);
+      if (step % 997 == 0) {
+        long after =
+            sequences.getOrDefault(random.nextInt(1 << random.nextInt(14)), 1L) - random.nextInt(2);
+        List<Map.Entry<Long, Integer>> actual = new ArrayList<>();
+        changes.scan(after, (each, eachOrdinal) -> actual.add(Map.entry(each, eachOrdinal)));
+        assertThat(actual).isEqualTo(List.copyOf(expected.tailMap(after, false).entrySet()));
+        assertThat(changes.estimateCount(after)).isGreaterThanOrEqualTo(actual.size());
+      }
+    }
+  }
+
+  @Test
+  void purgeIndexAnswersRangeQueries() {
+    PurgeIndex index = new PurgeIndex();
+    TreeMap<Long, Integer> expected = new TreeMap<>();
+    for (int step = 1; step <= 20_000; step++) {
+      long sequence = drawSequence();
+      if (step % 5000 == 0) {
+        index.removeThrough(sequence);
+        expected.headMap(sequence, true).clear();
+      } else {
+        index.setEntry(sequence, step, step);
+        expected.put(sequence, step);
+      }
+      if (step % 50 == 0) {
+        long after = drawSequence() - 1;
+        Map<Long, Integer> tail = expected.tailMap(after, false);
+        assertThat(index.computeTotals(after))
+            .isEqualTo(
+                new PurgeIndex.Totals(
+                    tail.size(), tail.values().stream().mapToLong(size -> size).sum()));
+        List<Long> actual = new ArrayList<>();
+        for (long cursor = after; cursor < Long.MAX_VALUE; ) {
+          cursor = index.scan(cursor, Long.MAX_VALUE, 100, (each, _, _) -> actual.add(each));
+        }
+        assertThat(actual).isEqualTo(List.copyOf(tail.keySet()));
+        Long last = expected.floorKey(after);
+        assertThat(index.findLastSequence(after)).isEqualTo(last == null ? 0 : last);
+      }
+    }
+    assertThat(index.getSizeBytes()).isEqualTo(index.computeTotals(0).sizeBytes());
+  }
+
+  private long drawSequence() {
+    return Sequences.getBase(random.nextInt(3)) + random.nextInt(1, 2000);
+  }
+}
