@@ -34,7 +34,7 @@ import java.util.function.UnaryOperator;
  * <pre>
  * type      further metadata                                     payload
  * DOCUMENT  ordinal, key, sequence, flags, digest, archive ids   document without archive hashes
- * REGISTRY  ordinal, key, sequence, document                     none
+ * REGISTRY  ordinal, key, sequence, covers, versions             none
  * ARCHIVE   ordinal, archive id                                  revision hashes
  * PURGE     sequence, position of the key's superseded record    key, id, registry entry
  * </pre>
@@ -44,6 +44,7 @@ import java.util.function.UnaryOperator;
  */
 final class DataRecords {
   private static final long[] NO_ARCHIVE_IDS = {};
+  private static final byte[] NO_ID = {};
 
   private DataRecords() {}
 
@@ -66,7 +67,9 @@ final class DataRecords {
     writeSequence(metadata, shard.updateSequence);
     long position;
     if (document.leaves().isEmpty()) {
-      DocumentCodec.writeDocument(metadata, document);
+      DocumentCodec.writeCovers(metadata, document.covers());
+      writeVarLong(metadata, document.version());
+      writeVarLong(metadata, document.stemVersion());
       position = log.append(RecordType.REGISTRY, previousPosition, metadata, Unpooled.EMPTY_BUFFER);
     } else {
       writeLongs(metadata.writeByte(flags).writeLong(digest), archiveIds);
@@ -108,7 +111,7 @@ final class DataRecords {
     readVarInt(metadata);
     DocumentCodec.readKey(metadata);
     readSequence(metadata);
-    return DocumentCodec.readDocument(metadata, key);
+    return readRegistryEntry(metadata, key);
   }
 
   static long[] readArchiveHashes(LogRecord record) {
@@ -154,7 +157,7 @@ final class DataRecords {
       digest = metadata.readLong();
       shard.archives.retainEntries(ordinal, readLongs(metadata));
     } else {
-      Document document = DocumentCodec.readDocument(metadata, key);
+      Document document = readRegistryEntry(metadata, key);
       flags = computeFlags(document);
       digest = document.computeDigest();
       shard.archives.retainEntries(ordinal, NO_ARCHIVE_IDS);
@@ -191,6 +194,16 @@ final class DataRecords {
     }
     Arrays.sort(ids);
     return ids;
+  }
+
+  private static Document readRegistryEntry(ByteBuf metadata, DocumentKey key) {
+    return new Document(
+        key,
+        NO_ID,
+        List.of(),
+        DocumentCodec.readCovers(metadata),
+        readVarLong(metadata),
+        readVarLong(metadata));
   }
 
   private static void appendArchive(Log log, ShardState shard, int ordinal, Archive archive) {

@@ -1,0 +1,229 @@
+package io.purgedb.storage.segment;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.purgedb.model.Content;
+import io.purgedb.model.Covers;
+import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
+import io.purgedb.model.Mutation;
+import io.purgedb.model.Revision;
+import io.purgedb.model.ShardId;
+import io.purgedb.runtime.linux.EpollEventLoop;
+import io.purgedb.runtime.linux.LinuxFileSystem;
+import io.purgedb.storage.ShardStore;
+import io.purgedb.storage.StoreConfig;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * Measures one store on a real disk. Arguments: directory, document count, body bytes, and phases
+ * from {@code insert load update purge compact heap}. It exits without closing the store, as a
+ * killed process does, so the next run measures recovery.
+ */
+public final class StoreBenchmark {
+  private static final int SHARD_COUNT = 32;
+  private static final int OPERATIONS_PER_TASK = 64;
+  private static final long POLL_NANOS = 100_000_000;
+
+  private final EpollEventLoop loop = new EpollEventLoop("store", StoreBenchmark::halt);
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final List<ShardStore> shards = new ArrayList<>();
+  private final Path directory;
+  private final int documentCount;
+  private final Content content;
+  private final SegmentStore store;
+
+  private StoreBenchmark(Path directory, int documentCount, int bodyBytes) throws IOException {
+    this.directory = directory;
+    this.documentCount = documentCount;
+    this.content = StoreFixture.createContent("x".repeat(bodyBytes));
+    long startNanos = System.nanoTime();
+    store =
+        (SegmentStore)
+            SegmentStore.open(loop, new LinuxFileSystem(), directory, StoreConfig.DEFAULT);
+    System.out.printf("open: %.2f s%n", (System.nanoTime() - startNanos) / 1e9);
+    runOnLoop(
+        () -> {
+          for (int index = 0; index < SHARD_COUNT; index++) {
+            ShardId shard = new ShardId(1, index);
+            shards.add(
+                store.findShard(shard) != null ? store.findShard(shard) : store.createShard(shard));
+          }
+          return store.awaitSync();
+        });
+  }
+
+  public static void main(String[] arguments) throws IOException {
+    StoreBenchmark benchmark =
+        new StoreBenchmark(
+            Path.of(arguments[0]), Integer.parseInt(arguments[1]), Integer.parseInt(arguments[2]));
+    for (int index = 3; index < arguments.length; index++) {
+      benchmark.measurePhase(arguments[index]);
+    }
+    Runtime.getRuntime().halt(0);
+  }
+
+  private static void halt(Throwable cause) {
+    cause.printStackTrace();
+    Runtime.getRuntime().halt(1);
+  }
+
+  private void measurePhase(String phase) throws IOException {
+    if (phase.equals("heap")) {
+      System.gc();
+      long heapBytes = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+      System.out.printf("heap: %.1f B per key%n", (double) heapBytes / documentCount);
+      return;
+    }
+    int count = phase.equals("purge") ? documentCount / 4 : documentCount;
+    long startNanos = System.nanoTime();
+    long startCpuNanos = getCpuNanos();
+    runOnLoop(() -> startPhase(phase, count).thenCompose(_ -> store.awaitSync()));
+    double seconds = (System.nanoTime() - startNanos) / 1e9;
+    double cpuMicros = (getCpuNanos() - startCpuNanos) / 1e3;
+    long liveBytes =
+        runOnLoop(
+            () ->
+                CompletableFuture.completedFuture(
+                    shards.stream().mapToLong(shard -> shard.getStatistics().liveBytes()).sum()));
+    try (Stream<Path> paths = Files.list(directory)) {
+      long diskBytes = paths.mapToLong(path -> path.toFile().length()).sum();
+      System.out.printf(
+          "%s: %.1f s, %.0f per s, %.2f us of CPU each, disk %d MiB = %.2f x live%n",
+          phase,
+          seconds,
+          count / seconds,
+          cpuMicros / count,
+          diskBytes >> 20,
+          (double) diskBytes / liveBytes);
+    }
+  }
+
+  private CompletableFuture<Void> startPhase(String phase, int count) {
+    return switch (phase) {
+      case "insert" -> runOperations(count, this::update);
+      case "load" -> runOperations(count, _ -> load(random.nextInt(documentCount)));
+      case "update" ->
+          runOperations(count, _ -> update((int) Math.pow(documentCount, random.nextDouble()) - 1));
+      case "purge" ->
+          runOperations(count, index -> purge((int) (index * 1_000_003L % documentCount)))
+              .thenCompose(_ -> waitUntil(this::arePurgeLogsEmpty));
+      case "compact" -> store.compact();
+      default -> throw new IllegalArgumentException("unknown phase " + phase);
+    };
+  }
+
+  private boolean arePurgeLogsEmpty() {
+    return shards.stream()
+        .map(shard -> ((SegmentShard) shard).state)
+        .allMatch(state -> state.scrubbedSequence == state.purgeSequence);
+  }
+
+  private CompletableFuture<Document> load(int index) {
+    return getShard(index)
+        .load(new DocumentKey(index, HashCommon.murmurHash3((long) index)), false);
+  }
+
+  private CompletableFuture<?> update(int index) {
+    return load(index)
+        .thenCompose(
+            document -> {
+              Revision parent =
+                  document.getWinner() == null ? null : document.getWinner().revision();
+              Revision revision =
+                  new Revision(
+                      parent == null ? 1 : parent.generation() + 1, random.nextLong(), index);
+              List<Revision> path = parent == null ? List.of(revision) : List.of(revision, parent);
+              return mutate(
+                  index, document, new Mutation.AddLeaf(toId(index), path, 0, content, 1000));
+            });
+  }
+
+  private CompletableFuture<?> purge(int index) {
+    return load(index)
+        .thenCompose(
+            document -> {
+              Covers covers = new Covers(document.getWinner().revision().generation(), List.of());
+              return mutate(index, document, new Mutation.AddCovers(toId(index), covers));
+            });
+  }
+
+  private CompletableFuture<Void> mutate(int index, Document document, Mutation mutation) {
+    ShardStore shard = getShard(index);
+    return (mutation.needsFullHistory(document)
+            ? shard.load(document.key(), true)
+            : CompletableFuture.completedFuture(document))
+        .thenAccept(
+            previous -> {
+              // A concurrent update of the key may have finished during the second load.
+              if (previous.version() == document.version()) {
+                shard.put(previous, mutation.applyTo(previous), mutation.id());
+              }
+            });
+  }
+
+  private CompletableFuture<Void> runOperations(
+      int count, IntFunction<CompletableFuture<?>> operation) {
+    CompletableFuture<Void> completion = new CompletableFuture<>();
+    runTask(0, count, operation, completion);
+    return completion;
+  }
+
+  private void runTask(
+      int fromIndex,
+      int count,
+      IntFunction<CompletableFuture<?>> operation,
+      CompletableFuture<Void> completion) {
+    if (fromIndex == count) {
+      completion.complete(null);
+      return;
+    }
+    CompletableFuture<?>[] results =
+        new CompletableFuture<?>[Math.min(OPERATIONS_PER_TASK, count - fromIndex)];
+    Arrays.setAll(results, index -> operation.apply(fromIndex + index));
+    CompletableFuture.allOf(results)
+        .thenCompose(_ -> store.log.awaitSync(store.log.getEndPosition() - (1 << 20)))
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                halt(failure);
+              }
+              loop.execute(() -> runTask(fromIndex + results.length, count, operation, completion));
+            });
+  }
+
+  private CompletableFuture<Void> waitUntil(BooleanSupplier condition) {
+    return condition.getAsBoolean()
+        ? CompletableFuture.completedFuture(null)
+        : loop.delay(POLL_NANOS).thenCompose(_ -> waitUntil(condition));
+  }
+
+  private <T> T runOnLoop(Supplier<CompletableFuture<T>> task) {
+    return CompletableFuture.supplyAsync(task, loop).thenCompose(result -> result).join();
+  }
+
+  private ShardStore getShard(int index) {
+    return shards.get(index % SHARD_COUNT);
+  }
+
+  private static byte[] toId(int index) {
+    return ("patient-" + index).getBytes(UTF_8);
+  }
+
+  private static long getCpuNanos() {
+    return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos();
+  }
+}
