@@ -1,0 +1,80 @@
+# The metadata group on MicroRaft
+
+## Problem
+
+Databases and placement need consensus, but document traffic must never wait for it. The group has
+to use our transport, files and clock, so that it is authenticated and can be simulated. A voter
+with an empty or old disk must not vote from it, which no Raft library provides for.
+
+## Options
+
+- **MicroRaft 0.7** (chosen) takes transport, store, executor, clock and random source as
+  interfaces. It declares a Maven plugin as a compile dependency, which brought Maven 2 and an old
+  JUnit into the class path and broke test discovery; the POM excludes it.
+- **Apache Ratis** was not built. It brings its own threads, RPC and log files.
+- **All nodes as Raft learners.** MicroRaft limits the number of learners, and the leader would
+  track 600 followers. Instead the submitting node pushes the committed state, and every node polls.
+  Pushing from the submitter keeps the promise "usable through any node" across a leader change.
+- **A blocking store,** as MicroRaft expects, would stall pings and cache reads during a sync. The
+  store is asynchronous instead, and messages, answers and timers wait until it is durable.
+- **An append-only log file** was not built. With a snapshot every 64 entries the whole state is
+  small, one file format serves log and cache, and recovery transfers the same image.
+
+## Defects in MicroRaft 0.7
+
+The first three came from reading its handlers against the design. The fourth was seen there too
+and wrongly dismissed as unreachable; 1 of 500 fault seeds reached it. `RaftMessageGuard` corrects
+them at the message boundary, and uses `RaftNodeImpl`, so check it on any upgrade.
+
+| Defect | Effect | Fault seeds of 20 that fail without the correction |
+|---|---|---|
+| A success response from an earlier term updates the match index | A commit without a majority | 0 |
+| A pre-vote stays open when a leader of the same term appears | After a rolling restart, no follower campaigns when the leader fails | 11 |
+| An append that follows the snapshot index is rejected if the follower has later entries | The follower stays behind | 1 |
+| The commit index is lowered to the end of a short request | An assertion fails | 0 |
+
+Random faults find these too rarely, so each has a scripted test in `RaftMessageGuardTest`, which
+fails when its correction is removed.
+
+The leader also never lowers a follower's match index, so it cannot repair a follower that lost its
+log. Recovery therefore copies a whole image before MicroRaft starts, instead of joining as a
+non-voter and catching up.
+
+## Exactly-once commands
+
+The state machine remembers the last 1,024 outcomes. A bounded table alone would apply a very late
+retry twice, so a proposal carries a version that was committed before its first attempt, and is
+ignored if outcomes since then have been dropped. Failures are remembered too, or a delayed attempt
+could succeed after the client saw a 4xx. The read that supplies the version also refuses commands
+that would fail, so the common "create if absent" costs no log entry.
+
+## Evidence
+
+1,500 seeds of `MetadataFaultTest` pass. With one mechanism removed:
+
+| Removed | Scripted test fails | Fault seeds of 20 that fail |
+|---|---|---|
+| Waiting for all other voters | Yes | 0 |
+| The marker's sequence check | Yes | 2 |
+| Waiting for durability | Yes | 1 |
+| The check for a repeated proposal | Not run | 20 |
+
+One run of a temporary harness: all nodes in one JVM on loopback TCP and real files, on a 32-core
+machine that other builds were using, creating 100 databases with `q=128`.
+
+| Nodes | First start | Create, median | Linearizable read, median | Idle loop CPU per node, median / max |
+|---|---|---|---|---|
+| 1 | 0.6 s | 8 ms | 0.4 ms | 0.6 ms/s |
+| 3 | 0.8 s | 26 ms | 1.6 ms | 2.5 / 2.8 ms/s |
+| 60 | 1.0 s | 54 ms | 1.4 ms | 0.5 / 4.0 ms/s |
+
+On 3 nodes, a command submitted as the leader stopped took 3.8 s.
+
+## Open
+
+- Membership changes need a command that edits the nodes, a log entry type for MicroRaft's
+  `UpdateRaftGroupMembersOp` (entries have a type byte for it), a recovery that reads the voters
+  from such entries, and a way to start a promoted node. Declaring a voter lost needs the same.
+- Every change sends the whole state to every node. At 600 nodes and several megabytes, send deltas.
+- If all voters are restored to an old state of the same cluster, other nodes keep their newer
+  caches and versions are reused. A restore must assign a new cluster id.
