@@ -200,6 +200,9 @@ final class Benchmark {
         summary,
         interval.getFailureCount(),
         interval.getWrongAnswerCount());
+    if (!interval.getFailureExample().isEmpty()) {
+      output.println("  failed " + interval.getFailureExample());
+    }
     List<String> examples = allPhases.getWrongAnswerExamples();
     examples
         .subList(printedCount, examples.size())

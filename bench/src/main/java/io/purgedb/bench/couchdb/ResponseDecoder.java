@@ -40,7 +40,7 @@ final class ResponseDecoder {
   Response decodeResponse(Request request, int status, ByteBuf body) {
     // CouchDB answers 202 when fewer copies than the quorum have stored the change.
     if (status >= 500 || status == 429 || status == 408 || status == 202) {
-      return new Response.Failed("HTTP " + status);
+      return new Response.Failed("HTTP " + status, getExcerpt(body));
     }
     try {
       return switch (request) {
@@ -73,9 +73,8 @@ final class ResponseDecoder {
         }
       };
     } catch (JacksonException | IllegalArgumentException exception) {
-      String excerpt = body.toString(0, Math.min(body.writerIndex(), MAX_EXCERPT_BYTES), UTF_8);
       return new Response.Invalid(
-          exception.getMessage() + "; HTTP " + status + " " + excerpt.strip());
+          exception.getMessage() + "; HTTP " + status + " " + getExcerpt(body));
     }
   }
 
@@ -146,7 +145,7 @@ final class ResponseDecoder {
     }
     return REFUSALS.contains(error)
         ? new Response.Invalid(result.toString())
-        : new Response.Failed(error);
+        : new Response.Failed(error, result.path("reason").toString());
   }
 
   private List<DocumentRevision> decodeRows(JsonNode rows, String revisionPointer) {
@@ -182,6 +181,10 @@ final class ResponseDecoder {
     if (expected != actual) {
       throw new IllegalArgumentException("expected status " + expected);
     }
+  }
+
+  private static String getExcerpt(ByteBuf body) {
+    return body.toString(0, Math.min(body.writerIndex(), MAX_EXCERPT_BYTES), UTF_8).strip();
   }
 
   private static JsonNode parseJson(ByteBuf body) {

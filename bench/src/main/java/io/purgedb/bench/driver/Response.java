@@ -34,8 +34,13 @@ public sealed interface Response {
 
   record Rows(List<DocumentRevision> rows) implements Response {}
 
-  /** The server was unavailable. A write or purge may or may not take effect. */
-  record Failed(String reason) implements Response {}
+  /**
+   * The server was unavailable. A write or purge may or may not take effect.
+   *
+   * @param reason one of a few values, by which failures are counted
+   * @param detail the server's explanation, or an empty string
+   */
+  record Failed(String reason, String detail) implements Response {}
 
   /** An answer that the protocol does not permit for the request. */
   record Invalid(String reason) implements Response {}

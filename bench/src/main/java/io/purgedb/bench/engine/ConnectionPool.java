@@ -141,7 +141,7 @@ final class ConnectionPool {
         idleCount--;
       }
       if (operation != null) {
-        onResponse(new Response.Failed(reason));
+        onResponse(new Response.Failed(reason, ""));
       }
       hasFailed = false;
       eventLoop.schedule(this::open, FAILURE_DELAY_MILLIS, MILLISECONDS);

@@ -76,6 +76,7 @@ public final class Measurements {
   private final List<Series> seriesByEndpoint;
   private final List<String> wrongAnswerExamples = new ArrayList<>();
   private long wrongAnswerCount;
+  private String failureExample = "";
 
   public Measurements(int endpointCount) {
     for (OperationKind kind : OperationKind.values()) {
@@ -94,6 +95,9 @@ public final class Measurements {
     Series endpointSeries = getSeries(endpointIndex);
     kindSeries.countResponse(request, response);
     endpointSeries.countResponse(request, response);
+    if (response instanceof Response.Failed failed) {
+      failureExample = kind.getLabel() + ": " + failed.reason() + " " + failed.detail();
+    }
     kindSeries.latencyMicros.recordValue(latencyNanos / 1000);
     if (kind == OperationKind.READ) {
       endpointSeries.latencyMicros.recordValue(latencyNanos / 1000);
@@ -109,6 +113,9 @@ public final class Measurements {
     seriesByKind.forEach((kind, series) -> series.add(other.getSeries(kind)));
     for (int index = 0; index < seriesByEndpoint.size(); index++) {
       getSeries(index).add(other.getSeries(index));
+    }
+    if (!other.failureExample.isEmpty()) {
+      failureExample = other.failureExample;
     }
     wrongAnswerCount += other.wrongAnswerCount;
     other.wrongAnswerExamples.forEach(this::addExample);
@@ -134,6 +141,11 @@ public final class Measurements {
 
   public long getFailureCount() {
     return seriesByEndpoint.stream().mapToLong(Series::getFailureCount).sum();
+  }
+
+  /** Returns the description of one failed request, or an empty string if there was none. */
+  public String getFailureExample() {
+    return failureExample;
   }
 
   public long getWrongAnswerCount() {

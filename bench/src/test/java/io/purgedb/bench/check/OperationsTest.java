@@ -24,7 +24,7 @@ class OperationsTest implements Operation.Context {
   private static final Revision FIRST = new Revision(1, 1, 1);
   private static final Revision SECOND = new Revision(2, 2, 2);
   private static final List<DocumentRevision> FIRST_ROW = List.of(new DocumentRevision(ID, FIRST));
-  private static final Response FAILED = new Response.Failed("HTTP 503");
+  private static final Response FAILED = new Response.Failed("HTTP 503", "");
   private static final Response CONFLICT = new Response.Written(List.of(new Response.Conflict()));
   private static final Response PURGED = new Response.Purged(FIRST_ROW, List.of());
 
