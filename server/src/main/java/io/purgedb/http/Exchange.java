@@ -207,7 +207,7 @@ final class Exchange {
         admitted.body = body.decode();
       }
       result = Objects.requireNonNull(route).handler().handle(admitted);
-    } catch (RuntimeException | StackOverflowError failure) {
+    } catch (RuntimeException | VirtualMachineError failure) {
       result = CompletableFuture.failedFuture(failure);
     }
     result.whenComplete(

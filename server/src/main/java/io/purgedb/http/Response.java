@@ -19,7 +19,7 @@ public final class Response {
   final @Nullable BodySource source;
 
   /** Alternating names and values. */
-  final List<String> headers = new ArrayList<>(0);
+  final List<String> headers = new ArrayList<>(2);
 
   private Response(
       int status, String contentType, byte[] body, int bodySizeBytes, @Nullable BodySource source) {
@@ -31,7 +31,7 @@ public final class Response {
   }
 
   public static Response create(int status, String contentType, byte[] body) {
-    return new Response(status, contentType, body, body.length, null);
+    return new Response(status, checkHeaderValue(contentType), body, body.length, null);
   }
 
   /** Takes ownership of {@code writer}. */
@@ -61,13 +61,23 @@ public final class Response {
    * that error response; a later failure closes the connection without the terminating chunk.
    */
   public static Response createStream(int status, String contentType, BodySource source) {
-    return new Response(status, contentType, NO_BYTES, 0, source);
+    return new Response(status, checkHeaderValue(contentType), NO_BYTES, 0, source);
   }
 
   /** Adds a header whose {@code value} has only printable ASCII characters. */
   public Response addHeader(String name, String value) {
     headers.add(name);
-    headers.add(value);
+    headers.add(checkHeaderValue(value));
     return this;
+  }
+
+  /** Keeps a client's text from ending the header. */
+  private static String checkHeaderValue(String value) {
+    for (int index = 0; index < value.length(); index++) {
+      if (value.charAt(index) < ' ' || value.charAt(index) > '~') {
+        throw new IllegalArgumentException("unprintable character at header index " + index);
+      }
+    }
+    return value;
   }
 }

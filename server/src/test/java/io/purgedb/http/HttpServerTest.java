@@ -1,0 +1,402 @@
+package io.purgedb.http;
+
+import static io.netty.handler.codec.http.HttpMethod.GET;
+import static io.netty.handler.codec.http.HttpMethod.PUT;
+import static io.purgedb.http.TestConnection.formatHead;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.purgedb.cluster.InMemoryMetadataService;
+import io.purgedb.http.TestConnection.Reply;
+import io.purgedb.model.DatabaseException;
+import java.io.ByteArrayOutputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(120)
+final class HttpServerTest {
+  private static final int MAX_BODY_BYTES = 200_000;
+  private static final String CHUNKED = "Transfer-Encoding: chunked";
+  private static final String GZIP = "Content-Encoding: gzip";
+
+  private final BlockingQueue<CompletableFuture<Response>> pendingResponses =
+      new LinkedBlockingQueue<>();
+  private final BlockingQueue<CompletableFuture<byte[]>> pendingChunks =
+      new LinkedBlockingQueue<>();
+  private final BlockingQueue<BodySource> uploads = new LinkedBlockingQueue<>();
+  private final AtomicInteger endlessChunkCount = new AtomicInteger();
+  private final CountDownLatch sourceClosed = new CountDownLatch(1);
+  private TestServer server;
+
+  @AfterEach
+  void stopServer() throws IOException {
+    server.close();
+  }
+
+  @Test
+  void answersPipelinedRequestsInOrder() throws Exception {
+    TestConnection client = startServer(HttpLimits.DEFAULT);
+    StringBuilder requests = new StringBuilder(formatHead("GET", "/pending"));
+    for (int index = 0; index < 500; index++) {
+      requests.append(formatHead("GET", "/segments/" + index));
+    }
+    client.writeText(requests.toString());
+
+    pendingResponses.take().complete(Response.createOk(202));
+
+    assertThat(client.readReply().status()).isEqualTo(202);
+    for (int index = 0; index < 500; index++) {
+      assertThat(client.readReply().text()).isEqualTo("[\"segments\",\"" + index + "\"]\n");
+    }
+  }
+
+  @Test
+  void decodesPathSegmentsStrictly() throws Exception {
+    TestConnection client = startServer(HttpLimits.DEFAULT);
+
+    for (String target :
+        List.of(
+            "/segments/a%2Fb+%2Bé",
+            "//segments/a%2fb%20%2B%C3%A9/?x=/", "http://h/segments/a%2Fb+%2Bé")) {
+      assertThat(client.sendRequest("GET", target).text()).isEqualTo("[\"segments\",\"a/b +é\"]\n");
+    }
+    for (String segment : List.of("%FF", "%C3", "%ED%A0%80", "%", "%4", "%zz", "a?b=%FF")) {
+      assertThat(client.sendRequest("GET", "/segments/" + segment).getError())
+          .isEqualTo("400 bad_request");
+    }
+  }
+
+  @Test
+  void keepsConnectionUsableAfterRefusalsAndHead() throws Exception {
+    TestConnection client = startServer(HttpLimits.DEFAULT);
+
+    assertThat(client.sendJson("PUT", "/unknown/path", "{}").getError()).isEqualTo("404 not_found");
+    assertThat(client.sendJson("POST", "/pending", "{}").getString("reason"))
+        .isEqualTo("Only GET,HEAD allowed");
+    assertThat(client.sendRequest("HEAD", "/segments/a").headers())
+        .containsEntry("Content-Length", "17");
+    assertThat(client.sendRequest("HEAD", "/stream").status()).isEqualTo(200);
+    assertThat(client.sendJson("PUT", "/echo", "next").text()).isEqualTo("next");
+  }
+
+  @Test
+  void hidesMessageOfUnexpectedException() throws Exception {
+    Reply reply = startServer(HttpLimits.DEFAULT).sendRequest("GET", "/defect");
+
+    assertThat(reply.getError()).isEqualTo("500 internal_server_error");
+    assertThat(reply.text()).doesNotContain("content");
+  }
+
+  @Test
+  void decodesChunkedGzipBody() throws Exception {
+    TestConnection client = startServer(HttpLimits.DEFAULT);
+    String text = "患者".repeat(20_000);
+
+    client.writeText(formatHead("PUT", "/echo", "tRANSFER-eNCODING: Chunked", GZIP));
+    for (byte next : compress(text.getBytes(UTF_8))) {
+      client.writeChunk(new byte[] {next});
+    }
+    client.writeChunk(new byte[0]);
+
+    assertThat(client.readReply().text()).isEqualTo(text);
+  }
+
+  @Test
+  void refusesTruncatedGzipAndUnknownEncoding() throws Exception {
+    TestConnection client = startServer(HttpLimits.DEFAULT);
+    byte[] compressed = compress(new byte[100]);
+    byte[] truncated = Arrays.copyOf(compressed, compressed.length - 4);
+
+    assertThat(client.sendBody("PUT", "/echo", truncated, GZIP).status()).isEqualTo(400);
+    assertThat(client.sendBody("PUT", "/echo", compressed, "Content-Encoding: br").status())
+        .isEqualTo(415);
+  }
+
+  @Test
+  void limitsBodySizeInEveryEncoding() throws Exception {
+    TestConnection client = startServer(HttpLimits.DEFAULT);
+    byte[] oversized = new byte[MAX_BODY_BYTES + 1];
+
+    assertThat(client.sendJson("PUT", "/echo", "x".repeat(MAX_BODY_BYTES)).status()).isEqualTo(200);
+    assertThat(client.sendBody("PUT", "/echo", oversized, "A: b").status()).isEqualTo(413);
+    assertThat(client.sendBody("PUT", "/echo", compress(oversized), GZIP).status()).isEqualTo(413);
+    client.writeText(formatHead("PUT", "/echo", CHUNKED));
+    client.writeChunk(oversized);
+    assertThat(client.readReply().getError()).isEqualTo("413 too_large");
+  }
+
+  @Test
+  void deliversRefusalToClientThatFirstSendsWholeBody() throws Exception {
+    Reply reply =
+        startServer(HttpLimits.DEFAULT).sendBody("PUT", "/echo", new byte[16 << 20], "A: b");
+
+    assertThat(reply.status()).isEqualTo(413);
+    assertThat(reply.headers()).containsEntry("Connection", "close");
+  }
+
+  @Test
+  void sendsContinueOnlyForAcceptableRequest() throws Exception {
+    TestConnection client = startServer(HttpLimits.DEFAULT);
+
+    client.writeText(formatHead("PUT", "/echo", "Expect: 100-continue", "Content-Length: 2"));
+    assertThat(client.readHead().status()).isEqualTo(100);
+    client.writeText("ab");
+    assertThat(client.readReply().text()).isEqualTo("ab");
+
+    Reply refusal =
+        client.sendRequest("PUT", "/echo", "Expect: 100-continue", "Content-Length: 300000");
+    assertThat(refusal.status()).isEqualTo(413);
+    assertThat(client.readToEnd()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "invalid\r\n\r\n",
+        "PUT /echo HTTP/1.1\r\nContent-Length: -1\r\n\r\n",
+        "PUT /echo HTTP/1.1\r\nContent-Length: 1\r\nContent-Length: 2\r\n\r\nab",
+        "PUT /echo HTTP/1.1\r\nTransfer-Encoding: gzip\r\n\r\n",
+        "PUT /echo HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n1\r\na\r\nxyz\r\n"
+      })
+  void closesConnectionAfterInvalidFraming(String request) throws Exception {
+    TestConnection client = startServer(HttpLimits.DEFAULT);
+
+    client.writeText(request + formatHead("GET", "/segments/a"));
+
+    assertThat(client.readReply().getError()).isEqualTo("400 bad_request");
+    assertThat(client.readToEnd()).isEmpty();
+  }
+
+  @Test
+  void limitsRequestLineAndHeaders() throws Exception {
+    TestConnection client = startServer(HttpLimits.DEFAULT);
+
+    assertThat(client.sendRequest("GET", "/segments/a?" + "x".repeat(60_000)).status())
+        .isEqualTo(200);
+    assertThat(client.sendRequest("GET", "/" + "x".repeat(70_000)).status()).isEqualTo(414);
+    assertThat(server.connect().sendRequest("GET", "/", "A: " + "x".repeat(40_000)).status())
+        .isEqualTo(431);
+  }
+
+  @Test
+  void refusesRequestsAboveInFlightLimitUntilOneEnds() throws Exception {
+    TestConnection first = startServer(new HttpLimits(10, 1, 1 << 20, Duration.ofMinutes(1)));
+    TestConnection second = server.connect();
+    first.writeText(formatHead("GET", "/pending"));
+    CompletableFuture<Response> pending = pendingResponses.take();
+
+    Reply refusal = second.sendRequest("GET", "/segments/a");
+    assertThat(refusal.getError()).isEqualTo("503 service_unavailable");
+    assertThat(refusal.headers()).containsKey("Retry-After");
+
+    pending.complete(Response.createOk(200));
+    first.readReply();
+    assertThat(second.sendRequest("GET", "/segments/a").status()).isEqualTo(200);
+  }
+
+  @Test
+  void releasesBytesOfAbandonedUpload() throws Exception {
+    TestConnection first = startServer(new HttpLimits(10, 10, 1000, Duration.ofMinutes(1)));
+    TestConnection second = server.connect();
+    first.writeText(formatHead("PUT", "/echo", "Expect: 100-continue", "Content-Length: 600"));
+    first.readHead();
+
+    assertThat(second.sendJson("PUT", "/echo", "x".repeat(600)).status()).isEqualTo(503);
+
+    first.close();
+    Reply reply;
+    do {
+      reply = second.sendJson("PUT", "/echo", "x".repeat(1000));
+    } while (reply.status() == 503);
+    assertThat(reply.text()).hasSize(1000);
+  }
+
+  @Test
+  void closesConnectionsAboveLimit() throws Exception {
+    TestConnection first = startServer(new HttpLimits(1, 10, 1000, Duration.ofMinutes(1)));
+
+    assertThat(server.connect().readToEnd()).isEmpty();
+    assertThat(first.sendRequest("GET", "/segments/a").status()).isEqualTo(200);
+  }
+
+  @Test
+  void closesIdleConnectionsButNotOneThatAwaitsItsHandler() throws Exception {
+    TestConnection waiting = startServer(new HttpLimits(10, 10, 1000, Duration.ofSeconds(1)));
+    waiting.writeText(formatHead("GET", "/pending"));
+    CompletableFuture<Response> pending = pendingResponses.take();
+    TestConnection partialHead = server.connect();
+    partialHead.writeText("GET /segments/a HT");
+    TestConnection partialBody = server.connect();
+    partialBody.writeText(formatHead("PUT", "/echo", "Content-Length: 2") + "a");
+
+    assertThat(server.connect().readToEnd()).isEmpty();
+    assertThat(partialHead.readToEnd()).isEmpty();
+    assertThat(partialBody.readToEnd()).isEmpty();
+
+    pending.complete(Response.createOk(200));
+    assertThat(waiting.readReply().status()).isEqualTo(200);
+  }
+
+  @Test
+  void streamsChunksAsTheyBecomeAvailable() throws Exception {
+    TestConnection client = startServer(HttpLimits.DEFAULT);
+    client.writeText(formatHead("GET", "/stream"));
+
+    pendingChunks.take().complete("first".getBytes(UTF_8));
+    assertThat(client.readHead().status()).isEqualTo(200);
+    assertThat(client.readChunk()).asString(UTF_8).isEqualTo("first");
+    pendingChunks.take().complete(new byte[0]);
+    assertThat(client.readChunk()).isEmpty();
+
+    sourceClosed.await();
+    assertThat(client.sendRequest("GET", "/segments/a").status()).isEqualTo(200);
+  }
+
+  @Test
+  void reportsStreamFailureByStatusOrByMissingTerminator() throws Exception {
+    TestConnection client = startServer(HttpLimits.DEFAULT);
+    DatabaseException failure = DatabaseException.createUnavailable("no quorum");
+
+    client.writeText(formatHead("GET", "/stream"));
+    pendingChunks.take().completeExceptionally(failure);
+    assertThat(client.readReply().status()).isEqualTo(503);
+
+    client.writeText(formatHead("GET", "/stream"));
+    pendingChunks.take().complete(new byte[1]);
+    pendingChunks.take().completeExceptionally(failure);
+    assertThatThrownBy(client::readReply).isInstanceOf(EOFException.class);
+  }
+
+  @Test
+  void endsStreamForHttp10ClientByClosing() throws Exception {
+    TestConnection client = startServer(HttpLimits.DEFAULT);
+    client.writeText("GET /stream HTTP/1.0\r\nConnection: keep-alive\r\n\r\n");
+
+    pendingChunks.take().complete("text".getBytes(UTF_8));
+    pendingChunks.take().complete(new byte[0]);
+
+    assertThat(client.readHead().headers()).doesNotContainKey("Transfer-Encoding");
+    assertThat(client.readToEnd()).isEqualTo("text");
+  }
+
+  @Test
+  void closesSourceWhenClientDisconnectsDuringRead() throws Exception {
+    TestConnection client = startServer(HttpLimits.DEFAULT);
+    client.writeText(formatHead("GET", "/stream"));
+    CompletableFuture<byte[]> read = pendingChunks.take();
+
+    client.close();
+
+    sourceClosed.await();
+    assertThat(read).isNotDone();
+  }
+
+  @Test
+  void stopsReadingSourceWhileClientDoesNotRead() throws Exception {
+    TestConnection client = startServer(new HttpLimits(10, 10, 1000, Duration.ofSeconds(1)));
+
+    client.writeText(formatHead("GET", "/endless"));
+
+    // The idle timeout ends the stream. The socket buffers hold far less than 64 MiB.
+    sourceClosed.await();
+    assertThat(endlessChunkCount.get()).isBetween(1, 1024);
+  }
+
+  @Test
+  void passesStreamedBodyToHandlerAsItArrives() throws Exception {
+    TestConnection client = startServer(HttpLimits.DEFAULT);
+    client.writeText(formatHead("PUT", "/upload", CHUNKED));
+    BodySource upload = uploads.take();
+
+    client.writeChunk(new byte[] {7});
+    assertThat(upload.readChunk().join()).containsExactly(7);
+    client.writeChunk(new byte[0]);
+    assertThat(upload.readChunk().join()).isEmpty();
+    pendingResponses.take().complete(Response.createOk(201));
+    assertThat(client.readReply().status()).isEqualTo(201);
+
+    client.writeText(formatHead("PUT", "/upload", "Content-Length: 5"));
+    CompletableFuture<byte[]> read = uploads.take().readChunk();
+    client.close();
+    assertThatThrownBy(read::join).hasMessageContaining("incomplete");
+  }
+
+  private TestConnection startServer(HttpLimits limits) throws IOException {
+    RouteTable routes = new RouteTable();
+    Handler echo =
+        request -> completedFuture(Response.create(200, "text/plain", request.getBody()));
+    Handler upload =
+        request -> {
+          uploads.add(request.getBodySource());
+          return addPendingFuture(pendingResponses);
+        };
+    routes.add(new Route(PUT, "/echo", Access.PUBLIC, MAX_BODY_BYTES, false, echo));
+    routes.add(new Route(PUT, "/upload", Access.USER, MAX_BODY_BYTES, true, upload));
+    routes.add(GET, "/pending", Access.USER, _ -> addPendingFuture(pendingResponses));
+    routes.add(
+        GET, "/defect", Access.USER, _ -> failedFuture(new IllegalStateException("content")));
+    routes.add(
+        GET,
+        "/segments/{value}",
+        Access.USER,
+        request -> completedFuture(Response.serializeJson(200, request.getSegments())));
+    routes.add(
+        GET, "/stream", Access.PUBLIC, _ -> createStream(() -> addPendingFuture(pendingChunks)));
+    routes.add(GET, "/endless", Access.USER, _ -> createStream(this::readEndlessChunk));
+    server = new TestServer(routes, new InMemoryMetadataService(1), limits);
+    return server.connect();
+  }
+
+  private CompletableFuture<byte[]> readEndlessChunk() {
+    endlessChunkCount.incrementAndGet();
+    return completedFuture(new byte[64 << 10]);
+  }
+
+  private CompletableFuture<Response> createStream(BodySource chunks) {
+    BodySource source =
+        new BodySource() {
+          @Override
+          public CompletableFuture<byte[]> readChunk() {
+            return chunks.readChunk();
+          }
+
+          @Override
+          public void close() {
+            sourceClosed.countDown();
+          }
+        };
+    return completedFuture(Response.createStream(200, "text/plain", source));
+  }
+
+  private static <T> CompletableFuture<T> addPendingFuture(
+      BlockingQueue<CompletableFuture<T>> queue) {
+    CompletableFuture<T> future = new CompletableFuture<>();
+    queue.add(future);
+    return future;
+  }
+
+  private static byte[] compress(byte[] bytes) throws IOException {
+    ByteArrayOutputStream compressed = new ByteArrayOutputStream();
+    try (GZIPOutputStream output = new GZIPOutputStream(compressed)) {
+      output.write(bytes);
+    }
+    return compressed.toByteArray();
+  }
+}
