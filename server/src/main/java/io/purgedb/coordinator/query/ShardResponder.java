@@ -10,6 +10,7 @@ import io.purgedb.storage.ShardStore;
 import io.purgedb.storage.Store;
 import io.purgedb.transport.Rpc;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -70,15 +71,22 @@ final class ShardResponder {
       return decline();
     }
     Evaluation evaluation = new Evaluation(database, rpc.getLocalNodeId(), copies);
+    long[] integrityIds = getIntegrityIds(copies);
     return evaluator
         .evaluate(evaluation, request.parameters())
         .thenCompose(
             result ->
                 evaluation.getAnsweredShards().isEmpty()
+                        || !Arrays.equals(integrityIds, getIntegrityIds(copies))
                     ? decline()
                     : store
                         .awaitSync()
                         .thenApply(_ -> new Response<>(evaluation.getAnsweredShards(), result)));
+  }
+
+  /** A copy that finds a damaged record forgets its key, so a concurrent result may lack a row. */
+  private static long[] getIntegrityIds(List<ShardStore> copies) {
+    return copies.stream().mapToLong(ShardStore::getIntegrityId).toArray();
   }
 
   private static <R> CompletableFuture<Response<R>> decline() {
