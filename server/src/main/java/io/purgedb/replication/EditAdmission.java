@@ -31,6 +31,7 @@ final class EditAdmission {
   private final long startNanos;
   private final CompletableFuture<EditProtocol.Response> response = new CompletableFuture<>();
   private boolean mayBeStored;
+  private boolean mayHaveStoredWatermark;
 
   /** The latest proposed verdict whose mutation a copy may have stored. */
   private Verdict.@Nullable Admitted unresolved;
@@ -97,6 +98,9 @@ final class EditAdmission {
         if (isStoredSomewhere) {
           mayBeStored = true;
           unresolved = admitted;
+          mayHaveStoredWatermark |=
+              admitted.mutation() instanceof Mutation.AddCovers addCovers
+                  && addCovers.covers().watermark() != 0;
         }
         if (Refusals.isDiskFull(cause)) {
           fail(cause);
@@ -181,7 +185,11 @@ final class EditAdmission {
   }
 
   private void succeed(EditResult result) {
-    response.complete(new EditProtocol.Saved(result));
+    if (mayHaveStoredWatermark && !result.remaining().isEmpty()) {
+      fail(Refusals.createUnresolvedPurge());
+    } else {
+      response.complete(new EditProtocol.Saved(result));
+    }
   }
 
   /** A 4xx status or a definite refusal promises that nothing was stored. */

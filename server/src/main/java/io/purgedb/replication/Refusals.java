@@ -37,4 +37,13 @@ public final class Refusals {
   public static boolean isDefinite(DatabaseException error) {
     return isDiskFull(error) || error.getError().equals(COPY_UNAVAILABLE);
   }
+
+  /**
+   * Refuses to promise that leaves remain after a purge. An earlier attempt may have found only the
+   * named leaves and left a watermark on one copy, which would remove other leaves when it spreads.
+   */
+  public static DatabaseException createUnresolvedPurge() {
+    return DatabaseException.createUnavailable(
+        "The purge overlapped a failure and other edits, so its outcome is unknown.");
+  }
 }
