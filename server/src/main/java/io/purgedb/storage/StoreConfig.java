@@ -10,7 +10,8 @@ import java.util.concurrent.TimeUnit;
  * @param commitIntervalNanos the least time between the starts of two commits under load
  * @param maintenancePeriodNanos the period of erasure, purge log truncation and the checks that
  *     start compaction and snapshots
- * @param snapshotIntervalBytes the least growth of the log between two snapshots
+ * @param snapshotIntervalBytes the least growth of the log between two snapshots, counting 512
+ *     extra bytes for each record
  * @param minFreeBytes below this free disk space, {@link Store#hasSpaceForWrites} is false
  * @param maxUnsyncedBytes above this backlog, {@link Store#isOverloaded} is true
  * @param compactionBytesPerSecond the scan rate of compaction, unless it falls behind

@@ -61,6 +61,7 @@ public final class Log {
   private ByteBuf payloadBuffer = createBuffer();
   private Batch openBatch = new Batch();
   private Batch closedBatch = new Batch();
+  private long appendedRecordCount;
   private long syncedPosition;
   private long sealedPosition;
   private long nextCommitNanos;
@@ -114,6 +115,11 @@ public final class Log {
     return (int) (getEndPosition() - position);
   }
 
+  /** Returns the number of records that were appended since the log was opened. */
+  public long getAppendedRecordCount() {
+    return appendedRecordCount;
+  }
+
   public long getSyncedPosition() {
     return syncedPosition;
   }
@@ -145,6 +151,7 @@ public final class Log {
     RecordFormat.writeRecord(
         buffer, files.getSalt(), position, type, previousPosition, metadata, payload);
     openBatch.recordCount++;
+    appendedRecordCount++;
     scheduleCommit();
     return position;
   }

@@ -24,9 +24,14 @@ import java.util.concurrent.TimeUnit;
  * go first, a record outlives every record that it supersedes.
  */
 final class Compactor {
-  private static final int STEP_BYTES = 128 << 10;
+  private static final int THROTTLED_STEP_BYTES = 128 << 10;
+  private static final int UNTHROTTLED_STEP_BYTES = 2 << 20;
+
+  /** Bounds the time for which a step occupies the event loop. */
+  private static final int MAX_STEP_RECORD_COUNT = 2048;
+
+  private static final int WINDOW_BYTES = 256 << 10;
   private static final int STEP_OVERREAD_BYTES = 8 << 10;
-  private static final int MAX_UNSYNCED_BYTES = 1 << 20;
 
   /** Ratios of the log's size to its live bytes. */
   private static final double START_RATIO = 1.6;
@@ -40,6 +45,7 @@ final class Compactor {
   private final StoreConfig config;
   private final TreeMap<Long, List<CompletableFuture<Void>>> wipeWaiters = new TreeMap<>();
   private long wipedPosition;
+  private long previousStepEndPosition;
   private boolean isRunning;
   private boolean isThrottled;
 
@@ -114,7 +120,10 @@ final class Compactor {
       return;
     }
     long limitPosition = log.getSyncedPosition();
-    long stepEndPosition = Math.min(roundEndPosition, position + STEP_BYTES);
+    long stepEndPosition =
+        Math.min(
+            roundEndPosition,
+            position + (isThrottled ? THROTTLED_STEP_BYTES : UNTHROTTLED_STEP_BYTES));
     log.haltOnFailure(
         files
             .call(view -> readRecords(view, position, stepEndPosition, limitPosition))
@@ -131,10 +140,12 @@ final class Compactor {
       SegmentView view, long fromPosition, long toPosition, long limitPosition) throws IOException {
     LogScanner scanner =
         new LogScanner(
-            view, limitPosition, (int) (toPosition - fromPosition) + STEP_OVERREAD_BYTES);
+            view,
+            limitPosition,
+            (int) Math.min(WINDOW_BYTES, toPosition - fromPosition + STEP_OVERREAD_BYTES));
     List<LogRecord> records = new ArrayList<>();
     for (long position = fromPosition;
-        position < toPosition;
+        position < toPosition && records.size() < MAX_STEP_RECORD_COUNT;
         position = records.getLast().endPosition()) {
       records.add(scanner.readRecord(position));
     }
@@ -212,8 +223,10 @@ final class Compactor {
         record.getPayload());
   }
 
+  /** Keeps at most two steps unsynced, and a throttled round at its scan rate. */
   private CompletableFuture<Void> awaitBudget(long scannedBytes) {
-    CompletableFuture<Void> sync = log.awaitSync(log.getEndPosition() - MAX_UNSYNCED_BYTES);
+    CompletableFuture<Void> sync = log.awaitSync(previousStepEndPosition);
+    previousStepEndPosition = log.getEndPosition();
     if (!isThrottled) {
       return sync;
     }

@@ -25,6 +25,7 @@ final class Recovery {
   long snapshotPosition;
 
   long endPosition;
+  long recordCount;
 
   private Recovery() {}
 
@@ -73,6 +74,7 @@ final class Recovery {
   }
 
   private void replayRecord(LogRecord record) {
+    recordCount++;
     switch (record.type()) {
       case COMMIT -> {}
       case GAP -> gaps.add(record);

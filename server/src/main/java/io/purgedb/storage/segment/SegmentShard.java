@@ -38,6 +38,7 @@ final class SegmentShard implements ShardStore {
     this.state = state;
     this.log = store.log;
     this.keys = state.keys;
+    keys.buildHashTable();
     this.changes = ChangeList.build(keys);
     this.purgeLog = new SegmentPurgeLog(store, this, state);
   }

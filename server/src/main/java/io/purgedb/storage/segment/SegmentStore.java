@@ -56,8 +56,7 @@ public final class SegmentStore implements Store {
     this.state = recovery.state;
     this.stateRecords = new StateRecords(log, state);
     this.compactor = new Compactor(this, config);
-    this.snapshotter =
-        new Snapshotter(this, fileSystem, directory, config, recovery.snapshotPosition);
+    this.snapshotter = new Snapshotter(this, fileSystem, directory, config, recovery);
     this.eraser = new Eraser(this);
   }
 

@@ -24,9 +24,13 @@ import org.jspecify.annotations.Nullable;
 final class Snapshotter {
   private static final int ENTRIES_PER_BLOCK = 4096;
   private static final int BLOCKS_PER_SYNC = 32;
+  private static final int SEAL_RECORD_COUNT = 2;
 
-  /** A snapshot is due when the log has grown by this much for each key: 4 times its entry. */
-  private static final int LOG_BYTES_PER_KEY = 192;
+  /** Replay spends as much time on a record as on this many payload bytes. */
+  private static final int REPLAY_COST_PER_RECORD = 512;
+
+  /** A snapshot is due when the replay cost, in bytes, reaches this for each key. */
+  private static final int MAX_REPLAY_COST_PER_KEY = 256;
 
   private final SegmentStore store;
   private final Log log;
@@ -38,7 +42,10 @@ final class Snapshotter {
   /** The start position of the file on disk, or 0 if there is none. */
   private long savedPosition;
 
+  /** The log's end position and appended record count when the last snapshot was started. */
   private long attemptedPosition;
+
+  private long attemptedRecordCount;
   private CompletableFuture<Void> lastOperation = CompletableFuture.completedFuture(null);
 
   Snapshotter(
@@ -46,15 +53,16 @@ final class Snapshotter {
       FileSystem fileSystem,
       Path directory,
       StoreConfig config,
-      long savedPosition) {
+      Recovery recovery) {
     this.store = store;
     this.log = store.log;
     this.files = log.getFiles();
     this.fileSystem = fileSystem;
     this.directory = directory;
     this.config = config;
-    this.savedPosition = savedPosition;
-    this.attemptedPosition = savedPosition;
+    this.savedPosition = recovery.snapshotPosition;
+    this.attemptedPosition = Math.max(savedPosition, files.getStartPosition());
+    this.attemptedRecordCount = -recovery.recordCount;
   }
 
   void startIfDue() {
@@ -63,7 +71,7 @@ final class Snapshotter {
       keyCount += shard.keys.getOrdinalCount();
     }
     if (lastOperation.isDone()) {
-      saveAfter(Math.max(config.snapshotIntervalBytes(), keyCount * LOG_BYTES_PER_KEY));
+      saveAfter(Math.max(config.snapshotIntervalBytes(), keyCount * MAX_REPLAY_COST_PER_KEY));
     }
   }
 
@@ -94,13 +102,27 @@ final class Snapshotter {
         });
   }
 
-  private CompletableFuture<Void> saveAfter(long minReplayBytes) {
-    long replayBytes = log.getEndPosition() - Math.max(attemptedPosition, files.getStartPosition());
-    if (replayBytes - store.stateRecords.getFullCopySizeBytes() >= minReplayBytes
-        && files.hasFreeSpace()) {
-      attemptedPosition = log.getEndPosition();
+  /** Returns whether the log holds more than the commits that sealed the last snapshot. */
+  private boolean hasChanges() {
+    return log.getAppendedRecordCount() - attemptedRecordCount > SEAL_RECORD_COUNT;
+  }
+
+  /** Estimates the work of the next start, in bytes of payload. */
+  private long estimateReplayCost() {
+    long growthBytes = log.getEndPosition() - attemptedPosition;
+    long retainedBytes = Math.min(growthBytes, log.getEndPosition() - files.getStartPosition());
+    double recordsPerByte =
+        (double) (log.getAppendedRecordCount() - attemptedRecordCount) / Math.max(1, growthBytes);
+    return (long) (retainedBytes * (1 + recordsPerByte * REPLAY_COST_PER_RECORD));
+  }
+
+  private CompletableFuture<Void> saveAfter(long minReplayCost) {
+    if (hasChanges() && estimateReplayCost() >= minReplayCost && files.hasFreeSpace()) {
+      long startPosition = log.getEndPosition();
       store.stateRecords.appendAll();
-      lastOperation = log.haltOnFailure(save(attemptedPosition));
+      attemptedPosition = log.getEndPosition();
+      attemptedRecordCount = log.getAppendedRecordCount();
+      lastOperation = log.haltOnFailure(save(startPosition));
     }
     return lastOperation;
   }

@@ -8,6 +8,8 @@ import java.util.Arrays;
 /**
  * The current record of each key: 48 bytes by ordinal, and a hash table of ordinals. The hash table
  * consists of 256 partitions that grow separately, which keeps each resize short.
+ *
+ * <p>Recovery addresses entries by ordinal only, and then calls {@link #buildHashTable}.
  */
 public final class KeyTable {
   private static final int CHUNK_BITS = 8;
@@ -22,21 +24,37 @@ public final class KeyTable {
   private static final int SIZE_AND_FLAGS = 5;
   private static final int FIELD_COUNT = 6;
 
-  private static final int[] EMPTY_PARTITION = new int[1];
+  private static final float MAX_LOAD_FACTOR = 0.7f;
 
   /** Linear probing; a slot holds an ordinal plus 1, or 0. */
   private final int[][] partitions = new int[1 << PARTITION_BITS][];
 
   private final int[] partitionCounts = new int[1 << PARTITION_BITS];
   private long[][] chunks = {};
+  private boolean hasHashTable;
   private int ordinalCount;
   private long documentCount;
   private long deletedCount;
   private long registryCount;
   private long sizeBytes;
 
-  public KeyTable() {
-    Arrays.fill(partitions, EMPTY_PARTITION);
+  /**
+   * Enables {@link #findOrdinal}. One pass over presized partitions is faster than growing them.
+   */
+  public void buildHashTable() {
+    for (int ordinal = 0; ordinal < ordinalCount; ordinal++) {
+      partitionCounts[getPartitionIndex(computeHash(ordinal))]++;
+    }
+    Arrays.setAll(
+        partitions,
+        index -> new int[HashCommon.arraySize(partitionCounts[index], MAX_LOAD_FACTOR)]);
+    for (int ordinal = 0; ordinal < ordinalCount; ordinal++) {
+      if (getPosition(ordinal) != 0) {
+        long hash = computeHash(ordinal);
+        fillSlot(partitions[getPartitionIndex(hash)], hash, ordinal);
+      }
+    }
+    hasHashTable = true;
   }
 
   /** Returns the next unused ordinal. Damage can leave lower ones unused; their position is 0. */
@@ -48,7 +66,15 @@ public final class KeyTable {
   public int findOrdinal(DocumentKey key) {
     long hash = computeHash(key.high(), key.low());
     int[] slots = partitions[getPartitionIndex(hash)];
-    return slots[findSlot(slots, hash, key.high(), key.low())] - 1;
+    int mask = slots.length - 1;
+    for (int slot = (int) hash & mask; ; slot = (slot + 1) & mask) {
+      int ordinal = slots[slot] - 1;
+      if (ordinal < 0
+          || (getField(ordinal, KEY_LOW) == key.low()
+              && getField(ordinal, KEY_HIGH) == key.high())) {
+        return ordinal;
+      }
+    }
   }
 
   public DocumentKey getKey(int ordinal) {
@@ -98,7 +124,9 @@ public final class KeyTable {
     if (chunk[offset + POSITION] == 0) {
       chunk[offset + KEY_HIGH] = key.high();
       chunk[offset + KEY_LOW] = key.low();
-      insertOrdinal(ordinal, key);
+      if (hasHashTable) {
+        insertOrdinal(ordinal);
+      }
     }
     countFlags(getFlags(ordinal), -1);
     countFlags(flags, 1);
@@ -148,42 +176,32 @@ public final class KeyTable {
     }
   }
 
-  private void insertOrdinal(int ordinal, DocumentKey key) {
-    long hash = computeHash(key.high(), key.low());
+  private void insertOrdinal(int ordinal) {
+    long hash = computeHash(ordinal);
     int partitionIndex = getPartitionIndex(hash);
-    if (++partitionCounts[partitionIndex] * 10L > partitions[partitionIndex].length * 7L) {
-      partitions[partitionIndex] = growPartition(partitions[partitionIndex]);
-    }
-    int[] slots = partitions[partitionIndex];
-    slots[findSlot(slots, hash, key.high(), key.low())] = ordinal + 1;
-  }
-
-  private int[] growPartition(int[] oldSlots) {
-    int[] slots = new int[Math.max(4, oldSlots.length * 2)];
-    int mask = slots.length - 1;
-    for (int value : oldSlots) {
-      if (value != 0) {
-        int slot =
-            (int) computeHash(getField(value - 1, KEY_HIGH), getField(value - 1, KEY_LOW)) & mask;
-        while (slots[slot] != 0) {
-          slot = (slot + 1) & mask;
+    int[] oldSlots = partitions[partitionIndex];
+    if (++partitionCounts[partitionIndex] > oldSlots.length * MAX_LOAD_FACTOR) {
+      partitions[partitionIndex] = new int[oldSlots.length * 2];
+      for (int value : oldSlots) {
+        if (value != 0) {
+          fillSlot(partitions[partitionIndex], computeHash(value - 1), value - 1);
         }
-        slots[slot] = value;
       }
     }
-    return slots;
+    fillSlot(partitions[partitionIndex], hash, ordinal);
   }
 
-  /** Returns the slot that holds the key, or else the empty slot where it belongs. */
-  private int findSlot(int[] slots, long hash, long keyHigh, long keyLow) {
+  private static void fillSlot(int[] slots, long hash, int ordinal) {
     int mask = slots.length - 1;
-    for (int slot = (int) hash & mask; ; slot = (slot + 1) & mask) {
-      int ordinal = slots[slot] - 1;
-      if (ordinal < 0
-          || (getField(ordinal, KEY_LOW) == keyLow && getField(ordinal, KEY_HIGH) == keyHigh)) {
-        return slot;
-      }
+    int slot = (int) hash & mask;
+    while (slots[slot] != 0) {
+      slot = (slot + 1) & mask;
     }
+    slots[slot] = ordinal + 1;
+  }
+
+  private long computeHash(int ordinal) {
+    return computeHash(getField(ordinal, KEY_HIGH), getField(ordinal, KEY_LOW));
   }
 
   private static long computeHash(long keyHigh, long keyLow) {

@@ -142,19 +142,19 @@ class SegmentStoreCrashTest {
       if (workload.random.nextBoolean()) {
         fixture.scheduler.await(fixture.store.compact());
       }
-      checkAfterDamage(
-          fixture, workload.getModel(), fixture.store.getContinuityId() == continuityId);
+      if (fixture.store.getContinuityId() == continuityId) {
+        checkLatestOrLost(fixture, workload.getModel());
+      } else {
+        checkOnceWritten(fixture, workload);
+      }
     }
     purgeEverything(fixture);
-    fixture.scheduler.await(fixture.store.compact());
+    fixture.scheduler.runUntil(() -> !fixture.store.isCompacting());
     assertThat(fixture.fileSystem.findFilesContaining("text-")).isEmpty();
   }
 
   /** With an unchanged continuity id, a key has its latest state, or is reported as lost. */
-  private void checkAfterDamage(StoreFixture fixture, StoreModel model, boolean isContinuous) {
-    if (!isContinuous) {
-      return;
-    }
+  private void checkLatestOrLost(StoreFixture fixture, StoreModel model) {
     model.shards.forEach(
         (shardId, shard) -> {
           ShardStore copy = fixture.store.findShard(shardId);
@@ -173,11 +173,27 @@ class SegmentStoreCrashTest {
     fixture.sync();
   }
 
+  /** After a loss of unknown records, a key may have an older state, but never an invented one. */
+  private static void checkOnceWritten(StoreFixture fixture, StoreWorkload workload) {
+    for (ShardStore copy : fixture.store.getShards()) {
+      for (int ordinal : listOrdinals(copy)) {
+        Document document = loadAfterDamage(fixture, copy, ordinal);
+        if (document.computeDigest() != Document.ABSENT_DIGEST) {
+          assertThat(workload.writtenStates.contains(StoreFixture.encode(document))).isTrue();
+        }
+      }
+    }
+  }
+
+  private static List<Integer> listOrdinals(ShardStore copy) {
+    List<Integer> ordinals = new ArrayList<>();
+    copy.scanChanges(0, (_, each) -> ordinals.add(each));
+    return ordinals;
+  }
+
   private static void purgeEverything(StoreFixture fixture) {
     for (ShardStore copy : fixture.store.getShards()) {
-      List<Integer> ordinals = new ArrayList<>();
-      copy.scanChanges(0, (_, ordinal) -> ordinals.add(ordinal));
-      for (int ordinal : ordinals) {
+      for (int ordinal : listOrdinals(copy)) {
         Document document = loadAfterDamage(fixture, copy, ordinal);
         copy.put(
             document,

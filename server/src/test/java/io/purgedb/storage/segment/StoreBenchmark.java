@@ -31,11 +31,14 @@ import java.util.stream.Stream;
 /**
  * Measures one store on a real disk. Arguments: directory, document count, body bytes, and phases
  * from {@code insert load update purge compact heap}. It exits without closing the store, as a
- * killed process does, so the next run measures recovery.
+ * killed process does, so the next run measures recovery. {@code -Drate} bounds the operations per
+ * second.
  */
 public final class StoreBenchmark {
   private static final int SHARD_COUNT = 32;
   private static final int OPERATIONS_PER_TASK = 64;
+  private static final long TASK_INTERVAL_NANOS =
+      OPERATIONS_PER_TASK * 1_000_000_000L / Long.getLong("rate", Long.MAX_VALUE);
   private static final long POLL_NANOS = 100_000_000;
 
   private final EpollEventLoop loop = new EpollEventLoop("store", StoreBenchmark::halt);
@@ -201,7 +204,9 @@ public final class StoreBenchmark {
               if (failure != null) {
                 halt(failure);
               }
-              loop.execute(() -> runTask(fromIndex + results.length, count, operation, completion));
+              loop.schedule(
+                  TASK_INTERVAL_NANOS,
+                  () -> runTask(fromIndex + results.length, count, operation, completion));
             });
   }
 

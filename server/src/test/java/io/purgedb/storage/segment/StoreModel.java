@@ -1,6 +1,7 @@
 package io.purgedb.storage.segment;
 
 import static io.purgedb.storage.segment.StoreFixture.encode;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,15 +11,21 @@ import io.purgedb.storage.PurgeCheckpoint;
 import io.purgedb.storage.PurgeLog;
 import io.purgedb.storage.PurgeRecord;
 import io.purgedb.storage.ShardStore;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 
 /** The expected content of a store after some prefix of a workload. */
 final class StoreModel {
   static final String CONSUMER = "peer/1";
+
+  private static final Pattern TEXT = Pattern.compile("text-[0-9]+;");
 
   /** {@code texts} are the bodies that were written since the last purge. */
   record Entry(Document document, int ordinal, long sequence, List<String> texts) {}
@@ -52,15 +59,18 @@ final class StoreModel {
 
   /** Checks that the eraser's checkpoints claim nothing that the files contradict. */
   void checkErasure(StoreFixture fixture) {
+    Set<String> storedTexts = new HashSet<>();
+    for (Path path : fixture.fileSystem.listAllFiles()) {
+      String content = new String(fixture.fileSystem.readAllBytes(path), ISO_8859_1);
+      TEXT.matcher(content).results().forEach(match -> storedTexts.add(match.group()));
+    }
     shards.forEach(
         (shardId, shard) -> {
           PurgeLog purgeLog = fixture.store.findShard(shardId).getPurgeLog();
           long erasedSequence = purgeLog.findCheckpoint(PurgeCheckpoint.ERASER).sequence();
           for (Purge purge : shard.purges) {
             if (purge.sequence <= erasedSequence) {
-              purge.erasedTexts.forEach(
-                  text ->
-                      assertThat(fixture.fileSystem.findFilesContaining(text)).as(text).isEmpty());
+              assertThat(purge.erasedTexts).noneMatch(storedTexts::contains);
             }
           }
         });

@@ -14,7 +14,9 @@ import io.purgedb.model.ShardId;
 import io.purgedb.storage.ShardStore;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 
@@ -26,6 +28,7 @@ final class StoreWorkload {
   private static final String VERSION = "version";
 
   final RandomGenerator random;
+  final Set<String> writtenStates = new HashSet<>();
   private final StoreFixture fixture;
   private final int keyCount;
   private final List<StoreModel> versions = new ArrayList<>(List.of(new StoreModel()));
@@ -110,6 +113,7 @@ final class StoreWorkload {
     }
     StoreModel.Shard shard = beginVersion().shards.get(copy.getShard());
     copy.put(previous, next, id.getBytes(UTF_8));
+    writtenStates.add(StoreFixture.encode(next));
     List<String> texts = new ArrayList<>(entry == null ? List.of() : entry.texts());
     texts.add(text);
     if (!next.covers().equals(previous.covers())) {

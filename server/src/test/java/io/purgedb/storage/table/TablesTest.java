@@ -21,8 +21,11 @@ class TablesTest {
   void keyTableFindsEveryKeyAfterGrowth() {
     KeyTable table = new KeyTable();
     int keyCount = 50_000;
-    for (int ordinal = keyCount - 1; ordinal >= 0; ordinal--) {
+    for (int ordinal = 0; ordinal < keyCount; ordinal++) {
       table.setEntry(ordinal, new DocumentKey(ordinal % 7, ordinal), 1, 1, 1, 1 + ordinal, 10);
+      if (ordinal == 1000) {
+        table.buildHashTable();
+      }
     }
     for (int ordinal = 0; ordinal < keyCount; ordinal++) {
       assertThat(table.findOrdinal(new DocumentKey(ordinal % 7, ordinal))).isEqualTo(ordinal);
