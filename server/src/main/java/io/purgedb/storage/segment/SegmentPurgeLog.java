@@ -32,6 +32,9 @@ final class SegmentPurgeLog implements PurgeLog {
     PurgeCheckpoint eraser = state.checkpoints.get(PurgeCheckpoint.ERASER);
     this.erasureCursor = eraser == null ? 0 : eraser.sequence();
     this.scrubCursor = state.scrubbedSequence;
+    // If the last purge records were lost, the eraser would skip new ones that reuse their
+    // sequences.
+    state.purgeSequence = Math.max(state.purgeSequence, erasureCursor);
   }
 
   @Override

@@ -296,11 +296,17 @@ final class SegmentShard implements ShardStore {
     return CompletableFuture.failedFuture(createDamageFailure());
   }
 
-  /** Supersedes the key's state by the absent one, so that replay revives no older state. */
+  /**
+   * Supersedes the key's state by the absent one, so that replay revives no older state. Its
+   * records are wiped, because nobody would purge a document that appears to be absent.
+   */
   private void forgetKey(int ordinal) {
-    if (ordinal < keys.getOrdinalCount() && keys.getPosition(ordinal) != LogRecord.NO_POSITION) {
-      appendDocument(
-          ordinal, Document.createAbsent(keys.getKey(ordinal)), keys.getPosition(ordinal));
+    // An archive can outlive the lost record of its document.
+    long position =
+        ordinal < keys.getOrdinalCount() ? keys.getPosition(ordinal) : LogRecord.NO_POSITION;
+    if (position != LogRecord.NO_POSITION) {
+      appendDocument(ordinal, Document.createAbsent(keys.getKey(ordinal)), position);
+      store.reportDamage(position + 1);
     }
   }
 

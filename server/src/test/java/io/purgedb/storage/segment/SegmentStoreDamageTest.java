@@ -84,7 +84,7 @@ class SegmentStoreDamageTest {
     Document second = fixture.write("a", "second-secret");
     fixture.write("a", "third-secret");
     fixture.sync();
-    flipHeaderBit(second);
+    fixture.flipHeaderBit(second);
     fixture.purge("a");
     fixture.runMaintenance();
     assertThat(fixture.fileSystem.findFilesContaining("secret")).isEmpty();
@@ -97,7 +97,7 @@ class SegmentStoreDamageTest {
     fixture.sync();
     Document later = fixture.write("b", "kept");
     fixture.sync();
-    flipHeaderBit(lost);
+    fixture.flipHeaderBit(lost);
     fixture.restart();
     assertThat(fixture.store.getContinuityId()).isNotEqualTo(continuityId);
     assertThat(fixture.getShard().getIntegrityId()).isNotEqualTo(integrityId);
@@ -162,8 +162,20 @@ class SegmentStoreDamageTest {
     assertThatThrownBy(fixture::open).hasMessageContaining("format version 2");
   }
 
-  private void flipHeaderBit(Document document) {
-    fixture.flipBitAt(ByteBuffer.allocate(Long.BYTES).putLong(document.computeDigest()).array(), 0);
+  @Test
+  void erasesPurgeThatFollowsLossOfLastPurgeRecord() {
+    fixture.getShard().getPurgeLog().registerCheckpoint("peer/1", 0);
+    fixture.purge("purged-id");
+    fixture.write("b", "secret");
+    fixture.runMaintenance();
+    // The header checksum ends 17 bytes before the id: the key and the id's length lie between.
+    fixture.flipBitAt("purged-id".getBytes(UTF_8), -18);
+    fixture.restart();
+    fixture.runMaintenance();
+    fixture.purge("b");
+    fixture.runMaintenance();
+    assertThat(fixture.getShard().getIntegrityId()).isNotEqualTo(integrityId);
+    assertThat(fixture.fileSystem.findFilesContaining("secret")).isEmpty();
   }
 
   private void writeDocuments(int count) {

@@ -30,9 +30,9 @@ import java.util.stream.Stream;
 
 /**
  * Measures one store on a real disk. Arguments: directory, document count, body bytes, and phases
- * from {@code insert load update purge compact heap}. It exits without closing the store, as a
- * killed process does, so the next run measures recovery. {@code -Drate} bounds the operations per
- * second.
+ * from {@code insert load update purge retain compact heap}. It exits without closing the store, as
+ * a killed process does, so the next run measures recovery. {@code -Drate} bounds the operations
+ * per second.
  */
 public final class StoreBenchmark {
   private static final int SHARD_COUNT = 32;
@@ -124,6 +124,10 @@ public final class StoreBenchmark {
       case "purge" ->
           runOperations(count, index -> purge((int) (index * 1_000_003L % documentCount)))
               .thenCompose(_ -> waitUntil(this::arePurgeLogsEmpty));
+      case "retain" -> {
+        shards.forEach(shard -> shard.getPurgeLog().registerCheckpoint("peer/1", 0));
+        yield runOperations(count, this::purge);
+      }
       case "compact" -> store.compact();
       default -> throw new IllegalArgumentException("unknown phase " + phase);
     };
@@ -159,7 +163,9 @@ public final class StoreBenchmark {
     return load(index)
         .thenCompose(
             document -> {
-              Covers covers = new Covers(document.getWinner().revision().generation(), List.of());
+              int generation =
+                  document.getWinner() == null ? 1 : document.getWinner().revision().generation();
+              Covers covers = new Covers(generation, List.of());
               return mutate(index, document, new Mutation.AddCovers(toId(index), covers));
             });
   }

@@ -23,6 +23,7 @@ import io.purgedb.testing.SimulatedFileSystem;
 import io.purgedb.testing.SimulatedProcess;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -36,7 +37,7 @@ final class StoreFixture {
 
   final Scheduler scheduler;
   final SimulatedFileSystem fileSystem;
-  final StoreConfig config;
+  StoreConfig config;
   SimulatedProcess process;
   Store store;
 
@@ -56,6 +57,11 @@ final class StoreFixture {
   }
 
   static StoreConfig createConfig(int segmentBytes, long snapshotIntervalBytes) {
+    return createConfig(segmentBytes, snapshotIntervalBytes, 64 << 20);
+  }
+
+  static StoreConfig createConfig(
+      int segmentBytes, long snapshotIntervalBytes, long compactionBytesPerSecond) {
     return new StoreConfig(
         segmentBytes,
         segmentBytes * 4,
@@ -64,7 +70,7 @@ final class StoreFixture {
         snapshotIntervalBytes,
         segmentBytes,
         1 << 20,
-        64 << 20);
+        compactionBytesPerSecond);
   }
 
   static DocumentKey toKey(String id) {
@@ -156,6 +162,11 @@ final class StoreFixture {
       }
     }
     throw new AssertionError("no segment contains the pattern");
+  }
+
+  /** Damages the header of the record of {@code document}, in its digest. */
+  void flipHeaderBit(Document document) {
+    flipBitAt(ByteBuffer.allocate(Long.BYTES).putLong(document.computeDigest()).array(), 0);
   }
 
   private Document put(Document previous, Edit edit) {
