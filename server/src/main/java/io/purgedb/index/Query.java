@@ -3,10 +3,10 @@ package io.purgedb.index;
 import java.util.List;
 
 /** A parsed full-text query. It is immutable, so one instance serves every shard and thread. */
-public sealed interface Query {
+public sealed interface Query permits Query.All, Query.And, Query.Or, Query.Not, TermQuery {
   /** Parses {@code text}, or throws a {@code DatabaseException} with status 400. */
   static Query parse(String text) {
-    return new All();
+    return QueryParser.parseQuery(text);
   }
 
   /** Matches every indexed document. */
@@ -14,4 +14,10 @@ public sealed interface Query {
 
   /** Matches the documents that match every clause. */
   record And(List<Query> clauses) implements Query {}
+
+  /** Matches the documents that match any clause. */
+  record Or(List<Query> clauses) implements Query {}
+
+  /** Matches the indexed documents that do not match the clause. */
+  record Not(Query clause) implements Query {}
 }

@@ -1,0 +1,24 @@
+package io.purgedb.index;
+
+import io.purgedb.model.Document;
+
+/** Derives the terms of a document. Immutable. */
+interface Analyzer {
+  /** Appends the terms of {@code document}, or returns false if the index excludes it. */
+  boolean analyze(Document document, TermList terms);
+
+  /** Returns whether a document with these {@code ShardStore} flags can be in the index. */
+  boolean acceptsFlags(int flags);
+
+  /** Returns whether the terms of an accepted document can differ between its revisions. */
+  boolean dependsOnContent();
+
+  /**
+   * Returns true if each document has exactly one term, which no other has; a segment then numbers
+   * its documents in term order. Otherwise it numbers them in key order.
+   */
+  boolean isOrderedByTerm();
+
+  /** Returns the length of a term's suffix. The bytes before it are the term's <em>stem</em>. */
+  int getSuffixLength();
+}

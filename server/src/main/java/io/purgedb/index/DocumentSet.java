@@ -1,0 +1,150 @@
+package io.purgedb.index;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A set of the document numbers of one {@link IndexPart}, as a sorted array or as a bitmap. The
+ * operations consume their operands.
+ */
+final class DocumentSet {
+  static final DocumentSet EMPTY = new DocumentSet(new int[0], 0, null);
+
+  private final int[] numbers;
+  private final int size;
+  private final long @Nullable [] words;
+
+  private DocumentSet(int[] numbers, int size, long @Nullable [] words) {
+    this.numbers = numbers;
+    this.size = size;
+    this.words = words;
+  }
+
+  static DocumentSet wrapSorted(int[] numbers, int size) {
+    return new DocumentSet(numbers, size, null);
+  }
+
+  static DocumentSet wrapBitmap(long[] words) {
+    return new DocumentSet(EMPTY.numbers, 0, words);
+  }
+
+  /** Returns true only for an empty array, which is how a term without postings is represented. */
+  boolean isKnownEmpty() {
+    return words == null && size == 0;
+  }
+
+  DocumentSet unionWith(DocumentSet other, int documentCount) {
+    if (isKnownEmpty() || other.isKnownEmpty()) {
+      return isKnownEmpty() ? other : this;
+    }
+    if (words == null && other.words != null) {
+      return other.unionWith(this, documentCount);
+    }
+    if (words == null && size + other.size <= documentCount / 256) {
+      return mergeArrays(other);
+    }
+    long[] union = toBitmap(documentCount);
+    other.addTo(union);
+    return wrapBitmap(union);
+  }
+
+  DocumentSet intersectWith(DocumentSet other) {
+    if (words != null && other.words != null) {
+      for (int index = 0; index < words.length; index++) {
+        words[index] &= other.words[index];
+      }
+      return this;
+    }
+    if (words != null || (other.words == null && other.size < size)) {
+      return other.intersectWith(this);
+    }
+    int count = 0;
+    for (int index = 0; index < size; index++) {
+      int number = numbers[index];
+      if (other.words != null
+          ? Bitmaps.isSet(other.words, number)
+          : Arrays.binarySearch(other.numbers, 0, other.size, number) >= 0) {
+        numbers[count++] = number;
+      }
+    }
+    return wrapSorted(numbers, count);
+  }
+
+  /** The result may have bits at or above {@code documentCount}, which are never live. */
+  DocumentSet computeComplement(int documentCount) {
+    long[] complement = toBitmap(documentCount);
+    for (int index = 0; index < complement.length; index++) {
+      complement[index] = ~complement[index];
+    }
+    return wrapBitmap(complement);
+  }
+
+  int countLive(long[] liveBits) {
+    int count = 0;
+    if (words != null) {
+      for (int index = 0; index < words.length; index++) {
+        count += Long.bitCount(words[index] & liveBits[index]);
+      }
+    }
+    for (int index = 0; index < size; index++) {
+      count += (int) (liveBits[numbers[index] >>> 6] >>> numbers[index]) & 1;
+    }
+    return count;
+  }
+
+  /** Returns the lowest live members from {@code firstNumber} on, at most {@code maxCount}. */
+  int[] listLive(long[] liveBits, int firstNumber, int maxCount) {
+    int[] result = new int[maxCount];
+    int count = 0;
+    if (words != null) {
+      long mask = -1L << firstNumber;
+      for (int index = firstNumber >>> 6; index < words.length && count < maxCount; index++) {
+        long word = words[index] & liveBits[index] & mask;
+        for (mask = -1L; word != 0 && count < maxCount; word &= word - 1) {
+          result[count++] = index << 6 | Long.numberOfTrailingZeros(word);
+        }
+      }
+    }
+    for (int index = 0; index < size && count < maxCount; index++) {
+      if (numbers[index] >= firstNumber && Bitmaps.isSet(liveBits, numbers[index])) {
+        result[count++] = numbers[index];
+      }
+    }
+    return count == maxCount ? result : Arrays.copyOf(result, count);
+  }
+
+  private long[] toBitmap(int documentCount) {
+    if (words != null) {
+      return words;
+    }
+    long[] bitmap = new long[Bitmaps.getWordCount(documentCount)];
+    addTo(bitmap);
+    return bitmap;
+  }
+
+  private void addTo(long[] bitmap) {
+    if (words != null) {
+      for (int index = 0; index < words.length; index++) {
+        bitmap[index] |= words[index];
+      }
+    }
+    for (int index = 0; index < size; index++) {
+      Bitmaps.setBit(bitmap, numbers[index]);
+    }
+  }
+
+  private DocumentSet mergeArrays(DocumentSet other) {
+    int[] union = new int[size + other.size];
+    int count = 0;
+    int index = 0;
+    int otherIndex = 0;
+    while (index < size || otherIndex < other.size) {
+      int number = index < size ? numbers[index] : Integer.MAX_VALUE;
+      int otherNumber = otherIndex < other.size ? other.numbers[otherIndex] : Integer.MAX_VALUE;
+      union[count++] = Math.min(number, otherNumber);
+      index += number <= otherNumber ? 1 : 0;
+      otherIndex += otherNumber <= number ? 1 : 0;
+    }
+    return wrapSorted(union, count);
+  }
+}

@@ -1,0 +1,48 @@
+package io.purgedb.index;
+
+import io.purgedb.model.Document;
+import io.purgedb.model.Leaf;
+import io.purgedb.storage.ShardStore;
+
+/** Gives each undeleted document one term: a namespace byte, then the UTF-8 id. */
+final class IdAnalyzer implements Analyzer {
+  static final IdAnalyzer INSTANCE = new IdAnalyzer();
+
+  private IdAnalyzer() {}
+
+  static byte getNamespace(boolean isLocal) {
+    return (byte) (isLocal ? 1 : 0);
+  }
+
+  @Override
+  public boolean analyze(Document document, TermList terms) {
+    Leaf winner = document.getWinner();
+    if (winner == null || winner.isDeleted()) {
+      return false;
+    }
+    terms.content.appendVarLong(getNamespace(document.isLocal()));
+    terms.content.append(document.id(), 0, document.id().length);
+    terms.finishTerm(terms.content.size);
+    return true;
+  }
+
+  @Override
+  public boolean acceptsFlags(int flags) {
+    return (flags & (ShardStore.HAS_LEAVES | ShardStore.IS_DELETED)) == ShardStore.HAS_LEAVES;
+  }
+
+  @Override
+  public boolean dependsOnContent() {
+    return false;
+  }
+
+  @Override
+  public boolean isOrderedByTerm() {
+    return true;
+  }
+
+  @Override
+  public int getSuffixLength() {
+    return 0;
+  }
+}

@@ -1,0 +1,45 @@
+package io.purgedb.index;
+
+import java.io.IOException;
+
+/**
+ * A memory buffer or a segment. It numbers its documents densely from 0. Only the event loop uses
+ * the mutable fields here; an offloaded task works on a copy of {@link #liveBits}.
+ */
+abstract sealed class IndexPart permits TermBuffer, Segment {
+  /** The copy's ordinal for each document number. */
+  int[] ordinals;
+
+  int documentCount;
+
+  /** The documents that have been neither replaced nor removed. */
+  long[] liveBits;
+
+  int liveCount;
+
+  /** The part's identifier in {@link PartSet}. */
+  int slot;
+
+  /** A document whose latest change is at or below this update sequence is current here. */
+  long updateSequence;
+
+  /** The part's file holds nothing that was purged at or below this purge sequence. */
+  long purgeSequence;
+
+  IndexPart(int[] ordinals, int documentCount) {
+    this.ordinals = ordinals;
+    this.documentCount = documentCount;
+    this.liveBits = new long[Bitmaps.getWordCount(ordinals.length)];
+  }
+
+  /** Returns two words for each document number: the high and the low half of its key. Blocks. */
+  abstract long[] readKeys() throws IOException;
+
+  /** Returns an iterator over all terms in byte order. Blocks. */
+  abstract TermIterator iterateTerms();
+
+  /** Returns an upper bound of the number of distinct stems. */
+  abstract int getStemCount();
+
+  abstract long getHeapSizeBytes();
+}

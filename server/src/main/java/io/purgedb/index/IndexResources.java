@@ -1,0 +1,68 @@
+package io.purgedb.index;
+
+import io.purgedb.model.DatabaseException;
+import io.purgedb.runtime.EventLoop;
+import io.purgedb.runtime.FileSystem;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** What the indexes of one worker share: their environment, memory budget and task limits. */
+final class IndexResources {
+  final EventLoop loop;
+  final FileSystem fileSystem;
+  final IndexConfig config;
+  final CachedRegionReader cachedReader;
+
+  /** Scratch space for the event loop. */
+  final TermList terms = new TermList();
+
+  /** Limits the batches that no query waits for. */
+  final TaskLimiter backgroundBatches = new TaskLimiter(4);
+
+  final TaskLimiter merges = new TaskLimiter(2);
+
+  /** Limits opening indexes, erasing dropped ones and writing manifests. */
+  final TaskLimiter fileTasks = new TaskLimiter(4);
+
+  final Set<SegmentIndex> openIndexes = new LinkedHashSet<>();
+
+  /** The total size of the buffers that accept documents. */
+  long activeBufferBytes;
+
+  /** The total size of the buffers that await their flush. */
+  long frozenBufferBytes;
+
+  IndexResources(EventLoop loop, FileSystem fileSystem, IndexConfig config) {
+    this.loop = loop;
+    this.fileSystem = fileSystem;
+    this.config = config;
+    this.cachedReader = new CachedRegionReader(loop);
+  }
+
+  /** Flushes the largest buffers until the others fit the budget. */
+  void enforceBufferBudget() {
+    while (activeBufferBytes > config.bufferBudgetBytes()) {
+      SegmentIndex largest = null;
+      for (SegmentIndex index : openIndexes) {
+        if (index.getFlushableBytes() > (largest == null ? 0 : largest.getFlushableBytes())) {
+          largest = index;
+        }
+      }
+      if (largest == null) {
+        return;
+      }
+      largest.freezeBuffer();
+    }
+  }
+
+  /** Stops the node if {@code future}, which handles every expected failure, fails. */
+  void haltOnFailure(CompletableFuture<?> future) {
+    future.whenComplete(
+        (value, failure) -> {
+          if (failure != null) {
+            loop.halt(DatabaseException.unwrap(failure));
+          }
+        });
+  }
+}

@@ -1,0 +1,58 @@
+package io.purgedb.index;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** Selects the segments of the next merge. */
+final class MergePolicy {
+  private static final int MAX_INPUT_COUNT = 16;
+
+  /** Segments are of similar size if their live counts differ by at most this factor. */
+  private static final double MAX_SIZE_RATIO = 2.5;
+
+  private MergePolicy() {}
+
+  /** Returns whether the file may hold something that was purged up to {@code purgeSequence}. */
+  static boolean needsErasure(Segment segment, long purgeSequence) {
+    return segment.purgeSequence < purgeSequence && segment.liveCount < segment.documentCount;
+  }
+
+  /**
+   * Returns, by priority: the segments that need erasure, the smallest segments up to a run of
+   * {@code mergeFactor} of similar size, those that are mostly dead, or none.
+   */
+  static List<Segment> selectInputs(List<Segment> segments, int mergeFactor, long erasureSequence) {
+    List<Segment> sorted = new ArrayList<>(segments);
+    sorted.sort(Comparator.comparingInt(segment -> segment.liveCount));
+    List<Segment> inputs =
+        limitInputs(sorted.stream().filter(next -> needsErasure(next, erasureSequence)).toList());
+    for (int end = mergeFactor; inputs.isEmpty() && end <= sorted.size(); end++) {
+      int smallestCount = Math.max(1, sorted.get(end - mergeFactor).liveCount);
+      if (sorted.get(end - 1).liveCount <= smallestCount * MAX_SIZE_RATIO) {
+        List<Segment> candidates = limitInputs(sorted.subList(0, end));
+        inputs = candidates.size() > 1 ? candidates : inputs;
+      }
+    }
+    return inputs.isEmpty()
+        ? limitInputs(sorted.stream().filter(MergePolicy::isMostlyDead).toList())
+        : inputs;
+  }
+
+  private static boolean isMostlyDead(Segment segment) {
+    return segment.liveCount == 0 || segment.liveCount < segment.documentCount / 3;
+  }
+
+  private static List<Segment> limitInputs(List<Segment> candidates) {
+    List<Segment> inputs = new ArrayList<>();
+    int liveCount = 0;
+    for (Segment segment : candidates) {
+      liveCount += segment.liveCount;
+      if (inputs.size() == MAX_INPUT_COUNT || liveCount > PartSet.MAX_PART_DOCUMENT_COUNT) {
+        break;
+      }
+      inputs.add(segment);
+    }
+    return inputs;
+  }
+}

@@ -1,0 +1,122 @@
+package io.purgedb.index;
+
+import java.util.Arrays;
+
+/**
+ * Collects the distinct document numbers of one term in any order, and encodes them. A list is
+ * encoded as a little-endian bitmap if {@link #isBitmap}, and otherwise as LEB128 differences.
+ */
+final class PostingList {
+  private static final int MAX_INSERTION_SORT_COUNT = 8;
+
+  /** Has room for the unfiltered postings of all inputs, which callers may filter in place. */
+  final int[] numbers;
+
+  int count;
+
+  private final int documentCount;
+  private final long[] words;
+
+  /** One bit for each nonzero element of {@link #words}. Both are zero between two encodings. */
+  private final long[] summaryWords;
+
+  PostingList(int documentCount, int inputDocumentCount) {
+    this.documentCount = documentCount;
+    this.numbers = new int[inputDocumentCount + 1];
+    this.words = new long[Bitmaps.getWordCount(documentCount)];
+    this.summaryWords = new long[Bitmaps.getWordCount(words.length)];
+  }
+
+  static boolean isBitmap(int postingCount, int documentCount) {
+    return postingCount > MAX_INSERTION_SORT_COUNT && postingCount > documentCount / 24;
+  }
+
+  /** Appends {@code number} unless it is negative. */
+  void addIfLive(int number) {
+    numbers[count] = number;
+    count += ~number >>> 31;
+  }
+
+  void encodeTo(ByteBuilder output) {
+    if (isBitmap(count, documentCount)) {
+      for (int index = 0; index < count; index++) {
+        Bitmaps.setBit(words, numbers[index]);
+      }
+      for (long word : words) {
+        output.appendLong(word);
+      }
+      Arrays.fill(words, 0);
+      return;
+    }
+    if (count <= MAX_INSERTION_SORT_COUNT) {
+      sortByInsertion();
+    } else {
+      sortByBitmap();
+    }
+    byte[] bytes = output.reserve(count * 5);
+    int position = output.size;
+    int previous = 0;
+    for (int index = 0; index < count; index++) {
+      int difference = numbers[index] - previous;
+      previous = numbers[index];
+      if (difference < 1 << 14) {
+        // One or two bytes, without a branch that would often be mispredicted.
+        int hasSecondByte = (127 - difference) >>> 31;
+        Bytes.setChar(
+            bytes, position, (difference & 127) | hasSecondByte << 7 | (difference >>> 7) << 8);
+        position += 1 + hasSecondByte;
+      } else {
+        position = ByteBuilder.writeVarLong(bytes, position, difference);
+      }
+    }
+    output.size = position;
+  }
+
+  /** Decodes {@code count} differences from a padded array into {@code target}. */
+  static void decodeDifferences(byte[] bytes, int offset, int count, int[] target, int start) {
+    int position = offset;
+    int number = 0;
+    for (int index = 0; index < count; index++) {
+      // A document number has at most 28 bits, so its encoding has at most four bytes.
+      int chunk = Bytes.getInt(bytes, position);
+      int lastBits = ~chunk & 0x80808080;
+      chunk &= lastBits ^ (lastBits - 1);
+      position += (Integer.numberOfTrailingZeros(lastBits) + 1) >>> 3;
+      number += Integer.compress(chunk, 0x7F7F7F7F);
+      target[start + index] = number;
+    }
+  }
+
+  private void sortByInsertion() {
+    for (int index = 1; index < count; index++) {
+      int number = numbers[index];
+      for (int target = 0; target < index; target++) {
+        int other = numbers[target];
+        numbers[target] = Math.min(other, number);
+        number = Math.max(other, number);
+      }
+      numbers[index] = number;
+    }
+  }
+
+  private void sortByBitmap() {
+    for (int index = 0; index < count; index++) {
+      Bitmaps.setBit(words, numbers[index]);
+      Bitmaps.setBit(summaryWords, numbers[index] >>> 6);
+    }
+    int index = 0;
+    for (int summaryIndex = 0; index < count; summaryIndex++) {
+      long summary = summaryWords[summaryIndex];
+      summaryWords[summaryIndex] = 0;
+      while (summary != 0) {
+        int wordIndex = summaryIndex << 6 | Long.numberOfTrailingZeros(summary);
+        long word = words[wordIndex];
+        numbers[index++] = wordIndex << 6 | Long.numberOfTrailingZeros(word);
+        word &= word - 1;
+        words[wordIndex] = word;
+        // Clears the summary bit only if the word became zero.
+        summary &= summary - (((word - 1) & ~word) >>> 63);
+      }
+    }
+  }
+}

@@ -1,0 +1,158 @@
+package io.purgedb.index;
+
+import io.purgedb.runtime.FileHandle;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Path;
+
+/**
+ * An immutable file of sorted terms and their postings, with its metadata in memory.
+ *
+ * <p>Format version 1 is a series of regions, each followed by its CRC-32C. Fixed-width numbers are
+ * little-endian, and an array is prefixed by its 4-byte length.
+ *
+ * <pre>
+ * term blocks, each preceded by its external posting lists
+ * keys      16 bytes for each document; only merges read them
+ * metadata  updateSequence (8), purgeSequence (8), offset of the keys (8), stem count (4), then the
+ *           arrays: ordinals, Bloom filter words, and for the blocks their offsets, lengths, first
+ *           term indexes, separator offsets and separators
+ * footer    magic (4), version (4), offset (8) and length (4) of the metadata
+ * </pre>
+ *
+ * A block entry is, in LEB128 numbers: the length of the prefix shared with the previous term, the
+ * length of the rest, the rest, and the posting count. A single posting follows directly. Otherwise
+ * {@code 2 * length + isExternal} follows, and then the {@link PostingList} or its file offset.
+ */
+final class Segment extends IndexPart {
+  static final int MAGIC = 0x58494450;
+  static final int VERSION = 1;
+  static final int FOOTER_LENGTH = 20;
+
+  final Path path;
+  final FileHandle file;
+  final long sizeBytes;
+  final long[] bloomWords;
+  final long[] blockOffsets;
+  final int[] blockLengths;
+
+  /** Has one more element than there are blocks, which is the number of terms. */
+  final int[] firstTermIndexes;
+
+  private final long keysOffset;
+  private final int stemCount;
+  private final int[] separatorOffsets;
+
+  /** For each block, the shortest prefix of its first term that exceeds every earlier term. */
+  private final byte[] separators;
+
+  /** Parses the verified {@code metadataBytes}. */
+  Segment(Path path, FileHandle file, long sizeBytes, byte[] metadataBytes) {
+    ByteBuffer metadata = ByteBuffer.wrap(metadataBytes).order(ByteOrder.LITTLE_ENDIAN);
+    long storedUpdateSequence = metadata.getLong();
+    long storedPurgeSequence = metadata.getLong();
+    this.keysOffset = metadata.getLong();
+    this.stemCount = metadata.getInt();
+    int[] storedOrdinals = readInts(metadata);
+    super(storedOrdinals, storedOrdinals.length);
+    this.path = path;
+    this.file = file;
+    this.sizeBytes = sizeBytes;
+    updateSequence = storedUpdateSequence;
+    purgeSequence = storedPurgeSequence;
+    bloomWords = readLongs(metadata, metadata.getInt());
+    blockOffsets = readLongs(metadata, metadata.getInt());
+    blockLengths = readInts(metadata);
+    firstTermIndexes = readInts(metadata);
+    separatorOffsets = readInts(metadata);
+    separators = new byte[metadata.getInt() + Bytes.PADDING];
+    metadata.get(separators, 0, separators.length - Bytes.PADDING);
+  }
+
+  /** Reads the metadata of an existing file. Blocks. */
+  static Segment readFrom(Path path, FileHandle file) throws IOException {
+    long sizeBytes = file.getSize();
+    long footerOffset = sizeBytes - FOOTER_LENGTH - Integer.BYTES;
+    if (footerOffset < 0) {
+      throw new CorruptIndexException(path, "the size " + sizeBytes + " is too small", null);
+    }
+    byte[] footer = RegionReader.readRegion(path, file, footerOffset, FOOTER_LENGTH);
+    if (Bytes.getInt(footer, 0) != MAGIC || Bytes.getInt(footer, 4) != VERSION) {
+      throw new CorruptIndexException(path, "not a segment of version " + VERSION, null);
+    }
+    byte[] metadata =
+        RegionReader.readRegion(path, file, Bytes.getLong(footer, 8), Bytes.getInt(footer, 16));
+    return new Segment(path, file, sizeBytes, metadata);
+  }
+
+  /** Returns the last block whose separator is at most the padded term, or 0. */
+  int findBlock(byte[] term, int length) {
+    int low = 0;
+    int high = blockOffsets.length - 1;
+    while (low < high) {
+      int middle = (low + high + 1) >>> 1;
+      int offset = separatorOffsets[middle];
+      if (Bytes.compare(separators, offset, separatorOffsets[middle + 1] - offset, term, 0, length)
+          <= 0) {
+        low = middle;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return low;
+  }
+
+  DocumentSet findDocuments(TermQuery query, RegionReader reader) throws IOException {
+    DocumentSet result = DocumentSet.EMPTY;
+    if (query.isPrefix || BloomFilter.mightContain(bloomWords, query.stemHash)) {
+      SegmentCursor cursor = new SegmentCursor(this, reader);
+      boolean hasTerm = cursor.seekTerm(query.bytes, query.length);
+      while (hasTerm && query.matchesWord(cursor.term, 0, cursor.termLength)) {
+        if (query.matchesField(cursor.term, 0, cursor.termLength)) {
+          result = result.unionWith(cursor.readPostings(), documentCount);
+        }
+        hasTerm = cursor.advanceTerm();
+      }
+    }
+    return result;
+  }
+
+  @Override
+  long[] readKeys() throws IOException {
+    byte[] bytes = RegionReader.BLOCKING.read(this, keysOffset, documentCount * 2 * Long.BYTES);
+    return readLongs(ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN), documentCount * 2);
+  }
+
+  @Override
+  TermIterator iterateTerms() {
+    return new SegmentCursor(this, new RegionReader.Sequential());
+  }
+
+  @Override
+  int getStemCount() {
+    return stemCount;
+  }
+
+  @Override
+  long getHeapSizeBytes() {
+    return 4L * documentCount
+        + 8L * (liveBits.length + bloomWords.length)
+        + 20L * blockOffsets.length
+        + separators.length;
+  }
+
+  private static int[] readInts(ByteBuffer buffer) {
+    int[] values = new int[buffer.getInt()];
+    buffer.asIntBuffer().get(values);
+    buffer.position(buffer.position() + values.length * Integer.BYTES);
+    return values;
+  }
+
+  private static long[] readLongs(ByteBuffer buffer, int count) {
+    long[] values = new long[count];
+    buffer.asLongBuffer().get(values);
+    buffer.position(buffer.position() + count * Long.BYTES);
+    return values;
+  }
+}

@@ -1,0 +1,183 @@
+package io.purgedb.index;
+
+import io.purgedb.model.DatabaseException;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Flushes, merges and expunges the parts of one index: one flush and one merge at a time. */
+final class SegmentMaintenance {
+  /** The number of document bytes that take as long to index as one location takes to update. */
+  private static final int TRANSFER_COST_BYTES = 4;
+
+  private final IndexResources resources;
+  private final Analyzer analyzer;
+  private final PartSet parts;
+  private final SegmentFiles files;
+  private final TaskLimiter mutationLock;
+  private final LongSupplier appliedPurgeSequence;
+  private final Consumer<Throwable> failureListener;
+
+  /** The first {@code frozenCount} buffers accept no more documents. */
+  private int frozenCount;
+
+  private boolean isFlushing;
+  private boolean isMerging;
+  private long erasureSequence;
+  private @Nullable CompletableFuture<Void> erasure;
+
+  SegmentMaintenance(
+      IndexResources resources,
+      Analyzer analyzer,
+      PartSet parts,
+      SegmentFiles files,
+      TaskLimiter mutationLock,
+      LongSupplier appliedPurgeSequence,
+      Consumer<Throwable> failureListener) {
+    this.resources = resources;
+    this.analyzer = analyzer;
+    this.parts = parts;
+    this.files = files;
+    this.mutationLock = mutationLock;
+    this.appliedPurgeSequence = appliedPurgeSequence;
+    this.failureListener = failureListener;
+  }
+
+  int getFrozenCount() {
+    return frozenCount;
+  }
+
+  /** Queues the newest buffer for a flush. */
+  void addFrozenBuffer() {
+    frozenCount++;
+    resources.frozenBufferBytes += parts.buffers.getLast().getHeapSizeBytes();
+    startWork();
+  }
+
+  /** Completes when no unreleased file holds data of the purges that are applied at the call. */
+  CompletableFuture<Void> expungePurged() {
+    erasureSequence = appliedPurgeSequence.getAsLong();
+    CompletableFuture<Void> result = erasure == null ? new CompletableFuture<>() : erasure;
+    erasure = result;
+    startWork();
+    return result;
+  }
+
+  void close() {
+    for (TermBuffer buffer : parts.buffers.subList(0, frozenCount)) {
+      resources.frozenBufferBytes -= buffer.getHeapSizeBytes();
+    }
+    frozenCount = 0;
+    finishErasure(new IndexClosedException());
+  }
+
+  /** Starts the flush and the merge that are due, if any. */
+  void startWork() {
+    if (files.isClosed()) {
+      return;
+    }
+    if (!isFlushing && frozenCount > 0) {
+      isFlushing = true;
+      TermBuffer buffer = parts.buffers.getFirst();
+      buffer.purgeSequence = appliedPurgeSequence.getAsLong();
+      finishJob(rewriteParts(List.of(buffer)), () -> isFlushing = false);
+    }
+    if (!isMerging && !selectMergeInputs().isEmpty()) {
+      isMerging = true;
+      finishJob(
+          resources.merges.submitTask(() -> rewriteParts(selectMergeInputs())),
+          () -> isMerging = false);
+    }
+    if (erasure != null
+        && !(isFlushing
+            && frozenCount > 0
+            && parts.buffers.getFirst().purgeSequence < erasureSequence)
+        && parts.segments.stream()
+            .noneMatch(segment -> MergePolicy.needsErasure(segment, erasureSequence))) {
+      finishErasure(null);
+    }
+  }
+
+  private List<Segment> selectMergeInputs() {
+    return MergePolicy.selectInputs(
+        parts.segments, resources.config.mergeFactor(), erasureSequence);
+  }
+
+  private CompletableFuture<Void> rewriteParts(List<? extends IndexPart> inputs) {
+    if (inputs.stream().allMatch(input -> input.liveCount == 0)) {
+      return CompletableFuture.runAsync(() -> replaceParts(inputs, null), resources.loop);
+    }
+    return files
+        .buildSegment(new SegmentBuilder(analyzer, inputs, appliedPurgeSequence.getAsLong()))
+        .thenCompose(output -> mutationLock.submitTask(() -> installSegment(inputs, output)));
+  }
+
+  private CompletableFuture<Void> installSegment(List<? extends IndexPart> inputs, Segment output) {
+    parts.assignSlot(output);
+    if (output.documentCount * TRANSFER_COST_BYTES <= resources.config.maxInlineBytes()) {
+      parts.transferLiveness(inputs, output);
+      replaceParts(inputs, output);
+      return CompletableFuture.completedFuture(null);
+    }
+    return resources
+        .loop
+        .offload(
+            () -> {
+              parts.transferLiveness(inputs, output);
+              return output;
+            })
+        .thenRun(() -> replaceParts(inputs, output));
+  }
+
+  private void replaceParts(List<? extends IndexPart> inputs, @Nullable Segment output) {
+    if (files.isClosed()) {
+      return;
+    }
+    for (IndexPart input : inputs) {
+      parts.removePart(input);
+      if (input instanceof Segment segment) {
+        files.releaseSegment(segment);
+      } else {
+        frozenCount--;
+        resources.frozenBufferBytes -= input.getHeapSizeBytes();
+      }
+    }
+    if (output != null) {
+      parts.segments.add(output);
+    }
+  }
+
+  /** Runs {@code markIdle} and starts more work after {@code job}; later, if the job failed. */
+  private void finishJob(CompletableFuture<Void> job, Runnable markIdle) {
+    Runnable resume =
+        () -> {
+          markIdle.run();
+          startWork();
+        };
+    job.whenComplete(
+        (ignored, failure) -> {
+          if (failure == null) {
+            resources.loop.execute(resume);
+          } else if (DatabaseException.unwrap(failure) instanceof IOException cause) {
+            resources.loop.schedule(resources.config.pollIntervalNanos(), resume);
+            finishErasure(cause);
+            failureListener.accept(cause);
+          } else {
+            resources.loop.halt(failure);
+          }
+        });
+  }
+
+  private void finishErasure(@Nullable Throwable failure) {
+    CompletableFuture<Void> finished = erasure;
+    erasure = null;
+    if (finished != null && failure == null) {
+      finished.complete(null);
+    } else if (finished != null) {
+      finished.completeExceptionally(failure);
+    }
+  }
+}

@@ -1,0 +1,48 @@
+package io.purgedb.index;
+
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Runs asynchronous tasks of one event loop in order, a limited number at a time. */
+final class TaskLimiter {
+  private final ArrayDeque<Runnable> queue = new ArrayDeque<>();
+  private final int maxRunningCount;
+  private int runningCount;
+  private boolean isDraining;
+
+  TaskLimiter(int maxRunningCount) {
+    this.maxRunningCount = maxRunningCount;
+  }
+
+  boolean isIdle() {
+    return runningCount == 0;
+  }
+
+  /** Runs {@code task} now if the limit allows it. The caller bounds the number of its tasks. */
+  <T> CompletableFuture<T> submitTask(Supplier<CompletableFuture<T>> task) {
+    CompletableFuture<Void> start = new CompletableFuture<>();
+    CompletableFuture<T> result =
+        start
+            .thenCompose(ignored -> task.get())
+            .whenComplete(
+                (value, failure) -> {
+                  runningCount--;
+                  drainQueue();
+                });
+    queue.add(() -> start.complete(null));
+    drainQueue();
+    return result;
+  }
+
+  private void drainQueue() {
+    if (!isDraining) {
+      isDraining = true;
+      while (runningCount < maxRunningCount && !queue.isEmpty()) {
+        runningCount++;
+        queue.remove().run();
+      }
+      isDraining = false;
+    }
+  }
+}

@@ -1,0 +1,41 @@
+package io.purgedb.index;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Matches one word or word prefix, in one field or in any. */
+final class TermQuery implements Query {
+  /** The padded leading bytes of every matching term: the whole stem unless {@link #isPrefix}. */
+  final byte[] bytes;
+
+  final int length;
+  final boolean isPrefix;
+  final long stemHash;
+
+  private final boolean hasField;
+  private final long fieldHash;
+
+  /** Takes the word of term {@code termIndex}. A null {@code field} is any field. */
+  TermQuery(TermList terms, int termIndex, @Nullable String field, boolean isPrefix) {
+    int offset = terms.offsets[termIndex];
+    this.length = terms.getLength(termIndex) - WordTokenizer.FIELD_HASH_BYTES - (isPrefix ? 1 : 0);
+    this.bytes = Arrays.copyOfRange(terms.content.bytes, offset, offset + length + Bytes.PADDING);
+    this.isPrefix = isPrefix;
+    this.stemHash = Bytes.computeHash(bytes, 0, length, 0);
+    this.hasField = field != null;
+    this.fieldHash = field == null ? 0 : TextAnalyzer.computeFieldHash(field);
+  }
+
+  boolean matchesWord(byte[] term, int offset, int termLength) {
+    return termLength > length && Bytes.countCommonPrefix(bytes, 0, term, offset, length) == length;
+  }
+
+  boolean matchesField(byte[] term, int offset, int termLength) {
+    return !hasField
+        || Bytes.getLong(term, offset + termLength - WordTokenizer.FIELD_HASH_BYTES) == fieldHash;
+  }
+
+  boolean matchesTerm(byte[] term, int offset, int termLength) {
+    return matchesWord(term, offset, termLength) && matchesField(term, offset, termLength);
+  }
+}

@@ -1,0 +1,192 @@
+package io.purgedb.index;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.purgedb.cluster.IndexDefinition;
+import io.purgedb.model.Content;
+import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
+import io.purgedb.model.Edit;
+import io.purgedb.model.EditRules;
+import io.purgedb.model.Revision;
+import io.purgedb.model.ShardId;
+import io.purgedb.model.Verdict;
+import io.purgedb.runtime.EventLoop;
+import io.purgedb.storage.ShardStore;
+import io.purgedb.storage.Store;
+import io.purgedb.storage.StoreConfig;
+import io.purgedb.storage.segment.SegmentStore;
+import io.purgedb.testing.Scheduler;
+import io.purgedb.testing.SimulatedFileSystem;
+import io.purgedb.testing.SimulatedProcess;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** One copy and its indexes, on separate simulated disks so that faults can select either. */
+final class IndexFixture {
+  static final ShardId SHARD = new ShardId(1, 0);
+  static final long TEXT_INDEX = 7;
+  static final IndexDefinition DEFINITION = createDefinition(TEXT_INDEX, "*");
+  static final Duration ERASURE_DEADLINE = Duration.ofSeconds(20);
+  static final Duration COMMIT_INTERVAL = Duration.ofMillis(50);
+  private static final StoreConfig STORE_CONFIG =
+      new StoreConfig(4096, 65_536, 1_000_000, 20_000_000, 1 << 20, 4096, 1 << 20, 64 << 20);
+
+  final Scheduler scheduler;
+  final SimulatedFileSystem storeDisk;
+  final SimulatedFileSystem indexDisk;
+  final IndexConfig config;
+  List<IndexDefinition> definitions = List.of(DEFINITION);
+  SimulatedProcess process;
+  Store store;
+  ShardStore copy;
+  IndexManager manager;
+  private EventLoop loop;
+
+  IndexFixture(long seed, IndexConfig config) {
+    this.scheduler = new Scheduler(seed);
+    this.storeDisk = new SimulatedFileSystem(scheduler.createRandom());
+    this.indexDisk = new SimulatedFileSystem(scheduler.createRandom());
+    this.config = config;
+    open();
+  }
+
+  static IndexConfig createConfig(int bufferCount, int maxInlineBytes, int maxAwaitedBuildCount) {
+    return new IndexConfig(
+        ERASURE_DEADLINE.toNanos(),
+        20_000_000,
+        COMMIT_INTERVAL.toNanos(),
+        1 << 20,
+        bufferCount,
+        4,
+        maxInlineBytes,
+        3,
+        64,
+        maxAwaitedBuildCount);
+  }
+
+  static IndexDefinition createDefinition(long indexId, String... fields) {
+    return new IndexDefinition(
+        indexId, "_design/search", "text", IndexDefinition.Type.TEXT, List.of(fields));
+  }
+
+  static DocumentKey toKey(String id) {
+    return DocumentKey.compute(new byte[16], id.getBytes(UTF_8));
+  }
+
+  static Document applyEdit(Document document, Edit edit) {
+    return EditRules.evaluate(document, edit, 1000) instanceof Verdict.Admitted admitted
+        ? admitted.mutation().applyTo(document)
+        : document;
+  }
+
+  static Content createContent(String json) {
+    return new Content(false, json.getBytes(UTF_8), new byte[0]);
+  }
+
+  void open() {
+    openStore();
+    openIndexes();
+  }
+
+  void openStore() {
+    process = scheduler.createProcess("worker");
+    loop = process.createLoop();
+    try {
+      store = SegmentStore.open(loop, storeDisk, Path.of("/store"), STORE_CONFIG);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    copy = store.findShard(SHARD) == null ? store.createShard(SHARD) : store.findShard(SHARD);
+  }
+
+  void openIndexes() {
+    manager = new IndexManager(loop, indexDisk, Path.of("/indexes"), config);
+    setDefinitions(definitions);
+  }
+
+  void setDefinitions(List<IndexDefinition> newDefinitions) {
+    definitions = newDefinitions;
+    manager.setCopies(Map.of(copy, definitions));
+  }
+
+  void crash(boolean losesPower) {
+    process.crash();
+    for (SimulatedFileSystem disk : List.of(storeDisk, indexDisk)) {
+      if (losesPower) {
+        disk.losePower();
+      } else {
+        disk.crashProcess();
+      }
+    }
+  }
+
+  /** Waits for {@code future}, or returns null if the process crashes first. */
+  <T> T await(CompletableFuture<T> future) {
+    scheduler.runUntil(() -> future.isDone() || process.isCrashed());
+    return process.isCrashed() ? null : scheduler.await(future);
+  }
+
+  /** Applies all changes, and waits until the commits and merges that follow have finished. */
+  void waitUntilIdle() {
+    scheduler.runFor(COMMIT_INTERVAL.multipliedBy(20));
+  }
+
+  Document load(String id) {
+    return await(copy.load(toKey(id), true));
+  }
+
+  void write(String id, String text) {
+    write(id, createContent("{\"text\":\"" + text + "\"}"));
+  }
+
+  void write(String id, Content content) {
+    Document previous = load(id);
+    if (previous != null) {
+      boolean hasParent = previous.getWinner() != null && !previous.getWinner().isDeleted();
+      Revision parent = hasParent ? previous.getWinner().revision() : null;
+      put(previous, new Edit.Update(id.getBytes(UTF_8), parent, content));
+    }
+  }
+
+  void purge(String id) {
+    edit(id, new Edit.PurgeAll(id.getBytes(UTF_8)));
+  }
+
+  void edit(String id, Edit edit) {
+    Document previous = load(id);
+    if (previous != null) {
+      put(previous, edit);
+    }
+  }
+
+  CompletableFuture<SearchResult> startSearch(String query) {
+    return manager.search(copy, TEXT_INDEX, Query.parse(query), null, 1000);
+  }
+
+  long countHits(String query) {
+    return await(startSearch(query)).totalHitCount();
+  }
+
+  List<String> listIds(IdRange range) {
+    return await(manager.scanIds(copy, range, 1000)).rows().stream()
+        .map(row -> new String(row.id(), UTF_8))
+        .toList();
+  }
+
+  IndexStatus getStatus(long indexId) {
+    return manager.findStatus(copy, indexId);
+  }
+
+  private void put(Document previous, Edit edit) {
+    Document next = applyEdit(previous, edit);
+    if (next.computeDigest() != previous.computeDigest()) {
+      copy.put(previous, next, edit.id());
+    }
+  }
+}
