@@ -22,9 +22,11 @@ class ChangeTokenTest {
     for (int step = 0; step < 1000; step++) {
       token.setPosition(random.nextInt(128), createRandomPosition());
       ChangeToken parsed = ChangeToken.parse(database, format(token));
-      assertThat(parsed.copyPositions())
-          .usingRecursiveComparison()
-          .isEqualTo(token.copyPositions());
+      for (int shard = 0; shard < 128; shard++) {
+        assertThat(parsed.getPosition(shard).issuer()).isEqualTo(token.getPosition(shard).issuer());
+        assertThat(parsed.getPosition(shard).sequences())
+            .isEqualTo(token.getPosition(shard).sequences());
+      }
     }
     assertThat(format(token)).matches("[0-9]+-[A-Za-z0-9_-]+");
   }

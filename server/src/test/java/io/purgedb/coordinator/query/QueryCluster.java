@@ -1,0 +1,171 @@
+package io.purgedb.coordinator.query;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.InMemoryMetadataService;
+import io.purgedb.coordinator.DocumentCoordinator;
+import io.purgedb.coordinator.DocumentService;
+import io.purgedb.coordinator.WriteRouting;
+import io.purgedb.model.Content;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Document;
+import io.purgedb.model.Edit;
+import io.purgedb.model.EditResult;
+import io.purgedb.model.Revision;
+import io.purgedb.node.Worker;
+import io.purgedb.testing.Scheduler;
+import io.purgedb.testing.SimulatedEventLoop;
+import io.purgedb.testing.SimulatedFileSystem;
+import io.purgedb.testing.SimulatedNetwork;
+import io.purgedb.testing.SimulatedProcess;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** Simulated nodes with production storage, replication and indexes, and one database. */
+public final class QueryCluster {
+  record Node(
+      SimulatedProcess process,
+      SimulatedFileSystem fileSystem,
+      DocumentService documents,
+      QueryService queries) {}
+
+  private static final int WORKER_COUNT = 2;
+
+  public final Scheduler scheduler = new Scheduler(1);
+  public final SimulatedNetwork network = new SimulatedNetwork(scheduler);
+  final InMemoryMetadataService metadata;
+  public final Map<String, Revision> revisions = new HashMap<>();
+  private final Map<Integer, Node> nodes = new HashMap<>();
+
+  public QueryCluster(int nodeCount, int shardCount) {
+    metadata = new InMemoryMetadataService(nodeCount);
+    for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
+      startNode(nodeId, createFileSystem());
+    }
+    scheduler.runFor(Duration.ofMillis(100));
+    metadata.createDatabase("patients", shardCount);
+    scheduler.runFor(Duration.ofSeconds(1));
+  }
+
+  SimulatedFileSystem createFileSystem() {
+    SimulatedFileSystem fileSystem = new SimulatedFileSystem(scheduler.createRandom());
+    fileSystem.setCacheMissRate(0.2);
+    return fileSystem;
+  }
+
+  void startNode(int nodeId, SimulatedFileSystem fileSystem) {
+    SimulatedProcess process = scheduler.createProcess("node" + nodeId);
+    List<Worker> workers = new ArrayList<>();
+    for (int index = 0; index < WORKER_COUNT; index++) {
+      int workerIndex = index;
+      SimulatedEventLoop loop = process.createLoop();
+      workers.add(
+          scheduler.await(
+              CompletableFuture.supplyAsync(
+                  () -> openWorker(loop, fileSystem, nodeId, workerIndex), loop)));
+    }
+    DocumentService documents =
+        new DocumentCoordinator(
+            workers.stream().map(Worker::getReplication).toList(), WriteRouting.LOCAL_COPY);
+    QueryService queries =
+        new QueryService(
+            workers.stream().map(Worker::getQueryWorker).toList(), documents, metadata);
+    nodes.put(nodeId, new Node(process, fileSystem, documents, queries));
+  }
+
+  private Worker openWorker(
+      SimulatedEventLoop loop, SimulatedFileSystem fileSystem, int nodeId, int workerIndex) {
+    try {
+      return new Worker(
+          loop,
+          fileSystem,
+          network.createEndpoint(nodeId, workerIndex, loop),
+          metadata,
+          Path.of("/data/worker" + workerIndex),
+          workerIndex,
+          WORKER_COUNT,
+          Worker.Config.DEFAULT);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  Node getNode(int nodeId) {
+    return nodes.get(nodeId);
+  }
+
+  public QueryService getQueries(int nodeId) {
+    return getNode(nodeId).queries();
+  }
+
+  public DatabaseInfo getDatabase() {
+    return metadata.getCurrent().databases().get("patients");
+  }
+
+  /** Creates or updates each of {@code ids} through node 0. */
+  public void write(List<String> ids, String body) {
+    writeContent(ids, createContent(body));
+  }
+
+  public void write(String id, String body) {
+    write(List.of(id), body);
+  }
+
+  public void delete(String id) {
+    writeContent(List.of(id), Content.TOMBSTONE);
+  }
+
+  public void purge(List<String> ids) {
+    await(
+        Futures.collectAll(
+            ids.stream().map(id -> startEdit(new Edit.PurgeAll(id.getBytes(UTF_8)))).toList()));
+    ids.forEach(revisions::remove);
+  }
+
+  public CompletableFuture<EditResult> startEdit(Edit edit) {
+    return getQueries(0).getDocumentService().edit(getDatabase(), edit);
+  }
+
+  CompletableFuture<Revision> startWrite(String id, Content content) {
+    return startEdit(new Edit.Update(id.getBytes(UTF_8), revisions.get(id), content))
+        .thenApply(result -> revisions.compute(id, (_, _) -> result.revisions().getFirst()));
+  }
+
+  public <T> T await(CompletableFuture<T> future) {
+    return scheduler.await(future);
+  }
+
+  DatabaseException awaitFailure(CompletableFuture<?> future) {
+    scheduler.runUntil(future::isDone);
+    return (DatabaseException) future.exceptionNow();
+  }
+
+  private void writeContent(List<String> ids, Content content) {
+    for (int start = 0; start < ids.size(); start += 200) {
+      await(
+          Futures.collectAll(
+              ids.stream().skip(start).limit(200).map(id -> startWrite(id, content)).toList()));
+    }
+  }
+
+  public static Content createContent(String body) {
+    return new Content(false, body.getBytes(UTF_8), new byte[0]);
+  }
+
+  public static List<String> createIds(String prefix, int count) {
+    return IntStream.range(0, count).mapToObj(index -> prefix + (100_000 + index)).toList();
+  }
+
+  static String getId(Document document) {
+    return new String(document.id(), UTF_8);
+  }
+}

@@ -1,0 +1,54 @@
+package io.purgedb.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.handler.codec.http.DefaultHttpRequest;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpVersion;
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.testing.Scheduler;
+import java.io.ByteArrayOutputStream;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import tools.jackson.databind.JsonNode;
+
+/** Calls the handlers of a route table without a socket, so that they run in a simulation. */
+public record SimulatedClient(
+    Scheduler scheduler, RouteTable routes, Supplier<DatabaseInfo> database) {
+  /** A whole response. */
+  public record Reply(int status, JsonNode json, boolean isChunked) {}
+
+  public Reply sendGet(String uri) {
+    return sendRequest(HttpMethod.GET, uri, "");
+  }
+
+  public Reply sendPost(String uri, String body) {
+    return sendRequest(HttpMethod.POST, uri, body);
+  }
+
+  private Reply sendRequest(HttpMethod method, String uri, String body) {
+    HttpRequest head = new DefaultHttpRequest(HttpVersion.HTTP_1_1, method, uri);
+    head.headers().set("Content-Type", Response.JSON_CONTENT_TYPE);
+    Request request = new Request(head, null);
+    request.database = database.get();
+    request.body = body.getBytes(UTF_8);
+    Response response =
+        scheduler.await(
+            CompletableFuture.completedFuture(request)
+                .thenCompose(routes.find(method, request.getSegments()).handler()::handle)
+                .exceptionally(
+                    failure ->
+                        Response.createError(
+                            (DatabaseException) DatabaseException.unwrap(failure))));
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    bytes.write(response.body, 0, response.bodySizeBytes);
+    for (boolean hasMore = response.source != null; hasMore; ) {
+      byte[] chunk = scheduler.await(response.source.readChunk());
+      bytes.writeBytes(chunk);
+      hasMore = chunk.length > 0;
+    }
+    return new Reply(response.status, Json.parse(bytes.toByteArray()), response.source != null);
+  }
+}

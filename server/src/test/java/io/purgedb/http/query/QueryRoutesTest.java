@@ -1,0 +1,172 @@
+package io.purgedb.http.query;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.purgedb.coordinator.query.QueryCluster;
+import io.purgedb.http.Json;
+import io.purgedb.http.RouteTable;
+import io.purgedb.http.SimulatedClient;
+import io.purgedb.http.SimulatedClient.Reply;
+import io.purgedb.model.Edit;
+import io.purgedb.model.Revision;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+class QueryRoutesTest {
+  private static final String SEARCH_PATH = "/patients/_design/search/_nouveau/text";
+
+  private final QueryCluster cluster = new QueryCluster(3, 8);
+  private final RouteTable routes = new RouteTable();
+  private final SimulatedClient client =
+      new SimulatedClient(cluster.scheduler, routes, cluster::getDatabase);
+
+  @BeforeEach
+  void writeDocuments() {
+    new QueryRoutes(cluster.getQueries(1)).addTo(routes);
+    cluster.write(List.of("a", "b", "c", "d", "e"), "{\"note\":\"asthma\"}");
+    cluster.delete("e");
+  }
+
+  @Test
+  void rangeRowsHaveCouchDbFormat() {
+    assertJson(
+        client.sendGet("/patients/_all_docs?startkey=%22b%22&skip=1&limit=1&include_docs=true"),
+        """
+        {"total_rows":4,"offset":2,"rows":[{"id":"c","key":"c","value":{"rev":"<c>"},
+          "doc":{"_id":"c","_rev":"<c>","note":"asthma"}}]}
+        """);
+    assertJson(
+        client.sendGet("/patients/_all_docs?limit=0"),
+        "{\"total_rows\":4,\"offset\":0,\"rows\":[]}");
+    assertThat(getIds(client.sendGet("/patients/_all_docs?key=%22b%22"), "rows"))
+        .containsExactly("b");
+  }
+
+  @Test
+  void postBodyHoldsParametersAndTheUrlTakesPrecedence() {
+    Reply reply =
+        client.sendPost(
+            "/patients/_all_docs?limit=5",
+            "{\"start_key\":\"d\",\"endkey\":\"a\",\"inclusive_end\":false,\"descending\":true,\"limit\":1}");
+    assertThat(getIds(reply, "rows")).containsExactly("d", "c", "b");
+  }
+
+  @Test
+  void keysMarkDeletedUnknownAndLocalIds() {
+    cluster.write("_local/a", "{}");
+    assertJson(
+        client.sendPost(
+            "/patients/_all_docs?include_docs=true",
+            "{\"keys\":[\"e\",\"x\",7,\"_local/a\",\"a\"]}"),
+        """
+        {"total_rows":4,"offset":null,"rows":[
+          {"id":"e","key":"e","value":{"rev":"<e>","deleted":true},"doc":null},
+          {"key":"x","error":"not_found"},{"key":7,"error":"not_found"},
+          {"key":"_local/a","error":"not_found"},
+          {"id":"a","key":"a","value":{"rev":"<a>"},"doc":{"_id":"a","_rev":"<a>","note":"asthma"}}]}
+        """);
+    assertThat(getIds(client.sendPost("/patients/_all_docs", "{\"keys\":[]}"), "rows")).isEmpty();
+  }
+
+  @Test
+  void longResultsAreChunkedAndWhole() {
+    List<String> ids = QueryCluster.createIds("id", 1500);
+    cluster.write(ids, "{}");
+    Reply range = client.sendGet("/patients/_all_docs?startkey=%22id%22");
+    String keys = new String(Json.serialize(ids), UTF_8);
+    Reply keyed = client.sendPost("/patients/_all_docs?descending=true", "{\"keys\":" + keys + "}");
+    Reply changes = client.sendGet("/patients/_changes");
+    assertThat(List.of(range, keyed, changes)).allMatch(Reply::isChunked);
+    assertThat(getIds(range, "rows")).isEqualTo(ids);
+    assertThat(getIds(keyed, "rows")).isEqualTo(ids.reversed());
+    assertThat(getIds(changes, "results")).hasSize(1505).containsAll(ids);
+  }
+
+  @Test
+  void changeRowsListLeavesAndMarkDeletions() {
+    String since = client.sendGet("/patients").json().get("update_seq").stringValue();
+    Revision loser = new Revision(1, 0, 1);
+    cluster.await(
+        cluster.startEdit(
+            new Edit.Replicate(
+                "a".getBytes(UTF_8), List.of(loser), QueryCluster.createContent("{}"))));
+    Reply reply =
+        client.sendGet(
+            "/patients/_changes?style=all_docs&include_docs=true&conflicts=true&seq_interval=2&since="
+                + since);
+    since = reply.json().get("last_seq").stringValue();
+    assertJson(
+        reply,
+        """
+        {"results":[{"seq":null,"id":"a","changes":[{"rev":"<a>"},{"rev":"%s"}],
+          "doc":{"_id":"a","_rev":"<a>","note":"asthma","_conflicts":["%s"]}}],
+         "last_seq":"%s","pending":0}
+        """
+            .formatted(loser, loser, since));
+    cluster.delete("b");
+    JsonNode json = client.sendGet("/patients/_changes?since=%22" + since + "%22").json();
+    assertThat(json.get("results")).hasSize(1);
+    assertThat(json.at("/results/0/deleted").booleanValue()).isTrue();
+    assertThat(json.at("/results/0/seq")).isEqualTo(json.get("last_seq"));
+    assertThat(client.sendGet("/patients/_changes?limit=0").json().get("pending").asInt())
+        .isGreaterThanOrEqualTo(5);
+  }
+
+  @Test
+  void searchReturnsHitsOr404() {
+    assertThat(client.sendGet(SEARCH_PATH + "?q=asthma").status()).isEqualTo(404);
+    cluster.write("_design/search", "{\"nouveau\":{\"text\":{\"fields\":[\"*\"]}}}");
+    cluster.write("b", "{\"note\":\"Asthma in Köln\"}");
+    assertJson(
+        client.sendPost(SEARCH_PATH, "{\"q\":\"asthma AND köln\"}"),
+        "{\"total_hits\":1,\"hits\":[{\"id\":\"b\",\"rev\":\"<b>\"}]}");
+    assertJson(client.sendGet(SEARCH_PATH + "?q=asthma&limit=0"), "{\"total_hits\":4,\"hits\":[]}");
+  }
+
+  @Test
+  void databaseInformationCountsDocuments() {
+    JsonNode info = client.sendGet("/patients").json();
+    assertThat(info.get("db_name").stringValue()).isEqualTo("patients");
+    assertThat(info.get("doc_count").asInt()).isEqualTo(4);
+    assertThat(info.get("doc_del_count").asInt()).isEqualTo(1);
+    assertThat(info.get("cluster")).hasToString("{\"q\":8,\"n\":3,\"w\":2,\"r\":2}");
+    assertThat(client.sendPost("/patients/_compact", "").status()).isEqualTo(202);
+  }
+
+  @Test
+  void invalidParametersGet400() {
+    for (String suffix :
+        List.of(
+            "_all_docs?limit=-1",
+            "_all_docs?startkey=a",
+            "_all_docs?startkey=%22b%22&endkey=%22a%22",
+            "_all_docs?keys=1",
+            "_all_docs?keys=[]&key=%22a%22",
+            "_changes?since=x",
+            "_changes?seq_interval=0",
+            "_changes?filter=app/patients",
+            "_changes?descending=true",
+            "_design/search/_nouveau/text",
+            "_design/search/_nouveau/text?q=a&limit=10001",
+            "_design/search/_nouveau/text?q=a&sort=%22note%22")) {
+      assertThat(client.sendGet("/patients/" + suffix).status()).as(suffix).isEqualTo(400);
+    }
+  }
+
+  /** In {@code expectedJson}, an id in angle brackets stands for that document's revision. */
+  private void assertJson(Reply reply, String expectedJson) {
+    String text = expectedJson;
+    for (String id : cluster.revisions.keySet()) {
+      text = text.replace("<" + id + ">", cluster.revisions.get(id).toString());
+    }
+    assertThat(reply.json()).isEqualTo(Json.parse(text.getBytes(UTF_8)));
+    assertThat(reply.status()).isEqualTo(200);
+  }
+
+  private static List<String> getIds(Reply reply, String member) {
+    return reply.json().get(member).valueStream().map(row -> row.get("id").stringValue()).toList();
+  }
+}
