@@ -123,6 +123,22 @@ public record Document(
     return tombstone != null ? Hashing.mix(hash, tombstone) : hash;
   }
 
+  /**
+   * Returns whether the content of {@code previous}, the state that this one replaces, may be
+   * purged. That is so if the covers grew, or if a leaf left that an exact cover cannot name
+   * because it was stemmed from the purged leaf's history.
+   */
+  public boolean requiresErasureOf(Document previous) {
+    if (!covers.revisions().isEmpty()) {
+      for (Leaf leaf : previous.leaves) {
+        if (leaf.version() <= stemVersion && findLeaf(leaf.revision()) == null) {
+          return true;
+        }
+      }
+    }
+    return !covers.equals(previous.covers);
+  }
+
   /** Adds {@code newCovers} and removes the leaves that they cover. Needs full history. */
   public Document applyCovers(Covers newCovers) {
     return DocumentMerger.removeCovered(

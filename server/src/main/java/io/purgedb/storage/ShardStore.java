@@ -75,9 +75,9 @@ public interface ShardStore {
   CompletableFuture<Document> load(DocumentKey key, boolean needsFullHistory);
 
   /**
-   * Replaces the current state of {@code next.key()} and gives it a new update sequence. If the
-   * covers grew, the same commit appends a purge record, and every earlier record of the key is
-   * erased within seconds.
+   * Replaces the current state of {@code next.key()} and gives it a new update sequence. If {@link
+   * Document#requiresErasureOf} holds, the same commit appends a purge record, and every earlier
+   * record of the key is erased within seconds.
    *
    * @param previous the current state; anything else throws {@link IllegalStateException}
    * @param next differs from {@code previous}; an unloaded archive must be one of {@code previous}

@@ -121,7 +121,7 @@ final class SegmentShard implements ShardStore {
     int ordinal = keys.findOrdinal(next.key());
     checkTransition(ordinal < 0 ? Document.ABSENT_DIGEST : keys.getDigest(ordinal), previous, next);
     long previousPosition = ordinal < 0 ? LogRecord.NO_POSITION : keys.getPosition(ordinal);
-    if (!next.covers().equals(previous.covers())) {
+    if (next.requiresErasureOf(previous)) {
       state.purgeSequence = Math.max(state.purgeSequence, state.baseSequence) + 1;
       DataRecords.appendPurge(log, state, id, next.toRegistryEntry(), previousPosition);
       previousPosition = LogRecord.NO_POSITION;
