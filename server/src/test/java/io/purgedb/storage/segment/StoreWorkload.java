@@ -116,7 +116,7 @@ final class StoreWorkload {
     writtenStates.add(StoreFixture.encode(next));
     List<String> texts = new ArrayList<>(entry == null ? List.of() : entry.texts());
     texts.add(text);
-    if (!next.covers().equals(previous.covers())) {
+    if (next.requiresErasureOf(previous)) {
       List<String> erased = texts.stream().filter(each -> !containsText(next, each)).toList();
       texts.removeAll(erased);
       shard.purges.add(
