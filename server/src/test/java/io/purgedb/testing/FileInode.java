@@ -1,5 +1,7 @@
 package io.purgedb.testing;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Map;
@@ -72,14 +74,18 @@ final class FileInode implements Inode {
     sync();
   }
 
-  boolean contains(byte[] pattern) {
-    for (int offset = 0; offset + pattern.length <= sizeBytes; offset++) {
-      if (content[offset] == pattern[0]
-          && Arrays.equals(content, offset, offset + pattern.length, pattern, 0, pattern.length)) {
-        return true;
-      }
-    }
-    return false;
+  /** {@code pattern} has one character for each byte. */
+  boolean contains(String pattern) {
+    return new String(content, 0, sizeBytes, ISO_8859_1).contains(pattern);
+  }
+
+  /** Like {@link #contains}, for the content as of the last sync. */
+  boolean containsSynced(String pattern) {
+    byte[] synced = durableSectors.isEmpty() ? content : content.clone();
+    durableSectors.forEach(
+        (sector, bytes) ->
+            System.arraycopy(bytes, 0, synced, sector * SECTOR_SIZE_BYTES, bytes.length));
+    return new String(synced, 0, durableSizeBytes, ISO_8859_1).contains(pattern);
   }
 
   @Override

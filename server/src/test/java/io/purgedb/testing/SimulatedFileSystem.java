@@ -1,5 +1,6 @@
 package io.purgedb.testing;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.purgedb.runtime.DiskFullException;
@@ -35,6 +36,15 @@ public final class SimulatedFileSystem implements FileSystem {
     }
   }
 
+  /** The failure of {@link #failAtOperation}. */
+  public static final class InjectedIoException extends IOException {
+    private static final long serialVersionUID = 1L;
+
+    private InjectedIoException(long operationNumber) {
+      super("injected I/O error at operation " + operationNumber);
+    }
+  }
+
   private record MemoryMarker(long[] fields) implements Marker {
     @Override
     public long get(int fieldIndex) {
@@ -47,11 +57,12 @@ public final class SimulatedFileSystem implements FileSystem {
     }
   }
 
+  public static final long UNLIMITED_CAPACITY_BYTES = 1L << 40;
+
   private final RandomGenerator random;
   private final Map<Path, Marker> markers = new HashMap<>();
   private DirectoryTree tree = new DirectoryTree(new Directory());
-  private long capacityBytes = 1L << 40;
-  private boolean hasCapacityLimit;
+  private long capacityBytes = UNLIMITED_CAPACITY_BYTES;
   private double cacheMissRate = 0.2;
   private long operationCount;
   private long crashOperationNumber = -1;
@@ -104,6 +115,13 @@ public final class SimulatedFileSystem implements FileSystem {
     errorOperationNumber = operationCount + count;
   }
 
+  /** Cancels the pending crash, the pending I/O error and the capacity limit. */
+  public void cancelFaults() {
+    crashOperationNumber = -1;
+    errorOperationNumber = -1;
+    capacityBytes = UNLIMITED_CAPACITY_BYTES;
+  }
+
   /** Returns the number of creates, writes, truncations, syncs, renames and deletes so far. */
   public long getOperationCount() {
     return operationCount;
@@ -125,7 +143,6 @@ public final class SimulatedFileSystem implements FileSystem {
 
   public void setCapacityBytes(long capacityBytes) {
     this.capacityBytes = capacityBytes;
-    this.hasCapacityLimit = true;
   }
 
   public long getUsedBytes() {
@@ -144,8 +161,13 @@ public final class SimulatedFileSystem implements FileSystem {
 
   /** Returns the files whose content includes {@code text} in UTF-8. */
   public List<Path> findFilesContaining(String text) {
-    byte[] pattern = text.getBytes(UTF_8);
+    String pattern = new String(text.getBytes(UTF_8), ISO_8859_1);
     return findFiles(file -> file.contains(pattern));
+  }
+
+  /** Returns whether some file held the ASCII string {@code text} at its last sync. */
+  public boolean hasSyncedText(String text) {
+    return !findFiles(file -> file.containsSynced(text)).isEmpty();
   }
 
   public byte[] readAllBytes(Path path) {
@@ -252,7 +274,7 @@ public final class SimulatedFileSystem implements FileSystem {
       throw new SimulatedCrashError();
     }
     if (operationCount == errorOperationNumber) {
-      throw new IOException("injected I/O error at operation " + operationCount);
+      throw new InjectedIoException(operationCount);
     }
   }
 
@@ -293,7 +315,7 @@ public final class SimulatedFileSystem implements FileSystem {
       checkOpen();
       beginMutation();
       long lengthBytes = source.remaining();
-      if (hasCapacityLimit) {
+      if (capacityBytes != UNLIMITED_CAPACITY_BYTES) {
         lengthBytes = Math.clamp(file.getSize() + getFreeBytes(path) - offset, 0, lengthBytes);
       }
       file.write(source, Math.toIntExact(offset), (int) lengthBytes);

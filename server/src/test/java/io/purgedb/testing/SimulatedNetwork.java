@@ -1,14 +1,18 @@
 package io.purgedb.testing;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.purgedb.transport.Network;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -33,6 +37,8 @@ public final class SimulatedNetwork {
   private final SplittableRandom random;
   private final Map<Address, Endpoint> endpoints = new LinkedHashMap<>();
   private final Set<Link> blockedLinks = new HashSet<>();
+  private final List<Runnable> heldDeliveries = new ArrayList<>();
+  private MessageFilter holdFilter = (_, _, _) -> true;
   private MessageFilter filter = (_, _, _) -> true;
   private long minDelayNanos = 50_000;
   private long maxDelayNanos = 500_000;
@@ -76,6 +82,26 @@ public final class SimulatedNetwork {
 
   public void setFilter(MessageFilter filter) {
     this.filter = filter;
+  }
+
+  /** Holds every later message that contains {@code text} until {@link #releaseHeldMessages}. */
+  public void holdMessagesContaining(String text) {
+    holdMessagesUnless((_, _, message) -> !new String(message, ISO_8859_1).contains(text));
+  }
+
+  /** Holds every later message that {@code filter} does not deliver. Held messages stay held. */
+  public void holdMessagesUnless(MessageFilter filter) {
+    holdFilter = filter;
+  }
+
+  public boolean hasHeldMessages() {
+    return !heldDeliveries.isEmpty();
+  }
+
+  public void releaseHeldMessages() {
+    holdFilter = (_, _, _) -> true;
+    heldDeliveries.forEach(delivery -> scheduler.schedule(0, delivery));
+    heldDeliveries.clear();
   }
 
   /** Drops messages in one direction, including those in flight. */
@@ -181,6 +207,10 @@ public final class SimulatedNetwork {
     }
 
     private void transmit(int targetNodeId, byte[] message) {
+      if (!holdFilter.isDelivered(address.nodeId(), targetNodeId, message)) {
+        heldDeliveries.add(() -> deliver(targetNodeId, message));
+        return;
+      }
       long nowNanos = scheduler.getNanos();
       long arrivalNanos =
           lastArrivalNanosByTarget.merge(targetNodeId, nowNanos + drawDelayNanos(), Math::max);

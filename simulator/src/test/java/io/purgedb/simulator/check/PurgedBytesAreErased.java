@@ -1,0 +1,88 @@
+package io.purgedb.simulator.check;
+
+import io.purgedb.simulator.cluster.ClusterConfig;
+import io.purgedb.simulator.cluster.SimulatedCluster;
+import io.purgedb.simulator.cluster.SimulatedCopy;
+import io.purgedb.simulator.cluster.SimulatedNode;
+import io.purgedb.simulator.history.DocumentHistory;
+import io.purgedb.simulator.history.History;
+import io.purgedb.simulator.history.InvariantViolation;
+import io.purgedb.simulator.history.KnownRevision;
+import io.purgedb.storage.ShardStore;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** I15: within the deadline, no file holds a purged body, its terms, or a wholly purged id. */
+final class PurgedBytesAreErased implements Checker {
+  private static final Duration POLL_PERIOD = Duration.ofSeconds(2);
+
+  private final SimulatedCluster cluster;
+  private final History history;
+
+  PurgedBytesAreErased(SimulatedCluster cluster, History history) {
+    this.cluster = cluster;
+    this.history = history;
+  }
+
+  @Override
+  public void checkFinalState() {
+    List<String> texts = new ArrayList<>();
+    history.getDocuments().forEach(document -> texts.addAll(getErasedTexts(document)));
+    long deadlineNanos = cluster.scheduler.getNanos() + ClusterConfig.ERASURE_DEADLINE.toNanos();
+    for (SimulatedNode node : cluster.nodes) {
+      for (String text : texts) {
+        while (!node.disk.findFilesContaining(text).isEmpty()) {
+          if (cluster.scheduler.getNanos() >= deadlineNanos) {
+            throw new InvariantViolation(
+                "I15",
+                node,
+                node.disk.findFilesContaining(text) + " hold " + text + describePurgeLogs(node));
+          }
+          cluster.scheduler.runFor(POLL_PERIOD);
+        }
+      }
+    }
+  }
+
+  private static List<String> describePurgeLogs(SimulatedNode node) {
+    return node.getCopies().stream()
+        .map(copy -> copy.store().getPurgeLog())
+        .map(
+            log ->
+                "floor "
+                    + log.getFloor()
+                    + ", sequence "
+                    + log.getSequence()
+                    + ", "
+                    + log.getCheckpoints())
+        .toList();
+  }
+
+  private List<String> getErasedTexts(DocumentHistory document) {
+    Set<String> texts = new TreeSet<>();
+    for (KnownRevision revision : document.getRevisions()) {
+      // The retry of a create with an unknown outcome may store the same body again.
+      boolean isPurged =
+          revision.purgedTime != History.NEVER
+              || (revision.descendantPurgedTime != History.NEVER && !revision.isExternal());
+      if (isPurged && revision.savedTime != History.NEVER) {
+        texts.add(KnownRevision.getMarker(revision.content));
+      }
+    }
+    boolean hasLeaves = false;
+    for (SimulatedCopy copy : cluster.getCopies()) {
+      int ordinal = copy.store().findOrdinal(document.key);
+      hasLeaves |= ordinal >= 0 && (copy.store().getFlags(ordinal) & ShardStore.HAS_LEAVES) != 0;
+    }
+    if (!hasLeaves) {
+      texts.add(document.id);
+      document
+          .getRevisions()
+          .forEach(revision -> texts.add(KnownRevision.getMarker(revision.content)));
+    }
+    return List.copyOf(texts);
+  }
+}

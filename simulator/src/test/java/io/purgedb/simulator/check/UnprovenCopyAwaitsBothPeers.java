@@ -1,0 +1,59 @@
+package io.purgedb.simulator.check;
+
+import io.purgedb.simulator.cluster.SimulatedCluster;
+import io.purgedb.simulator.cluster.SimulatedCopy;
+import io.purgedb.simulator.cluster.SimulatedNode;
+import io.purgedb.simulator.history.InvariantViolation;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * I14: after a power loss or with an empty disk, a copy does not serve while a peer stays down,
+ * unless the operator declared that peer lost.
+ */
+final class UnprovenCopyAwaitsBothPeers implements Checker {
+  /** A crashed process, which stays the node's latest until the node restarts. */
+  private record Outage(SimulatedNode node, Object process) {}
+
+  private final SimulatedCluster cluster;
+  private final int[] unprovenDiskCounts;
+  private final Map<SimulatedNode, List<Outage>> outagesAtLoss = new HashMap<>();
+  private List<Outage> previousOutages = List.of();
+
+  UnprovenCopyAwaitsBothPeers(SimulatedCluster cluster) {
+    this.cluster = cluster;
+    unprovenDiskCounts = new int[cluster.nodes.size()];
+  }
+
+  @Override
+  public void checkCopies(List<SimulatedCopy> copies) {
+    List<Outage> outages = new ArrayList<>();
+    for (SimulatedNode node : cluster.nodes) {
+      if (unprovenDiskCounts[node.id] != node.getUnprovenDiskCount()) {
+        unprovenDiskCounts[node.id] = node.getUnprovenDiskCount();
+        outagesAtLoss.put(node, previousOutages);
+      }
+      if (!node.isRunning()) {
+        outages.add(new Outage(node, node.getProcess()));
+      }
+    }
+    previousOutages = outages;
+    for (SimulatedCopy copy : copies) {
+      for (Outage outage : outagesAtLoss.getOrDefault(copy.node(), List.of())) {
+        if (copy.isServing()
+            && !outage.node().isDeclaredLost()
+            && outages.contains(outage)
+            && cluster
+                .getDatabase()
+                .placement()
+                .get(copy.getShard().index())
+                .contains(outage.node().id)) {
+          throw new InvariantViolation(
+              "I14", copy, "it serves without a sync from " + outage.node());
+        }
+      }
+    }
+  }
+}

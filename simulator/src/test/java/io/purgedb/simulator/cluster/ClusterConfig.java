@@ -1,0 +1,83 @@
+package io.purgedb.simulator.cluster;
+
+import io.purgedb.coordinator.WriteRouting;
+import io.purgedb.index.IndexConfig;
+import io.purgedb.node.Worker;
+import io.purgedb.replication.ReplicationConfig;
+import io.purgedb.storage.StoreConfig;
+import java.time.Duration;
+import java.util.random.RandomGenerator;
+
+/** The shape and the limits of a simulated cluster. */
+public record ClusterConfig(
+    int nodeCount,
+    int workerCount,
+    int shardCount,
+    int revsLimit,
+    WriteRouting routing,
+    Worker.Config worker) {
+  /** The erasure deadline of the indexes, which equals that of the document files. */
+  public static final Duration ERASURE_DEADLINE = Duration.ofSeconds(10);
+
+  /** Returns limits so small that expiry, reseed, stemming and compaction occur within seconds. */
+  public static ClusterConfig createRandom(RandomGenerator random) {
+    ReplicationConfig.Expiry expiry =
+        new ReplicationConfig.Expiry(
+            Duration.ofMillis(random.nextInt(200, 800)),
+            Duration.ofMillis(500L << random.nextInt(5)),
+            128L << random.nextInt(8));
+    return new ClusterConfig(
+        random.nextInt(5) == 0 ? random.nextInt(4, 6) : 3,
+        random.nextInt(8) == 0 ? 2 : 1,
+        random.nextInt(1, 4),
+        1 << random.nextInt(4),
+        random.nextInt(4) == 0 ? WriteRouting.FIRST_COPY : WriteRouting.LOCAL_COPY,
+        createWorkerConfig(random, expiry));
+  }
+
+  /** Returns three nodes and one shard, with small random limits and the default expiry. */
+  public static ClusterConfig createSingleShard(RandomGenerator random) {
+    ReplicationConfig.Expiry expiry = ReplicationConfig.DEFAULT.expiry();
+    return new ClusterConfig(
+        3, 1, 1, 4, WriteRouting.LOCAL_COPY, createWorkerConfig(random, expiry));
+  }
+
+  private static Worker.Config createWorkerConfig(
+      RandomGenerator random, ReplicationConfig.Expiry expiry) {
+    int minSegmentBytes = 1024 << random.nextInt(4);
+    StoreConfig store =
+        new StoreConfig(
+            minSegmentBytes,
+            minSegmentBytes << random.nextInt(3),
+            random.nextInt(3) * 1_000_000L,
+            toNanos(random.nextInt(100, 1000)),
+            2048L << random.nextInt(6),
+            16 << 10,
+            4096L << random.nextInt(8),
+            1 << 20);
+    ReplicationConfig replication =
+        new ReplicationConfig(
+            Duration.ofSeconds(2),
+            Duration.ofMillis(100L << random.nextInt(3)),
+            1 << random.nextInt(6),
+            new ReplicationConfig.CatchUp(25 << random.nextInt(6), 2000, Duration.ofMillis(10)),
+            expiry);
+    IndexConfig index =
+        new IndexConfig(
+            ERASURE_DEADLINE.toNanos(),
+            toNanos(random.nextInt(100, 1000)),
+            toNanos(random.nextInt(100, 2000)),
+            1024L << random.nextInt(10),
+            1 << random.nextInt(5),
+            1 << random.nextInt(4),
+            random.nextInt(2) << 10,
+            random.nextInt(2, 5),
+            32 << random.nextInt(4),
+            random.nextInt(20));
+    return new Worker.Config(store, replication, index);
+  }
+
+  private static long toNanos(int millis) {
+    return Duration.ofMillis(millis).toNanos();
+  }
+}

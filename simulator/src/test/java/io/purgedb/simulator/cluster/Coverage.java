@@ -1,0 +1,56 @@
+package io.purgedb.simulator.cluster;
+
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+
+/** Counts the events that show which paths a run exercised. */
+public final class Coverage {
+  /** A batch of seeds fails unless each of these occurs. */
+  public enum Event {
+    SAVED_WRITE,
+    SAVED_PURGE,
+    REFUSED_EDIT,
+    UNKNOWN_OUTCOME,
+    READ,
+    QUERY,
+    CONFLICT,
+    STEMMING,
+    PEER_EXPIRY,
+    INDEX_EXPIRY,
+    RESEED,
+    REFUSAL_DURING_RESEED,
+    RECOVERY,
+    PURGE_LOG_TRUNCATION,
+    SEGMENT_COMPACTION,
+    PARTITION,
+    PAUSE,
+    PROCESS_CRASH,
+    POWER_LOSS,
+    OLD_DISK,
+    EMPTY_DISK,
+    BIT_FLIP,
+    FULL_DISK,
+    IO_ERROR,
+    CLOCK_JUMP
+  }
+
+  private final Map<Event, Long> counts = new EnumMap<>(Event.class);
+
+  public void record(Event event) {
+    counts.merge(event, 1L, Long::sum);
+  }
+
+  public long getCount(Event event) {
+    return counts.getOrDefault(event, 0L);
+  }
+
+  public void add(Coverage other) {
+    other.counts.forEach((event, count) -> counts.merge(event, count, Long::sum));
+  }
+
+  public List<Event> getMissingEvents() {
+    return Arrays.stream(Event.values()).filter(event -> getCount(event) == 0).toList();
+  }
+}

@@ -1,0 +1,52 @@
+package io.purgedb.simulator.cluster;
+
+import io.purgedb.index.IndexManager;
+import io.purgedb.index.IndexStatus;
+import io.purgedb.model.DocumentKey;
+import io.purgedb.model.ShardId;
+import io.purgedb.node.Worker;
+import io.purgedb.replication.CopyStatus;
+import io.purgedb.storage.ShardStore;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** One copy of a running node at one time. */
+public record SimulatedCopy(
+    SimulatedNode node, Worker worker, ShardStore store, CopyStatus status) {
+  private static final String INDEX_PREFIX = "index/";
+
+  public ShardId getShard() {
+    return status.shard();
+  }
+
+  public boolean isServing() {
+    return status.state() == CopyStatus.State.SERVING
+        || status.state() == CopyStatus.State.CATCHING_UP;
+  }
+
+  /** Returns the status of the index whose checkpoint is named {@code consumer}, or null. */
+  public IndexStatus findIndexStatus(String consumer) {
+    if (!consumer.startsWith(INDEX_PREFIX)) {
+      return null;
+    }
+    String name = consumer.substring(INDEX_PREFIX.length());
+    long indexId = name.equals("ids") ? IndexManager.ID_INDEX : Long.parseLong(name);
+    return worker.getIndexManager().findStatus(store, indexId);
+  }
+
+  public Map<DocumentKey, Long> getDigests() {
+    Map<DocumentKey, Long> digests = new TreeMap<>();
+    store.scanChanges(
+        0,
+        (_, ordinal) -> {
+          digests.put(store.getKey(ordinal), store.getDigest(ordinal));
+          return true;
+        });
+    return digests;
+  }
+
+  @Override
+  public String toString() {
+    return "shard " + getShard() + " on node " + node.id;
+  }
+}

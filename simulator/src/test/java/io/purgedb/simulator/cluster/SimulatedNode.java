@@ -1,0 +1,221 @@
+package io.purgedb.simulator.cluster;
+
+import io.purgedb.coordinator.DocumentCoordinator;
+import io.purgedb.coordinator.DocumentService;
+import io.purgedb.coordinator.query.QueryService;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.node.Worker;
+import io.purgedb.replication.CopyStatus;
+import io.purgedb.simulator.cluster.Coverage.Event;
+import io.purgedb.testing.SimulatedEventLoop;
+import io.purgedb.testing.SimulatedFileSystem;
+import io.purgedb.testing.SimulatedProcess;
+import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** One machine: its disk, and the process that runs the production workers on it. */
+public final class SimulatedNode {
+  public final int id;
+  public final SimulatedFileSystem disk;
+  private final SimulatedCluster cluster;
+  private final SimulatedFileSystem.Snapshot emptyDisk;
+  private final List<Worker> workers = new ArrayList<>();
+  private final ReferenceLinkedOpenHashSet<CompletableFuture<?>> pendingCalls =
+      new ReferenceLinkedOpenHashSet<>();
+  private SimulatedProcess process;
+  private SimulatedEventLoop clientLoop;
+  private QueryService queries;
+  private Runnable crashListener = () -> {};
+  private int unprovenDiskCount;
+  private boolean isDeclaredLost;
+
+  SimulatedNode(SimulatedCluster cluster, int id) {
+    this.cluster = cluster;
+    this.id = id;
+    disk = new SimulatedFileSystem(cluster.scheduler.createRandom());
+    emptyDisk = disk.createSnapshot();
+  }
+
+  /** Starts a new process, which opens its workers in its first task. */
+  public void start() {
+    cluster.trace("start", this);
+    process = cluster.scheduler.createProcess(toString());
+    process.setHaltHandler(this::handleHalt);
+    process.addCrashListener(this::handleCrash);
+    clientLoop = process.createLoop();
+    clientLoop.execute(this::openWorkers);
+  }
+
+  public void crashProcess() {
+    cluster.trace("crash", this);
+    cluster.coverage.record(Event.PROCESS_CRASH);
+    process.crash();
+  }
+
+  public void cutPower() {
+    cluster.trace("power loss", this);
+    cluster.coverage.record(Event.POWER_LOSS);
+    process.crash();
+    disk.losePower();
+    unprovenDiskCount++;
+  }
+
+  /** Crashes the process and replaces its files. The marker stays. */
+  public void restoreDisk(SimulatedFileSystem.Snapshot snapshot) {
+    process.crash();
+    disk.restore(snapshot);
+  }
+
+  public void eraseDisk() {
+    restoreDisk(emptyDisk);
+    unprovenDiskCount++;
+  }
+
+  /** Tells all running nodes that this one will not return. */
+  public void declareLost() {
+    isDeclaredLost = true;
+    for (SimulatedNode survivor : cluster.nodes) {
+      survivor.execute(
+          () -> survivor.workers.forEach(worker -> worker.getReplication().declareLost(id)));
+    }
+  }
+
+  public boolean isDeclaredLost() {
+    return isDeclaredLost;
+  }
+
+  /** Returns how often the node lost all proof that its disk is current. */
+  public int getUnprovenDiskCount() {
+    return unprovenDiskCount;
+  }
+
+  public boolean isRunning() {
+    return !process.isCrashed();
+  }
+
+  /** Returns whether the node runs and all its copies serve. */
+  public boolean hasRecovered() {
+    long placedCount =
+        cluster.getDatabase().placement().stream().filter(ids -> ids.contains(id)).count();
+    return queries != null
+        && getCopies().stream().filter(SimulatedCopy::isServing).count() == placedCount;
+  }
+
+  public SimulatedProcess getProcess() {
+    return process;
+  }
+
+  public DocumentService getDocuments() {
+    return queries.getDocumentService();
+  }
+
+  public QueryService getQueries() {
+    return queries;
+  }
+
+  public List<SimulatedCopy> getCopies() {
+    List<SimulatedCopy> copies = new ArrayList<>();
+    for (Worker worker : workers) {
+      for (CopyStatus status : worker.getReplication().getCopyStatuses()) {
+        copies.add(
+            new SimulatedCopy(this, worker, worker.getStore().findShard(status.shard()), status));
+      }
+    }
+    return copies;
+  }
+
+  /** Runs {@code task} in the node's process, unless that crashes first. */
+  public void execute(Runnable task) {
+    clientLoop.execute(task);
+  }
+
+  /** Runs {@code request} in the node's process. A crash fails the result with status 503. */
+  public <T> CompletableFuture<T> call(Supplier<CompletableFuture<T>> request) {
+    if (!isRunning()) {
+      return CompletableFuture.failedFuture(createCrashError());
+    }
+    CompletableFuture<T> result = new CompletableFuture<>();
+    pendingCalls.add(result);
+    execute(
+        () ->
+            request
+                .get()
+                .whenComplete(
+                    (value, failure) -> {
+                      pendingCalls.remove(result);
+                      if (failure == null) {
+                        result.complete(value);
+                      } else {
+                        result.completeExceptionally(failure);
+                      }
+                    }));
+    return result;
+  }
+
+  @Override
+  public String toString() {
+    return "node" + id;
+  }
+
+  void setCrashListener(Runnable listener) {
+    crashListener = listener;
+  }
+
+  private void openWorkers() {
+    ClusterConfig config = cluster.config;
+    try {
+      for (int index = 0; index < config.workerCount(); index++) {
+        SimulatedEventLoop loop = process.createLoop();
+        workers.add(
+            new Worker(
+                loop,
+                disk,
+                cluster.network.createEndpoint(id, index, loop),
+                cluster.metadata,
+                Path.of("/data/worker" + index),
+                index,
+                config.workerCount(),
+                config.worker()));
+      }
+    } catch (IOException exception) {
+      clientLoop.halt(exception);
+      return;
+    }
+    DocumentService documents =
+        new DocumentCoordinator(
+            workers.stream().map(Worker::getReplication).toList(), config.routing());
+    queries =
+        new QueryService(
+            workers.stream().map(Worker::getQueryWorker).toList(), documents, cluster.metadata);
+  }
+
+  private void handleCrash() {
+    disk.crashProcess();
+    workers.clear();
+    queries = null;
+    List<CompletableFuture<?>> calls = List.copyOf(pendingCalls);
+    pendingCalls.clear();
+    calls.forEach(call -> call.completeExceptionally(createCrashError()));
+    crashListener.run();
+  }
+
+  /** An injected I/O error may stop a node. Any other cause is a defect. */
+  private void handleHalt(Throwable failure) {
+    cluster.trace("halt", this, failure);
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof SimulatedFileSystem.InjectedIoException) {
+        return;
+      }
+    }
+    cluster.scheduler.fail(new AssertionError("halt: " + failure, failure));
+  }
+
+  private DatabaseException createCrashError() {
+    return DatabaseException.createUnavailable(this + " crashed");
+  }
+}

@@ -1,0 +1,82 @@
+package io.purgedb.simulator.mutation;
+
+import java.util.List;
+
+/** A safety rule, the source patches that remove it, and the scripted test that must then fail. */
+public enum RemovedRule {
+  PULL_BEFORE_PUSH(
+      "LaggingCopyTest#antiEntropyDoesNotSendAPurgedBody",
+      new Patch(
+          "replication/SyncSource", "writer.merge(copy, entry, NO_ID)", "completedFuture(null)")),
+  ANCESTOR_COVERS(
+      "ConcurrentEditTest#purgeOfARevisionThatTheQuorumLacksCoversItsAncestors",
+      new Patch("model/DocumentMerger", "leaf.getPath(Integer.MAX_VALUE)", "leaf.getPath(1)"),
+      new Patch(
+          "model/EditRules",
+          "exact.addAll(path.subList(path.indexOf(revision), path.size()))",
+          "exact.add(revision)")),
+  REGISTRY_CHECK(
+      "LaggingCopyTest#delayedResponseDoesNotRestoreAPurgedRevision",
+      new Patch(
+          "replication/CopyWriter",
+          "previous.merge(incoming)",
+          "previous.leaves().isEmpty() && !incoming.leaves().isEmpty() ? incoming : previous.merge(incoming)")),
+  COMMIT_BEFORE_CHECKPOINT(
+      "IndexCrashTest#crashAtEveryFileOperationLeavesTheCheckpointAtOrBelowTheCommit",
+      new Patch(
+          "index/IndexFeeder",
+          "boolean isBuilt = state == State.READY;",
+          "checkpoint.advanceTo(position.purgeSequence()); boolean isBuilt = state == State.READY;")),
+  COMPACTION_BOUND(
+      "CheckpointTest#liveCheckpointOfACutOffPeerPinsItsRecords",
+      new Patch(
+          "storage/segment/SegmentPurgeLog",
+          "checkpoint -> !checkpoint.isExpired()",
+          "checkpoint -> checkpoint.consumer().equals(PurgeCheckpoint.ERASER)"),
+      new Patch("storage/segment/SegmentPurgeLog", "checkpoint.sequence() < floor", "false")),
+  BARRIER(
+      "LaggingCopyTest#isolatedCopyRefusesEveryRequest",
+      new Patch(
+          "replication/BarrierService",
+          "new Waiter(shards).start()",
+          "CompletableFuture.completedFuture(shards)")),
+  SYNC_FROM_BOTH_PEERS(
+      "DiskFaultTest#emptyDiskWaitsForTheOnlyHolderOfASavedWrite",
+      new Patch(
+          "replication/ShardCopy",
+          "link.isSyncRequired = false;",
+          "links.forEach(each -> each.isSyncRequired = false);")),
+  FSYNC_BEFORE_ACKNOWLEDGEMENT(
+      "DiskFaultTest#powerLossOfAllNodesRightAfterTheResponseLosesNothing",
+      new Patch("storage/log/Log", "writer.sync();", "")),
+  INCARNATION_VOTES(
+      "DiskFaultTest#acknowledgementFromASinceLostDiskDoesNotCount",
+      new Patch(
+          "replication/Vote", "incarnations[other.copyIndex] <= other.getIncarnation()", "true"),
+      new Patch("replication/Vote", "other.incarnations[copyIndex] <= getIncarnation()", "true")),
+  STEM_VERSION(
+      "LaggingCopyTest#stemmedAncestorDoesNotReturnWhenTheTipIsPurgedAfterTheHeal",
+      new Patch("model/DocumentMerger", "leaf.version() > other.stemVersion()", "true")),
+  ASSUMED_COVERS(
+      "ConcurrentEditTest#lateCreateDoesNotRestoreAPurgedDocument",
+      new Patch("replication/EditAdmission", "return !hasAssumption", "return true")),
+  ERASURE(
+      "DiskFaultTest#purgeErasesBodiesTermsAndTheIdFromEveryFile",
+      new Patch(
+          "storage/segment/Eraser",
+          "writer.writeZeros(record.getPayloadPosition(), record.endPosition());",
+          ""));
+
+  /** Replaces the only occurrence of {@code text} in a source file below {@code io/purgedb}. */
+  record Patch(String sourceName, String text, String replacement) {}
+
+  final String testName;
+
+  @SuppressWarnings("ImmutableEnumChecker") // List.of is unmodifiable.
+  final List<Patch> patches;
+
+  RemovedRule(String testName, Patch... patches) {
+    this.testName = testName;
+    this.patches = List.of(patches);
+  }
+}

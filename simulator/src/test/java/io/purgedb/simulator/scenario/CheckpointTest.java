@@ -1,0 +1,129 @@
+package io.purgedb.simulator.scenario;
+
+import static io.purgedb.simulator.scenario.Scenario.createPurge;
+import static io.purgedb.simulator.scenario.Scenario.getPurgeLog;
+import static io.purgedb.simulator.scenario.Scenario.getState;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.purgedb.coordinator.WriteRouting;
+import io.purgedb.index.IndexConfig;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.node.Worker;
+import io.purgedb.replication.CopyStatus.State;
+import io.purgedb.replication.ReplicationConfig;
+import io.purgedb.simulator.cluster.ClusterConfig;
+import io.purgedb.simulator.history.KnownRevision;
+import io.purgedb.storage.PurgeCheckpoint;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+
+/** Purge checkpoints, their expiry, and reseed. */
+class CheckpointTest {
+  private static final String THIRD_CONSUMER = "peer/2";
+
+  @SeededTest
+  void liveCheckpointOfACutOffPeerPinsItsRecords(long seed) {
+    Scenario scenario = new Scenario(seed);
+    scenario.network.isolate(scenario.third.id);
+    scenario.savePurges(scenario.first, 10);
+    scenario.runForSeconds(10);
+    assertThat(getPurgeLog(scenario.first).getRecordCount(0)).isEqualTo(10);
+    scenario.assertConvergesTo();
+    assertThat(getPurgeLog(scenario.first).getRecordCount(0)).isZero();
+  }
+
+  @SeededTest
+  void isolatedCopyCannotForceTheMajorityOutOfService(long seed) {
+    Scenario scenario = new Scenario(seed);
+    KnownRevision revision = scenario.saveUpdate(scenario.first, null);
+    scenario.network.isolate(scenario.third.id);
+    scenario.expireCheckpoint(scenario.third, "peer/0");
+    assertThatThrownBy(() -> scenario.expireCheckpoint(scenario.third, "peer/1"))
+        .isInstanceOf(DatabaseException.class);
+    scenario.network.heal();
+    for (int count = 0; count < 100; count++) {
+      assertThat(scenario.readLeaves(scenario.first)).containsExactly(revision);
+      scenario.scheduler.runFor(Duration.ofMillis(10));
+    }
+    scenario.assertConvergesTo(revision);
+  }
+
+  @SeededTest
+  void reseedSurvivesCrashesAndAnotherExpiry(long seed) {
+    Scenario scenario = new Scenario(seed);
+    KnownRevision revision = scenario.saveUpdate(scenario.third, null);
+    scenario.network.isolate(scenario.third.id);
+    scenario.saveEdit(scenario.first, createPurge(revision));
+    scenario.savePurges(scenario.first, 100);
+    expireThird(scenario);
+    scenario.scheduler.runUntil(() -> getPurgeLog(scenario.first).getRecordCount(0) == 0);
+    scenario.network.heal();
+    scenario.scheduler.runUntil(() -> getState(scenario.third) == State.RESEEDING);
+    for (int count = 0; count < 5; count++) {
+      scenario.scheduler.runFor(Duration.ofMillis(130));
+      scenario.third.crashProcess();
+      expireThird(scenario);
+      scenario.startNode(scenario.third);
+      assertThat(scenario.readLeaves(scenario.third)).isEmpty();
+    }
+    scenario.assertConvergesTo();
+  }
+
+  @SeededTest
+  void expiredCopyKeepsTheLastInstanceOfASavedWrite(long seed) {
+    Scenario scenario = new Scenario(seed);
+    scenario.network.isolate(scenario.second.id);
+    KnownRevision revision = scenario.saveUpdate(scenario.third, null);
+    expireThird(scenario);
+    scenario.first.eraseDisk();
+    scenario.startNode(scenario.first);
+    scenario.assertConvergesTo(revision);
+  }
+
+  /** Uses the replication periods and the expiry policy of production. */
+  @Test
+  void copyReseedsAfterAnEightHourSplit() {
+    Scenario scenario = new Scenario(1, CheckpointTest::createProductionConfig);
+    scenario.simulation.checkers.setSamplePeriod(Duration.ofSeconds(1));
+    KnownRevision purged = scenario.saveUpdate(scenario.third, null);
+    scenario.awaitEqualCopies();
+    scenario.network.isolate(scenario.third.id);
+    scenario.saveEdit(scenario.first, createPurge(purged));
+    KnownRevision recreated = scenario.saveUpdate(scenario.first, null);
+    List<Long> retainedCounts = new ArrayList<>();
+    for (int hour = 0; hour < 8; hour++) {
+      for (int burst = 0; burst < 6; burst++) {
+        scenario.savePurges(scenario.first, 20);
+        recreated = scenario.saveUpdate(scenario.second, recreated);
+        scenario.scheduler.runFor(Duration.ofMinutes(10));
+      }
+      retainedCounts.add(getPurgeLog(scenario.first).getRecordCount(0));
+    }
+    assertThat(retainedCounts.subList(0, 3)).containsExactly(121L, 241L, 361L);
+    assertThat(retainedCounts.subList(4, 8)).containsOnly(0L);
+    assertThat(getPurgeLog(scenario.second).findCheckpoint(THIRD_CONSUMER).isExpired()).isTrue();
+    scenario.network.heal();
+    scenario.scheduler.runUntil(() -> getState(scenario.third) == State.RESEEDING);
+    assertThat(scenario.readLeaves(scenario.third)).containsExactly(recreated);
+    scenario.assertConvergesTo(recreated);
+    assertThat(getPurgeLog(scenario.second).getCheckpoints()).noneMatch(PurgeCheckpoint::isExpired);
+  }
+
+  private static ClusterConfig createProductionConfig(RandomGenerator random) {
+    Worker.Config worker =
+        new Worker.Config(
+            ClusterConfig.createSingleShard(random).worker().store(),
+            ReplicationConfig.DEFAULT,
+            IndexConfig.DEFAULT.withErasureDeadlineNanos(ClusterConfig.ERASURE_DEADLINE.toNanos()));
+    return new ClusterConfig(3, 1, 1, 1000, WriteRouting.LOCAL_COPY, worker);
+  }
+
+  private static void expireThird(Scenario scenario) {
+    scenario.expireCheckpoint(scenario.first, THIRD_CONSUMER);
+    scenario.expireCheckpoint(scenario.second, THIRD_CONSUMER);
+  }
+}

@@ -1,0 +1,120 @@
+package io.purgedb.simulator.scenario;
+
+import static io.purgedb.simulator.scenario.Scenario.ID;
+import static io.purgedb.simulator.scenario.Scenario.createPurge;
+import static io.purgedb.simulator.scenario.Scenario.getCopy;
+import static io.purgedb.simulator.scenario.Scenario.hasMarker;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.purgedb.coordinator.WriteRouting;
+import io.purgedb.model.Edit;
+import io.purgedb.simulator.cluster.ClusterConfig;
+import io.purgedb.simulator.cluster.SimulatedNode;
+import io.purgedb.simulator.history.EditRequest;
+import io.purgedb.simulator.history.KnownRevision;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Edits that overlap, or that a bypassed copy runs late. */
+class ConcurrentEditTest {
+  @SeededTest
+  void exactlyOneOfSeveralConcurrentUpdatesIsSaved(long seed) {
+    Scenario scenario = new Scenario(seed);
+    KnownRevision revision = scenario.saveUpdate(scenario.first, null);
+    for (int round = 0; round < 10; round++) {
+      List<CompletableFuture<EditRequest>> responses = new ArrayList<>();
+      for (SimulatedNode node : scenario.simulation.cluster.nodes) {
+        responses.add(scenario.client.sendEdit(node, scenario.createUpdate(ID, revision)));
+      }
+      List<EditRequest> requests = responses.stream().map(scenario.scheduler::await).toList();
+      assertThat(requests)
+          .extracting(request -> request.status)
+          .containsExactlyInAnyOrder(201, 409, 409);
+      revision =
+          requests.stream().filter(request -> request.status == 201).findAny().get().revision;
+    }
+    scenario.assertConvergesTo(revision);
+  }
+
+  @SeededTest
+  void lateCreateDoesNotRestoreAPurgedDocument(long seed) {
+    Scenario scenario = createForwardingScenario(seed);
+    scenario.first.getProcess().pause();
+    scenario.saveEdit(scenario.second, createPurge(scenario.saveUpdate(scenario.second, null)));
+    scenario.first.getProcess().resume();
+    scenario.runForSeconds(3);
+    scenario.assertConvergesTo();
+  }
+
+  @SeededTest
+  void latePurgeDoesNotEraseARecreatedDocument(long seed) {
+    Scenario scenario = createForwardingScenario(seed);
+    scenario.saveUpdate(scenario.second, null);
+    scenario.first.getProcess().pause();
+    scenario.saveEdit(scenario.second, new Edit.PurgeAll(ID.getBytes(UTF_8)));
+    KnownRevision recreated = scenario.saveUpdate(scenario.second, null);
+    scenario.first.getProcess().resume();
+    scenario.runForSeconds(3);
+    scenario.assertConvergesTo(recreated);
+  }
+
+  @SeededTest
+  void purgeOfAllRevisionsCoversAnUnsavedEditOnACutOffCopy(long seed) {
+    Scenario scenario = new Scenario(seed);
+    KnownRevision parent = scenario.saveUpdate(scenario.first, null);
+    KnownRevision unsaved = storeOnThirdOnly(scenario, scenario.createUpdate(ID, parent)).revision;
+    assertThat(hasMarker(scenario.third, unsaved)).isTrue();
+    scenario.saveEdit(scenario.first, new Edit.PurgeAll(ID.getBytes(UTF_8)));
+    scenario.assertConvergesTo();
+  }
+
+  @SeededTest
+  void purgeOfARevisionThatTheQuorumLacksCoversItsAncestors(long seed) {
+    Scenario scenario = new Scenario(seed);
+    KnownRevision parent = scenario.saveUpdate(scenario.first, null);
+    KnownRevision unsaved = storeOnThirdOnly(scenario, scenario.createUpdate(ID, parent)).revision;
+    scenario.saveEdit(scenario.first, createPurge(unsaved));
+    scenario.assertConvergesTo();
+  }
+
+  @SeededTest
+  void repeatedPurgeIsDurableOnTwoCopies(long seed) {
+    Scenario scenario = new Scenario(seed);
+    KnownRevision revision = scenario.saveUpdate(scenario.first, null);
+    storeOnThirdOnly(scenario, createPurge(revision));
+    scenario.network.heal();
+    scenario.saveEdit(scenario.third, createPurge(revision));
+    scenario.third.eraseDisk();
+    scenario.startNode(scenario.third);
+    scenario.assertConvergesTo();
+  }
+
+  /** The third copy stores {@code edit}, but its responses are lost. It ends up isolated. */
+  private static EditRequest storeOnThirdOnly(Scenario scenario, Edit edit) {
+    scenario.awaitEqualCopies();
+    scenario.network.isolate(scenario.second.id);
+    scenario.network.blockOneWay(scenario.third.id, scenario.first.id);
+    EditRequest request = scenario.sendEdit(scenario.first, edit);
+    assertThat(request.status).isEqualTo(503);
+    assertThat(getCopy(scenario.third).getDigests())
+        .isNotEqualTo(getCopy(scenario.first).getDigests());
+    scenario.network.heal();
+    scenario.network.isolate(scenario.third.id);
+    return request;
+  }
+
+  private static Scenario createForwardingScenario(long seed) {
+    return new Scenario(
+        seed,
+        random ->
+            new ClusterConfig(
+                3,
+                1,
+                1,
+                4,
+                WriteRouting.FIRST_COPY,
+                ClusterConfig.createSingleShard(random).worker()));
+  }
+}

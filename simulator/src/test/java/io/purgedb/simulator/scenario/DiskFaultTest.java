@@ -1,0 +1,176 @@
+package io.purgedb.simulator.scenario;
+
+import static io.purgedb.simulator.scenario.Scenario.ID;
+import static io.purgedb.simulator.scenario.Scenario.createPurge;
+import static io.purgedb.simulator.scenario.Scenario.getCopy;
+import static io.purgedb.simulator.scenario.Scenario.getPurgeLog;
+import static io.purgedb.simulator.scenario.Scenario.getState;
+import static io.purgedb.simulator.scenario.Scenario.hasMarker;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.purgedb.model.Edit;
+import io.purgedb.replication.CopyStatus.State;
+import io.purgedb.simulator.cluster.ClusterConfig;
+import io.purgedb.simulator.cluster.SimulatedNode;
+import io.purgedb.simulator.history.EditRequest;
+import io.purgedb.simulator.history.KnownRevision;
+import io.purgedb.testing.SimulatedFileSystem;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Restarts, power loss, and old, empty, damaged or full disks. */
+class DiskFaultTest {
+  @SeededTest
+  void powerLossOfAllNodesRightAfterTheResponseLosesNothing(long seed) {
+    Scenario scenario = new Scenario(seed);
+    KnownRevision revision = scenario.saveUpdate(scenario.first, null);
+    restartAllAfterPowerLoss(scenario);
+    scenario.assertConvergesTo(revision);
+    scenario.saveEdit(scenario.first, createPurge(revision));
+    restartAllAfterPowerLoss(scenario);
+    scenario.assertConvergesTo();
+  }
+
+  @SeededTest
+  void restartedProcessServesAtOnceWhileAPeerIsDown(long seed) {
+    Scenario scenario = new Scenario(seed);
+    scenario.third.crashProcess();
+    KnownRevision revision = scenario.saveUpdate(scenario.first, null);
+    scenario.first.crashProcess();
+    scenario.startNode(scenario.first);
+    assertThat(getState(scenario.first)).isEqualTo(State.SERVING);
+    assertThat(scenario.readLeaves(scenario.first)).containsExactly(revision);
+  }
+
+  @SeededTest
+  void oldDiskDoesNotRestoreAPurgedDocument(long seed) {
+    Scenario scenario = new Scenario(seed);
+    KnownRevision revision = scenario.saveUpdate(scenario.third, null);
+    scenario.runForSeconds(2);
+    SimulatedFileSystem.Snapshot oldDisk = scenario.third.disk.createSnapshot();
+    scenario.saveEdit(scenario.first, createPurge(revision));
+    scenario.assertConvergesTo();
+    assertThat(getPurgeLog(scenario.first).getRecordCount(0)).isZero();
+    scenario.third.restoreDisk(oldDisk);
+    scenario.startNode(scenario.third);
+    assertThat(getState(scenario.third)).isEqualTo(State.RECOVERING);
+    assertThat(scenario.readLeaves(scenario.third)).isEmpty();
+    scenario.assertConvergesTo();
+  }
+
+  @SeededTest
+  void emptyDiskWaitsForTheOnlyHolderOfASavedWrite(long seed) {
+    Scenario scenario = new Scenario(seed);
+    scenario.third.crashProcess();
+    KnownRevision revision = scenario.saveUpdate(scenario.first, null);
+    scenario.first.eraseDisk();
+    scenario.startNode(scenario.first);
+    // The holder answers the request for an incarnation, but the document does not arrive.
+    scenario.network.holdMessagesContaining(KnownRevision.getMarker(revision.content));
+    scenario.startNode(scenario.third);
+    scenario.scheduler.runUntil(scenario.network::hasHeldMessages);
+    scenario.runForSeconds(1);
+    scenario.second.crashProcess();
+    scenario.runForSeconds(10);
+    assertThat(scenario.tryRead(scenario.first)).isFalse();
+    assertThat(getCopy(scenario.first).status().awaitedNodeIds())
+        .containsExactly(scenario.second.id);
+    scenario.network.releaseHeldMessages();
+    scenario.startNode(scenario.second);
+    scenario.assertConvergesTo(revision);
+  }
+
+  @SeededTest
+  void acknowledgementFromASinceLostDiskDoesNotCount(long seed) {
+    Scenario scenario = new Scenario(seed);
+    SimulatedNode second = scenario.second;
+    scenario.runForSeconds(2);
+    Edit edit = scenario.createUpdate(ID, null);
+    String marker = KnownRevision.getMarker(((Edit.Update) edit).content());
+    // Only the second copy receives the proposal, and its responses are held.
+    scenario.network.setFilter(
+        (_, targetId, message) ->
+            targetId == second.id || !new String(message, ISO_8859_1).contains(marker));
+    scenario.network.holdMessagesUnless((sourceId, _, _) -> sourceId != second.id);
+    CompletableFuture<EditRequest> response = scenario.client.sendEdit(scenario.first, edit);
+    scenario.scheduler.runFor(Duration.ofMillis(12));
+    scenario.network.holdMessagesUnless((_, _, _) -> true);
+    scenario.network.setFilter((_, _, _) -> true);
+    // The blocked link hides the crash from the first node, whose call stays pending.
+    scenario.network.isolate(second.id);
+    second.eraseDisk();
+    scenario.network.heal();
+    scenario.startNode(second);
+    scenario.scheduler.runUntil(second::hasRecovered);
+    scenario.network.releaseHeldMessages();
+    scenario.assertConvergesTo(scenario.scheduler.await(response).revision);
+  }
+
+  @SeededTest
+  void rebootedCopyServesOnceItsDeadPeerIsDeclaredLost(long seed) {
+    Scenario scenario = new Scenario(seed);
+    KnownRevision revision = scenario.saveUpdate(scenario.first, null);
+    scenario.third.crashProcess();
+    scenario.first.cutPower();
+    scenario.startNode(scenario.first);
+    scenario.runForSeconds(5);
+    assertThat(scenario.tryRead(scenario.second)).isFalse();
+    scenario.third.declareLost();
+    scenario.scheduler.runUntil(() -> getCopy(scenario.first).isServing());
+    assertThat(scenario.readLeaves(scenario.second)).containsExactly(revision);
+  }
+
+  @SeededTest
+  void flippedBitIsNeverServedAndIsRepairedFromPeers(long seed) {
+    Scenario scenario = new Scenario(seed);
+    KnownRevision revision = scenario.saveUpdate(scenario.first, null);
+    scenario.runForSeconds(2);
+    String marker = KnownRevision.getMarker(revision.content);
+    SimulatedFileSystem disk = scenario.first.disk;
+    assertThat(disk.findFilesContaining(marker)).isNotEmpty();
+    for (Path path : disk.findFilesContaining(marker)) {
+      disk.flipBit(path, new String(disk.readAllBytes(path), ISO_8859_1).lastIndexOf(marker));
+    }
+    assertThat(scenario.readLeaves(scenario.first)).containsExactly(revision);
+    scenario.assertConvergesTo(revision);
+  }
+
+  @SeededTest
+  void fullDisksRefuseWritesButSavePurgesAndRecover(long seed) {
+    Scenario scenario = new Scenario(seed);
+    KnownRevision revision = scenario.saveUpdate(scenario.first, null);
+    scenario.runForSeconds(2);
+    List<SimulatedNode> nodes = scenario.simulation.cluster.nodes;
+    nodes.forEach(node -> node.disk.setCapacityBytes(node.disk.getUsedBytes()));
+    scenario.runForSeconds(2);
+    assertThat(scenario.sendEdit(scenario.first, scenario.createUpdate(ID, revision)).status)
+        .isEqualTo(507);
+    scenario.saveEdit(scenario.first, createPurge(revision));
+    nodes.forEach(node -> node.disk.cancelFaults());
+    scenario.runForSeconds(2);
+    scenario.assertConvergesTo(scenario.saveUpdate(scenario.first, null));
+  }
+
+  @SeededTest
+  void purgeErasesBodiesTermsAndTheIdFromEveryFile(long seed) {
+    Scenario scenario = new Scenario(seed);
+    KnownRevision superseded = scenario.saveUpdate(scenario.first, null);
+    scenario.runForSeconds(1);
+    List<SimulatedNode> nodes = scenario.simulation.cluster.nodes;
+    assertThat(nodes).allMatch(node -> !node.disk.findFilesContaining(ID).isEmpty());
+    assertThat(nodes).allMatch(node -> hasMarker(node, superseded));
+    KnownRevision tip = scenario.saveUpdate(scenario.first, superseded);
+    scenario.saveEdit(scenario.first, createPurge(tip));
+    scenario.scheduler.runFor(ClusterConfig.ERASURE_DEADLINE);
+    assertThat(nodes).allMatch(node -> node.disk.findFilesContaining(ID).isEmpty());
+    assertThat(nodes).noneMatch(node -> hasMarker(node, superseded) || hasMarker(node, tip));
+  }
+
+  private static void restartAllAfterPowerLoss(Scenario scenario) {
+    scenario.simulation.cluster.nodes.forEach(SimulatedNode::cutPower);
+    scenario.simulation.cluster.nodes.forEach(scenario::startNode);
+  }
+}

@@ -1,0 +1,168 @@
+package io.purgedb.simulator.scenario;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.purgedb.model.Edit;
+import io.purgedb.model.Revision;
+import io.purgedb.replication.CopyStatus;
+import io.purgedb.simulator.Simulation;
+import io.purgedb.simulator.cluster.ClusterConfig;
+import io.purgedb.simulator.cluster.SimulatedCopy;
+import io.purgedb.simulator.cluster.SimulatedNode;
+import io.purgedb.simulator.history.EditRequest;
+import io.purgedb.simulator.history.HistoryListener;
+import io.purgedb.simulator.history.KnownRevision;
+import io.purgedb.simulator.history.Observation;
+import io.purgedb.simulator.workload.Client;
+import io.purgedb.simulator.workload.Contents;
+import io.purgedb.storage.PurgeLog;
+import io.purgedb.testing.Scheduler;
+import io.purgedb.testing.SimulatedNetwork;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/** Blocking requests to one shard. The nodes are named after their copy index. */
+final class Scenario implements HistoryListener {
+  static final String ID = "patient4711zq";
+
+  final Simulation simulation;
+  final Scheduler scheduler;
+  final SimulatedNetwork network;
+  final Client client;
+  final SimulatedNode first;
+  final SimulatedNode second;
+  final SimulatedNode third;
+  private final Contents contents;
+  private List<KnownRevision> lastLeaves;
+
+  Scenario(long seed) {
+    this(seed, ClusterConfig::createSingleShard);
+  }
+
+  Scenario(long seed, Function<RandomGenerator, ClusterConfig> configFactory) {
+    simulation = new Simulation(seed, configFactory, null);
+    scheduler = simulation.scheduler;
+    network = simulation.cluster.network;
+    client = simulation.client;
+    contents = new Contents(scheduler.createRandom());
+    List<Integer> nodeIds = simulation.cluster.getDatabase().placement().getFirst();
+    first = simulation.cluster.nodes.get(nodeIds.get(0));
+    second = simulation.cluster.nodes.get(nodeIds.get(1));
+    third = simulation.cluster.nodes.get(nodeIds.get(2));
+    simulation.history.addListener(this);
+    awaitEqualCopies();
+  }
+
+  @Override
+  public void onObservation(Observation observation) {
+    lastLeaves = observation.leaves();
+  }
+
+  Edit createUpdate(String id, KnownRevision parent) {
+    return new Edit.Update(
+        id.getBytes(UTF_8), parent == null ? null : parent.revision, contents.createContent(false));
+  }
+
+  /** Returns a {@code new_edits=false} write of a new child of {@code parent}, or of a new root. */
+  Edit createBranch(KnownRevision parent) {
+    List<Revision> path = new ArrayList<>(parent == null ? List.of() : getPath(parent));
+    path.addFirst(new Revision(path.size() + 1, 0, simulation.history.advanceTime()));
+    return new Edit.Replicate(ID.getBytes(UTF_8), path, contents.createContent(false));
+  }
+
+  static Edit createReplay(KnownRevision revision) {
+    return new Edit.Replicate(ID.getBytes(UTF_8), getPath(revision), revision.content);
+  }
+
+  static Edit createPurge(KnownRevision... revisions) {
+    return new Edit.Purge(
+        revisions[0].request.edit.id(), Stream.of(revisions).map(known -> known.revision).toList());
+  }
+
+  EditRequest sendEdit(SimulatedNode node, Edit edit) {
+    return scheduler.await(client.sendEdit(node, edit));
+  }
+
+  /** Returns the revision that a write stored, or null for a purge. */
+  KnownRevision saveEdit(SimulatedNode node, Edit edit) {
+    EditRequest request = sendEdit(node, edit);
+    assertThat(request.status).as("status of %s", request).isEqualTo(201);
+    return request.revision;
+  }
+
+  KnownRevision saveUpdate(SimulatedNode node, KnownRevision parent) {
+    return saveEdit(node, createUpdate(ID, parent));
+  }
+
+  /** Creates and purges {@code count} other documents. */
+  void savePurges(SimulatedNode node, int count) {
+    for (int index = 0; index < count; index++) {
+      String id = "other" + simulation.history.advanceTime() + "zq";
+      saveEdit(node, createPurge(saveEdit(node, createUpdate(id, null))));
+    }
+  }
+
+  /** Reads {@link #ID} once, and returns whether the node answered. */
+  boolean tryRead(SimulatedNode node) {
+    return scheduler.await(client.readDocument(node, simulation.history.getDocument(ID), true));
+  }
+
+  List<KnownRevision> readLeaves(SimulatedNode node) {
+    assertThat(tryRead(node)).as("a read through %s succeeds", node).isTrue();
+    return lastLeaves;
+  }
+
+  /** Expires the checkpoint that {@code node} keeps for {@code consumer}. */
+  void expireCheckpoint(SimulatedNode node, String consumer) {
+    SimulatedCopy copy = getCopy(node);
+    scheduler.await(copy.worker().getReplication().expireCheckpoint(copy.getShard(), consumer));
+  }
+
+  static SimulatedCopy getCopy(SimulatedNode node) {
+    return node.getCopies().getFirst();
+  }
+
+  static CopyStatus.State getState(SimulatedNode node) {
+    return getCopy(node).status().state();
+  }
+
+  static PurgeLog getPurgeLog(SimulatedNode node) {
+    return getCopy(node).store().getPurgeLog();
+  }
+
+  static boolean hasMarker(SimulatedNode node, KnownRevision revision) {
+    return !node.disk.findFilesContaining(KnownRevision.getMarker(revision.content)).isEmpty();
+  }
+
+  /** Starts {@code node} and waits until it has opened its files. */
+  void startNode(SimulatedNode node) {
+    node.start();
+    scheduler.runUntil(() -> !node.getCopies().isEmpty());
+  }
+
+  void runForSeconds(int seconds) {
+    scheduler.runFor(Duration.ofSeconds(seconds));
+  }
+
+  void awaitEqualCopies() {
+    scheduler.runUntil(() -> simulation.cluster.findDivergence() == null);
+  }
+
+  /** Heals the network, runs the final checks, and checks the leaves through every node. */
+  void assertConvergesTo(KnownRevision... expectedLeaves) {
+    network.heal();
+    simulation.checkConvergence();
+    for (SimulatedNode node : simulation.cluster.nodes) {
+      assertThat(readLeaves(node)).containsExactlyInAnyOrder(expectedLeaves);
+    }
+  }
+
+  private static List<Revision> getPath(KnownRevision revision) {
+    return revision.getPath().stream().map(known -> known.revision).toList();
+  }
+}

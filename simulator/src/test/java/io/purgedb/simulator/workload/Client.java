@@ -1,0 +1,298 @@
+package io.purgedb.simulator.workload;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.purgedb.coordinator.query.ChangeFeed;
+import io.purgedb.coordinator.query.RangeReader;
+import io.purgedb.coordinator.query.SearchHits;
+import io.purgedb.index.IdRange;
+import io.purgedb.model.Content;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Document;
+import io.purgedb.model.Edit;
+import io.purgedb.model.Leaf;
+import io.purgedb.simulator.cluster.Coverage.Event;
+import io.purgedb.simulator.cluster.SimulatedCluster;
+import io.purgedb.simulator.cluster.SimulatedNode;
+import io.purgedb.simulator.history.DocumentHistory;
+import io.purgedb.simulator.history.EditRequest;
+import io.purgedb.simulator.history.History;
+import io.purgedb.simulator.history.InvariantViolation;
+import io.purgedb.simulator.history.KnownRevision;
+import io.purgedb.simulator.history.Observation;
+import io.purgedb.simulator.history.Observation.Scope;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * Sends requests to a node's coordinator and records the responses. A future yields whether the
+ * request succeeded; a read or query may only fail with a 5xx status.
+ */
+public final class Client {
+  private static final String DESIGN_ID = "_design/search";
+  private static final String INDEX_NAME = "text";
+  private static final int SEARCH_LIMIT = 200;
+
+  private final SimulatedCluster cluster;
+  private final History history;
+  private final Map<DocumentHistory, List<KnownRevision>> feedState = new HashMap<>();
+  private String feedToken = "0";
+  private boolean isReadingFeed;
+
+  public Client(SimulatedCluster cluster, History history) {
+    this.cluster = cluster;
+    this.history = history;
+  }
+
+  public CompletableFuture<Boolean> createTextIndex(SimulatedNode node) {
+    byte[] body = "{\"nouveau\":{\"text\":{\"fields\":[\"*\"]}}}".getBytes(UTF_8);
+    Edit edit =
+        new Edit.Update(DESIGN_ID.getBytes(UTF_8), null, new Content(false, body, new byte[0]));
+    return send(
+        node, () -> node.getDocuments().edit(cluster.getDatabase(), edit), _ -> {}, _ -> {});
+  }
+
+  public CompletableFuture<EditRequest> sendEdit(SimulatedNode node, Edit edit) {
+    EditRequest request = history.startEdit(edit);
+    boolean isPurge = edit instanceof Edit.Purge || edit instanceof Edit.PurgeAll;
+    cluster.trace(node, request);
+    return send(
+            node,
+            () -> node.getDocuments().edit(cluster.getDatabase(), edit),
+            result -> {
+              cluster.trace(node, "#" + request.startTime, result);
+              cluster.coverage.record(isPurge ? Event.SAVED_PURGE : Event.SAVED_WRITE);
+              history.recordResult(request, result);
+            },
+            error -> {
+              cluster.trace(node, "#" + request.startTime, error.getStatus(), error.getReason());
+              cluster.coverage.record(
+                  error.getStatus() < 500 ? Event.REFUSED_EDIT : Event.UNKNOWN_OUTCOME);
+              history.recordFailure(request, error);
+            })
+        .thenApply(_ -> request);
+  }
+
+  public CompletableFuture<Boolean> readDocument(
+      SimulatedNode node, DocumentHistory document, boolean needsFullHistory) {
+    long startTime = history.advanceTime();
+    return sendQuery(
+        node,
+        Event.READ,
+        () ->
+            node.getDocuments()
+                .read(cluster.getDatabase(), document.getIdBytes(), needsFullHistory),
+        state -> {
+          List<KnownRevision> leaves = History.resolveLeaves(document, state.leaves());
+          Observation observation =
+              new Observation("read", document, startTime, Scope.ALL_LEAVES, leaves);
+          cluster.trace(node, observation, "version", state.version(), state.covers());
+          if (state.stemVersion() > 0) {
+            cluster.coverage.record(Event.STEMMING);
+          }
+          if (leaves.size() > 1) {
+            cluster.coverage.record(Event.CONFLICT);
+          }
+          history.recordRead(observation);
+        });
+  }
+
+  public CompletableFuture<Boolean> listDocuments(SimulatedNode node) {
+    long startTime = history.advanceTime();
+    return sendQuery(
+        node,
+        Event.QUERY,
+        () -> {
+          RangeReader reader =
+              node.getQueries()
+                  .openRange(cluster.getDatabase(), IdRange.ALL, 0, Long.MAX_VALUE, true);
+          return readBatches(reader::isFinished, reader::readBatch, new ArrayList<>());
+        },
+        rows -> {
+          Map<DocumentHistory, List<KnownRevision>> winners = new HashMap<>();
+          for (Document row : rows) {
+            putLeaves(winners, row.id(), List.of(row.getWinner()));
+          }
+          recordAll("_all_docs", startTime, Scope.LIVE_WINNER, winners);
+        });
+  }
+
+  /** Searches for the term that every body holds. */
+  public CompletableFuture<Boolean> searchAll(SimulatedNode node) {
+    long startTime = history.advanceTime();
+    return search(
+        node,
+        Contents.COMMON_TERM,
+        result -> {
+          Map<DocumentHistory, List<KnownRevision>> winners = new HashMap<>();
+          for (SearchHits.Hit hit : result.hits()) {
+            DocumentHistory document = history.getDocument(new String(hit.id(), UTF_8));
+            winners.put(document, List.of(History.getRevision(document, hit.revision())));
+          }
+          Scope scope = result.totalCount() < SEARCH_LIMIT ? Scope.LIVE_WINNER : Scope.SOME_LEAVES;
+          recordAll("search", startTime, scope, winners);
+        });
+  }
+
+  /** Searches for the marker of {@code revision}. A count without a hit also reveals it. */
+  public CompletableFuture<Boolean> searchMarker(SimulatedNode node, KnownRevision revision) {
+    long startTime = history.advanceTime();
+    DocumentHistory document = revision.request.document;
+    return search(
+        node,
+        KnownRevision.getMarker(revision.content),
+        result -> {
+          // The retries of a create may have stored its body under several revisions.
+          List<KnownRevision> candidates =
+              document.getRevisions().stream()
+                  .filter(other -> other.request == revision.request)
+                  .toList();
+          boolean isAmbiguous =
+              candidates.size() > 1 || revision.request.outcome != EditRequest.Outcome.SAVED;
+          if (result.totalCount() > 0 && !isAmbiguous) {
+            history.recordObservation(
+                new Observation(
+                    "count", document, startTime, Scope.SOME_LEAVES, List.of(revision)));
+          }
+        });
+  }
+
+  /** Continues the change feed from its last token, for up to {@code limit} rows. */
+  public CompletableFuture<Boolean> followChanges(SimulatedNode node, long limit) {
+    if (isReadingFeed) {
+      return CompletableFuture.completedFuture(false);
+    }
+    isReadingFeed = true;
+    long startTime = history.advanceTime();
+    ChangeFeed.Options options = new ChangeFeed.Options(feedToken, limit, 1, true);
+    List<ChangeFeed.Row> rows = new ArrayList<>();
+    return sendQuery(
+            node,
+            Event.QUERY,
+            () ->
+                node.getQueries()
+                    .openChanges(cluster.getDatabase(), options)
+                    .thenCompose(
+                        feed ->
+                            readBatches(feed::isFinished, feed::readBatch, rows)
+                                .thenApply(_ -> feed)),
+            feed -> {
+              Map<DocumentHistory, List<KnownRevision>> changes = new HashMap<>();
+              rows.forEach(row -> putLeaves(changes, row.document().id(), row.document().leaves()));
+              recordAll("_changes", startTime, Scope.SOME_LEAVES, changes);
+              feedState.putAll(changes);
+              feedToken = new String(feed.formatToken(), UTF_8);
+              cluster.trace(node, "feed token", feedToken, "after rows", rows.size());
+              if (rows.size() < limit) {
+                recordAll("_changes since 0", startTime, Scope.FEED_STATE, feedState);
+              }
+            })
+        .whenComplete((_, _) -> isReadingFeed = false);
+  }
+
+  private CompletableFuture<Boolean> search(
+      SimulatedNode node, String term, Consumer<SearchHits> onResult) {
+    return sendQuery(
+        node,
+        Event.QUERY,
+        () ->
+            node.getQueries()
+                .search(cluster.getDatabase(), DESIGN_ID, INDEX_NAME, term, SEARCH_LIMIT),
+        onResult);
+  }
+
+  private void putLeaves(
+      Map<DocumentHistory, List<KnownRevision>> rows, byte[] idBytes, List<Leaf> leaves) {
+    String id = new String(idBytes, UTF_8);
+    if (!id.equals(DESIGN_ID)) {
+      DocumentHistory document = history.getDocument(id);
+      // A row carries the body of its winner only.
+      History.resolveLeaves(document, leaves.subList(0, 1));
+      rows.put(
+          document,
+          leaves.stream().map(leaf -> History.getRevision(document, leaf.revision())).toList());
+    }
+  }
+
+  private void recordAll(
+      String source, long startTime, Scope scope, Map<DocumentHistory, List<KnownRevision>> rows) {
+    for (DocumentHistory document : history.getDocuments()) {
+      Observation observation =
+          new Observation(
+              source, document, startTime, scope, rows.getOrDefault(document, List.of()));
+      if (!observation.leaves().isEmpty() && scope != Scope.FEED_STATE) {
+        cluster.trace(observation);
+      }
+      history.recordObservation(observation);
+    }
+  }
+
+  private static <T> CompletableFuture<List<T>> readBatches(
+      BooleanSupplier isFinished, Supplier<CompletableFuture<List<T>>> readBatch, List<T> rows) {
+    if (isFinished.getAsBoolean()) {
+      return CompletableFuture.completedFuture(rows);
+    }
+    return readBatch
+        .get()
+        .thenCompose(
+            batch -> {
+              rows.addAll(batch);
+              return readBatches(isFinished, readBatch, rows);
+            });
+  }
+
+  private <T> CompletableFuture<Boolean> sendQuery(
+      SimulatedNode node,
+      Event event,
+      Supplier<CompletableFuture<T>> request,
+      Consumer<T> onResult) {
+    cluster.trace(node, event, "starts");
+    return send(
+        node,
+        request,
+        result -> {
+          cluster.coverage.record(event);
+          onResult.accept(result);
+        },
+        error -> {
+          cluster.trace(node, event, error.getStatus(), error.getReason());
+          if (error.getStatus() < 500) {
+            throw new InvariantViolation(
+                "I3", node, "a valid request failed: " + error.getReason());
+          }
+        });
+  }
+
+  /** Runs the callbacks outside the node's process, so that their exceptions end the run. */
+  private <T> CompletableFuture<Boolean> send(
+      SimulatedNode node,
+      Supplier<CompletableFuture<T>> request,
+      Consumer<T> onResult,
+      Consumer<DatabaseException> onError) {
+    CompletableFuture<Boolean> isSuccess = new CompletableFuture<>();
+    node.call(request)
+        .whenComplete(
+            (result, failure) ->
+                cluster.scheduler.schedule(
+                    0,
+                    () -> {
+                      if (failure == null) {
+                        onResult.accept(result);
+                      } else if (DatabaseException.unwrap(failure)
+                          instanceof DatabaseException error) {
+                        onError.accept(error);
+                      } else {
+                        throw new AssertionError(
+                            "a request to " + node + " failed: " + failure, failure);
+                      }
+                      isSuccess.complete(failure == null);
+                    }));
+    return isSuccess;
+  }
+}

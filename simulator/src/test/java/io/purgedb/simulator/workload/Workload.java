@@ -1,0 +1,183 @@
+package io.purgedb.simulator.workload;
+
+import io.purgedb.model.Content;
+import io.purgedb.model.Edit;
+import io.purgedb.model.Revision;
+import io.purgedb.simulator.cluster.SimulatedCluster;
+import io.purgedb.simulator.cluster.SimulatedNode;
+import io.purgedb.simulator.history.DocumentHistory;
+import io.purgedb.simulator.history.EditRequest;
+import io.purgedb.simulator.history.History;
+import io.purgedb.simulator.history.HistoryListener;
+import io.purgedb.simulator.history.KnownRevision;
+import io.purgedb.simulator.history.Observation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Sends random requests in bursts through random nodes, without waiting for responses. Few ids and
+ * stale revisions make the requests collide.
+ */
+public final class Workload implements HistoryListener {
+  private final SimulatedCluster cluster;
+  private final Client client;
+  private final SplittableRandom random;
+  private final Contents contents;
+  private final List<DocumentHistory> documents = new ArrayList<>();
+  private final Map<DocumentHistory, List<KnownRevision>> lastSeenLeaves = new HashMap<>();
+  private final int purgePercent;
+  private final long meanGapNanos;
+  private int remainingCount;
+  private int pendingCount;
+
+  public Workload(SimulatedCluster cluster, History history, Client client) {
+    this.cluster = cluster;
+    this.client = client;
+    random = cluster.scheduler.createRandom();
+    contents = new Contents(random);
+    purgePercent = 2 << random.nextInt(4);
+    meanGapNanos = Duration.ofMillis(random.nextInt(15, 50)).toNanos();
+    for (int count = 1 + random.nextInt(2 << random.nextInt(4)); count > 0; count--) {
+      documents.add(history.getDocument(Long.toString(random.nextLong(1L << 58, 1L << 62), 36)));
+    }
+    history.addListener(this);
+  }
+
+  public void start(int requestCount) {
+    remainingCount = requestCount;
+    sendNextRequest();
+  }
+
+  public boolean hasSentAllRequests() {
+    return remainingCount == 0;
+  }
+
+  public int getPendingCount() {
+    return pendingCount;
+  }
+
+  @Override
+  public void onEditResponse(EditRequest request) {
+    if (request.outcome == EditRequest.Outcome.SAVED) {
+      List<KnownRevision> leaves = new ArrayList<>(getLastSeenLeaves(request.document));
+      if (request.revision != null) {
+        leaves.add(request.revision);
+      }
+      leaves.removeIf(leaf -> Math.min(leaf.purgedTime, leaf.supersededTime) != History.NEVER);
+      lastSeenLeaves.put(request.document, leaves);
+    }
+  }
+
+  @Override
+  public void onObservation(Observation observation) {
+    if (observation.scope() == Observation.Scope.ALL_LEAVES) {
+      lastSeenLeaves.put(observation.document(), observation.leaves());
+    }
+  }
+
+  private void sendNextRequest() {
+    remainingCount--;
+    pendingCount++;
+    sendRandomRequest().thenRun(() -> pendingCount--);
+    if (remainingCount > 0) {
+      long gapNanos = random.nextInt(3) == 0 ? 6 * meanGapNanos : 8_000_000L >> random.nextInt(6);
+      cluster.scheduler.schedule(random.nextLong(gapNanos), this::sendNextRequest);
+    }
+  }
+
+  private CompletableFuture<?> sendRandomRequest() {
+    List<SimulatedNode> runningNodes =
+        cluster.nodes.stream().filter(SimulatedNode::isRunning).toList();
+    if (runningNodes.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    SimulatedNode node = pickElement(runningNodes);
+    DocumentHistory document =
+        random.nextInt(3) == 0 ? documents.getFirst() : pickElement(documents);
+    List<KnownRevision> revisions = List.copyOf(document.getRevisions());
+    int choice = random.nextInt(100);
+    if (choice < 22) {
+      return client.readDocument(node, document, random.nextBoolean());
+    } else if (choice < 25) {
+      return client.listDocuments(node);
+    } else if (choice < 28) {
+      return client.searchAll(node);
+    } else if (choice < 32 && !revisions.isEmpty()) {
+      return client.searchMarker(node, pickRecent(revisions));
+    } else if (choice < 37) {
+      return client.followChanges(
+          node, random.nextBoolean() ? Long.MAX_VALUE : random.nextInt(1, 4));
+    } else if (choice < 37 + purgePercent) {
+      return client.sendEdit(node, createPurge(document, revisions));
+    } else if (choice >= 94) {
+      return client.sendEdit(node, createReplicate(document, revisions));
+    }
+    return client.sendEdit(node, createUpdate(document, revisions));
+  }
+
+  private Edit createUpdate(DocumentHistory document, List<KnownRevision> revisions) {
+    List<KnownRevision> leaves = getLastSeenLeaves(document);
+    KnownRevision parent = leaves.isEmpty() ? null : pickElement(leaves);
+    if (random.nextInt(12) == 0) {
+      parent = revisions.isEmpty() || random.nextInt(4) == 0 ? null : pickRecent(revisions);
+    }
+    return parent == null || parent.content.isDeleted()
+        ? new Edit.Update(document.getIdBytes(), null, contents.createContent(false))
+        : new Edit.Update(
+            document.getIdBytes(),
+            parent.revision,
+            contents.createContent(random.nextInt(15) == 0));
+  }
+
+  private Edit createPurge(DocumentHistory document, List<KnownRevision> revisions) {
+    List<KnownRevision> leaves = getLastSeenLeaves(document);
+    int choice = random.nextInt(10);
+    if (choice < 2 || revisions.isEmpty()) {
+      return new Edit.PurgeAll(document.getIdBytes());
+    }
+    List<KnownRevision> targets = leaves;
+    if (choice < 4 || leaves.isEmpty()) {
+      targets = List.of(pickRecent(revisions));
+    } else if (choice < 7) {
+      targets = List.of(pickElement(leaves));
+    }
+    return new Edit.Purge(document.getIdBytes(), toRevisions(targets));
+  }
+
+  /** Imitates an external replicator: a new branch, or a revision that was purged meanwhile. */
+  private Edit createReplicate(DocumentHistory document, List<KnownRevision> revisions) {
+    KnownRevision base = revisions.isEmpty() ? null : pickRecent(revisions);
+    List<Revision> path = new ArrayList<>();
+    if (base != null && base.savedTime != History.NEVER) {
+      path.addAll(toRevisions(base.getPath()));
+      if (base.purgedTime != History.NEVER && random.nextBoolean()) {
+        return new Edit.Replicate(document.getIdBytes(), path, base.content);
+      }
+    }
+    path.addFirst(new Revision(path.size() + 1, random.nextLong(), random.nextLong()));
+    Content content = contents.createContent(false);
+    return new Edit.Replicate(document.getIdBytes(), path, content);
+  }
+
+  private List<KnownRevision> getLastSeenLeaves(DocumentHistory document) {
+    return lastSeenLeaves.getOrDefault(document, List.of());
+  }
+
+  private static List<Revision> toRevisions(List<KnownRevision> revisions) {
+    return revisions.stream().map(known -> known.revision).toList();
+  }
+
+  private KnownRevision pickRecent(List<KnownRevision> revisions) {
+    int distance = random.nextInt(Math.min(revisions.size(), 1 << random.nextInt(6)));
+    return revisions.get(revisions.size() - 1 - distance);
+  }
+
+  private <T> T pickElement(List<T> elements) {
+    return elements.get(random.nextInt(elements.size()));
+  }
+}

@@ -1,0 +1,2 @@
+/** The simulated clients. They record every request and response in the history. */
+package io.purgedb.simulator.workload;
