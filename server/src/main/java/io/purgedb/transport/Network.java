@@ -6,7 +6,8 @@ import java.util.function.Consumer;
 /**
  * Carries messages between one worker and the same worker of other nodes. Delivery is best effort:
  * a message may be lost, and users must tolerate duplication and reordering, but it is never
- * altered. All calls and callbacks run on the worker's event loop.
+ * altered, and never reaches two successive processes of a node. All calls and callbacks run on the
+ * worker's event loop.
  */
 public interface Network {
   /** Receives the events of a {@link Network}. Callbacks never run inside {@link #send}. */

@@ -33,6 +33,16 @@ public final class SimulatedNetwork {
 
   private record Link(int sourceNodeId, int targetNodeId) {}
 
+  /** One message. Its duplicates reach the same process or none, as {@link Network} requires. */
+  private static final class Packet {
+    final byte[] message;
+    Endpoint receiver;
+
+    Packet(byte[] message) {
+      this.message = message;
+    }
+  }
+
   private final Scheduler scheduler;
   private final SplittableRandom random;
   private final Map<Address, Endpoint> endpoints = new LinkedHashMap<>();
@@ -198,17 +208,18 @@ public final class SimulatedNetwork {
       if (!isBlocked(address.nodeId(), targetNodeId)
           && filter.isDelivered(address.nodeId(), targetNodeId, message)
           && random.nextDouble() >= lossRate) {
-        transmit(targetNodeId, message);
+        Packet packet = new Packet(message);
+        transmit(targetNodeId, packet);
         if (random.nextDouble() < duplicationRate) {
-          transmit(targetNodeId, message);
+          transmit(targetNodeId, packet);
         }
       }
       return true;
     }
 
-    private void transmit(int targetNodeId, byte[] message) {
-      if (!holdFilter.isDelivered(address.nodeId(), targetNodeId, message)) {
-        heldDeliveries.add(() -> deliver(targetNodeId, message));
+    private void transmit(int targetNodeId, Packet packet) {
+      if (!holdFilter.isDelivered(address.nodeId(), targetNodeId, packet.message)) {
+        heldDeliveries.add(() -> deliver(targetNodeId, packet));
         return;
       }
       long nowNanos = scheduler.getNanos();
@@ -217,19 +228,22 @@ public final class SimulatedNetwork {
       if (random.nextDouble() < reorderRate) {
         arrivalNanos += random.nextLong(1 + (maxReorderDelayNanos >> random.nextInt(8)));
       }
-      scheduler.schedule(arrivalNanos - nowNanos, () -> deliver(targetNodeId, message));
+      scheduler.schedule(arrivalNanos - nowNanos, () -> deliver(targetNodeId, packet));
     }
 
-    private void deliver(int targetNodeId, byte[] message) {
+    private void deliver(int targetNodeId, Packet packet) {
       if (isBlocked(address.nodeId(), targetNodeId)) {
         return;
       }
       Endpoint target = endpoints.get(new Address(targetNodeId, address.workerIndex()));
       if (target == null || target.listener == null || target.loop.getProcess().isCrashed()) {
         reportDisconnect(targetNodeId);
-      } else {
+      } else if (packet.receiver == null || packet.receiver == target) {
+        packet.receiver = target;
         target.loop.execute(
-            () -> target.listener.onMessage(address.nodeId(), Unpooled.wrappedBuffer(message)));
+            () ->
+                target.listener.onMessage(
+                    address.nodeId(), Unpooled.wrappedBuffer(packet.message)));
       }
     }
 
