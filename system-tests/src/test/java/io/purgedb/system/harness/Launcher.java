@@ -1,0 +1,57 @@
+package io.purgedb.system.harness;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+
+/** Runs {@code bin/purgedb} with credentials that are generated for this test run. */
+public final class Launcher {
+  static final String USER = "admin";
+  static final String PASSWORD = UUID.randomUUID().toString();
+
+  static {
+    // An interrupted test run must not leave nodes running.
+    Runtime.getRuntime()
+        .addShutdownHook(
+            new Thread(
+                () ->
+                    ProcessHandle.current().descendants().forEach(ProcessHandle::destroyForcibly)));
+  }
+
+  private Launcher() {}
+
+  /** Starts a command, and appends its standard output and error to {@code logFile}. */
+  public static Process startCommand(Path logFile, List<String> arguments) {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("purgedb.home"), "bin", "purgedb").toString());
+    command.addAll(arguments);
+    ProcessBuilder builder =
+        new ProcessBuilder(command)
+            .redirectErrorStream(true)
+            .redirectOutput(Redirect.appendTo(logFile.toFile()));
+    builder.environment().put("PURGEDB_ADMIN_USER", USER);
+    builder.environment().put("PURGEDB_ADMIN_PASSWORD", PASSWORD);
+    try {
+      return builder.start();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  /** Returns the content of a log or pid file, or an empty string if it does not exist yet. */
+  public static String readFile(Path file) {
+    try {
+      return Files.readString(file);
+    } catch (NoSuchFileException _) {
+      return "";
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+}
