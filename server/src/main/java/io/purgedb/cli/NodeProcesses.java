@@ -10,7 +10,7 @@ import java.util.List;
 
 /** The child processes of {@code dev}. Thread-safe. */
 final class NodeProcesses {
-  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(8);
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
 
   private final Path launcher;
   private final List<Process> processes = new ArrayList<>();

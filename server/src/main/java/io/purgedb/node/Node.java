@@ -63,13 +63,18 @@ public final class Node implements AutoCloseable {
       node.startParts(baseDirectory);
       return node;
     } catch (IOException | RuntimeException failure) {
-      node.close();
+      node.stopParts();
       throw failure;
     }
   }
 
   @Override
   public synchronized void close() {
+    stopParts();
+    LOGGER.info("node {} stopped", config.nodeId());
+  }
+
+  private void stopParts() {
     while (!startedParts.isEmpty()) {
       try {
         startedParts.pop().close();
@@ -77,7 +82,6 @@ public final class Node implements AutoCloseable {
         LOGGER.warn("a part of node {} did not stop cleanly", config.nodeId(), failure);
       }
     }
-    LOGGER.info("node {} stopped", config.nodeId());
   }
 
   private void startParts(Path baseDirectory) throws IOException {
