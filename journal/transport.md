@@ -1,0 +1,21 @@
+# Transport between nodes, and file access
+
+System calls and wake-ups dominate the cost of a remote call: a round trip measured 20 to 22 us of CPU with one message
+per write, and about 3.5 us with 64. The choices below follow from that figure and from failure behavior; their
+alternatives were not built or measured.
+
+| Choice | Alternative | Reason |
+|---|---|---|
+| Worker i connects to worker i | One connection per node pair | A shard has the same worker on every node, so no message changes threads. The cost is a cluster-wide worker count and smaller batches. |
+| One frame and one write per peer, at the end of a loop iteration | A write per message, or a flush timer | Batches grow with the load, and an idle node adds no delay. |
+| Connections carry both directions | One per direction | TCP acknowledgements travel with the replies, and a node can answer one whose address it lacks. |
+| Heartbeats only in answer to data | Periodic heartbeats | 60 idle nodes with two channels each would exchange 7,080 heartbeats per period. |
+| Close after 4 s without an answer, with `SO_LINGER` 0 | TCP's own retransmission | Its backoff reaches minutes in a long partition, and would deliver old bytes afterwards. |
+| Refuse messages while a peer is unreachable | Queue them until the next attempt | The caller can use another copy at once. |
+| CRC32C per frame | TCP's 16-bit checksum only | An altered message would be stored with a valid checksum. |
+
+Files go through the C library by the foreign function API. `FileChannel` has no `RWF_NOWAIT`, which lets an event
+loop read cached data without a thread handoff, and it reports a full disk only as localized text.
+
+On a 32-core machine shared with other work, `bin/purgedb dev --nodes 60` served after 29 s, a rebuild included. With one
+database of 128 shards and no traffic, the nodes together used 9.9 GB of memory and, 5 to 10 s after its creation, 2.2 cores.
