@@ -47,6 +47,9 @@ final class Segment extends IndexPart {
   /** For each block, the shortest prefix of its first term that exceeds every earlier term. */
   private final byte[] separators;
 
+  /** The first eight bytes of each separator, which decide most steps of a search. */
+  private final long[] separatorPrefixes;
+
   /** Parses the verified {@code metadataBytes}. */
   Segment(Path path, FileHandle file, long sizeBytes, byte[] metadataBytes) {
     ByteBuffer metadata = ByteBuffer.wrap(metadataBytes).order(ByteOrder.LITTLE_ENDIAN);
@@ -68,6 +71,12 @@ final class Segment extends IndexPart {
     separatorOffsets = readInts(metadata);
     separators = new byte[metadata.getInt() + Bytes.PADDING];
     metadata.get(separators, 0, separators.length - Bytes.PADDING);
+    separatorPrefixes = new long[blockOffsets.length];
+    for (int block = 0; block < separatorPrefixes.length; block++) {
+      int offset = separatorOffsets[block];
+      separatorPrefixes[block] =
+          Bytes.getSortPrefix(separators, offset, separatorOffsets[block + 1] - offset);
+    }
   }
 
   /** Reads the metadata of an existing file. Blocks. */
@@ -88,13 +97,19 @@ final class Segment extends IndexPart {
 
   /** Returns the last block whose separator is at most the padded term, or 0. */
   int findBlock(byte[] term, int length) {
+    long prefix = Bytes.getSortPrefix(term, 0, length);
     int low = 0;
     int high = blockOffsets.length - 1;
     while (low < high) {
       int middle = (low + high + 1) >>> 1;
-      int offset = separatorOffsets[middle];
-      if (Bytes.compare(separators, offset, separatorOffsets[middle + 1] - offset, term, 0, length)
-          <= 0) {
+      int order = Long.compareUnsigned(separatorPrefixes[middle], prefix);
+      if (order == 0) {
+        int offset = separatorOffsets[middle];
+        order =
+            Bytes.compare(
+                separators, offset, separatorOffsets[middle + 1] - offset, term, 0, length);
+      }
+      if (order <= 0) {
         low = middle;
       } else {
         high = middle - 1;
@@ -138,7 +153,7 @@ final class Segment extends IndexPart {
   long getHeapSizeBytes() {
     return 4L * documentCount
         + 8L * (liveBits.length + bloomWords.length)
-        + 20L * blockOffsets.length
+        + 28L * blockOffsets.length
         + separators.length;
   }
 

@@ -301,6 +301,10 @@ final class TermBuffer extends IndexPart {
     return Bytes.getChar(records.bytes, record + LAST_POSTING);
   }
 
+  long getHighKey(int number) {
+    return keys[2 * number];
+  }
+
   DocumentKey getKey(int number) {
     return new DocumentKey(keys[2 * number], keys[2 * number + 1]);
   }

@@ -106,10 +106,15 @@ final class TextSearch {
     int count = matches.countLive(buffer.liveBits);
     hitCount += count;
     if (count > 0 && limit > 0) {
+      long maxHighKey = -1L;
       for (int number : matches.listLive(buffer.liveBits, 0, count)) {
+        if (Long.compareUnsigned(buffer.getHighKey(number), maxHighKey) > 0) {
+          continue;
+        }
         DocumentKey key = buffer.getKey(number);
         if (afterKey == null || key.compareTo(afterKey) > 0) {
           offerKey(key);
+          maxHighKey = lowestKeys.size() == limit ? lowestKeys.element().high() : maxHighKey;
         }
       }
     }

@@ -72,7 +72,7 @@ public final class IndexBenchmark {
     IndexBenchmark benchmark =
         new IndexBenchmark(Path.of(arguments[0]), Integer.parseInt(arguments[1]));
     Arrays.stream(arguments).skip(2).forEach(benchmark::runPhase);
-    Runtime.getRuntime().halt(0);
+    System.exit(0);
   }
 
   private static void halt(Throwable cause) {
