@@ -32,6 +32,7 @@ class ArchitectureTest {
           "cluster",
           "transport",
           "runtime",
+          "selector",
           "model");
 
   private static final String[] PROTOCOL_PACKAGES = {

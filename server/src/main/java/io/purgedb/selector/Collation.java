@@ -1,0 +1,94 @@
+package io.purgedb.selector;
+
+import com.ibm.icu.text.Collator;
+import com.ibm.icu.text.UTF16;
+import com.ibm.icu.util.ULocale;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import tools.jackson.databind.JsonNode;
+
+/** CouchDB's order of JSON values: null, false, true, numbers, strings, arrays, objects. */
+public enum Collation implements Comparator<JsonNode> {
+  /** Compares strings with ICU's root collation: a, A, b, B. Equivalent spellings are equal. */
+  UNICODE,
+  /** Compares strings by code point, which is the order of document ids. */
+  CODE_POINT;
+
+  private static final Collator COLLATOR = Collator.getInstance(ULocale.ROOT).freeze();
+  private static final Comparator<String> CODE_POINT_ORDER =
+      new UTF16.StringComparator(true, false, UTF16.StringComparator.FOLD_CASE_DEFAULT);
+
+  /** A frozen collator takes a lock for each call, so each thread has its own clone. */
+  private static final ThreadLocal<Collator> THREAD_COLLATOR =
+      ThreadLocal.withInitial(COLLATOR::cloneAsThawed);
+
+  private static final List<String> TYPE_NAMES =
+      List.of("null", "boolean", "number", "string", "array", "object");
+
+  /**
+   * Returns bytes whose unsigned order is the {@link #UNICODE} order of {@code text}. The last
+   * byte, and no other, is zero. Stored keys are valid only for the same version of ICU.
+   */
+  public static byte[] computeSortKey(String text) {
+    return THREAD_COLLATOR.get().getCollationKey(text).toByteArray();
+  }
+
+  /** Returns the name that {@code $type} uses. */
+  static String getTypeName(JsonNode value) {
+    return TYPE_NAMES.get(getTypeRank(value));
+  }
+
+  private static int getTypeRank(JsonNode value) {
+    return switch (value.getNodeType()) {
+      case NULL -> 0;
+      case BOOLEAN -> 1;
+      case NUMBER -> 2;
+      case STRING -> 3;
+      case ARRAY -> 4;
+      case OBJECT -> 5;
+      default -> throw new IllegalArgumentException("not a JSON type: " + value.getNodeType());
+    };
+  }
+
+  @Override
+  public int compare(JsonNode left, JsonNode right) {
+    int order = Integer.compare(getTypeRank(left), getTypeRank(right));
+    if (order != 0) {
+      return order;
+    }
+    return switch (left.getNodeType()) {
+      case BOOLEAN -> Boolean.compare(left.booleanValue(), right.booleanValue());
+      case NUMBER -> left.decimalValue().compareTo(right.decimalValue());
+      case STRING -> compareStrings(left.stringValue(), right.stringValue());
+      case ARRAY -> compareSequences(left, right, this);
+      case OBJECT -> compareSequences(left.properties(), right.properties(), this::compareMembers);
+      default -> 0;
+    };
+  }
+
+  private int compareStrings(String left, String right) {
+    return this == UNICODE
+        ? THREAD_COLLATOR.get().compare(left, right)
+        : CODE_POINT_ORDER.compare(left, right);
+  }
+
+  private int compareMembers(Map.Entry<String, JsonNode> left, Map.Entry<String, JsonNode> right) {
+    int order = compareStrings(left.getKey(), right.getKey());
+    return order != 0 ? order : compare(left.getValue(), right.getValue());
+  }
+
+  private static <T> int compareSequences(
+      Iterable<T> left, Iterable<T> right, Comparator<T> comparator) {
+    Iterator<T> leftIterator = left.iterator();
+    Iterator<T> rightIterator = right.iterator();
+    while (leftIterator.hasNext() && rightIterator.hasNext()) {
+      int order = comparator.compare(leftIterator.next(), rightIterator.next());
+      if (order != 0) {
+        return order;
+      }
+    }
+    return Boolean.compare(leftIterator.hasNext(), rightIterator.hasNext());
+  }
+}

@@ -1,0 +1,86 @@
+package io.purgedb.selector;
+
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Document;
+import io.purgedb.model.Leaf;
+import java.nio.charset.StandardCharsets;
+import java.util.HashSet;
+import java.util.Set;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** A parsed Mango selector. */
+public final class Selector {
+  private final byte[] json;
+  private final Condition condition;
+
+  /** The top-level members that the condition reads; a match parses no others. */
+  private final Set<String> memberNames = new HashSet<>();
+
+  private Selector(JsonNode source) {
+    this.condition = SelectorParser.parse(source);
+    this.json = JsonTrees.serialize(source);
+    collectMemberNames(condition);
+  }
+
+  /** Throws a {@link DatabaseException} with status 400 and CouchDB's error name if invalid. */
+  public static Selector parse(JsonNode source) {
+    return new Selector(source);
+  }
+
+  /** Parses the result of {@link #getJson}. */
+  public static Selector parse(byte[] json) {
+    return new Selector(JsonTrees.parse(json));
+  }
+
+  /** Returns the selector as UTF-8 JSON, for messages and files. Do not modify the array. */
+  public byte[] getJson() {
+    return json;
+  }
+
+  /** Returns the normalized tree, from which a query planner derives index ranges. */
+  public Condition getCondition() {
+    return condition;
+  }
+
+  /**
+   * Tests a document, given with its reserved members.
+   *
+   * @throws DatabaseException with status 400 if a {@code $regex} would exceed its cost limit
+   */
+  public boolean matches(JsonNode document) {
+    return condition.matches(document, Collation.UNICODE);
+  }
+
+  /** Tests the body of {@code leaf} with {@code _id, _rev, _deleted} and {@code _conflicts}. */
+  public boolean matches(Document document, Leaf leaf) {
+    ObjectNode tree = JsonTrees.parseMembers(leaf.content().body(), memberNames::contains);
+    tree.put("_id", new String(document.id(), StandardCharsets.UTF_8));
+    if (memberNames.contains("_rev")) {
+      tree.put("_rev", leaf.revision().toString());
+    }
+    if (leaf.isDeleted()) {
+      tree.put("_deleted", true);
+    }
+    if (memberNames.contains("_conflicts")) {
+      ArrayNode conflicts = tree.arrayNode();
+      document.leaves().stream()
+          .filter(other -> !other.isDeleted() && !other.revision().equals(leaf.revision()))
+          .forEach(other -> conflicts.add(other.revision().toString()));
+      if (!conflicts.isEmpty()) {
+        tree.set("_conflicts", conflicts);
+      }
+    }
+    return matches(tree);
+  }
+
+  private void collectMemberNames(Condition next) {
+    switch (next) {
+      case Condition.And and -> and.conditions().forEach(this::collectMemberNames);
+      case Condition.Or or -> or.conditions().forEach(this::collectMemberNames);
+      case Condition.Field field -> memberNames.add(field.path().names().getFirst());
+      default -> throw new IllegalStateException("a top-level condition has no field");
+    }
+  }
+}
