@@ -1,5 +1,9 @@
 package io.purgedb.cli;
 
+import static io.purgedb.cli.ConnectionOptions.PASSWORD_VARIABLE;
+import static io.purgedb.cli.ConnectionOptions.USER_VARIABLE;
+import static io.purgedb.cli.ConnectionOptions.findVariable;
+
 import io.purgedb.node.ConfigException;
 import io.purgedb.node.NodeConfig;
 import io.purgedb.node.NodeConfig.Admin;
@@ -32,8 +36,7 @@ import picocli.CommandLine.Option;
       "An existing DIR keeps its data, and supplies the settings that are omitted."
     })
 final class DevCommand implements Callable<Integer> {
-  private static final String USER_VARIABLE = "PURGEDB_ADMIN_USER";
-  private static final String PASSWORD_VARIABLE = "PURGEDB_ADMIN_PASSWORD";
+
   private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration POLL_PERIOD = Duration.ofMillis(100);
@@ -108,11 +111,6 @@ final class DevCommand implements Callable<Integer> {
     printUsage(configs, givenPassword == null ? password : null);
     Thread.currentThread().join();
     return 0;
-  }
-
-  private static @Nullable String findVariable(String name) {
-    String value = System.getenv(name);
-    return value == null || value.isEmpty() ? null : value;
   }
 
   private static void checkPortIsFree(Listen address) {

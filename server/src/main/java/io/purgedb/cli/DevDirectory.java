@@ -10,6 +10,7 @@ import io.purgedb.node.NodeConfig.Cluster;
 import io.purgedb.node.NodeConfig.Listen;
 import io.purgedb.node.NodeConfig.Member;
 import io.purgedb.node.NodeConfigFile;
+import io.purgedb.node.Tuning;
 import io.purgedb.runtime.FileHandle;
 import io.purgedb.runtime.FileSystem;
 import io.purgedb.runtime.linux.LinuxFileSystem;
@@ -98,7 +99,8 @@ final class DevDirectory {
               config.pidFile(),
               config.http(),
               admin,
-              config.cluster()));
+              config.cluster(),
+              config.tuning()));
     }
     return configs;
   }
@@ -159,7 +161,8 @@ final class DevDirectory {
         new Listen(host, NodeConfigFile.DEFAULT_HTTP_PORT),
         new Admin("admin", PasswordHash.create(adminPassword).format()),
         new Cluster(
-            generateSecret(SECRET_BYTES), workerCount, new Listen(host, clusterPort), members));
+            generateSecret(SECRET_BYTES), workerCount, new Listen(host, clusterPort), members),
+        Tuning.DEFAULT);
   }
 
   private static NodeConfig assignPorts(NodeConfig config, int nodeId, int basePort) {
@@ -179,7 +182,8 @@ final class DevDirectory {
             cluster.secret(),
             cluster.workerCount(),
             new Listen(cluster.listen().host(), clusterPort + nodeId),
-            members));
+            members),
+        config.tuning());
   }
 
   private static String generateSecret(int byteCount) {

@@ -2,7 +2,6 @@ package io.purgedb.node;
 
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.coordinator.DocumentCoordinator;
-import io.purgedb.coordinator.WriteRouting;
 import io.purgedb.coordinator.query.QueryService;
 import io.purgedb.http.HttpLimits;
 import io.purgedb.http.HttpServer;
@@ -25,14 +24,14 @@ final class HttpApi {
 
   static HttpServer start(
       InetSocketAddress address,
-      NodeConfig.Admin admin,
+      NodeConfig config,
       MetadataService metadata,
       List<EpollEventLoop> loops,
       List<Worker> workers)
       throws IOException {
     DocumentCoordinator documents =
         new DocumentCoordinator(
-            workers.stream().map(Worker::getReplication).toList(), WriteRouting.LOCAL_COPY);
+            workers.stream().map(Worker::getReplication).toList(), config.tuning().writeRouting());
     QueryService queries =
         new QueryService(
             workers.stream().map(Worker::getQueryWorker).toList(), documents, metadata);
@@ -45,7 +44,7 @@ final class HttpApi {
         loops.stream().map(EpollEventLoop::getNettyLoop).toList(),
         routes,
         metadata,
-        new Authenticator(admin.user(), PasswordHash.parse(admin.passwordHash())),
+        new Authenticator(config.admin().user(), PasswordHash.parse(config.admin().passwordHash())),
         HttpLimits.DEFAULT);
   }
 

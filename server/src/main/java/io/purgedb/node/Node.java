@@ -106,8 +106,7 @@ public final class Node implements AutoCloseable {
     MetadataService metadata = startMetadataService(metadataLoop, transport, directory);
     List<Worker> workers = startWorkers(workerLoops, transport, metadata, directory);
     startedParts.push(
-        HttpApi.start(
-            resolveAddress(config.http()), config.admin(), metadata, workerLoops, workers));
+        HttpApi.start(resolveAddress(config.http()), config, metadata, workerLoops, workers));
     LOGGER.info(
         "node {} listens for clients on {}:{}, with {} worker(s)",
         config.nodeId(),
@@ -173,7 +172,7 @@ public final class Node implements AutoCloseable {
                       directory.getWorkerDirectory(workerIndex),
                       workerIndex,
                       loops.size(),
-                      Worker.Config.DEFAULT)));
+                      config.tuning().worker())));
     }
     waitForResult(CompletableFuture.allOf(futures.toArray(CompletableFuture[]::new)));
     List<Worker> workers = futures.stream().map(CompletableFuture::join).toList();

@@ -13,7 +13,13 @@ import java.util.Set;
  * @param pidFile absolute, or relative to the directory of {@code node.yaml}
  */
 public record NodeConfig(
-    int nodeId, String dataDirectory, String pidFile, Listen http, Admin admin, Cluster cluster) {
+    int nodeId,
+    String dataDirectory,
+    String pidFile,
+    Listen http,
+    Admin admin,
+    Cluster cluster,
+    Tuning tuning) {
   public static final int COPY_COUNT = 3;
   public static final int MAX_WORKER_COUNT = 64;
   public static final int MAX_PORT = 65_535;

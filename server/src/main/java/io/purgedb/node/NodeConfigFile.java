@@ -28,6 +28,9 @@ public final class NodeConfigFile {
   private static final int DEFAULT_CLUSTER_PORT = 6484;
   private static final int DEFAULT_WORKER_COUNT = 4;
 
+  /** The component of {@link NodeConfig} whose settings are at the top level of the file. */
+  private static final String TUNING = "tuning";
+
   private static final YAMLMapper MAPPER =
       YAMLMapper.builder()
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -62,14 +65,22 @@ public final class NodeConfigFile {
     ObjectNode root = parseYaml(file);
     addDefaults(root);
     try {
-      return MAPPER.treeToValue(root, NodeConfig.class);
+      if (root.has(TUNING)) {
+        throw new ConfigException(TUNING + " is not a known setting");
+      }
+      Tuning tuning = Tuning.parse(root.deepCopy().retain(Tuning.KEYS));
+      return MAPPER.treeToValue(root.remove(Tuning.KEYS).putPOJO(TUNING, tuning), NodeConfig.class);
+    } catch (ConfigException failure) {
+      throw new ConfigException(file + ": " + failure.getMessage());
     } catch (JacksonException failure) {
       throw new ConfigException(file + ": " + describeFailure(root, failure));
     }
   }
 
   public static String toYaml(NodeConfig config) {
-    return MAPPER.writeValueAsString(config);
+    ObjectNode root = MAPPER.valueToTree(config);
+    root.remove(TUNING);
+    return MAPPER.writeValueAsString(root.setAll(config.tuning().source()));
   }
 
   private static ObjectNode parseYaml(Path file) throws IOException {

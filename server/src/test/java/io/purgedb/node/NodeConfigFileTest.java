@@ -3,6 +3,7 @@ package io.purgedb.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.purgedb.coordinator.WriteRouting;
 import io.purgedb.http.auth.PasswordHash;
 import io.purgedb.node.NodeConfig.Listen;
 import java.io.IOException;
@@ -49,6 +50,55 @@ class NodeConfigFileTest {
     NodeConfig config =
         readConfig(YAML.replace("root", "'0012e3'").replace("zone: b", "zone: zürich"));
     assertThat(readConfig(NodeConfigFile.toYaml(config))).isEqualTo(config);
+  }
+
+  @Test
+  void appliesTuningAndWritesOnlyTheGivenSettings() throws IOException {
+    NodeConfig config =
+        readConfig(
+            YAML
+                + """
+                erasure_deadline: 90s
+                write_routing: first_copy
+                storage: {commit_interval: 500us, disk_reserve: 2GiB}
+                checkpoint_expiry: {max_silence: 3m, max_pinned_size: 64 KiB}
+                catch_up: {rate_limited: false}
+                """);
+    Worker.Config worker = config.tuning().worker();
+    assertThat(worker.index().erasureDeadlineNanos()).isEqualTo(90_000_000_000L);
+    assertThat(config.tuning().writeRouting()).isEqualTo(WriteRouting.FIRST_COPY);
+    assertThat(worker.store().commitIntervalNanos()).isEqualTo(500_000);
+    assertThat(worker.store().minFreeBytes()).isEqualTo(2L << 30);
+    assertThat(worker.replication().expiry().maxSilence()).hasMinutes(3);
+    assertThat(worker.replication().expiry().maxPinnedBytes()).isEqualTo(65_536);
+    assertThat(worker.replication().catchUp().minRate()).isEqualTo(1_000_000_000);
+    assertThat(NodeConfigFile.toYaml(config)).doesNotContain("check_period");
+    assertThat(readConfig(NodeConfigFile.toYaml(config))).isEqualTo(config);
+    assertThat(readConfig(YAML).tuning().worker()).isEqualTo(Worker.Config.DEFAULT);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          erasure_deadline: 3600             | erasure_deadline is 3600, expected 1s to 30d, as an integer with a unit
+          erasure_deadline: 10ms             | erasure_deadline is "10ms", expected 1s to 30d
+          erasure_deadline: 99999999999999d  | erasure_deadline is "99999999999999d", expected
+          erasure_deadline: [1s]             | erasure_deadline is ["1s"], expected
+          write_routing: nearest             | write_routing is "nearest", expected local_copy or first_copy
+          storage: {disk_reserve: 1GB}       | storage.disk_reserve is "1GB", expected 16MiB to 1024TiB
+          storage: {reserve: 1GiB}           | storage.reserve is not a known setting
+          storage: 5                         | storage is 5, expected a mapping
+          catch_up: {min_rate: 9, max_rate: 8} | catch_up.max_rate is 8, expected 9 to
+          catch_up: {min_rate: 1.5}          | catch_up.min_rate is 1.5, expected an integer
+          catch_up: {rate_limited: 0}        | catch_up.rate_limited is 0, expected true or false
+          tuning: {}                         | tuning is not a known setting
+          """)
+  void namesTheInvalidTuningSetting(String line, String expectedMessage) {
+    assertThatThrownBy(() -> readConfig(YAML + line))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContaining("node.yaml: " + expectedMessage);
   }
 
   @ParameterizedTest

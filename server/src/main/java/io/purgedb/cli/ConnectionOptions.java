@@ -1,0 +1,62 @@
+package io.purgedb.cli;
+
+import io.purgedb.node.ConfigException;
+import java.net.URI;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/**
+ * The options of every command that calls a running node; include them with {@code @Mixin}. The
+ * password has no option, because other users of the machine can read a process's arguments.
+ */
+final class ConnectionOptions {
+  static final String USER_VARIABLE = "PURGEDB_ADMIN_USER";
+  static final String PASSWORD_VARIABLE = "PURGEDB_ADMIN_PASSWORD";
+
+  @Option(
+      names = "--url",
+      paramLabel = "URL",
+      defaultValue = "${env:PURGEDB_URL:-http://127.0.0.1:5984}",
+      description = "A node's HTTP address. Default: PURGEDB_URL, or http://127.0.0.1:5984.")
+  String url = "";
+
+  @Option(
+      names = "--user",
+      paramLabel = "NAME",
+      defaultValue = "${env:" + USER_VARIABLE + ":-admin}",
+      description =
+          "Default: " + USER_VARIABLE + ", or admin. The password is " + PASSWORD_VARIABLE + ".")
+  String user = "";
+
+  /** Returns a client for the node, or throws a {@link ConfigException} that names the option. */
+  ApiClient createClient() {
+    URI baseUri = parseUrl(url);
+    String password = findVariable(PASSWORD_VARIABLE);
+    if (password == null) {
+      throw new ConfigException("set " + PASSWORD_VARIABLE + " to the password of user " + user);
+    }
+    return new ApiClient(baseUri, user, password);
+  }
+
+  /** Returns the value of an environment variable, or null if it is unset or empty. */
+  static @Nullable String findVariable(String name) {
+    String value = System.getenv(name);
+    return value == null || value.isEmpty() ? null : value;
+  }
+
+  private static URI parseUrl(String url) {
+    // The message omits the value, which may hold a password.
+    if (url.matches("https?://[^/?#@\\s]+/?")) {
+      try {
+        URI uri = URI.create(url.replaceFirst("/$", ""));
+        if (uri.getHost() != null) {
+          return uri;
+        }
+      } catch (IllegalArgumentException malformed) {
+        throw new ConfigException("--url has an invalid host or port");
+      }
+    }
+    throw new ConfigException(
+        "--url must be http://HOST:PORT or https://HOST:PORT, without a path or credentials");
+  }
+}

@@ -1,0 +1,95 @@
+package io.purgedb.node;
+
+import io.purgedb.coordinator.WriteRouting;
+import io.purgedb.index.IndexConfig;
+import io.purgedb.replication.ReplicationConfig;
+import io.purgedb.replication.ReplicationConfig.CatchUp;
+import io.purgedb.replication.ReplicationConfig.Expiry;
+import io.purgedb.storage.StoreConfig;
+import java.time.Duration;
+import java.util.List;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * The optional settings of {@code node.yaml} that configure the workers.
+ *
+ * @param source the settings as the operator wrote them, so that a rewritten file gains no defaults
+ */
+public record Tuning(ObjectNode source, Worker.Config worker, WriteRouting writeRouting) {
+  /** The top-level keys of {@code node.yaml} that belong to this record. */
+  static final List<String> KEYS =
+      List.of("erasure_deadline", "write_routing", "storage", "checkpoint_expiry", "catch_up");
+
+  public static final Tuning DEFAULT = parse(JsonNodeFactory.instance.objectNode());
+
+  /** A catch-up rate that no worker reaches. */
+  private static final int UNLIMITED_RATE = 1_000_000_000;
+
+  /** Validates {@code source}, which holds only {@link #KEYS}. */
+  static Tuning parse(ObjectNode source) {
+    SettingReader reader = new SettingReader(source);
+    ReplicationConfig replication = ReplicationConfig.DEFAULT;
+    Duration erasureDeadline =
+        reader.readDuration(
+            "erasure_deadline",
+            Duration.ofNanos(IndexConfig.DEFAULT.erasureDeadlineNanos()),
+            "1s",
+            "30d");
+    Worker.Config worker =
+        new Worker.Config(
+            readStore(reader),
+            new ReplicationConfig(
+                replication.requestTimeout(),
+                replication.syncPeriod(),
+                replication.syncBatchCount(),
+                readCatchUp(reader, replication.catchUp()),
+                readExpiry(reader, replication.expiry())),
+            IndexConfig.DEFAULT.withErasureDeadlineNanos(erasureDeadline.toNanos()));
+    WriteRouting writeRouting = reader.readEnum("write_routing", WriteRouting.LOCAL_COPY);
+    reader.checkAllSettingsKnown();
+    return new Tuning(source, worker, writeRouting);
+  }
+
+  private static StoreConfig readStore(SettingReader reader) {
+    StoreConfig defaults = StoreConfig.DEFAULT;
+    Duration commitInterval =
+        reader.readDuration(
+            "storage.commit_interval",
+            Duration.ofNanos(defaults.commitIntervalNanos()),
+            "0ms",
+            "100ms");
+    return new StoreConfig(
+        defaults.minSegmentBytes(),
+        defaults.maxSegmentBytes(),
+        commitInterval.toNanos(),
+        defaults.maintenancePeriodNanos(),
+        defaults.snapshotIntervalBytes(),
+        reader.readByteCount("storage.disk_reserve", defaults.minFreeBytes(), "16MiB", "1024TiB"),
+        defaults.maxUnsyncedBytes(),
+        defaults.compactionBytesPerSecond());
+  }
+
+  private static CatchUp readCatchUp(SettingReader reader, CatchUp defaults) {
+    int minRate = reader.readInteger("catch_up.min_rate", defaults.minRate(), 1, UNLIMITED_RATE);
+    int maxRate =
+        reader.readInteger("catch_up.max_rate", defaults.maxRate(), minRate, UNLIMITED_RATE);
+    Duration targetLatency =
+        reader.readDuration(
+            "catch_up.target_read_latency", defaults.targetReadLatency(), "1ms", "10s");
+    // Without the limit, catch-up ends sooner but competes with reads, so disable it only to
+    // measure that or while no client is connected. See journal/anti-entropy.md.
+    return reader.readBoolean("catch_up.rate_limited", true)
+        ? new CatchUp(minRate, maxRate, targetLatency)
+        : new CatchUp(UNLIMITED_RATE, UNLIMITED_RATE, targetLatency);
+  }
+
+  private static Expiry readExpiry(SettingReader reader, Expiry defaults) {
+    return new Expiry(
+        reader.readDuration(
+            "checkpoint_expiry.check_period", defaults.checkPeriod(), "500ms", "1h"),
+        reader.readDuration("checkpoint_expiry.max_silence", defaults.maxSilence(), "1s", "365d"),
+        reader.readByteCount(
+            "checkpoint_expiry.max_pinned_size", defaults.maxPinnedBytes(), "1KiB", "1TiB"));
+  }
+}
