@@ -9,8 +9,8 @@ import io.purgedb.simulator.history.History;
 import io.purgedb.simulator.history.InvariantViolation;
 import io.purgedb.simulator.history.KnownRevision;
 import io.purgedb.storage.ShardStore;
+import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -29,22 +29,28 @@ final class PurgedBytesAreErased implements Checker {
 
   @Override
   public void checkFinalState() {
-    List<String> texts = new ArrayList<>();
-    history.getDocuments().forEach(document -> texts.addAll(getErasedTexts(document)));
     long deadlineNanos = cluster.scheduler.getNanos() + ClusterConfig.ERASURE_DEADLINE.toNanos();
-    for (SimulatedNode node : cluster.nodes) {
-      for (String text : texts) {
-        while (!node.disk.findFilesContaining(text).isEmpty()) {
-          if (cluster.scheduler.getNanos() >= deadlineNanos) {
-            throw new InvariantViolation(
-                "I15",
-                node,
-                node.disk.findFilesContaining(text) + " hold " + text + describePurgeLogs(node));
-          }
-          cluster.scheduler.runFor(POLL_PERIOD);
+    for (DocumentHistory document : history.getDocuments()) {
+      // A bypassed copy may still run a create, so each attempt determines the texts again.
+      for (String leak = findLeak(document); leak != null; leak = findLeak(document)) {
+        if (cluster.scheduler.getNanos() >= deadlineNanos) {
+          throw new InvariantViolation("I15", document.id, leak);
+        }
+        cluster.scheduler.runFor(POLL_PERIOD);
+      }
+    }
+  }
+
+  private String findLeak(DocumentHistory document) {
+    for (String text : getErasedTexts(document)) {
+      for (SimulatedNode node : cluster.nodes) {
+        List<Path> paths = node.disk.findFilesContaining(text);
+        if (!paths.isEmpty()) {
+          return "%s of %s hold %s; %s".formatted(paths, node, text, describePurgeLogs(node));
         }
       }
     }
+    return null;
   }
 
   private static List<String> describePurgeLogs(SimulatedNode node) {

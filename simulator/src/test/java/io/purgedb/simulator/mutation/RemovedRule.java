@@ -60,6 +60,10 @@ public enum RemovedRule {
   ASSUMED_COVERS(
       "ConcurrentEditTest#lateCreateDoesNotRestoreAPurgedDocument",
       new Patch("replication/EditAdmission", "return !hasAssumption", "return true")),
+  UNRESOLVED_WATERMARK(
+      "ConcurrentEditTest#purgePromisesNoRemainingLeafWhileItsWatermarkMayStillArrive",
+      new Patch("replication/EditAdmission", "mayHaveStoredWatermark &&", "false &&"),
+      new Patch("coordinator/EditForwarding", "edit instanceof Edit.Purge", "false")),
   ERASURE(
       "DiskFaultTest#purgeErasesBodiesTermsAndTheIdFromEveryFile",
       new Patch(

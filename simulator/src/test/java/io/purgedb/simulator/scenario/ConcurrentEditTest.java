@@ -13,6 +13,7 @@ import io.purgedb.simulator.cluster.ClusterConfig;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.simulator.history.EditRequest;
 import io.purgedb.simulator.history.KnownRevision;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -88,6 +89,29 @@ class ConcurrentEditTest {
     scenario.saveEdit(scenario.third, createPurge(revision));
     scenario.third.eraseDisk();
     scenario.startNode(scenario.third);
+    scenario.assertConvergesTo();
+  }
+
+  @SeededTest
+  void purgePromisesNoRemainingLeafWhileItsWatermarkMayStillArrive(long seed) {
+    Scenario scenario = new Scenario(seed);
+    SimulatedNode first = scenario.first;
+    KnownRevision revision = scenario.saveUpdate(first, null);
+    scenario.runForSeconds(2);
+    // Only the paused copy receives the proposal, which names every leaf.
+    scenario.third.getProcess().pause();
+    scenario.network.blockOneWay(first.id, scenario.second.id);
+    CompletableFuture<EditRequest> purge = scenario.client.sendEdit(first, createPurge(revision));
+    scenario.scheduler.runFor(Duration.ofMillis(200));
+    scenario.network.holdMessagesUnless(
+        (sourceId, _, message) -> sourceId != first.id || !Scenario.isRequest(message));
+    scenario.network.heal();
+    scenario.network.disconnect(first.id, scenario.second.id);
+    scenario.saveEdit(scenario.second, scenario.createBranch(null));
+    scenario.network.releaseHeldMessages();
+    assertThat(scenario.scheduler.await(purge).status).isEqualTo(503);
+    scenario.third.getProcess().resume();
+    scenario.runForSeconds(2);
     scenario.assertConvergesTo();
   }
 

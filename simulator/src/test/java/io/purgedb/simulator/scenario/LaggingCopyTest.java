@@ -19,8 +19,6 @@ import java.util.concurrent.CompletableFuture;
 
 /** A copy that missed a purge never serves or spreads what was purged. */
 class LaggingCopyTest {
-  private static final byte RPC_REQUEST_KIND = 0;
-
   @SeededTest
   void restartedCopyNeverServesThePurgedDocument(long seed) {
     Scenario scenario = new Scenario(seed);
@@ -87,7 +85,7 @@ class LaggingCopyTest {
             senderIds.add(sourceId);
           }
           // The stale copy only responds, so it learns of the purge from its peers' rounds alone.
-          return sourceId != scenario.third.id || message[0] != RPC_REQUEST_KIND;
+          return sourceId != scenario.third.id || !Scenario.isRequest(message);
         });
     scenario.startNode(scenario.third);
     scenario.runForSeconds(5);

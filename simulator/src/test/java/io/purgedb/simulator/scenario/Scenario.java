@@ -123,6 +123,11 @@ final class Scenario implements HistoryListener {
     scheduler.await(copy.worker().getReplication().expireCheckpoint(copy.getShard(), consumer));
   }
 
+  /** Returns whether {@code message} starts a remote call; see {@link io.purgedb.transport.Rpc}. */
+  static boolean isRequest(byte[] message) {
+    return message[0] == 0;
+  }
+
   static SimulatedCopy getCopy(SimulatedNode node) {
     return node.getCopies().getFirst();
   }
