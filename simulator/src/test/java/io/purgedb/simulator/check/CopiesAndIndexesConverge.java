@@ -136,6 +136,10 @@ final class CopiesAndIndexesConverge implements Checker {
   }
 
   private <T> T await(SimulatedCopy copy, Supplier<CompletableFuture<T>> request) {
+    // An I/O error from before the faults stopped may have restarted the node since.
+    if (copy.node().getCopies().stream().noneMatch(open -> open.worker() == copy.worker())) {
+      throw DatabaseException.createUnavailable("its process crashed");
+    }
     return cluster.scheduler.await(copy.node().call(request));
   }
 }
