@@ -47,7 +47,7 @@ public record DocumentRenderer(
   /** Writes {@code leaf}, which belongs to {@code document}, as one JSON object. */
   public void render(JsonWriter writer, Document document, Leaf leaf) {
     writer.beginObject().writeName("_id").writeString(document.id());
-    writer.writeName("_rev").writeRevision(leaf.revision());
+    writeRevision(writer.writeName("_rev"), document.id(), leaf.revision());
     writer.writeMembers(leaf.content().body());
     if (leaf.isDeleted()) {
       writer.writeName("_deleted").writeBoolean(true);
@@ -65,6 +65,13 @@ public record DocumentRenderer(
       writeOtherLeaves(writer, "_deleted_conflicts", document, leaf, true);
     }
     writer.endObject();
+  }
+
+  /** Writes a revision of the document {@code id}. That of a local document is {@code 0-N}. */
+  public static JsonWriter writeRevision(JsonWriter writer, byte[] id, Revision revision) {
+    return Document.isLocalId(id)
+        ? writer.writeString("0-" + revision.generation())
+        : writer.writeRevision(revision);
   }
 
   private void writeHistory(JsonWriter writer, Leaf leaf) {

@@ -72,8 +72,22 @@ public record Document(
 
   /** Returns whether the id starts with {@code _local/}, which hides it from feeds and indexes. */
   public boolean isLocal() {
+    return isLocalId(id);
+  }
+
+  public static boolean isLocalId(byte[] id) {
     int length = LOCAL_PREFIX.length;
     return id.length >= length && Arrays.equals(id, 0, length, LOCAL_PREFIX, 0, length);
+  }
+
+  /**
+   * Returns whether {@code revision} is covered, whatever its ancestors are. While the document has
+   * leaves the watermark does not decide that, because the revision may belong to their epoch.
+   */
+  public boolean isPurged(Revision revision) {
+    return leaves.isEmpty()
+        ? covers.covers(Math.max(covers.getRootEpoch() - 1, 0), revision)
+        : covers.coversExactly(revision);
   }
 
   /** Returns whether every leaf's {@link Archive} is loaded. */

@@ -14,6 +14,9 @@ public final class EditRules {
   /** Bounds the record of one document, which holds the bodies of all its leaves. */
   public static final int MAX_TOTAL_CONTENT_BYTES = 24 << 20;
 
+  /** No client reads the history of a {@code _local} document, such as a checkpoint. */
+  private static final int LOCAL_REVS_LIMIT = 1;
+
   private EditRules() {}
 
   /** Returns whether {@link #evaluate} needs the document's archives for {@code edit}. */
@@ -23,7 +26,8 @@ public final class EditRules {
 
   public static Verdict evaluate(Document document, Edit edit, int revsLimit) {
     return switch (edit) {
-      case Edit.Update update -> evaluateUpdate(document, update, revsLimit);
+      case Edit.Update update ->
+          evaluateUpdate(document, update, document.isLocal() ? LOCAL_REVS_LIMIT : revsLimit);
       case Edit.Replicate replicate -> evaluateReplicate(document, replicate, revsLimit);
       case Edit.Purge purge -> evaluatePurge(document, purge, computeCovers(document, purge));
       case Edit.PurgeAll purge -> {

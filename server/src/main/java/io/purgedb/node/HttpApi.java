@@ -10,6 +10,7 @@ import io.purgedb.http.ServerRoutes;
 import io.purgedb.http.auth.Authenticator;
 import io.purgedb.http.auth.PasswordHash;
 import io.purgedb.http.document.DocumentRoutes;
+import io.purgedb.http.query.CompatibilityRoutes;
 import io.purgedb.http.query.QueryRoutes;
 import io.purgedb.runtime.linux.EpollEventLoop;
 import java.io.IOException;
@@ -38,6 +39,7 @@ final class HttpApi {
     RouteTable routes = new RouteTable();
     new ServerRoutes(metadata, () -> findUnavailabilityReason(workers)).addTo(routes);
     new DocumentRoutes(queries.getDocumentService()).addTo(routes);
+    new CompatibilityRoutes(metadata, queries).addTo(routes);
     new QueryRoutes(queries).addTo(routes);
     return HttpServer.start(
         address,

@@ -3,9 +3,12 @@ package io.purgedb.coordinator.query;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.IndexDefinition;
 import io.purgedb.index.IdRange;
+import io.purgedb.model.Content;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
+import io.purgedb.model.Edit;
 import io.purgedb.model.Leaf;
+import io.purgedb.selector.JsonTrees;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,11 +21,11 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Derives index definitions from design documents. Such a definition has the id 0. */
-final class DesignDocuments {
+public final class DesignDocuments {
   private static final byte[] PREFIX = "_design/".getBytes(StandardCharsets.UTF_8);
 
   /** Every design document id: {@code 0} is the character after the slash. */
-  static final IdRange RANGE =
+  public static final IdRange RANGE =
       new IdRange(PREFIX, true, "_design0".getBytes(StandardCharsets.UTF_8), false, false, false);
 
   /** Keeps the definitions of one design document within the size of a metadata command. */
@@ -30,9 +33,19 @@ final class DesignDocuments {
 
   private DesignDocuments() {}
 
-  static boolean isDesignId(byte[] id) {
+  public static boolean isDesignId(byte[] id) {
     return id.length >= PREFIX.length
         && Arrays.equals(id, 0, PREFIX.length, PREFIX, 0, PREFIX.length);
+  }
+
+  static boolean storesValidationFunction(Edit edit) {
+    Content content =
+        switch (edit) {
+          case Edit.Update update -> update.content();
+          case Edit.Replicate replicate -> replicate.content();
+          default -> Content.TOMBSTONE;
+        };
+    return !JsonTrees.parseMembers(content.body(), "validate_doc_update"::equals).isEmpty();
   }
 
   /** Throws a {@link DatabaseException} with status 400 if {@code body} has a malformed index. */

@@ -79,8 +79,12 @@ final class DocumentLoader {
 
   /** Returns whether {@code document} counts as existing: it is not local, deleted or purged. */
   static boolean isLive(Document document) {
+    return hasLiveWinner(document) && !document.isLocal();
+  }
+
+  static boolean hasLiveWinner(Document document) {
     Leaf winner = document.getWinner();
-    return winner != null && !winner.isDeleted() && !document.isLocal();
+    return winner != null && !winner.isDeleted();
   }
 
   static void writeDocument(ByteBuf buffer, Document document) {

@@ -7,11 +7,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
 /** Helpers for lists of futures and their failures. */
-final class Futures {
+public final class Futures {
   private Futures() {}
 
   /** Returns the results in the order of {@code futures}, or one of their failures. */
-  static <T> CompletableFuture<List<T>> collectAll(List<CompletableFuture<T>> futures) {
+  public static <T> CompletableFuture<List<T>> collectAll(List<CompletableFuture<T>> futures) {
     return CompletableFuture.allOf(futures.toArray(new CompletableFuture<?>[0]))
         .thenApply(
             _ -> {
@@ -42,7 +42,7 @@ final class Futures {
     }
   }
 
-  static boolean hasStatus(Throwable failure, int status) {
+  public static boolean hasStatus(Throwable failure, int status) {
     return DatabaseException.unwrap(failure) instanceof DatabaseException exception
         && exception.getStatus() == status;
   }

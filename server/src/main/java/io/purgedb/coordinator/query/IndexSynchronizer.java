@@ -42,6 +42,12 @@ final class IndexSynchronizer implements DocumentService {
     if (!DesignDocuments.isDesignId(edit.id())) {
       return documents.edit(database, edit);
     }
+    if (DesignDocuments.storesValidationFunction(edit)) {
+      // Replicators skip a forbidden document, and abort on most other errors.
+      return CompletableFuture.failedFuture(
+          DatabaseException.createForbidden(
+              "`validate_doc_update` is not supported, because PurgeDB runs no JavaScript."));
+    }
     if (edit instanceof Edit.Update update && !update.content().isDeleted()) {
       try {
         DesignDocuments.validate(update.content().body());

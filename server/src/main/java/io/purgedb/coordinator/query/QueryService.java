@@ -80,6 +80,17 @@ public final class QueryService {
                     summaries.stream().mapToLong(ShardSummary::liveBytes).sum()));
   }
 
+  /** Returns up to {@code limit} of the purge records that the answering copies still retain. */
+  public CompletableFuture<List<PurgeInfo>> readPurgeInfos(DatabaseInfo database, int limit) {
+    return fanOut
+        .run(
+            new ShardQuery<>(
+                database, PurgeLogEvaluator.METHOD, ShardQuery.getAllShards(database), _ -> limit))
+        .thenApply(
+            answers ->
+                answers.stream().flatMap(answer -> answer.result().stream()).limit(limit).toList());
+  }
+
   /** Completes once every reachable copy has started; fails with status 503 if there is none. */
   public CompletableFuture<Void> startCompaction(DatabaseInfo database) {
     return callCompactors(database, true)

@@ -108,7 +108,8 @@ public final class RangeReader {
         .thenApply(
             documents -> {
               unfetchedIds = unfetchedIds.subList(documents.size(), unfetchedIds.size());
-              List<Document> rows = documents.stream().filter(DocumentLoader::isLive).toList();
+              List<Document> rows =
+                  documents.stream().filter(DocumentLoader::hasLiveWinner).toList();
               remainingRowCount -= rows.size();
               return rows;
             });

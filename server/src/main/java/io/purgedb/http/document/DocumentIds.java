@@ -9,15 +9,20 @@ public final class DocumentIds {
   public static final int MAX_SIZE_BYTES = 2048;
 
   static final String DESIGN_PREFIX = "_design/";
+  private static final String LOCAL_PREFIX = "_local/";
 
   private DocumentIds() {}
 
   /** Returns the UTF-8 form of an id that a document may have, or throws status 400. */
   public static byte[] encode(String id) {
-    if (id.startsWith("_") && !(id.startsWith(DESIGN_PREFIX) && !id.equals(DESIGN_PREFIX))) {
+    if (id.startsWith("_") && !hasName(id, DESIGN_PREFIX) && !hasName(id, LOCAL_PREFIX)) {
       throw createError("Only reserved document ids may start with underscore.");
     }
     return encodeAllowingReserved(id);
+  }
+
+  private static boolean hasName(String id, String prefix) {
+    return id.startsWith(prefix) && id.length() > prefix.length();
   }
 
   /** As {@link #encode}, but also accepts an id with a leading underscore. */
@@ -33,7 +38,7 @@ public final class DocumentIds {
   }
 
   /** Returns 32 random hexadecimal digits. */
-  static byte[] generate() {
+  public static byte[] generate() {
     return UUID.randomUUID().toString().replace("-", "").getBytes(StandardCharsets.US_ASCII);
   }
 

@@ -32,6 +32,7 @@ final class DocumentParser {
   private @Nullable Revision revision;
   private List<Revision> history = List.of();
   private boolean isDeleted;
+  private boolean hasLocalRevision;
 
   private DocumentParser(JsonScanner scanner) {
     this.scanner = scanner;
@@ -85,7 +86,8 @@ final class DocumentParser {
     } else if (revision != null && !revision.equals(history.getFirst())) {
       throw DatabaseException.createBadRequest("`_rev` differs from the first of `_revisions`.");
     }
-    return new ParsedDocument(id, history, new Content(isDeleted, body, NO_ATTACHMENTS));
+    return new ParsedDocument(
+        id, history, hasLocalRevision, new Content(isDeleted, body, NO_ATTACHMENTS));
   }
 
   private void parseMember() {
@@ -124,7 +126,12 @@ final class DocumentParser {
         }
         id = DocumentIds.encode(scanner.readString());
       }
-      case "_rev" -> revision = readRevision(scanner);
+      case "_rev" -> {
+        requireValue(scanner, '"', "Invalid rev format");
+        String text = scanner.readString();
+        hasLocalRevision = LocalDocuments.isLocalRevision(text);
+        revision = hasLocalRevision ? null : Revision.parse(text);
+      }
       case "_deleted" -> isDeleted = scanner.readBoolean(name);
       case "_revisions" -> history = readHistory();
       case "_attachments" -> {

@@ -34,12 +34,15 @@ public final class DocumentRoutes {
   private final DocumentService documents;
 
   public DocumentRoutes(DocumentService documents) {
-    this.documents = documents;
+    this.documents = new LocalDocuments(documents);
   }
 
   public void addTo(RouteTable routes) {
     addSingleDocumentRoutes(routes, "/{db}/{id}", Access.MEMBER);
     addSingleDocumentRoutes(routes, "/{db}/_design/{name}", Access.DATABASE_ADMIN);
+    addSingleDocumentRoutes(routes, "/{db}/_local/{name}", Access.MEMBER);
+    routes.add(HttpMethod.POST, "/{db}/_bulk_get", Access.MEMBER, new BulkGetHandler(documents));
+    routes.add(HttpMethod.POST, "/{db}/_revs_diff", Access.MEMBER, new RevsDiffHandler(documents));
     routes.add(createWriteRoute(HttpMethod.POST, "/{db}", Access.MEMBER, this::postDocument));
     routes.add(
         new Route(
@@ -57,7 +60,9 @@ public final class DocumentRoutes {
   static JsonWriter writeSavedRow(JsonWriter writer, Edit edit, EditResult result) {
     writer.beginObject().writeName("ok").writeBoolean(true);
     writer.writeName("id").writeString(edit.id());
-    return writer.writeName("rev").writeRevision(result.revisions().getFirst()).endObject();
+    return DocumentRenderer.writeRevision(
+            writer.writeName("rev"), edit.id(), result.revisions().getFirst())
+        .endObject();
   }
 
   private void addSingleDocumentRoutes(RouteTable routes, String pattern, Access writeAccess) {
@@ -73,15 +78,19 @@ public final class DocumentRoutes {
 
   private CompletableFuture<Response> getDocument(Request request) {
     Parameters parameters = request.getParameters();
+    byte[] id = getId(request);
+    if (Document.isLocalId(id)) {
+      return documents.read(request.getDatabase(), id, false).thenApply(LocalDocuments::render);
+    }
     if (parameters.findString("open_revs") != null) {
-      throw DatabaseException.createBadRequest("`open_revs` is not supported.");
+      return OpenRevisions.respond(documents, request, id);
     }
     DocumentRenderer renderer = DocumentRenderer.create(request);
     Revision revision = findRevisionParameter(request);
     boolean followsDescendants = parameters.getBoolean("latest", false) && revision != null;
     boolean needsFullHistory = followsDescendants || renderer.needsFullHistory();
     return documents
-        .read(request.getDatabase(), getId(request), needsFullHistory)
+        .read(request.getDatabase(), id, needsFullHistory)
         .thenApply(
             document -> {
               Leaf leaf;
@@ -119,7 +128,11 @@ public final class DocumentRoutes {
     byte[] id = getId(request);
     request.requireUtf8Charset();
     ParsedDocument document = DocumentParser.parse(request.getBody());
-    return saveDocument(request, document.withId(id).withRevision(findNamedRevision(request)));
+    return saveDocument(
+        request,
+        document
+            .withId(id)
+            .withRevision(Document.isLocalId(id) ? null : findNamedRevision(request)));
   }
 
   private CompletableFuture<Response> postDocument(Request request) {
@@ -134,6 +147,9 @@ public final class DocumentRoutes {
 
   private CompletableFuture<Response> deleteDocument(Request request) {
     byte[] id = getId(request);
+    if (Document.isLocalId(id)) {
+      return saveEdit(request, new Edit.Update(id, null, Content.TOMBSTONE), 200);
+    }
     Revision revision = findNamedRevision(request);
     if (revision == null) {
       return explainRefusedDeletion(request, id);
@@ -165,15 +181,19 @@ public final class DocumentRoutes {
     return documents
         .edit(request.getDatabase(), edit)
         .thenApply(
-            result ->
-                Response.createJson(status, writeSavedRow(new JsonWriter(), edit, result))
-                    .addHeader("ETag", formatEntityTag(result.revisions().getFirst())));
+            result -> {
+              Response response =
+                  Response.createJson(status, writeSavedRow(new JsonWriter(), edit, result));
+              return Document.isLocalId(edit.id())
+                  ? response
+                  : response.addHeader("ETag", formatEntityTag(result.revisions().getFirst()));
+            });
   }
 
   private static byte[] getId(Request request) {
     List<String> segments = request.getSegments();
     return DocumentIds.encode(
-        segments.size() == 2 ? segments.get(1) : DocumentIds.DESIGN_PREFIX + segments.get(2));
+        segments.size() == 2 ? segments.get(1) : segments.get(1) + "/" + segments.get(2));
   }
 
   private static @Nullable Revision findRevisionParameter(Request request) {

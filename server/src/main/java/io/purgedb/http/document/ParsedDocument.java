@@ -2,6 +2,7 @@ package io.purgedb.http.document;
 
 import io.purgedb.model.Content;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
 import io.purgedb.model.Revision;
 import java.util.List;
@@ -12,10 +13,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param id the valid {@code _id}, if present
  * @param path the revision that the client named and its ancestors, or no revisions
+ * @param hasLocalRevision whether {@code _rev} has the form of a local document, {@code 0-N}
  */
-record ParsedDocument(byte @Nullable [] id, List<Revision> path, Content content) {
+record ParsedDocument(
+    byte @Nullable [] id, List<Revision> path, boolean hasLocalRevision, Content content) {
   ParsedDocument withId(byte[] newId) {
-    return new ParsedDocument(newId, path, content);
+    return new ParsedDocument(newId, path, hasLocalRevision, content);
   }
 
   /** Adds the revision from the URL or {@code If-Match}, which must agree with the body's. */
@@ -24,7 +27,7 @@ record ParsedDocument(byte @Nullable [] id, List<Revision> path, Content content
       return this;
     }
     if (path.isEmpty()) {
-      return new ParsedDocument(id, List.of(revision), content);
+      return new ParsedDocument(id, List.of(revision), hasLocalRevision, content);
     }
     if (!path.getFirst().equals(revision)) {
       throw DatabaseException.createBadRequest(
@@ -35,6 +38,12 @@ record ParsedDocument(byte @Nullable [] id, List<Revision> path, Content content
 
   /** {@code isNewEdit} is CouchDB's {@code new_edits}. A new edit without an id gets one. */
   Edit toEdit(boolean isNewEdit) {
+    if (id != null && Document.isLocalId(id)) {
+      return new Edit.Update(id, null, content);
+    }
+    if (hasLocalRevision) {
+      throw DatabaseException.createBadRequest("Invalid rev format");
+    }
     if (isNewEdit) {
       Revision parent = path.isEmpty() ? null : path.getFirst();
       return new Edit.Update(id != null ? id : DocumentIds.generate(), parent, content);

@@ -20,15 +20,18 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
-/** {@code GET} and {@code POST /{db}/_all_docs}. */
+/** {@code _all_docs}, {@code _design_docs} and {@code _local_docs}. */
 final class AllDocsHandler implements Handler {
   private final QueryService queries;
+  private final IdScope scope;
 
-  AllDocsHandler(QueryService queries) {
+  AllDocsHandler(QueryService queries, IdScope scope) {
     this.queries = queries;
+    this.scope = scope;
   }
 
   @Override
@@ -41,8 +44,15 @@ final class AllDocsHandler implements Handler {
     IdRange range = parseRange(parameters);
     JsonNode keys = parameters.findJson("keys");
     if (keys == null || keys.isNull()) {
-      RangeReader reader = queries.openRange(database, range, skipCount, limit, renderer != null);
-      return RowStream.createResponse(new RangeRenderer(reader, renderer));
+      RangeReader reader =
+          queries.openRange(database, scope.restrict(range), skipCount, limit, renderer != null);
+      return scope == IdScope.DESIGN
+          ? scope
+              .countDocuments(queries, database)
+              .thenCompose(
+                  count ->
+                      RowStream.createResponse(new RangeRenderer(reader, renderer, () -> count)))
+          : RowStream.createResponse(new RangeRenderer(reader, renderer, reader::getDocumentCount));
     }
     if (!keys.isArray()) {
       throw DatabaseException.createBadRequest("`keys` member must be an array.");
@@ -55,12 +65,11 @@ final class AllDocsHandler implements Handler {
         (range.isDescending() ? allKeys.reversed() : allKeys)
             .stream().skip(skipCount).limit(limit).toList();
     DocumentFetcher fetcher = queries.openFetcher(database, renderer != null);
-    return queries
-        .readSummary(database)
+    return scope
+        .countDocuments(queries, database)
         .thenCompose(
-            summary ->
-                RowStream.createResponse(
-                    new KeysRenderer(fetcher, renderer, selectedKeys, summary.documentCount())));
+            count ->
+                RowStream.createResponse(new KeysRenderer(fetcher, renderer, selectedKeys, count)));
   }
 
   private static IdRange parseRange(Parameters parameters) {
@@ -109,7 +118,8 @@ final class AllDocsHandler implements Handler {
     Leaf winner = Objects.requireNonNull(document.getWinner());
     writer.beginObject().writeName("id").writeString(document.id());
     writer.writeName("key").writeString(document.id());
-    writer.writeName("value").beginObject().writeName("rev").writeRevision(winner.revision());
+    writer.writeName("value").beginObject().writeName("rev");
+    DocumentRenderer.writeRevision(writer, document.id(), winner.revision());
     if (winner.isDeleted()) {
       writer.writeName("deleted").writeBoolean(true);
     }
@@ -132,9 +142,12 @@ final class AllDocsHandler implements Handler {
   private static final class RangeRenderer implements RowStream.BatchRenderer {
     private final RangeReader reader;
     private final @Nullable DocumentRenderer renderer;
+    private final LongSupplier documentCount;
     private boolean hasHeader;
 
-    RangeRenderer(RangeReader reader, @Nullable DocumentRenderer renderer) {
+    RangeRenderer(
+        RangeReader reader, @Nullable DocumentRenderer renderer, LongSupplier documentCount) {
+      this.documentCount = documentCount;
       this.reader = reader;
       this.renderer = renderer;
     }
@@ -147,7 +160,7 @@ final class AllDocsHandler implements Handler {
               documents -> {
                 if (!hasHeader) {
                   hasHeader = true;
-                  writeHeader(writer, reader.getDocumentCount(), reader.getOffset());
+                  writeHeader(writer, documentCount.getAsLong(), reader.getOffset());
                 }
                 documents.forEach(document -> writeRow(writer, document, renderer));
                 return writeTrailer(writer, reader.isFinished());
@@ -155,7 +168,7 @@ final class AllDocsHandler implements Handler {
     }
   }
 
-  private static final class KeysRenderer implements RowStream.BatchRenderer {
+  private final class KeysRenderer implements RowStream.BatchRenderer {
     private final DocumentFetcher fetcher;
     private final @Nullable DocumentRenderer renderer;
     private final List<JsonNode> keys;
@@ -195,7 +208,7 @@ final class AllDocsHandler implements Handler {
     }
 
     private void writeKeyRow(JsonWriter writer, JsonNode key, Document document) {
-      if (document.leaves().isEmpty() || document.isLocal()) {
+      if (!scope.contains(document)) {
         writer.beginObject().writeName("key").writeRawValue(Json.serialize(key));
         writer.writeName("error").writeString("not_found").endObject();
       } else {

@@ -30,7 +30,12 @@ public final class QueryRoutes {
     routes.add(HttpMethod.GET, "/{db}", Access.MEMBER, this::getDatabaseInfo);
     routes.add(HttpMethod.POST, "/{db}/_compact", Access.DATABASE_ADMIN, this::startCompaction);
     for (HttpMethod method : List.of(HttpMethod.GET, HttpMethod.POST)) {
-      routes.add(method, "/{db}/_all_docs", Access.MEMBER, new AllDocsHandler(queries));
+      routes.add(
+          method, "/{db}/_all_docs", Access.MEMBER, new AllDocsHandler(queries, IdScope.ALL));
+      routes.add(
+          method, "/{db}/_design_docs", Access.MEMBER, new AllDocsHandler(queries, IdScope.DESIGN));
+      routes.add(
+          method, "/{db}/_local_docs", Access.MEMBER, new AllDocsHandler(queries, IdScope.LOCAL));
       routes.add(method, "/{db}/_changes", Access.MEMBER, new ChangesHandler(queries));
       routes.add(method, "/{db}/_design/{name}/_nouveau/{index}", Access.MEMBER, this::search);
     }

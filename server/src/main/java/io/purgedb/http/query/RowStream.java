@@ -6,9 +6,9 @@ import io.purgedb.http.Response;
 import java.util.concurrent.CompletableFuture;
 
 /** A JSON response that is rendered batch by batch, each only when the client can take it. */
-final class RowStream implements BodySource {
+public final class RowStream implements BodySource {
   /** Renders one response. */
-  interface BatchRenderer {
+  public interface BatchRenderer {
     /** Appends the next batch, which may be empty, and returns whether the JSON text is whole. */
     CompletableFuture<Boolean> renderBatch(JsonWriter writer);
   }
@@ -23,7 +23,7 @@ final class RowStream implements BodySource {
   }
 
   /** Renders the first batch, so that its failure sets the status and a short body has a length. */
-  static CompletableFuture<Response> createResponse(BatchRenderer renderer) {
+  public static CompletableFuture<Response> createResponse(BatchRenderer renderer) {
     RowStream stream = new RowStream(renderer);
     return renderer
         .renderBatch(stream.writer)

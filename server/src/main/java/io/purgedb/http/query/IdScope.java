@@ -1,0 +1,86 @@
+package io.purgedb.http.query;
+
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.coordinator.query.DatabaseSummary;
+import io.purgedb.coordinator.query.DesignDocuments;
+import io.purgedb.coordinator.query.QueryService;
+import io.purgedb.coordinator.query.RangeReader;
+import io.purgedb.index.IdRange;
+import io.purgedb.model.Document;
+import io.purgedb.model.Leaf;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/** The ids that {@code _all_docs}, {@code _design_docs} or {@code _local_docs} lists. */
+enum IdScope {
+  ALL,
+  DESIGN,
+  LOCAL;
+
+  /** A deleted local document has no row, as in CouchDB. */
+  boolean contains(Document document) {
+    Leaf winner = document.getWinner();
+    return winner != null
+        && switch (this) {
+          case ALL -> !document.isLocal();
+          case DESIGN -> DesignDocuments.isDesignId(document.id());
+          case LOCAL -> document.isLocal() && !winner.isDeleted();
+        };
+  }
+
+  /** Returns the part of {@code range} that is in this scope. */
+  IdRange restrict(IdRange range) {
+    if (this != DESIGN) {
+      return new IdRange(
+          range.startId(),
+          range.isStartInclusive(),
+          range.endId(),
+          range.isEndInclusive(),
+          range.isDescending(),
+          this == LOCAL);
+    }
+    // No document has the id of either bound, so it does not matter whether they are inclusive.
+    byte[] lowest = Objects.requireNonNull(DesignDocuments.RANGE.startId());
+    byte[] highest = Objects.requireNonNull(DesignDocuments.RANGE.endId());
+    boolean isDescending = range.isDescending();
+    return new IdRange(
+        clampId(
+            Objects.requireNonNullElse(range.startId(), isDescending ? highest : lowest),
+            lowest,
+            highest),
+        range.isStartInclusive(),
+        clampId(
+            Objects.requireNonNullElse(range.endId(), isDescending ? lowest : highest),
+            lowest,
+            highest),
+        range.isEndInclusive(),
+        isDescending,
+        false);
+  }
+
+  CompletableFuture<Long> countDocuments(QueryService queries, DatabaseInfo database) {
+    if (this == ALL) {
+      return queries.readSummary(database).thenApply(DatabaseSummary::documentCount);
+    }
+    IdRange range = restrict(new IdRange(null, true, null, true, false, false));
+    if (this == DESIGN) {
+      return countRows(queries.openRange(database, range, 0, Long.MAX_VALUE, false), 0);
+    }
+    RangeReader reader = queries.openRange(database, range, 0, 0, false);
+    return reader.readBatch().thenApply(_ -> reader.getDocumentCount());
+  }
+
+  private static CompletableFuture<Long> countRows(RangeReader reader, long rowCount) {
+    return reader.isFinished()
+        ? CompletableFuture.completedFuture(rowCount)
+        : reader.readBatch().thenCompose(rows -> countRows(reader, rowCount + rows.size()));
+  }
+
+  private static byte[] clampId(byte[] id, byte[] lowest, byte[] highest) {
+    if (Arrays.compareUnsigned(id, lowest) < 0) {
+      return lowest;
+    }
+    return Arrays.compareUnsigned(id, highest) > 0 ? highest : id;
+  }
+}
