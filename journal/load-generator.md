@@ -35,3 +35,16 @@ each, on a shared 32-core machine:
 The wrong guess was that ZGC's defaults suit a process with a small live set. The slow seconds were
 those in which the heap grew; the probable cause is the cost of committing new memory. The launcher
 now fixes the soft limit at 1 GB and touches that memory at start.
+
+## First runs against PurgeDB
+
+Commit `fbab4e9`, `MainWorkloadTest` with 1M documents and 300 s of closed loop; one node was killed
+at 120 s and restarted at 150 s. One run each, with other work on the machine (load average 25 to
+35 on 32 cores), so these show correctness and are not a speed baseline.
+
+| Nodes | Wrong answers | Failed requests (all to the killed node) | Requests/s | Server CPU us per request | Read p99 (worst second) |
+|---|---|---|---|---|---|
+| 3 | 0 | 176 | 64,792 | 168 | 31 ms (354 ms) |
+| 12 | 0 | 48 | 65,273 | 190 | 29 ms (172 ms) |
+
+The generator used 35 us per request in both, against 19 us at 428,000 requests/s on the stub.
