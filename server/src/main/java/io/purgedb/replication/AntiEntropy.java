@@ -60,7 +60,8 @@ final class AntiEntropy {
   }
 
   PeerSession getSession(PeerLink link) {
-    return sessions.computeIfAbsent(link.nodeId, _ -> new PeerSession(target, this::startSteps));
+    return sessions.computeIfAbsent(
+        link.nodeId, _ -> new PeerSession(loop, target, this::startSteps));
   }
 
   void requestRounds() {

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 final class BarrierService implements Barrier {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /** Longer than a round and the interval before it. */
+  private static final long HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+
   private final QuorumContext context;
   private final LocalCopies copies;
   private final SyncTarget target;
@@ -69,9 +72,17 @@ final class BarrierService implements Barrier {
       return result.isDone();
     }
 
-    /** Turns to every peer of the shards that are still open. */
     @Override
     public void onHedgeDelay() {
+      long nowNanos = context.loop().getNanos();
+      if (awaitedSessions.isEmpty() || nowNanos - startNanos >= HEDGE_DELAY_NANOS) {
+        askAllPeers();
+      }
+      context.hedgeTimer().watch(this, nowNanos);
+    }
+
+    /** Turns to every peer of the shards that are still open. */
+    private void askAllPeers() {
       List<PeerSession> sessions = new ArrayList<>(2);
       for (ShardCopy copy : candidates) {
         for (PeerLink link : copy.links) {
@@ -82,7 +93,6 @@ final class BarrierService implements Barrier {
       }
       awaitRounds(sessions);
       completeIfSettled();
-      context.hedgeTimer().watch(this, context.loop().getNanos());
     }
 
     private void addSession(List<PeerSession> sessions, PeerLink link) {

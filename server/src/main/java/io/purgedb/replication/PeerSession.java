@@ -1,22 +1,31 @@
 package io.purgedb.replication;
 
+import io.purgedb.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The regular anti-entropy rounds with one node. One round is in flight at a time and covers every
  * shard that the two workers share, so concurrent barriers cost one message.
  */
 final class PeerSession {
+  /** Rounds that follow one another start this far apart, so that each serves many barriers. */
+  private static final long ROUND_INTERVAL_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(Long.getLong("purgedb.round", 15));
+
   final List<PeerLink> links = new ArrayList<>();
 
+  private final EventLoop loop;
   private final SyncTarget target;
   private final Runnable afterRound;
   private List<Runnable> waiters = new ArrayList<>();
   private boolean isRoundInFlight;
   private boolean isRoundRequested;
+  private long roundStartNanos;
 
-  PeerSession(SyncTarget target, Runnable afterRound) {
+  PeerSession(EventLoop loop, SyncTarget target, Runnable afterRound) {
+    this.loop = loop;
     this.target = target;
     this.afterRound = afterRound;
   }
@@ -41,6 +50,7 @@ final class PeerSession {
     waiters = new ArrayList<>();
     isRoundRequested = false;
     isRoundInFlight = true;
+    roundStartNanos = loop.getNanos();
     List<PeerLink> roundLinks = new ArrayList<>(links.size());
     for (PeerLink link : links) {
       if (link.copy.isActive() && !link.isRoundInFlight && !link.needsCatchUp()) {
@@ -55,8 +65,18 @@ final class PeerSession {
   }
 
   private void finishRound(List<Runnable> roundWaiters) {
+    boolean isContended = !waiters.isEmpty() || roundWaiters.size() > 1;
     roundWaiters.forEach(Runnable::run);
     afterRound.run();
+    long delayNanos = roundStartNanos + ROUND_INTERVAL_NANOS - loop.getNanos();
+    if (isContended && delayNanos > 0) {
+      loop.schedule(delayNanos, this::startRequestedRound);
+    } else {
+      startRequestedRound();
+    }
+  }
+
+  private void startRequestedRound() {
     isRoundInFlight = false;
     if (isRoundRequested) {
       startRound();

@@ -6,6 +6,7 @@ import io.purgedb.replication.QuorumProtocol.Detail;
 import io.purgedb.replication.QuorumProtocol.ReadRequest;
 import io.purgedb.replication.QuorumProtocol.ReadResponse;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * slow, fails or differs. If no two copies agree, a {@link ReadRepair} takes over.
  */
 final class QuorumRead implements HedgeTimer.Operation {
+  private static final long MAX_BUSY_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+
   private final QuorumContext context;
   private final ReplicaSet replicaSet;
   private final DocumentKey key;
@@ -71,7 +74,7 @@ final class QuorumRead implements HedgeTimer.Operation {
   public void onHedgeDelay() {
     if (requestCount < order.length && replicaSet.isResponsive(order[requestCount])) {
       askCopy(requestCount++, detail);
-    } else if (countResponses() >= 2) {
+    } else if (countResponses() >= 2 && !isAwaitingResponsiveCopy()) {
       startRepair();
     }
     context.hedgeTimer().watch(this, context.loop().getNanos());
@@ -126,6 +129,16 @@ final class QuorumRead implements HedgeTimer.Operation {
     } else {
       startRepair();
     }
+  }
+
+  /** A repair costs several reads, so a merely busy copy does not start one. */
+  private boolean isAwaitingResponsiveCopy() {
+    for (int rank = 0; rank < requestCount; rank++) {
+      if (responses[rank] == null && replicaSet.isResponsive(order[rank])) {
+        return context.loop().getNanos() - startNanos < MAX_BUSY_WAIT_NANOS;
+      }
+    }
+    return false;
   }
 
   private int countResponses() {

@@ -16,7 +16,7 @@ public final class ReplicaSet {
   private static final int RANK_UNRESPONSIVE = 2;
 
   private final ShardId shard;
-  private final List<Integer> nodeIds;
+  private final int[] nodeIds;
   private final @Nullable ShardCopy localCopy;
   private final Rpc rpc;
   private final int[] localFirstOrder;
@@ -26,7 +26,7 @@ public final class ReplicaSet {
   ReplicaSet(
       ShardId shard, List<Integer> nodeIds, @Nullable ShardCopy localCopy, Rpc rpc, long nowNanos) {
     this.shard = shard;
-    this.nodeIds = nodeIds;
+    this.nodeIds = nodeIds.stream().mapToInt(Integer::intValue).toArray();
     this.localCopy = localCopy;
     this.rpc = rpc;
     int copyCount = nodeIds.size();
@@ -47,11 +47,11 @@ public final class ReplicaSet {
   }
 
   public int getCopyCount() {
-    return nodeIds.size();
+    return nodeIds.length;
   }
 
   public int getNodeId(int copyIndex) {
-    return nodeIds.get(copyIndex);
+    return nodeIds[copyIndex];
   }
 
   /** Returns the copy indexes, usable ones first and the local one first among them. Read-only. */
@@ -69,15 +69,15 @@ public final class ReplicaSet {
   }
 
   public boolean isResponsive(int copyIndex) {
-    return rpc.isResponsive(nodeIds.get(copyIndex));
+    return rpc.isResponsive(nodeIds[copyIndex]);
   }
 
   public boolean hasResponsiveQuorum() {
     int responsiveCount = 0;
-    for (int copyIndex = 0; copyIndex < nodeIds.size(); copyIndex++) {
+    for (int copyIndex = 0; copyIndex < nodeIds.length; copyIndex++) {
       responsiveCount += isResponsive(copyIndex) ? 1 : 0;
     }
-    return responsiveCount > nodeIds.size() / 2;
+    return responsiveCount > nodeIds.length / 2;
   }
 
   boolean isPreferred(int copyIndex, long nowNanos) {

@@ -4,11 +4,12 @@ import io.netty.buffer.ByteBuf;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Encoding;
 import io.purgedb.runtime.EventLoop;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -68,8 +69,8 @@ public final class Rpc implements Network.Listener {
   private final Network network;
   private final int localNodeId;
   private final @Nullable Registration<?, ?>[] registrations = new Registration<?, ?>[256];
-  private final Map<Long, PendingCall<?>> pendingCalls = new LinkedHashMap<>();
-  private final Map<Integer, PeerState> peers = new HashMap<>();
+  private final Long2ObjectMap<PendingCall<?>> pendingCalls = new Long2ObjectLinkedOpenHashMap<>();
+  private final Int2ObjectMap<PeerState> peers = new Int2ObjectOpenHashMap<>();
   private long nextCallId;
   private boolean isSweepScheduled;
 
@@ -246,7 +247,12 @@ public final class Rpc implements Network.Listener {
   }
 
   private PeerState getPeer(int nodeId) {
-    return peers.computeIfAbsent(nodeId, PeerState::new);
+    PeerState peer = peers.get(nodeId);
+    if (peer == null) {
+      peer = new PeerState(nodeId);
+      peers.put(nodeId, peer);
+    }
+    return peer;
   }
 
   private void expectMessage(PeerState peer, long nowNanos) {

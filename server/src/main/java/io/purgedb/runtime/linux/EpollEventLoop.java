@@ -2,7 +2,6 @@ package io.purgedb.runtime.linux;
 
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.SingleThreadIoEventLoop;
-import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.purgedb.runtime.EventLoop;
 import java.security.SecureRandom;
@@ -41,9 +40,7 @@ public final class EpollEventLoop implements EventLoop, AutoCloseable {
    */
   public EpollEventLoop(String name, Consumer<Throwable> haltHandler) {
     this.haltHandler = haltHandler;
-    nettyLoop =
-        new SingleThreadIoEventLoop(
-            null, new DefaultThreadFactory(name, true), EpollIoHandler.newFactory());
+    nettyLoop = new PacedIoEventLoop(new DefaultThreadFactory(name, true));
     offloadExecutor =
         Executors.newCachedThreadPool(new DefaultThreadFactory(name + "-offload", true));
   }

@@ -1,0 +1,65 @@
+package io.purgedb.runtime.linux;
+
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.channel.epoll.EpollIoHandler;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * An epoll loop that, while it is busy, polls at a fixed interval instead of waking for each event.
+ * Senders then pay for no wake-up, and the messages of one interval share their system calls. A
+ * lightly loaded loop reacts at once. See journal/request-path.md.
+ */
+final class PacedIoEventLoop extends SingleThreadIoEventLoop {
+  private static final long POLL_INTERVAL_NANOS =
+      TimeUnit.MICROSECONDS.toNanos(Long.getLong("purgedb.poll", 400));
+  private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /** Pacing continues while the loop uses at least this share of a core. */
+  private static final double MIN_UTILIZATION = 0.15;
+
+  /** A lone client becomes slow and cheap under pacing, which then stays off for this long. */
+  private static final long SUSPENSION_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
+  private long windowStartNanos = System.nanoTime();
+  private long windowStartCpuNanos;
+  private long suspendedUntilNanos = windowStartNanos;
+  private long lastPollNanos;
+  private boolean isPacing;
+
+  PacedIoEventLoop(ThreadFactory threadFactory) {
+    super(null, threadFactory, EpollIoHandler.newFactory());
+  }
+
+  @Override
+  protected int runIo() {
+    long nowNanos = System.nanoTime();
+    if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
+      startWindow(nowNanos);
+    }
+    long remainingNanos = lastPollNanos + POLL_INTERVAL_NANOS - nowNanos;
+    if (isPacing && remainingNanos > 0 && !hasTasks()) {
+      LockSupport.parkNanos(remainingNanos);
+      nowNanos += remainingNanos;
+    }
+    lastPollNanos = nowNanos;
+    return super.runIo();
+  }
+
+  private void startWindow(long nowNanos) {
+    long cpuNanos = THREADS.getCurrentThreadCpuTime();
+    boolean isBusy =
+        cpuNanos - windowStartCpuNanos >= (nowNanos - windowStartNanos) * MIN_UTILIZATION;
+    if (isPacing && !isBusy) {
+      suspendedUntilNanos = nowNanos + SUSPENSION_NANOS;
+    }
+    isPacing = isBusy && nowNanos - suspendedUntilNanos >= 0;
+    windowStartNanos = nowNanos;
+    windowStartCpuNanos = cpuNanos;
+  }
+}
