@@ -66,7 +66,7 @@ final class AntiEntropy {
 
   void requestRounds() {
     for (Map.Entry<Integer, PeerSession> entry : sessions.entrySet()) {
-      if (context.rpc().isResponsive(entry.getKey())) {
+      if (context.rpc().isReachable(entry.getKey())) {
         entry.getValue().requestRound();
       } else {
         entry.getValue().links.forEach(PeerLink::markUnreachable);

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * shard. A saved change is on two copies, so it is on the local one or on that peer.
  */
 final class BarrierService implements Barrier {
-  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   /** Longer than a round and the interval before it. */
   private static final long HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
@@ -138,11 +138,11 @@ final class BarrierService implements Barrier {
       return copy.links.isEmpty() && copy.isServing();
     }
 
-    /** Returns whether {@code copy} has not passed, but soon may. */
+    /** Returns whether {@code copy} has not passed, but soon may, or no other copy could sooner. */
     private boolean isOpen(ShardCopy copy) {
       return !hasPassed(copy)
           && copy.isServing()
-          && !copy.isCatchingUp()
+          && !(copy.isCatchingUp() && copy.links.stream().anyMatch(this::isPeerCurrent))
           && copy.links.stream().anyMatch(this::isReachable);
     }
 
@@ -150,7 +150,7 @@ final class BarrierService implements Barrier {
       PeerLink fallback = null;
       for (PeerLink link : copy.links) {
         if (isReachable(link)) {
-          if (link.isPeerServing && !link.isLagging) {
+          if (link.isPeerServing && !link.isLagging && context.rpc().isResponsive(link.nodeId)) {
             return link;
           }
           fallback = link;
@@ -159,8 +159,14 @@ final class BarrierService implements Barrier {
       return fallback;
     }
 
+    private boolean isPeerCurrent(PeerLink link) {
+      return link.isPeerServing
+          && !link.isPeerCatchingUp
+          && context.rpc().isResponsive(link.nodeId);
+    }
+
     private boolean isReachable(PeerLink link) {
-      return !link.isReseeding() && context.rpc().isResponsive(link.nodeId);
+      return !link.isReseeding() && context.rpc().isReachable(link.nodeId);
     }
   }
 }

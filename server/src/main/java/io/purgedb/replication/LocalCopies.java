@@ -98,9 +98,9 @@ final class LocalCopies {
       }
     }
     return replicaSets.values().stream()
-        .filter(replicaSet -> !replicaSet.hasResponsiveQuorum())
+        .filter(replicaSet -> !replicaSet.hasReachableQuorum())
         .findFirst()
-        .map(replicaSet -> "Shard " + replicaSet.getShard() + " has no responsive quorum.");
+        .map(replicaSet -> "Shard " + replicaSet.getShard() + " has no reachable quorum.");
   }
 
   boolean hasHorizon() {

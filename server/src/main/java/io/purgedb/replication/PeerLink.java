@@ -56,6 +56,8 @@ final class PeerLink {
   /** Whether the peer was serving at its latest response. */
   boolean isPeerServing = true;
 
+  boolean isPeerCatchingUp;
+
   /** The peer's estimate of the changes and purge records after the cursors. */
   long pendingCount;
 

@@ -11,8 +11,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class PeerSession {
   /** Rounds that follow one another start this far apart, so that each serves many barriers. */
-  private static final long ROUND_INTERVAL_NANOS =
-      TimeUnit.MILLISECONDS.toNanos(Long.getLong("purgedb.round", 15));
+  private static final long ROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
 
   final List<PeerLink> links = new ArrayList<>();
 

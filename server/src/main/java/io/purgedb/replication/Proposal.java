@@ -46,6 +46,7 @@ final class Proposal implements HedgeTimer.Operation {
   private int diskFullCount;
   private boolean isLocked = true;
   private boolean mayBeStored;
+  private boolean hasMismatch;
   private boolean isFinished;
 
   /** The peers that refused because of a stale state, which the saved state repairs. */
@@ -78,7 +79,8 @@ final class Proposal implements HedgeTimer.Operation {
       return;
     }
     for (PeerLink link : copy.links) {
-      if (context.rpc().isResponsive(link.nodeId)) {
+      // A peer that is only slow still gets the proposal, or it would need a repair later.
+      if (context.rpc().isReachable(link.nodeId)) {
         pendingCopies |= 1 << link.peerIndex;
       } else {
         cause = Refusals.createUnresponsive(link.nodeId);
@@ -119,9 +121,12 @@ final class Proposal implements HedgeTimer.Operation {
           if (response.isStored()) {
             receiveMatch(response);
             acknowledge(response.vote());
-          } else if (!response.isCatchingUp()) {
-            stalePeers.add(link);
-            repairStalePeers();
+          } else {
+            hasMismatch = true;
+            if (!response.isCatchingUp()) {
+              stalePeers.add(link);
+              repairStalePeers();
+            }
           }
           finishCall(link.peerIndex);
         },
@@ -208,8 +213,14 @@ final class Proposal implements HedgeTimer.Operation {
     if (isFinished) {
       return;
     }
+    // Giving up on a slow peer helps only if the other one refused and a repair can win it over.
+
     for (int copyIndex = 0; copyIndex < replicaSet.getCopyCount(); copyIndex++) {
-      if (isPending(copyIndex) && replicaSet.isResponsive(copyIndex)) {
+      int nodeId = replicaSet.getNodeId(copyIndex);
+      if (isPending(copyIndex)
+          && (hasMismatch
+              ? context.rpc().isResponsive(nodeId)
+              : context.rpc().isReachable(nodeId))) {
         return;
       }
     }

@@ -72,12 +72,12 @@ public final class ReplicaSet {
     return rpc.isResponsive(nodeIds[copyIndex]);
   }
 
-  public boolean hasResponsiveQuorum() {
-    int responsiveCount = 0;
+  public boolean hasReachableQuorum() {
+    int reachableCount = 0;
     for (int copyIndex = 0; copyIndex < nodeIds.length; copyIndex++) {
-      responsiveCount += isResponsive(copyIndex) ? 1 : 0;
+      reachableCount += rpc.isReachable(nodeIds[copyIndex]) ? 1 : 0;
     }
-    return responsiveCount > nodeIds.length / 2;
+    return reachableCount > nodeIds.length / 2;
   }
 
   boolean isPreferred(int copyIndex, long nowNanos) {

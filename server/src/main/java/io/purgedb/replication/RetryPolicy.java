@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
 
 /** Decides whether and when a quorum operation tries again. */
 public final class RetryPolicy {
-  /** How long an operation waits while most of its shard's nodes are unresponsive. */
+  /** How long an operation waits while most of its shard's nodes are unreachable. */
   private static final long NO_QUORUM_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
@@ -33,7 +33,7 @@ public final class RetryPolicy {
       Runnable attempt) {
     long ageNanos = loop.getNanos() - startNanos;
     if (ageNanos >= timeoutNanos
-        || (ageNanos >= NO_QUORUM_TIMEOUT_NANOS && !replicaSet.hasResponsiveQuorum())) {
+        || (ageNanos >= NO_QUORUM_TIMEOUT_NANOS && !replicaSet.hasReachableQuorum())) {
       result.completeExceptionally(
           DatabaseException.createUnavailable(
               "Shard " + replicaSet.getShard() + " has no quorum. " + cause.getReason()));

@@ -64,6 +64,7 @@ final class SyncProtocol {
   record Page(
       Incarnation incarnation,
       boolean isServing,
+      boolean isCatchingUp,
       List<PurgeRecord> purges,
       long[] changes,
       long cursor,
@@ -157,7 +158,10 @@ final class SyncProtocol {
           Incarnation.write(buffer.writeByte(RESEED_TAG), incarnation);
       case Page page -> {
         Incarnation.write(buffer.writeByte(PAGE_TAG), page.incarnation());
-        writeList(buffer.writeBoolean(page.isServing()), page.purges(), SyncProtocol::writePurge);
+        writeList(
+            buffer.writeBoolean(page.isServing()).writeBoolean(page.isCatchingUp()),
+            page.purges(),
+            SyncProtocol::writePurge);
         Encoding.writeLongs(buffer, page.changes());
         buffer.writeLong(page.cursor()).writeLong(page.purgeCursor());
         writeVarLong(buffer, page.pendingCount());
@@ -173,6 +177,7 @@ final class SyncProtocol {
       case PAGE_TAG ->
           new Page(
               Incarnation.read(buffer),
+              buffer.readBoolean(),
               buffer.readBoolean(),
               readList(buffer, SyncProtocol::readPurge),
               Encoding.readLongs(buffer),

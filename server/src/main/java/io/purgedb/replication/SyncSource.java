@@ -150,6 +150,7 @@ final class SyncSource {
     return new Page(
         copy.getIncarnation(),
         copy.isServing(),
+        copy.isCatchingUp(),
         purges,
         changes,
         scan.cursor(),
@@ -191,6 +192,7 @@ final class SyncSource {
             entries ->
                 new Page(
                     incarnation,
+                    false,
                     false,
                     entries,
                     NO_CHANGES,

@@ -224,6 +224,7 @@ final class SyncTarget {
         link.copy.markDirty();
       }
       link.isPeerServing = page.isServing();
+      link.isPeerCatchingUp = page.isCatchingUp();
       link.isLagging = !isComplete;
       link.isBehind = !isComplete && (link.isBehind || appliedCount > getMaxRegularFetchCount());
       if (isComplete) {

@@ -18,6 +18,7 @@ final class PeerState {
 
   long lastPingNanos;
   boolean isUnresponsive;
+  boolean isUnreachable;
 
   PeerState(int nodeId) {
     this.nodeId = nodeId;

@@ -65,6 +65,8 @@ public final class Rpc implements Network.Listener {
   /** A silent node is pinged after this time, and is unresponsive if it stays silent as long. */
   private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
+  private static final long UNREACHABLE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final EventLoop loop;
   private final Network network;
   private final int localNodeId;
@@ -140,11 +142,17 @@ public final class Rpc implements Network.Listener {
     return nodeId == localNodeId || !getPeer(nodeId).isUnresponsive;
   }
 
+  /** Returns false while {@code nodeId} is disconnected, or silent for too long to be only busy. */
+  public boolean isReachable(int nodeId) {
+    return nodeId == localNodeId || !getPeer(nodeId).isUnreachable;
+  }
+
   @Override
   public void onMessage(int sourceNodeId, ByteBuf message) {
     PeerState peer = getPeer(sourceNodeId);
     peer.isAwaitingMessage = false;
     peer.isUnresponsive = false;
+    peer.isUnreachable = false;
     int kind = message.readByte();
     long callId = message.readLong();
     switch (kind) {
@@ -163,6 +171,7 @@ public final class Rpc implements Network.Listener {
   public void onDisconnect(int nodeId) {
     PeerState peer = getPeer(nodeId);
     peer.isUnresponsive = true;
+    peer.isUnreachable = true;
     expectMessage(peer, loop.getNanos());
     failCalls(call -> call.nodeId() == nodeId);
   }
@@ -281,6 +290,8 @@ public final class Rpc implements Network.Listener {
       long periodNanos = peer.isUnresponsive ? PING_PERIOD_NANOS : SILENCE_NANOS;
       if (peer.isAwaitingMessage && nowNanos - peer.lastPingNanos >= periodNanos) {
         // An unanswered ping, not a slow call or a pause of this node, marks the peer.
+        peer.isUnreachable |=
+            peer.isUnresponsive && nowNanos - peer.awaitingSinceNanos >= UNREACHABLE_NANOS;
         peer.isUnresponsive |= peer.lastPingNanos != peer.awaitingSinceNanos;
         peer.lastPingNanos = nowNanos;
         sendEmpty(peer.nodeId, PING);

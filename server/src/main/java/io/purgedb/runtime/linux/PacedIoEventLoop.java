@@ -14,8 +14,7 @@ import java.util.concurrent.locks.LockSupport;
  * lightly loaded loop reacts at once. See journal/request-path.md.
  */
 final class PacedIoEventLoop extends SingleThreadIoEventLoop {
-  private static final long POLL_INTERVAL_NANOS =
-      TimeUnit.MICROSECONDS.toNanos(Long.getLong("purgedb.poll", 400));
+  private static final long POLL_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
   private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   /** Pacing continues while the loop uses at least this share of a core. */

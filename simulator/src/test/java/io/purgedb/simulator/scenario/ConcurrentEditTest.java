@@ -107,11 +107,14 @@ class ConcurrentEditTest {
         (sourceId, _, message) -> sourceId != first.id || !Scenario.isRequest(message));
     scenario.network.heal();
     scenario.network.disconnect(first.id, scenario.second.id);
+    // The branch must not reach the paused copy ahead of the watermark.
+    scenario.network.blockOneWay(scenario.second.id, scenario.third.id);
     scenario.saveEdit(scenario.second, scenario.createBranch(null));
     scenario.network.releaseHeldMessages();
     assertThat(scenario.scheduler.await(purge).status).isEqualTo(503);
     scenario.third.getProcess().resume();
     scenario.runForSeconds(2);
+    scenario.network.heal();
     scenario.assertConvergesTo();
   }
 
