@@ -16,4 +16,9 @@ public interface BodySource {
    * loop: at the end, after a failure, or when the client disconnects, even with a read pending.
    */
   default void close() {}
+
+  /** Returns whether this response body mostly waits, and so is not a request in flight. */
+  default boolean isFeed() {
+    return false;
+  }
 }

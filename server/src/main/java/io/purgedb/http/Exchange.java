@@ -218,9 +218,22 @@ final class Exchange {
     isHandlerRunning = false;
     if (failure != null) {
       respondWithFailure(failure);
+    } else if (response.source != null && response.source.isFeed()) {
+      respondWithFeed(response, response.source);
     } else {
       respond(response);
     }
+  }
+
+  private void respondWithFeed(Response response, BodySource source) {
+    try {
+      Objects.requireNonNull(reservation).convertToFeed();
+    } catch (DatabaseException refusal) {
+      source.close();
+      respondWithFailure(refusal);
+      return;
+    }
+    respond(response);
   }
 
   private void respondWithFailure(Throwable failure) {

@@ -22,4 +22,9 @@ public record HttpLimits(
           8_192,
           Math.max(96 << 20, Runtime.getRuntime().maxMemory() / 8),
           Duration.ofMinutes(2));
+
+  /** Bounds the waiting change feeds, so that they leave connections for other requests. */
+  int getMaxFeedCount() {
+    return maxConnectionCount - maxConnectionCount / 4;
+  }
 }

@@ -8,6 +8,7 @@ import java.util.concurrent.atomic.AtomicLong;
 final class InFlightBudget {
   private final HttpLimits limits;
   private final AtomicInteger requestCount = new AtomicInteger();
+  private final AtomicInteger feedCount = new AtomicInteger();
   private final AtomicLong byteCount = new AtomicLong();
 
   InFlightBudget(HttpLimits limits) {
@@ -35,6 +36,18 @@ final class InFlightBudget {
   /** The share of one request. One thread at a time may use it. */
   final class Reservation {
     private long reservedBytes;
+    private AtomicInteger counter = requestCount;
+
+    /** Counts the request as a change feed from now on, or throws status 503. */
+    void convertToFeed() {
+      if (feedCount.incrementAndGet() > limits.getMaxFeedCount()) {
+        feedCount.decrementAndGet();
+        throw DatabaseException.createUnavailable(
+            "The node has " + limits.getMaxFeedCount() + " open change feeds.");
+      }
+      counter.decrementAndGet();
+      counter = feedCount;
+    }
 
     /** Reserves memory that is not yet allocated, or throws status 503. */
     void reserveBytes(int sizeBytes) {
@@ -53,7 +66,7 @@ final class InFlightBudget {
 
     /** Must be called exactly once. */
     void release() {
-      requestCount.decrementAndGet();
+      counter.decrementAndGet();
       if (reservedBytes > 0) {
         byteCount.addAndGet(-reservedBytes);
       }

@@ -12,6 +12,7 @@ import io.purgedb.storage.ShardStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** Loads documents in order, several at a time, in bounded memory. */
@@ -52,16 +53,22 @@ final class DocumentLoader {
    */
   static CompletableFuture<List<Document>> loadPrefix(
       List<Target> targets, boolean includesBodies) {
-    List<Document> documents = new ArrayList<>();
+    return mapPrefix(targets, document -> project(document, includesBodies));
+  }
+
+  /** As {@link #loadPrefix}, but returns the result of {@code mapper} for each whole document. */
+  static <T> CompletableFuture<List<T>> mapPrefix(
+      List<Target> targets, Function<Document, T> mapper) {
+    List<T> results = new ArrayList<>();
     long[] sizeBytes = {0};
     return visitDocuments(
             targets,
             document -> {
-              documents.add(project(document, includesBodies));
+              results.add(mapper.apply(document));
               sizeBytes[0] += document.getContentSizeBytes();
               return sizeBytes[0] < MAX_RESPONSE_BYTES;
             })
-        .thenApply(_ -> documents);
+        .thenApply(_ -> results);
   }
 
   /** Returns what a row shows: the id and the leaves, without history or covers. */

@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class QueryService {
   private final FanOut fanOut;
+  private final ChangeWatcher watcher;
   private final IndexSynchronizer synchronizer;
 
   /** Starts the periodic audit of index definitions. {@code workers} is in worker order. */
@@ -25,6 +26,7 @@ public final class QueryService {
     this.fanOut = new FanOut(List.copyOf(workers));
     this.synchronizer = new IndexSynchronizer(documents, metadata);
     QueryWorker worker = workers.getFirst();
+    this.watcher = new ChangeWatcher(worker.getLoop(), metadata, this::readShardSummaries);
     IndexAuditor auditor =
         new IndexAuditor(worker.getLoop(), worker.getLocalNodeId(), fanOut, metadata, synchronizer);
     worker.getLoop().execute(auditor::scheduleAudit);
@@ -51,11 +53,16 @@ public final class QueryService {
           .thenApply(
               summaries ->
                   new ChangeFeed(
-                      fanOut, database, options, createHeadToken(database, summaries), true));
+                      fanOut,
+                      watcher,
+                      database,
+                      options,
+                      createHeadToken(database, summaries),
+                      true));
     }
     ChangeToken token = ChangeToken.parse(database, options.since());
     return CompletableFuture.completedFuture(
-        new ChangeFeed(fanOut, database, options, token, false));
+        new ChangeFeed(fanOut, watcher, database, options, token, false));
   }
 
   /** Fails with status 404 unless the design document {@code designId} defines the index. */

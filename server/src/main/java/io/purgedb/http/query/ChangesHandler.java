@@ -1,23 +1,33 @@
 package io.purgedb.http.query;
 
+import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.query.ChangeFeed;
+import io.purgedb.coordinator.query.ChangeFilter;
 import io.purgedb.coordinator.query.QueryService;
-import io.purgedb.http.DocumentRenderer;
 import io.purgedb.http.Handler;
 import io.purgedb.http.JsonWriter;
 import io.purgedb.http.Parameters;
 import io.purgedb.http.Request;
 import io.purgedb.http.Response;
-import io.purgedb.model.Document;
-import io.purgedb.model.Leaf;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.DocumentKey;
+import io.purgedb.selector.Selector;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /** {@code GET} and {@code POST /{db}/_changes}. */
 final class ChangesHandler implements Handler {
   private static final List<String> STYLES = List.of("main_only", "all_docs");
+  private static final List<String> FEEDS = List.of("normal", "longpoll", "continuous");
+  private static final long DEFAULT_TIMEOUT_MILLIS = 60_000;
+  private static final long MIN_HEARTBEAT_MILLIS = 10;
+  private static final int MAX_DOC_ID_COUNT = 100_000;
+
+  private static final Selector DESIGN_SELECTOR =
+      Selector.parse("{\"_id\":{\"$beginsWith\":\"_design/\"}}".getBytes(StandardCharsets.UTF_8));
 
   private final QueryService queries;
 
@@ -28,11 +38,11 @@ final class ChangesHandler implements Handler {
   @Override
   public CompletableFuture<Response> handle(Request request) {
     Parameters parameters = QueryParameters.read(request);
-    parameters.getChoice("feed", List.of("normal"));
+    String feedType = parameters.getChoice("feed", FEEDS);
     parameters.getChoice("descending", List.of("false"));
-    QueryParameters.requireAbsent(parameters, "filter");
-    RowFormat format =
-        new RowFormat(
+    ChangesFormat format =
+        new ChangesFormat(
+            feedType.equals("continuous"),
             parameters.getChoice("style", STYLES).equals("all_docs"),
             QueryParameters.findDocumentRenderer(parameters));
     ChangeFeed.Options options =
@@ -40,10 +50,20 @@ final class ChangesHandler implements Handler {
             parseSince(parameters),
             parameters.getLong("limit", Long.MAX_VALUE, 0, Long.MAX_VALUE),
             parameters.getInt("seq_interval", 1, 1, Integer.MAX_VALUE),
-            format.renderer() != null);
+            format.renderer() != null,
+            parseFilter(parameters, request.getDatabase(), format.listsAllLeaves()));
+    TimedFeedStream.Policy policy = parsePolicy(parameters, feedType, options.limit());
     return queries
         .openChanges(request.getDatabase(), options)
-        .thenCompose(feed -> RowStream.createResponse(new NormalFeedRenderer(feed, format)));
+        .thenCompose(
+            feed ->
+                feedType.equals("normal") && policy.heartbeatMillis() == 0
+                    ? RowStream.createResponse(new NormalFeedRenderer(feed, format))
+                    : CompletableFuture.completedFuture(
+                        Response.createStream(
+                            200,
+                            Response.JSON_CONTENT_TYPE,
+                            new TimedFeedStream(request.getLoop(), feed, format, policy))));
   }
 
   /** Some clients send the token as a JSON string. */
@@ -54,38 +74,67 @@ final class ChangesHandler implements Handler {
         : since;
   }
 
-  private record RowFormat(boolean listsAllLeaves, @Nullable DocumentRenderer renderer) {
-    void writeRow(JsonWriter writer, ChangeFeed.Row row) {
-      Document document = row.document();
-      Leaf winner = document.leaves().getFirst();
-      byte[] token = row.token();
-      writer.beginObject().writeName("seq");
-      if (token == null) {
-        writer.writeNull();
-      } else {
-        writer.writeSafeString(token);
+  /** As in CouchDB, a heartbeat overrides the timeout. */
+  private static TimedFeedStream.Policy parsePolicy(
+      Parameters parameters, String feedType, long limit) {
+    long heartbeatMillis =
+        switch (Objects.requireNonNullElse(parameters.findString("heartbeat"), "false")) {
+          case "false", "0" -> 0;
+          case "true" -> DEFAULT_TIMEOUT_MILLIS;
+          default ->
+              Math.max(
+                  MIN_HEARTBEAT_MILLIS, parameters.getInt("heartbeat", 0, 0, Integer.MAX_VALUE));
+        };
+    long timeoutMillis = parameters.getLong("timeout", DEFAULT_TIMEOUT_MILLIS, 0, Long.MAX_VALUE);
+    long rowsToAwait =
+        switch (feedType) {
+          case "continuous" -> limit;
+          case "longpoll" -> Math.min(limit, 1);
+          default -> 0;
+        };
+    return new TimedFeedStream.Policy(
+        rowsToAwait, heartbeatMillis, heartbeatMillis > 0 ? Long.MAX_VALUE : timeoutMillis);
+  }
+
+  private static ChangeFilter parseFilter(
+      Parameters parameters, DatabaseInfo database, boolean testsAllLeaves) {
+    return switch (Objects.requireNonNullElse(parameters.findString("filter"), "")) {
+      case "" -> ChangeFilter.NONE;
+      case "_doc_ids" -> new ChangeFilter(parseKeys(parameters, database), null, false);
+      case "_design" -> new ChangeFilter(null, DESIGN_SELECTOR, false);
+      case "_selector" -> {
+        JsonNode selector = parameters.findJson("selector");
+        if (selector == null) {
+          throw DatabaseException.createBadRequest("Selector must be specified in POST payload");
+        }
+        yield new ChangeFilter(null, Selector.parse(selector), testsAllLeaves);
       }
-      writer.writeName("id").writeString(document.id()).writeName("changes").beginArray();
-      for (Leaf leaf : listsAllLeaves ? document.leaves() : List.of(winner)) {
-        writer.beginObject().writeName("rev").writeRevision(leaf.revision()).endObject();
-      }
-      writer.endArray();
-      if (winner.isDeleted()) {
-        writer.writeName("deleted").writeBoolean(true);
-      }
-      if (renderer != null) {
-        renderer.render(writer.writeName("doc"), document, winner);
-      }
-      writer.endObject();
+      default ->
+          throw CompatibilityRoutes.createJavaScriptError(
+              "This `filter`", "`_selector`, `_doc_ids` or `_design`");
+    };
+  }
+
+  private static List<DocumentKey> parseKeys(Parameters parameters, DatabaseInfo database) {
+    JsonNode ids = parameters.findJson("doc_ids");
+    if (ids == null
+        || !ids.isArray()
+        || ids.size() > MAX_DOC_ID_COUNT
+        || !ids.valueStream().allMatch(JsonNode::isString)) {
+      throw DatabaseException.createBadRequest(
+          "`doc_ids` must be an array of at most " + MAX_DOC_ID_COUNT + " strings.");
     }
+    return ids.valueStream()
+        .map(id -> database.computeKey(id.stringValue().getBytes(StandardCharsets.UTF_8)))
+        .toList();
   }
 
   private static final class NormalFeedRenderer implements RowStream.BatchRenderer {
     private final ChangeFeed feed;
-    private final RowFormat format;
+    private final ChangesFormat format;
     private boolean hasHeader;
 
-    NormalFeedRenderer(ChangeFeed feed, RowFormat format) {
+    NormalFeedRenderer(ChangeFeed feed, ChangesFormat format) {
       this.feed = feed;
       this.format = format;
     }
@@ -98,12 +147,11 @@ final class ChangesHandler implements Handler {
     private boolean writeBatch(JsonWriter writer, List<ChangeFeed.Row> rows) {
       if (!hasHeader) {
         hasHeader = true;
-        writer.beginObject().writeName("results").beginArray();
+        format.writeHeader(writer);
       }
       rows.forEach(row -> format.writeRow(writer, row));
       if (feed.isFinished()) {
-        writer.endArray().writeName("last_seq").writeSafeString(feed.formatToken());
-        writer.writeName("pending").writeNumber(feed.getPendingCount()).endObject();
+        format.writeTrailer(writer, feed);
       }
       return feed.isFinished();
     }

@@ -1,0 +1,63 @@
+package io.purgedb.http.query;
+
+import io.purgedb.coordinator.query.ChangeFeed;
+import io.purgedb.http.DocumentRenderer;
+import io.purgedb.http.JsonWriter;
+import io.purgedb.model.Document;
+import io.purgedb.model.Leaf;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The JSON of a change feed.
+ *
+ * @param isContinuous selects one object on each line, instead of a {@code results} array
+ * @param renderer renders each row's {@code doc}, or is null
+ */
+record ChangesFormat(
+    boolean isContinuous, boolean listsAllLeaves, @Nullable DocumentRenderer renderer) {
+  void writeHeader(JsonWriter writer) {
+    if (!isContinuous) {
+      writer.beginObject().writeName("results").beginArray();
+    }
+  }
+
+  void writeRow(JsonWriter writer, ChangeFeed.Row row) {
+    Document document = row.document();
+    Leaf winner = document.leaves().getFirst();
+    byte[] token = row.token();
+    writer.beginObject().writeName("seq");
+    if (token == null) {
+      writer.writeNull();
+    } else {
+      writer.writeSafeString(token);
+    }
+    writer.writeName("id").writeString(document.id()).writeName("changes").beginArray();
+    for (Leaf leaf : listsAllLeaves ? document.leaves() : List.of(winner)) {
+      if (!row.rejectedLeaves().contains(leaf.revision())) {
+        writer.beginObject().writeName("rev").writeRevision(leaf.revision()).endObject();
+      }
+    }
+    writer.endArray();
+    if (winner.isDeleted()) {
+      writer.writeName("deleted").writeBoolean(true);
+    }
+    if (renderer != null) {
+      renderer.render(writer.writeName("doc"), document, winner);
+    }
+    writer.endObject();
+    if (isContinuous) {
+      writer.endLine();
+    }
+  }
+
+  void writeTrailer(JsonWriter writer, ChangeFeed feed) {
+    if (isContinuous) {
+      writer.beginObject();
+    } else {
+      writer.endArray();
+    }
+    writer.writeName("last_seq").writeSafeString(feed.formatToken());
+    writer.writeName("pending").writeNumber(feed.getPendingCount()).endObject();
+  }
+}

@@ -1,0 +1,164 @@
+package io.purgedb.http.query;
+
+import io.purgedb.coordinator.query.ChangeFeed;
+import io.purgedb.http.BodySource;
+import io.purgedb.http.JsonWriter;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The body of a change feed that waits or sends heartbeats. It reads a batch only when the client
+ * can take it. All methods run on the connection's loop.
+ */
+final class TimedFeedStream implements BodySource {
+  /**
+   * When a feed ends, and what it sends while it has no rows.
+   *
+   * @param rowsToAwait the feed waits for changes while it has sent fewer rows than this
+   * @param heartbeatMillis the interval of newlines, or 0 for none
+   * @param timeoutMillis the feed ends once it has had no row for this long
+   */
+  record Policy(long rowsToAwait, long heartbeatMillis, long timeoutMillis) {}
+
+  private static final byte[] HEARTBEAT = {'\n'};
+
+  private final ScheduledExecutorService loop;
+  private final ChangeFeed feed;
+  private final ChangesFormat format;
+  private final Policy policy;
+
+  /** The rendered rows that the connection has not read. */
+  private JsonWriter writer = new JsonWriter(0);
+
+  private @Nullable CompletableFuture<byte[]> pendingRead;
+  private @Nullable Future<?> heartbeatTimer;
+
+  /** The batch or wait in progress, and the timer that ends that wait. */
+  private @Nullable CompletableFuture<?> operation;
+
+  private @Nullable Future<?> timeoutTimer;
+  private @Nullable Throwable failure;
+  private long lastRowNanos = System.nanoTime();
+  private boolean hasHeader;
+  private boolean hasSentBytes;
+  private boolean isComplete;
+
+  TimedFeedStream(
+      ScheduledExecutorService loop, ChangeFeed feed, ChangesFormat format, Policy policy) {
+    this.loop = loop;
+    this.feed = feed;
+    this.format = format;
+    this.policy = policy;
+  }
+
+  @Override
+  public boolean isFeed() {
+    return policy.rowsToAwait() > 0;
+  }
+
+  @Override
+  public CompletableFuture<byte[]> readChunk() {
+    CompletableFuture<byte[]> read = new CompletableFuture<>();
+    pendingRead = read;
+    advanceFeed();
+    if (!read.isDone() && policy.heartbeatMillis() > 0) {
+      heartbeatTimer =
+          loop.schedule(
+              () -> sendChunk(HEARTBEAT), policy.heartbeatMillis(), TimeUnit.MILLISECONDS);
+    }
+    return read;
+  }
+
+  @Override
+  public void close() {
+    pendingRead = null;
+    cancelFuture(heartbeatTimer);
+    cancelFuture(timeoutTimer);
+    cancelFuture(operation);
+  }
+
+  private void advanceFeed() {
+    if (pendingRead == null) {
+      return;
+    }
+    if (failure != null) {
+      pendingRead.completeExceptionally(failure);
+    } else if (writer.getSizeBytes() > 0 || isComplete) {
+      sendChunk(writer.takeBytes());
+      if (format.isContinuous()) {
+        // An idle feed must not retain the buffer of its largest batch.
+        writer = new JsonWriter(0);
+      }
+    } else if (operation == null && !feed.isFinished()) {
+      startOperation(feed.readBatch(), this::writeRows);
+    } else if (operation == null) {
+      waitOrFinish();
+    }
+  }
+
+  private void waitOrFinish() {
+    long remainingNanos =
+        TimeUnit.MILLISECONDS.toNanos(policy.timeoutMillis()) - (System.nanoTime() - lastRowNanos);
+    writeRows(List.of());
+    if (feed.getRowCount() >= policy.rowsToAwait() || remainingNanos <= 0) {
+      format.writeTrailer(writer, feed);
+      writer.endLine();
+      isComplete = true;
+    } else {
+      CompletableFuture<ChangeFeed.Wakeup> wait = feed.awaitChanges();
+      timeoutTimer = loop.schedule(() -> wait.cancel(false), remainingNanos, TimeUnit.NANOSECONDS);
+      startOperation(wait, feed::resume);
+      if (!hasSentBytes && writer.getSizeBytes() == 0) {
+        // The response head goes with the first chunk, and clients wait for it.
+        writer.endLine();
+      }
+    }
+    advanceFeed();
+  }
+
+  private <T> void startOperation(CompletableFuture<T> future, Consumer<T> onResult) {
+    operation = future;
+    future
+        .thenAcceptAsync(onResult, loop)
+        .whenCompleteAsync(
+            (_, cause) -> {
+              operation = null;
+              failure = future.isCancelled() ? null : cause;
+              cancelFuture(timeoutTimer);
+              advanceFeed();
+            },
+            loop);
+  }
+
+  private void writeRows(List<ChangeFeed.Row> rows) {
+    if (!hasHeader) {
+      hasHeader = true;
+      format.writeHeader(writer);
+    }
+    rows.forEach(row -> format.writeRow(writer, row));
+    if (!rows.isEmpty()) {
+      lastRowNanos = System.nanoTime();
+    }
+  }
+
+  private void sendChunk(byte[] chunk) {
+    CompletableFuture<byte[]> read = pendingRead;
+    pendingRead = null;
+    hasSentBytes = true;
+    cancelFuture(heartbeatTimer);
+    if (read != null) {
+      read.complete(chunk);
+    }
+  }
+
+  private static void cancelFuture(@Nullable Future<?> future) {
+    if (future != null) {
+      future.cancel(false);
+    }
+  }
+}
