@@ -19,6 +19,7 @@
 
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
+    <assertj.version>3.27.7</assertj.version>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- FutureReturnValueIgnored reports every Netty write. ArrayRecordComponent reports every record
          that holds document bytes. -->
@@ -122,7 +123,7 @@
     <dependency>
       <groupId>org.assertj</groupId>
       <artifactId>assertj-core</artifactId>
-      <version>3.27.7</version>
+      <version>${assertj.version}</version>
       <scope>test</scope>
     </dependency>
     <dependency>

@@ -10,14 +10,30 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>purgedb-system-tests</artifactId>
-  <description>Tests against separate node processes. Test code only.</description>
+  <description>Tests and scenarios against separate node processes. Not part of the server.</description>
+
+  <properties>
+    <main.class>io.purgedb.system.scenario.ScenarioCommand</main.class>
+  </properties>
 
   <dependencies>
     <dependency>
       <groupId>io.purgedb</groupId>
       <artifactId>purgedb-server</artifactId>
       <version>${project.version}</version>
-      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.assertj</groupId>
+      <artifactId>assertj-core</artifactId>
+      <version>${assertj.version}</version>
+      <scope>compile</scope>
+      <exclusions>
+        <!-- Only soft assertions and assumptions use it. -->
+        <exclusion>
+          <groupId>net.bytebuddy</groupId>
+          <artifactId>byte-buddy</artifactId>
+        </exclusion>
+      </exclusions>
     </dependency>
     <dependency>
       <groupId>io.purgedb</groupId>
@@ -26,4 +42,12 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-shade-plugin</artifactId>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -1,6 +1,6 @@
 /**
  * Starts node processes through {@code bin/purgedb}, injects process faults and sends requests to
- * them. Confined to the test thread.
+ * them. Faults are injected by one thread; any thread may send requests.
  */
 @NullMarked
 package io.purgedb.system.harness;

@@ -1,7 +1,6 @@
 package io.purgedb.system.harness;
 
 import java.time.Duration;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -12,18 +11,34 @@ public final class Polling {
 
   private Polling() {}
 
+  /** Suspends the calling thread. An interrupt ends it with an exception. */
+  public static void sleepFor(Duration duration) {
+    try {
+      Thread.sleep(duration);
+    } catch (InterruptedException exception) {
+      Thread.currentThread().interrupt();
+      throw new IllegalStateException("interrupted while sleeping for " + duration, exception);
+    }
+  }
+
   /** Returns the first value of {@code supplier} that satisfies {@code condition}. */
   public static <T> T waitUntil(String description, Supplier<T> supplier, Predicate<T> condition) {
+    return waitUntil(description, TIMEOUT, supplier, condition);
+  }
+
+  /** Like the other overload, for work whose duration grows with the size of a scenario. */
+  public static <T> T waitUntil(
+      String description, Duration timeout, Supplier<T> supplier, Predicate<T> condition) {
     long startNanos = System.nanoTime();
     while (true) {
       T value = supplier.get();
       if (condition.test(value)) {
         return value;
       }
-      if (System.nanoTime() - startNanos > TIMEOUT.toNanos()) {
+      if (System.nanoTime() - startNanos > timeout.toNanos()) {
         throw new AssertionError("timeout waiting for " + description + "; last value: " + value);
       }
-      LockSupport.parkNanos(POLL_PERIOD.toNanos());
+      sleepFor(POLL_PERIOD);
     }
   }
 }

@@ -29,21 +29,34 @@ public final class TestDatabase {
 
   /** Creates a database with 8 shards, and waits until every node answers queries of it. */
   public static TestDatabase createDatabase(TestCluster cluster) {
+    return createDatabase(cluster.getEndpoints(), 8);
+  }
+
+  public static TestDatabase createDatabase(List<HttpEndpoint> endpoints, int shardCount) {
     TestDatabase database = new TestDatabase();
-    TestNode firstNode = cluster.getNode(0);
     // 412 and 409 follow an attempt that took effect without a verdict.
-    assertThat(firstNode.sendUntilDefinite("PUT", database.path + "?q=8", null).status())
-        .isIn(201, 412);
+    createResource(endpoints.getFirst(), database.path + "?q=" + shardCount, Map.of(), 412);
     Object design = Map.of("nouveau", Map.of("text", Map.of("fields", List.of("*"))));
-    assertThat(firstNode.sendUntilDefinite("PUT", database.getPath(DESIGN_ID), design).status())
-        .isIn(201, 409);
-    for (TestNode node : cluster.getNodes()) {
+    createResource(endpoints.getFirst(), database.getPath(DESIGN_ID), design, 409);
+    for (HttpEndpoint endpoint : endpoints) {
       Polling.waitUntil(
-          "the index on " + node,
-          () -> node.sendRequest("GET", database.getQueryPath("*:*"), null),
+          "the index on " + endpoint.getUrl(),
+          () -> endpoint.sendRequest("GET", database.getQueryPath("*:*"), null),
           reply -> reply.status() == 200);
     }
     return database;
+  }
+
+  private static void createResource(
+      HttpEndpoint endpoint, String path, Object body, int existsStatus) {
+    Reply reply =
+        Polling.waitUntil(
+            "a status below 500", () -> endpoint.sendRequest("PUT", path, body), Reply::isDefinite);
+    assertThat(reply.status()).as("%s", reply).isIn(201, existsStatus);
+  }
+
+  public String getName() {
+    return path.substring(1);
   }
 
   /** Returns the path of a document or endpoint of this database. */
@@ -70,19 +83,11 @@ public final class TestDatabase {
   public TestDocument saveDocument(TestNode node, String id) {
     String term = "term" + writeCount++;
     Map<String, String> body = new HashMap<>(Map.of("notes", term));
-    if (liveById.containsKey(id)) {
-      body.put("_rev", liveById.get(id).revision());
+    TestDocument live = liveById.get(id);
+    if (live != null) {
+      body.put("_rev", live.revision());
     }
-    Reply reply = node.sendRequest("PUT", getPath(id), body);
-    boolean isRetried = !reply.isDefinite();
-    if (isRetried) {
-      reply = node.sendUntilDefinite("PUT", getPath(id), body);
-    }
-    JsonNode revision =
-        isRetried && reply.status() == 409
-            ? node.sendUntilDefinite("GET", getPath(id), null).expectStatus(200).get("_rev")
-            : reply.expectStatus(201).get("rev");
-    TestDocument document = new TestDocument(id, revision.stringValue(), term);
+    TestDocument document = new TestDocument(id, node.putDocument(getPath(id), body), term);
     liveById.put(id, document);
     historyById.computeIfAbsent(id, _ -> new ArrayList<>()).add(document);
     return document;
@@ -105,6 +110,15 @@ public final class TestDatabase {
   private void sendPurge(TestNode node, Map<String, Object> body) {
     node.sendUntilDefinite("POST", getPath("_purge"), body).expectStatus(201);
     liveById.keySet().removeAll(body.keySet());
+  }
+
+  /** Requests a compaction of every reachable copy, and waits for its end. */
+  public void compactCopies(TestNode node) {
+    node.sendUntilDefinite("POST", getPath("_compact"), Map.of()).expectStatus(202);
+    Polling.waitUntil(
+        "the end of the compaction",
+        () -> node.sendUntilDefinite("GET", path, null).expectStatus(200),
+        info -> !info.required("compact_running").booleanValue());
   }
 
   /**

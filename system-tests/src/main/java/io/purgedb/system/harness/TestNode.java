@@ -1,42 +1,26 @@
 package io.purgedb.system.harness;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.URI;
 import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpRequest.BodyPublishers;
-import java.net.http.HttpResponse;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.Base64;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.json.JsonMapper;
-import tools.jackson.databind.node.StringNode;
 
 /** One node of a {@link TestCluster}: its process, directory and HTTP endpoint. */
 public final class TestNode {
-  private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(1);
-  private static final String AUTHORIZATION =
-      "Basic "
-          + Base64.getEncoder()
-              .encodeToString((Launcher.USER + ":" + Launcher.PASSWORD).getBytes(UTF_8));
 
   private final Path directory;
-  private final int httpPort;
-  private final HttpClient client;
-  private @Nullable ProcessHandle process;
+  private final HttpEndpoint endpoint;
+  private volatile @Nullable ProcessHandle process;
   private boolean isPaused;
 
   TestNode(Path directory, int httpPort, HttpClient client) {
     this.directory = directory;
-    this.httpPort = httpPort;
-    this.client = client;
+    this.endpoint =
+        new HttpEndpoint(client, "http://127.0.0.1:" + httpPort, Launcher.USER, Launcher.PASSWORD);
   }
 
   /** Returns the directory that holds {@code node.yaml}, {@code pid} and {@code data/}. */
@@ -45,18 +29,27 @@ public final class TestNode {
   }
 
   public String getUrl() {
-    return "http://127.0.0.1:" + httpPort;
+    return endpoint.getUrl();
+  }
+
+  public HttpEndpoint getEndpoint() {
+    return endpoint;
+  }
+
+  public NodeFiles getFiles() {
+    return new NodeFiles(directory);
   }
 
   public boolean isRunning() {
-    return process != null && process.isAlive();
+    ProcessHandle handle = process;
+    return handle != null && handle.isAlive();
   }
 
   /** Sends SIGKILL and waits for the process to exit. */
   public void killProcess() {
-    assertThat(isRunning()).as("%s is running", this).isTrue();
-    process.destroyForcibly();
-    Polling.waitUntil("the exit of " + this, process::isAlive, isAlive -> !isAlive);
+    ProcessHandle handle = getRunningProcess();
+    handle.destroyForcibly();
+    Polling.waitUntil("the exit of " + this, handle::isAlive, isAlive -> !isAlive);
     process = null;
     isPaused = false;
   }
@@ -89,31 +82,7 @@ public final class TestNode {
 
   /** Sends one request. {@code body} is serialized as JSON. */
   public Reply sendRequest(String method, String path, @Nullable Object body) {
-    HttpRequest request =
-        HttpRequest.newBuilder(URI.create(getUrl() + path))
-            .header("Authorization", AUTHORIZATION)
-            .header("Content-Type", "application/json")
-            .timeout(REQUEST_TIMEOUT)
-            .method(
-                method,
-                body == null
-                    ? BodyPublishers.noBody()
-                    : BodyPublishers.ofByteArray(JsonMapper.shared().writeValueAsBytes(body)))
-            .build();
-    String description = method + " " + path + " via " + this;
-    return client
-        .sendAsync(request, HttpResponse.BodyHandlers.ofByteArray())
-        .orTimeout(2 * REQUEST_TIMEOUT.toSeconds(), SECONDS)
-        .handle(
-            (response, failure) ->
-                failure == null
-                    ? new Reply(
-                        description,
-                        response.statusCode(),
-                        JsonMapper.shared().readTree(response.body()))
-                    : new Reply(
-                        description, Reply.NO_RESPONSE, StringNode.valueOf(failure.toString())))
-        .join();
+    return endpoint.sendRequest(method, path, body);
   }
 
   /** Repeats a request until the node gives a verdict, and returns the first verdict. */
@@ -122,11 +91,29 @@ public final class TestNode {
         "a status below 500", () -> sendToRunningNode(method, path, body), Reply::isDefinite);
   }
 
+  /** Saves a document that no other client writes, and returns its new revision. */
+  public String putDocument(String path, Object body) {
+    Reply reply = sendRequest("PUT", path, body);
+    boolean isRetried = !reply.isDefinite();
+    if (isRetried) {
+      reply = sendUntilDefinite("PUT", path, body);
+    }
+    return isRetried && reply.status() == 409
+        ? sendUntilDefinite("GET", path, null).expectStatus(200).required("_rev").stringValue()
+        : reply.expectStatus(201).required("rev").stringValue();
+  }
+
   private Reply sendToRunningNode(String method, String path, @Nullable Object body) {
-    assertThat(isRunning())
-        .withFailMessage(() -> this + " is not running. Log:\n" + Launcher.readFile(getLogFile()))
-        .isTrue();
+    getRunningProcess();
     return sendRequest(method, path, body);
+  }
+
+  private ProcessHandle getRunningProcess() {
+    ProcessHandle handle = process;
+    if (handle == null || !handle.isAlive()) {
+      throw new AssertionError(this + " is not running. Log:\n" + Launcher.readFile(getLogFile()));
+    }
+    return handle;
   }
 
   /** Takes over the child of {@code devProcess} that has written this node's pid file. */
@@ -158,10 +145,9 @@ public final class TestNode {
   }
 
   private void sendSignal(String signalName) {
-    assertThat(isRunning()).as("%s is running", this).isTrue();
+    long pid = getRunningProcess().pid();
     try {
-      Process kill =
-          new ProcessBuilder("bash", "-c", "kill -" + signalName + " " + process.pid()).start();
+      Process kill = new ProcessBuilder("bash", "-c", "kill -" + signalName + " " + pid).start();
       assertThat(kill.onExit().join().exitValue()).as("exit status of kill").isZero();
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);

@@ -1,0 +1,91 @@
+package io.purgedb.system.check;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import io.purgedb.system.history.DocumentHistory;
+import io.purgedb.system.history.Exchange;
+import io.purgedb.system.history.History;
+import io.purgedb.system.history.Revision;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * When a client that follows its tokens reaches the head of the feed, it has seen every revision
+ * that was saved before that request, or a descendant, unless a purge covers the revision.
+ */
+final class ChangeFeedCheck {
+  private record Row(Exchange page, List<Revision> leaves) {}
+
+  private final Map<String, List<Row>> consumedRowsById = new HashMap<>();
+  private final List<Exchange> headPages = new ArrayList<>();
+
+  private ChangeFeedCheck(List<Exchange> pages) {
+    for (int index = 0; index < pages.size(); index++) {
+      Exchange page = pages.get(index);
+      String lastToken = page.response().required("last_seq").stringValue();
+      String nextToken =
+          index + 1 < pages.size() ? pages.get(index + 1).getParameter("since") : lastToken;
+      boolean isFullyConsumed = nextToken.equals(lastToken);
+      for (JsonNode row : page.response().required("results")) {
+        consumedRowsById
+            .computeIfAbsent(row.required("id").stringValue(), _ -> new ArrayList<>())
+            .add(new Row(page, History.parseChangedLeaves(row)));
+        if (!isFullyConsumed && row.required("seq").asString().equals(nextToken)) {
+          break;
+        }
+      }
+      if (isFullyConsumed && page.response().required("pending").longValue() == 0) {
+        headPages.add(page);
+      }
+    }
+  }
+
+  static void checkFeeds(History history, Consumer<String> violations) {
+    history.getExchanges().stream()
+        .filter(exchange -> exchange.kind() == Exchange.Kind.CHANGES && exchange.status() == 200)
+        .collect(groupingBy(Exchange::clientIndex))
+        .values()
+        .stream()
+        .map(ChangeFeedCheck::new)
+        .forEach(
+            feed ->
+                history
+                    .getDocuments()
+                    .forEach(document -> feed.checkDocument(document, violations)));
+  }
+
+  private void checkDocument(DocumentHistory document, Consumer<String> violations) {
+    document
+        .getFirstSaves()
+        .forEach(
+            (revision, save) ->
+                headPages.stream()
+                    .filter(save::precedes)
+                    .findFirst()
+                    .filter(
+                        head ->
+                            !isDelivered(document, revision, head)
+                                && !document.mayBePurged(revision, head))
+                    .ifPresent(
+                        head ->
+                            violations.accept(
+                                "%s: the feed of client %d reached its head in %s without %s of %s"
+                                    .formatted(
+                                        document.getId(),
+                                        head.clientIndex(),
+                                        head,
+                                        revision,
+                                        save))));
+  }
+
+  private boolean isDelivered(DocumentHistory document, Revision revision, Exchange head) {
+    return consumedRowsById.getOrDefault(document.getId(), List.of()).stream()
+        .filter(row -> row.page().startMicros() <= head.startMicros())
+        .flatMap(row -> row.leaves().stream())
+        .anyMatch(leaf -> document.mayDescendFrom(leaf, revision));
+  }
+}

@@ -1,0 +1,55 @@
+package io.purgedb.system.check;
+
+import io.purgedb.system.history.DocumentHistory;
+import io.purgedb.system.history.History;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** The promises that a client history can contradict. */
+public enum Promise {
+  PURGED_REVISION_NEVER_RETURNS,
+  EDIT_OF_PURGED_REVISION_IS_REFUSED,
+  SAVED_WRITE_IS_REFLECTED,
+  SUPERSEDED_REVISION_NEVER_RETURNS,
+  READS_ARE_MONOTONIC,
+  REFUSED_WRITE_IS_NOT_STORED,
+  CONTENT_MATCHES_WRITE,
+  VERDICT_USES_CURRENT_STATE,
+  CHANGE_FEED_SKIPS_NOTHING,
+  RESPONSES_FOLLOW_API,
+  NODES_CONVERGE;
+
+  /** Returns a description of each violation of this promise. */
+  public List<String> findViolations(History history) {
+    return switch (this) {
+      case PURGED_REVISION_NEVER_RETURNS -> checkDocuments(history, PurgeChecks::checkObservations);
+      case EDIT_OF_PURGED_REVISION_IS_REFUSED -> checkDocuments(history, PurgeChecks::checkEdits);
+      case SAVED_WRITE_IS_REFLECTED -> checkDocuments(history, ReadChecks::checkSavedWrites);
+      case SUPERSEDED_REVISION_NEVER_RETURNS ->
+          checkDocuments(history, ReadChecks::checkSuperseded);
+      case READS_ARE_MONOTONIC -> checkDocuments(history, ReadChecks::checkMonotonicity);
+      case REFUSED_WRITE_IS_NOT_STORED -> checkDocuments(history, WriteChecks::checkRefusals);
+      case CONTENT_MATCHES_WRITE -> checkDocuments(history, WriteChecks::checkContent);
+      case VERDICT_USES_CURRENT_STATE -> checkDocuments(history, WriteChecks::checkVerdicts);
+      case CHANGE_FEED_SKIPS_NOTHING -> checkHistory(history, ChangeFeedCheck::checkFeeds);
+      case RESPONSES_FOLLOW_API -> checkHistory(history, ResponseChecks::checkFormats);
+      case NODES_CONVERGE -> checkHistory(history, ResponseChecks::checkFinalRound);
+    };
+  }
+
+  private static List<String> checkDocuments(
+      History history, BiConsumer<DocumentHistory, Consumer<String>> checker) {
+    return history.getDocuments().parallelStream()
+        .<String>mapMulti(
+            (document, violations) ->
+                checker.accept(document, text -> violations.accept(document.getId() + ": " + text)))
+        .toList();
+  }
+
+  private static List<String> checkHistory(
+      History history, BiConsumer<History, Consumer<String>> checker) {
+    return Stream.of(history).mapMulti(checker).toList();
+  }
+}

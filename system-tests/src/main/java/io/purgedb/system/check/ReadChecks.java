@@ -1,0 +1,83 @@
+package io.purgedb.system.check;
+
+import io.purgedb.system.history.DocumentHistory;
+import io.purgedb.system.history.Exchange;
+import io.purgedb.system.history.Observation;
+import io.purgedb.system.history.Revision;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+
+/** A response reflects every revision that was saved or read before its request started. */
+final class ReadChecks {
+  private ReadChecks() {}
+
+  static void checkSavedWrites(DocumentHistory document, Consumer<String> violations) {
+    checkLaterObservations(
+        document,
+        document.getFirstSaves(),
+        (observation, revision) -> lacksRevision(document, observation, revision),
+        violations);
+  }
+
+  /** No purge excuses this, because the purge of a revision covers its ancestors. */
+  static void checkSuperseded(DocumentHistory document, Consumer<String> violations) {
+    checkLaterObservations(
+        document,
+        document.getFirstSaves(),
+        (observation, revision) -> showsAncestor(document, observation, revision),
+        violations);
+  }
+
+  static void checkMonotonicity(DocumentHistory document, Consumer<String> violations) {
+    checkLaterObservations(
+        document,
+        document.getFirstReads(),
+        (observation, revision) ->
+            observation.isDocumentRead()
+                && (showsAncestor(document, observation, revision)
+                    || lacksRevision(document, observation, revision)),
+        violations);
+  }
+
+  private static void checkLaterObservations(
+      DocumentHistory document,
+      Map<Revision, Exchange> proofByRevision,
+      BiPredicate<Observation, Revision> isViolation,
+      Consumer<String> violations) {
+    proofByRevision.forEach(
+        (revision, proof) ->
+            document.getObservations().stream()
+                .filter(observation -> proof.precedes(observation.exchange()))
+                .filter(observation -> isViolation.test(observation, revision))
+                .findFirst()
+                .ifPresent(
+                    observation ->
+                        violations.accept(
+                            observation + " does not reflect " + revision + " of " + proof)));
+  }
+
+  private static boolean showsAncestor(
+      DocumentHistory document, Observation observation, Revision revision) {
+    // A DELETE has no unique body, so it may be acknowledged as the repetition of an earlier one.
+    return observation.exchange().kind() != Exchange.Kind.DELETE
+        && observation.leaves().stream()
+            .anyMatch(leaf -> !leaf.equals(revision) && document.descendsFrom(revision, leaf));
+  }
+
+  private static boolean lacksRevision(
+      DocumentHistory document, Observation observation, Revision revision) {
+    List<Revision> leaves = observation.leaves();
+    boolean isExplained =
+        switch (observation.scope()) {
+          case ALL_LEAVES ->
+              leaves.stream().anyMatch(leaf -> document.mayDescendFrom(leaf, revision));
+          case LIVE_WINNER ->
+              leaves.stream().anyMatch(winner -> winner.compareTo(revision) >= 0)
+                  || document.mayBeDeleted(revision, observation.exchange());
+          case SOME_LEAVES -> true;
+        };
+    return !isExplained && !document.mayBePurged(revision, observation.exchange());
+  }
+}

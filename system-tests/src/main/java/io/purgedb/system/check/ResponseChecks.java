@@ -1,0 +1,103 @@
+package io.purgedb.system.check;
+
+import io.purgedb.system.harness.Reply;
+import io.purgedb.system.history.DocumentHistory;
+import io.purgedb.system.history.Exchange;
+import io.purgedb.system.history.History;
+import io.purgedb.system.history.Observation;
+import io.purgedb.system.history.Revision;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import tools.jackson.databind.JsonNode;
+
+/** Each response is well-formed, and the final ones agree with each other. */
+final class ResponseChecks {
+  private static final Set<Integer> FAILURE_STATUSES =
+      Set.of(503, Reply.NOT_SENT, Reply.NO_RESPONSE);
+
+  private ResponseChecks() {}
+
+  static void checkFormats(History history, Consumer<String> violations) {
+    for (Exchange exchange : history.getExchanges()) {
+      if (!FAILURE_STATUSES.contains(exchange.status()) && !isWellFormed(exchange)) {
+        violations.accept(exchange + " has the response " + exchange.response());
+      }
+    }
+  }
+
+  private static boolean isWellFormed(Exchange exchange) {
+    JsonNode body = exchange.response();
+    if (!exchange.kind().permitsStatus(exchange.status())) {
+      return false;
+    }
+    if (exchange.status() == 404) {
+      return Set.of("missing", "deleted").contains(body.path("reason").asString());
+    }
+    return switch (exchange.kind()) {
+      case ALL_DOCS -> {
+        List<String> ids = listIds(body.path("rows"));
+        yield ids.equals(exchange.ids().stream().filter(ids::contains).toList());
+      }
+      case SEARCH_GROUP, SEARCH_WRITE -> {
+        List<String> ids = listIds(body.path("hits"));
+        yield body.path("total_hits").asInt() == ids.size()
+            && exchange.ids().stream().filter(ids::contains).count() == ids.size();
+      }
+      case READ_REVISION -> body.path("_rev").asString().equals(exchange.getParameter("rev"));
+      default -> true;
+    };
+  }
+
+  private static List<String> listIds(JsonNode rows) {
+    return rows.valueStream().map(row -> row.path("id").asString()).toList();
+  }
+
+  /** Reads, listings, searches and counts of the last round agree, through every URL. */
+  static void checkFinalRound(History history, Consumer<String> violations) {
+    int lastRound = history.getExchanges().stream().mapToInt(Exchange::finalRound).max().orElse(0);
+    if (lastRound == 0) {
+      violations.accept("the history has no round of final reads");
+      return;
+    }
+    int liveCount = 0;
+    for (DocumentHistory document : history.getDocuments()) {
+      List<Observation> observations =
+          document.getObservations().stream()
+              .filter(observation -> observation.exchange().finalRound() == lastRound)
+              .toList();
+      List<Observation> reads = observations.stream().filter(Observation::isDocumentRead).toList();
+      if (!areEqual(observations, ResponseChecks::getWinner)
+          || !areEqual(reads, Observation::leaves)) {
+        violations.accept(document.getId() + ": the final responses differ: " + observations);
+      }
+      if (observations.stream().anyMatch(observation -> !observation.leaves().isEmpty())) {
+        liveCount++;
+      }
+    }
+    // The design document is counted too.
+    int expectedCount = liveCount + 1;
+    for (Exchange exchange : history.getExchanges()) {
+      if (exchange.finalRound() != lastRound) {
+        continue;
+      }
+      JsonNode body = exchange.response();
+      int count = body.path("doc_count").asInt(body.path("total_rows").asInt(expectedCount));
+      if (exchange.status() >= 500) {
+        violations.accept(exchange + " failed after the faults had ended");
+      } else if (count != expectedCount) {
+        violations.accept(exchange + " counts " + count + " documents, expected " + expectedCount);
+      }
+    }
+  }
+
+  private static List<Revision> getWinner(Observation observation) {
+    return observation.leaves().stream().limit(1).toList();
+  }
+
+  private static boolean areEqual(
+      List<Observation> observations, Function<Observation, List<Revision>> projection) {
+    return observations.stream().map(projection).distinct().count() <= 1;
+  }
+}

@@ -1,0 +1,82 @@
+package io.purgedb.system.harness;
+
+import io.purgedb.http.auth.PasswordHash;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.dataformat.yaml.YAMLMapper;
+
+/**
+ * The configuration of a cluster. Node i is in zone i modulo 3.
+ *
+ * @param settings further members of {@code node.yaml}, by their dotted names
+ */
+public record ClusterOptions(
+    int nodeCount, int workerCount, int heapMegabytes, Map<String, Object> settings) {
+  public static final int ZONE_COUNT = 3;
+  public static final ClusterOptions THREE_SMALL_NODES = new ClusterOptions(3, 2, 1024, Map.of());
+
+  public ClusterOptions withSettings(Map<String, ?> addedSettings) {
+    Map<String, Object> merged = new TreeMap<>(settings);
+    merged.putAll(addedSettings);
+    return new ClusterOptions(nodeCount, workerCount, heapMegabytes, merged);
+  }
+
+  /** Writes {@code node.yaml} and {@code jvm.options} of each node. */
+  void writeNodeFiles(List<TestNode> nodes, ProxyNetwork network) {
+    ObjectNode common = JsonMapper.shared().createObjectNode();
+    common
+        .putObject("admin")
+        .put("user", Launcher.USER)
+        .put("password_hash", PasswordHash.create(Launcher.PASSWORD).format());
+    common
+        .putObject("cluster")
+        .put("secret", UUID.randomUUID().toString())
+        .put("worker_count", workerCount);
+    settings.forEach((name, value) -> putSetting(common, name, value));
+    int processorCount =
+        Math.max(workerCount + 1, Runtime.getRuntime().availableProcessors() / nodeCount);
+    for (int index = 0; index < nodeCount; index++) {
+      ObjectNode config = common.deepCopy().put("node_id", index);
+      putSetting(config, "http.port", URI.create(nodes.get(index).getUrl()).getPort());
+      ArrayNode members = config.withArray("/cluster/nodes");
+      for (int peerIndex = 0; peerIndex < nodeCount; peerIndex++) {
+        InetSocketAddress address = network.getAddress(index, peerIndex);
+        members
+            .addObject()
+            .put("id", peerIndex)
+            .put("host", address.getHostString())
+            .put("port", address.getPort())
+            .put("zone", "zone" + peerIndex % ZONE_COUNT);
+      }
+      try {
+        Path directory = Files.createDirectories(nodes.get(index).getDirectory());
+        YAMLMapper.shared().writeValue(directory.resolve("node.yaml"), config);
+        Files.write(
+            directory.resolve("jvm.options"),
+            List.of("-Xmx" + heapMegabytes + "m", "-XX:ActiveProcessorCount=" + processorCount));
+      } catch (IOException exception) {
+        throw new UncheckedIOException(exception);
+      }
+    }
+  }
+
+  private static void putSetting(ObjectNode config, String dottedName, Object value) {
+    List<String> names = List.of(dottedName.split("\\.", -1));
+    ObjectNode parent = config;
+    for (String name : names.subList(0, names.size() - 1)) {
+      parent = parent.withObjectProperty(name);
+    }
+    parent.set(names.getLast(), JsonMapper.shared().valueToTree(value));
+  }
+}

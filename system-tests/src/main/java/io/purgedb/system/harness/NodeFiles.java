@@ -1,0 +1,140 @@
+package io.purgedb.system.harness;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.purgedb.runtime.linux.SharedMemoryMarker;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileVisitResult;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The files of one node. The methods that modify them require that its process is stopped. */
+public final class NodeFiles {
+  private final Path directory;
+
+  NodeFiles(Path directory) {
+    this.directory = directory;
+  }
+
+  /** Has the effect of a reboot, which clears shared memory. */
+  public void deleteMarkers() {
+    listMarkers().forEach(NodeFiles::deleteTree);
+  }
+
+  /** Has the effect of a replaced disk. The markers stay. */
+  public void deleteData() {
+    deleteTree(directory.resolve("data"));
+  }
+
+  /** Copies the data directory to a sibling of the node's directory, replacing an earlier copy. */
+  public void saveBackup() {
+    copyTree(directory.resolve("data"), getBackupDirectory());
+  }
+
+  /** Replaces the data directory with the copy of {@link #saveBackup}. The markers stay. */
+  public void restoreBackup() {
+    copyTree(getBackupDirectory(), directory.resolve("data"));
+  }
+
+  /** Returns every file of the node, logs and markers included, with one character per byte. */
+  public Map<Path, String> readAllFiles() {
+    List<Path> paths = listTree(directory);
+    paths.addAll(listMarkers());
+    Map<Path, String> contentByPath = new TreeMap<>();
+    for (Path path : paths) {
+      try {
+        if (Files.isRegularFile(path)) {
+          contentByPath.put(path, Files.readString(path, ISO_8859_1));
+        }
+      } catch (NoSuchFileException _) {
+        // A running node renamed or deleted the file. Its bytes may be in a file that is not
+        // listed.
+        return readAllFiles();
+      } catch (IOException exception) {
+        throw new UncheckedIOException(exception);
+      }
+    }
+    return contentByPath;
+  }
+
+  /** Returns the total size of the files in the data directory. */
+  public long measureDataBytes() {
+    return listTree(directory.resolve("data")).stream()
+        .mapToLong(path -> path.toFile().length())
+        .sum();
+  }
+
+  /** Deletes a file or a directory tree, if it exists. */
+  public static void deleteTree(Path root) {
+    try {
+      for (Path path : listTree(root).reversed()) {
+        Files.delete(path);
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  private Path getBackupDirectory() {
+    return directory.resolveSibling(directory.getFileName() + "-backup");
+  }
+
+  private List<Path> listMarkers() {
+    return listTree(directory).stream()
+        .map(SharedMemoryMarker::getPath)
+        .filter(Files::exists)
+        .toList();
+  }
+
+  private static void copyTree(Path source, Path target) {
+    deleteTree(target);
+    try {
+      for (Path path : listTree(source)) {
+        Files.copy(path, target.resolve(source.relativize(path)));
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  /** Lists each directory before its entries, and omits entries that are deleted meanwhile. */
+  private static List<Path> listTree(Path root) {
+    List<Path> paths = new ArrayList<>();
+    try {
+      Files.walkFileTree(
+          root,
+          new SimpleFileVisitor<>() {
+            @Override
+            public FileVisitResult preVisitDirectory(Path path, BasicFileAttributes attributes) {
+              return visitFile(path, attributes);
+            }
+
+            @Override
+            public FileVisitResult visitFile(Path path, BasicFileAttributes attributes) {
+              paths.add(path);
+              return FileVisitResult.CONTINUE;
+            }
+
+            @Override
+            public FileVisitResult visitFileFailed(Path path, IOException exception)
+                throws IOException {
+              if (exception instanceof NoSuchFileException) {
+                return FileVisitResult.CONTINUE;
+              }
+              throw exception;
+            }
+          });
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    return paths;
+  }
+}

@@ -1,0 +1,175 @@
+package io.purgedb.system.harness;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * A TCP proxy for each ordered pair of nodes, each on its own loopback address.
+ *
+ * <p>A blocked link behaves like packet loss under TCP: neither side gets an error or sees a close,
+ * and what was sent arrives late if the connection is still open when the link heals.
+ */
+public final class ProxyNetwork implements AutoCloseable {
+  private static final int BUFFER_BYTES = 64 * 1024;
+
+  private record Link(int senderIndex, int receiverIndex) {}
+
+  private final List<InetSocketAddress> listenAddresses;
+  private final Set<Closeable> openSockets = ConcurrentHashMap.newKeySet();
+  private volatile Set<Link> blockedLinks = Set.of();
+
+  ProxyNetwork(List<InetSocketAddress> listenAddresses) {
+    this.listenAddresses = listenAddresses;
+    for (int source = 0; source < listenAddresses.size(); source++) {
+      for (int target = 0; target < listenAddresses.size(); target++) {
+        if (source != target) {
+          startProxy(new Link(source, target));
+        }
+      }
+    }
+  }
+
+  /** Returns the address at which node {@code sourceIndex} reaches node {@code targetIndex}. */
+  InetSocketAddress getAddress(int sourceIndex, int targetIndex) {
+    InetSocketAddress target = listenAddresses.get(targetIndex);
+    return sourceIndex == targetIndex
+        ? target
+        : new InetSocketAddress("127.1." + sourceIndex + "." + (targetIndex + 1), target.getPort());
+  }
+
+  /** Blocks the bytes from {@code senderIndex} to {@code receiverIndex}, on any connection. */
+  public synchronized void blockOneWay(int senderIndex, int receiverIndex) {
+    Set<Link> links = new HashSet<>(blockedLinks);
+    links.add(new Link(senderIndex, receiverIndex));
+    blockedLinks = links;
+  }
+
+  public void blockBothWays(int firstIndex, int secondIndex) {
+    blockOneWay(firstIndex, secondIndex);
+    blockOneWay(secondIndex, firstIndex);
+  }
+
+  /** Blocks all traffic between the given nodes and the others. */
+  public void isolateNodes(List<Integer> nodeIndexes) {
+    for (int otherIndex = 0; otherIndex < listenAddresses.size(); otherIndex++) {
+      if (!nodeIndexes.contains(otherIndex)) {
+        for (int nodeIndex : nodeIndexes) {
+          blockBothWays(nodeIndex, otherIndex);
+        }
+      }
+    }
+  }
+
+  public synchronized void healPair(int firstIndex, int secondIndex) {
+    Set<Link> links = new HashSet<>(blockedLinks);
+    links.remove(new Link(firstIndex, secondIndex));
+    links.remove(new Link(secondIndex, firstIndex));
+    blockedLinks = links;
+    notifyAll();
+  }
+
+  public synchronized void healLinks() {
+    blockedLinks = Set.of();
+    notifyAll();
+  }
+
+  @Override
+  public void close() {
+    openSockets.forEach(this::closeSocket);
+    healLinks();
+  }
+
+  private void startProxy(Link link) {
+    try {
+      ServerSocket server = new ServerSocket();
+      openSockets.add(server);
+      server.bind(getAddress(link.senderIndex(), link.receiverIndex()));
+      Thread.startVirtualThread(() -> acceptConnections(server, link));
+    } catch (IOException exception) {
+      close();
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  private void acceptConnections(ServerSocket server, Link link) {
+    try {
+      while (true) {
+        Socket source = server.accept();
+        openSockets.add(source);
+        Thread.ofPlatform().daemon().start(() -> relayConnection(source, link));
+      }
+    } catch (IOException exception) {
+      if (!server.isClosed()) {
+        throw new UncheckedIOException(exception);
+      }
+    }
+  }
+
+  private void relayConnection(Socket source, Link link) {
+    Link reverseLink =
+        new Link(/* senderIndex= */ link.receiverIndex(), /* receiverIndex= */ link.senderIndex());
+    Socket target = new Socket();
+    openSockets.add(target);
+    waitUntilUnblocked(link);
+    try {
+      target.connect(listenAddresses.get(link.receiverIndex()));
+    } catch (IOException _) {
+      // The target is down. The source learns that over the reverse link.
+      waitUntilUnblocked(reverseLink);
+      closeSocket(source);
+      closeSocket(target);
+      return;
+    }
+    Thread.ofPlatform().daemon().start(() -> copyBytes(target, source, reverseLink));
+    copyBytes(source, target, link);
+  }
+
+  private void copyBytes(Socket sender, Socket receiver, Link link) {
+    byte[] buffer = new byte[BUFFER_BYTES];
+    try {
+      receiver.setTcpNoDelay(true);
+      for (int count; (count = sender.getInputStream().read(buffer)) >= 0; ) {
+        waitUntilUnblocked(link);
+        receiver.getOutputStream().write(buffer, 0, count);
+      }
+    } catch (IOException _) {
+      // A reset ends the connection like a close.
+    }
+    waitUntilUnblocked(link);
+    closeSocket(sender);
+    closeSocket(receiver);
+  }
+
+  private void waitUntilUnblocked(Link link) {
+    if (blockedLinks.isEmpty()) {
+      return;
+    }
+    synchronized (this) {
+      while (blockedLinks.contains(link)) {
+        try {
+          wait();
+        } catch (InterruptedException exception) {
+          throw new IllegalStateException(
+              "proxy thread of " + link + " was interrupted", exception);
+        }
+      }
+    }
+  }
+
+  private void closeSocket(Closeable socket) {
+    openSockets.remove(socket);
+    try {
+      socket.close();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+}

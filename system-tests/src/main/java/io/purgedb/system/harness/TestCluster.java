@@ -1,0 +1,174 @@
+package io.purgedb.system.harness;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.http.HttpClient;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cluster of node processes on loopback, on the 1,000 ports from {@code PURGEDB_TEST_MIN_PORT}.
+ */
+public final class TestCluster implements AutoCloseable {
+  // Below the ephemeral range, so that no outgoing connection takes the port of a stopped node.
+  private static final int MIN_PORT =
+      Integer.parseInt(System.getenv().getOrDefault("PURGEDB_TEST_MIN_PORT", "12000"));
+  private static final int CLUSTER_PORT_OFFSET = 500;
+
+  /** The HTTP ports of the open clusters of this process, whose nodes may be stopped. */
+  private static final Set<Integer> RESERVED_PORTS = ConcurrentHashMap.newKeySet();
+
+  private final Path directory;
+  private final int basePort;
+  private final List<TestNode> nodes;
+  private final HttpClient client = HttpEndpoint.createClient();
+  private @Nullable Process devProcess;
+  private @Nullable ProxyNetwork network;
+
+  private TestCluster(Path directory, int nodeCount) {
+    this.directory = directory;
+    this.basePort = reserveBasePort(nodeCount);
+    this.nodes =
+        IntStream.range(0, nodeCount)
+            .mapToObj(
+                index -> new TestNode(directory.resolve("node" + index), basePort + index, client))
+            .toList();
+  }
+
+  /** Starts a cluster in the existing {@code directory}, and waits until every node serves. */
+  public static TestCluster startCluster(Path directory, int nodeCount) {
+    return startCluster(directory, nodeCount, TestCluster::startDev);
+  }
+
+  /** Like the other overload, with given settings and with the traffic between nodes proxied. */
+  public static TestCluster startCluster(Path directory, ClusterOptions options) {
+    return startCluster(directory, options.nodeCount(), cluster -> cluster.startServers(options));
+  }
+
+  private static TestCluster startCluster(
+      Path directory, int nodeCount, Consumer<TestCluster> starter) {
+    TestCluster cluster = new TestCluster(directory, nodeCount);
+    try {
+      starter.accept(cluster);
+      return cluster;
+    } catch (RuntimeException | AssertionError failure) {
+      cluster.close();
+      throw failure;
+    }
+  }
+
+  private void startServers(ClusterOptions options) {
+    List<InetSocketAddress> listenAddresses =
+        IntStream.range(0, nodes.size())
+            .mapToObj(
+                index ->
+                    new InetSocketAddress(
+                        InetAddress.ofLiteral("127.0.0.1"), basePort + CLUSTER_PORT_OFFSET + index))
+            .toList();
+    network = new ProxyNetwork(listenAddresses);
+    options.writeNodeFiles(nodes, network);
+    restoreNodes();
+  }
+
+  /** Returns the network of a cluster that was started with {@link ClusterOptions}. */
+  public ProxyNetwork getNetwork() {
+    return requireNonNull(network, "the cluster was started without ClusterOptions");
+  }
+
+  public Path getDirectory() {
+    return directory;
+  }
+
+  /** Runs {@code dev} on this cluster's directory, and waits until every node serves. */
+  public void startDev() {
+    Path logFile = directory.resolve("dev.log");
+    Process process =
+        Launcher.startCommand(
+            logFile,
+            List.of(
+                "dev",
+                "--nodes=" + nodes.size(),
+                "--data-dir=" + directory,
+                "--base-port=" + basePort));
+    devProcess = process;
+    nodes.forEach(node -> node.attachProcess(process, logFile));
+    nodes.forEach(TestNode::waitUntilUp);
+  }
+
+  /** Sends SIGTERM to {@code dev} and waits for it to exit. */
+  public void stopDev() {
+    Process process = requireNonNull(devProcess, "dev was not started");
+    process.destroy();
+    Polling.waitUntil("the exit of dev", process::isAlive, isAlive -> !isAlive);
+  }
+
+  /** Restarts killed nodes, resumes paused ones, and waits until every node serves. */
+  public void restoreNodes() {
+    nodes.forEach(TestNode::restoreProcess);
+    nodes.forEach(TestNode::waitUntilUp);
+  }
+
+  public List<HttpEndpoint> getEndpoints() {
+    return nodes.stream().map(TestNode::getEndpoint).toList();
+  }
+
+  public List<TestNode> getNodes() {
+    return nodes;
+  }
+
+  /** Returns the node at {@code index} modulo the node count. */
+  public TestNode getNode(int index) {
+    return nodes.get(index % nodes.size());
+  }
+
+  @Override
+  public void close() {
+    nodes.stream().filter(TestNode::isRunning).forEach(TestNode::killProcess);
+    if (devProcess != null) {
+      stopDev();
+    }
+    client.shutdownNow();
+    if (network != null) {
+      network.close();
+    }
+    // Markers are in shared memory, so deleting the cluster's directory would leave them behind.
+    nodes.forEach(node -> node.getFiles().deleteMarkers());
+    IntStream.range(basePort, basePort + nodes.size()).forEach(RESERVED_PORTS::remove);
+  }
+
+  private static synchronized int reserveBasePort(int nodeCount) {
+    int freeBasePort =
+        ThreadLocalRandom.current()
+            .ints(1_000, MIN_PORT, MIN_PORT + CLUSTER_PORT_OFFSET - nodeCount)
+            .filter(
+                basePort ->
+                    IntStream.range(basePort, basePort + nodeCount)
+                        .allMatch(
+                            port ->
+                                !RESERVED_PORTS.contains(port)
+                                    && isPortFree(port)
+                                    && isPortFree(port + CLUSTER_PORT_OFFSET)))
+            .findFirst()
+            .orElseThrow(() -> new AssertionError("no free ports for " + nodeCount + " nodes"));
+    IntStream.range(freeBasePort, freeBasePort + nodeCount).forEach(RESERVED_PORTS::add);
+    return freeBasePort;
+  }
+
+  private static boolean isPortFree(int port) {
+    try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,96 @@
+package io.purgedb.system.history;
+
+import io.purgedb.system.harness.Reply;
+import java.util.Arrays;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * One request and its response, as one line of a history file.
+ *
+ * @param finalRound 0 under load, and otherwise the number of the round of final reads
+ * @param startMicros taken before the request is sent, on the recorder's monotonic clock
+ * @param ids the documents that the request names, or that are in the range of the query
+ */
+public record Exchange(
+    Kind kind,
+    int clientIndex,
+    int finalRound,
+    long startMicros,
+    long endMicros,
+    String url,
+    List<String> ids,
+    String method,
+    String path,
+    JsonNode request,
+    int status,
+    JsonNode response) {
+
+  /** The form of a request, with the statuses below 500 that the API permits for it. */
+  public enum Kind {
+    /** {@code PUT} of a document. Its member {@code write} is unique. */
+    PUT(201, 409),
+    DELETE(200, 404, 409),
+    BULK_DOCS(201),
+    /** {@code new_edits=false} with a new sibling of a revision that was read. */
+    CONFLICT(201),
+    /** {@code new_edits=false} with a revision that was read, as a replicator sends it. */
+    REPLAY(201),
+    PURGE(201),
+    /** {@code GET} of a document with its history and all of its leaves. */
+    READ(200, 404),
+    READ_REVISION(200, 404),
+    ALL_DOCS(200),
+    /** A search for a term that every revision of the {@code ids} has. */
+    SEARCH_GROUP(200),
+    /** A search for the term that is unique to one write. */
+    SEARCH_WRITE(200),
+    /** The next page of a client's change feed, with all leaves. */
+    CHANGES(200),
+    DATABASE_INFO(200);
+
+    @SuppressWarnings("ImmutableEnumChecker") // Never modified or exposed.
+    private final int[] statuses;
+
+    Kind(int... statuses) {
+      this.statuses = statuses;
+    }
+
+    public boolean permitsStatus(int status) {
+      return Arrays.stream(statuses).anyMatch(permitted -> permitted == status);
+    }
+  }
+
+  /** What a response proves about a write or purge. */
+  public enum Outcome {
+    SAVED,
+    REFUSED,
+    /** It may have taken effect, or may do so at any later time. */
+    UNKNOWN
+  }
+
+  public Outcome getOutcome() {
+    if (status < 400) {
+      return Outcome.SAVED;
+    }
+    return status < 500 || status == Reply.NOT_SENT ? Outcome.REFUSED : Outcome.UNKNOWN;
+  }
+
+  /** Returns whether this exchange ended before {@code other} started. */
+  public boolean precedes(Exchange other) {
+    return endMicros < other.startMicros;
+  }
+
+  /** Returns the value of a query parameter, or an empty string. */
+  public String getParameter(String name) {
+    Matcher matcher = Pattern.compile("[?&]" + name + "=([^&]*)").matcher(path);
+    return matcher.find() ? matcher.group(1) : "";
+  }
+
+  @Override
+  public String toString() {
+    return "%s via %s, %d to %d us, status %d".formatted(kind, url, startMicros, endMicros, status);
+  }
+}

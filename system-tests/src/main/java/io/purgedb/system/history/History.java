@@ -1,0 +1,215 @@
+package io.purgedb.system.history;
+
+import io.purgedb.system.history.Exchange.Kind;
+import io.purgedb.system.history.Exchange.Outcome;
+import io.purgedb.system.history.Observation.Scope;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.MappingIterator;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The exchanges of a run, interpreted as docs/api.md and docs/queries.md specify. */
+public final class History {
+  /** The only document that is not part of the workload. */
+  public static final String DESIGN_ID = "_design/search";
+
+  private final List<Exchange> exchanges;
+  private final Map<String, DocumentHistory> documentById = new TreeMap<>();
+
+  /** The exchanges of each client must be in the order in which it sent them. */
+  public History(List<Exchange> exchanges) {
+    this.exchanges = exchanges;
+    exchanges.forEach(this::addExchange);
+    documentById.values().forEach(DocumentHistory::resolveCreators);
+  }
+
+  /** Reads a file with one {@link Exchange} per line, as JSON. */
+  public static History readFile(Path file) {
+    try (MappingIterator<Exchange> lines =
+        JsonMapper.shared().readerFor(Exchange.class).readValues(file)) {
+      return new History(lines.readAll());
+    }
+  }
+
+  public List<Exchange> getExchanges() {
+    return exchanges;
+  }
+
+  public Collection<DocumentHistory> getDocuments() {
+    return documentById.values();
+  }
+
+  /** Returns the leaves of a row of {@code _changes}. */
+  public static List<Revision> parseChangedLeaves(JsonNode row) {
+    return row.required("changes")
+        .valueStream()
+        .map(change -> parseRevision(change.required("rev")))
+        .toList();
+  }
+
+  /** Returns the leaves of a document that was read with its conflicts, the winner first. */
+  public static List<Revision> parseLeaves(JsonNode document) {
+    List<Revision> leaves = new ArrayList<>(List.of(parseRevision(document.required("_rev"))));
+    leaves.addAll(parseRevisions(document.path("_conflicts")));
+    leaves.addAll(parseRevisions(document.path("_deleted_conflicts")));
+    return leaves;
+  }
+
+  private void addExchange(Exchange exchange) {
+    JsonNode request = exchange.request();
+    JsonNode response = exchange.response();
+    switch (exchange.kind()) {
+      case PUT -> addEdit(exchange, request, exchange.getOutcome(), response);
+      case DELETE -> addDeletion(exchange);
+      case BULK_DOCS -> {
+        for (int index = 0; index < exchange.ids().size(); index++) {
+          JsonNode row = response.path(index);
+          Outcome outcome = row.has("error") ? Outcome.REFUSED : exchange.getOutcome();
+          addEdit(exchange, request.required("docs").required(index), outcome, row);
+        }
+      }
+      case CONFLICT -> addConflict(exchange, request.required("docs").required(0));
+      case PURGE -> exchange.ids().forEach(id -> addPurge(exchange, id));
+      case READ, READ_REVISION -> addRead(exchange);
+      case ALL_DOCS -> addWinners(exchange, "rows", "/value/rev");
+      case SEARCH_GROUP, SEARCH_WRITE -> addWinners(exchange, "hits", "/rev");
+      case CHANGES -> response.path("results").forEach(row -> addChange(exchange, row));
+      // A replay stores nothing new, and the counts of a database name no document.
+      case REPLAY, DATABASE_INFO -> {}
+    }
+  }
+
+  private void addEdit(Exchange exchange, JsonNode body, Outcome outcome, JsonNode result) {
+    getDocument(body.required("_id").stringValue())
+        .addEdit(
+            new Edit(
+                exchange,
+                outcome,
+                findWriteId(body),
+                body.has("_rev") ? parseRevision(body.required("_rev")) : null,
+                body.has("_deleted"),
+                outcome == Outcome.SAVED ? parseRevision(result.required("rev")) : null));
+  }
+
+  private void addDeletion(Exchange exchange) {
+    Outcome outcome = exchange.getOutcome();
+    Revision parent = Revision.parse(exchange.getParameter("rev"));
+    Revision revision =
+        outcome == Outcome.SAVED ? parseRevision(exchange.response().required("rev")) : null;
+    getDocument(exchange.ids().getFirst())
+        .addEdit(new Edit(exchange, outcome, null, parent, true, revision));
+  }
+
+  private void addConflict(Exchange exchange, JsonNode body) {
+    // Only a refused document has a row.
+    Outcome outcome = exchange.response().has(0) ? Outcome.REFUSED : exchange.getOutcome();
+    List<Revision> lineage = parseLineage(body);
+    getDocument(exchange.ids().getFirst())
+        .addEdit(
+            new Edit(
+                exchange,
+                outcome,
+                findWriteId(body),
+                lineage.size() > 1 ? lineage.get(1) : null,
+                false,
+                outcome == Outcome.SAVED ? lineage.getFirst() : null));
+  }
+
+  private void addPurge(Exchange exchange, String id) {
+    DocumentHistory document = getDocument(id);
+    List<Revision> removed = parseRevisions(exchange.response().path("purged").path(id));
+    document.addPurge(
+        new Purge(exchange, parseRevisions(exchange.request().required(id)), removed));
+    if (exchange.getOutcome() == Outcome.SAVED) {
+      List<Revision> remaining =
+          parseRevisions(exchange.response().required("remaining").required(id));
+      document.addObservation(new Observation(exchange, Scope.SOME_LEAVES, removed, null));
+      document.addObservation(new Observation(exchange, Scope.ALL_LEAVES, remaining, null));
+    }
+  }
+
+  private void addRead(Exchange exchange) {
+    DocumentHistory document = getDocument(exchange.ids().getFirst());
+    JsonNode body = exchange.response();
+    boolean isComplete = exchange.kind() == Kind.READ;
+    if (exchange.status() == 200) {
+      Scope scope = isComplete ? Scope.ALL_LEAVES : Scope.SOME_LEAVES;
+      document.addObservation(
+          new Observation(exchange, scope, parseLeaves(body), findWriteId(body)));
+      List<Revision> lineage = parseLineage(body);
+      for (int index = 1; index < lineage.size(); index++) {
+        document.addParent(lineage.get(index - 1), lineage.get(index));
+      }
+    } else if (exchange.status() == 404 && isComplete) {
+      boolean isDeleted = body.path("reason").asString().equals("deleted");
+      Scope scope = isDeleted ? Scope.LIVE_WINNER : Scope.ALL_LEAVES;
+      document.addObservation(new Observation(exchange, scope, List.of(), null));
+    }
+  }
+
+  private void addWinners(Exchange exchange, String arrayName, String revisionPointer) {
+    if (exchange.status() != 200) {
+      return;
+    }
+    boolean isWriteSearch = exchange.kind() == Kind.SEARCH_WRITE;
+    Scope scope = isWriteSearch ? Scope.SOME_LEAVES : Scope.LIVE_WINNER;
+    Set<String> absentIds = new HashSet<>(exchange.ids());
+    for (JsonNode row : exchange.response().required(arrayName)) {
+      String id = row.required("id").stringValue();
+      absentIds.remove(id);
+      String writeId = isWriteSearch ? exchange.getParameter("q") : findWriteId(row.path("doc"));
+      List<Revision> leaves = List.of(parseRevision(row.requiredAt(revisionPointer)));
+      getDocument(id).addObservation(new Observation(exchange, scope, leaves, writeId));
+    }
+    absentIds.forEach(
+        id -> getDocument(id).addObservation(new Observation(exchange, scope, List.of(), null)));
+  }
+
+  private void addChange(Exchange exchange, JsonNode row) {
+    String id = row.required("id").stringValue();
+    if (id.equals(DESIGN_ID)) {
+      return;
+    }
+    DocumentHistory document = getDocument(id);
+    document.addObservation(
+        new Observation(exchange, Scope.ALL_LEAVES, parseChangedLeaves(row), null));
+    JsonNode body = row.required("doc");
+    List<Revision> winner = List.of(parseRevision(body.required("_rev")));
+    document.addObservation(
+        new Observation(exchange, Scope.SOME_LEAVES, winner, findWriteId(body)));
+  }
+
+  private DocumentHistory getDocument(String id) {
+    return documentById.computeIfAbsent(id, DocumentHistory::new);
+  }
+
+  private static @Nullable String findWriteId(JsonNode body) {
+    return body.has("write") ? body.required("write").stringValue() : null;
+  }
+
+  private static List<Revision> parseLineage(JsonNode body) {
+    List<Revision> lineage = new ArrayList<>();
+    for (JsonNode hash : body.at("/_revisions/ids")) {
+      lineage.add(
+          new Revision(
+              body.at("/_revisions/start").intValue() - lineage.size(), hash.stringValue()));
+    }
+    return lineage;
+  }
+
+  private static List<Revision> parseRevisions(JsonNode array) {
+    return array.valueStream().map(History::parseRevision).toList();
+  }
+
+  private static Revision parseRevision(JsonNode text) {
+    return Revision.parse(text.stringValue());
+  }
+}

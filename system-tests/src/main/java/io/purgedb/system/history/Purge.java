@@ -1,0 +1,25 @@
+package io.purgedb.system.history;
+
+import io.purgedb.system.history.Exchange.Outcome;
+import java.util.List;
+
+/**
+ * A request to purge one document.
+ *
+ * @param named empty for {@code "*"}
+ * @param removed the leaves that the response lists as {@code purged}
+ */
+public record Purge(Exchange exchange, List<Revision> named, List<Revision> removed) {
+  public boolean isWildcard() {
+    return named.isEmpty();
+  }
+
+  public boolean isSavedBefore(Exchange other) {
+    return exchange.getOutcome() == Outcome.SAVED && exchange.precedes(other);
+  }
+
+  /** Returns whether the purge may have been applied before {@code other} ended. */
+  public boolean mayAffect(Exchange other) {
+    return exchange.getOutcome() != Outcome.REFUSED && !other.precedes(exchange);
+  }
+}

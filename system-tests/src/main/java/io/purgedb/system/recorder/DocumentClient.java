@@ -1,0 +1,147 @@
+package io.purgedb.system.recorder;
+
+import static java.util.Objects.requireNonNull;
+
+import io.purgedb.system.history.Exchange;
+import io.purgedb.system.history.Exchange.Kind;
+import io.purgedb.system.history.History;
+import io.purgedb.system.history.Revision;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Sends random reads, queries, edits and purges through one URL. */
+final class DocumentClient {
+  private final RecordingClient client;
+  private final KeySpace keys;
+  private final RandomGenerator random;
+  private int writeCount;
+
+  DocumentClient(RecordingClient client, KeySpace keys, RandomGenerator random) {
+    this.client = client;
+    this.keys = keys;
+    this.random = random;
+  }
+
+  void runOperation() {
+    if (random.nextBoolean()) {
+      changeDocument(keys.selectWriteKey(random));
+      return;
+    }
+    int key = keys.selectReadKey(random);
+    JsonNode earlier = keys.selectReadDocument(key, random);
+    switch (random.nextInt(earlier == null ? 4 : 7)) {
+      case 0 -> client.listGroup(key);
+      case 1 -> client.searchGroup(key);
+      case 2, 3 -> readDocument(key);
+      default -> useEarlierRevision(key, requireNonNull(earlier));
+    }
+  }
+
+  private void useEarlierRevision(int key, JsonNode earlier) {
+    String id = KeySpace.formatId(key);
+    switch (random.nextInt(3)) {
+      case 0 ->
+          client.searchTerm(
+              Kind.SEARCH_WRITE, List.of(id), earlier.required("write").stringValue());
+      case 1 ->
+          client.sendRequest(
+              Kind.READ_REVISION,
+              List.of(id),
+              "GET",
+              "/" + id + "?rev=" + earlier.required("_rev").stringValue(),
+              null);
+      default -> replicateDocument(Kind.REPLAY, key, earlier);
+    }
+  }
+
+  /** Edits or purges the current state, or an earlier one like a client that was offline. */
+  private void changeDocument(int key) {
+    int choice = random.nextInt(100);
+    if (choice < 2) {
+      purgeDocument(key, "*");
+      return;
+    }
+    JsonNode base =
+        random.nextInt(4) == 0 ? keys.selectReadDocument(key, random) : readDocument(key);
+    if (base == null) {
+      putDocument(key, createBody(key));
+      return;
+    }
+    List<Revision> leaves = History.parseLeaves(base);
+    String winner = leaves.getFirst().toString();
+    String anyLeaf = leaves.get(random.nextInt(leaves.size())).toString();
+    String id = KeySpace.formatId(key);
+    if (choice < 10) {
+      purgeDocument(key, leaves.stream().map(Revision::toString).toList());
+    } else if (choice < 14) {
+      purgeDocument(key, List.of(anyLeaf));
+    } else if (choice < 18) {
+      client.sendRequest(Kind.DELETE, List.of(id), "DELETE", "/" + id + "?rev=" + winner, null);
+    } else if (choice < 22) {
+      putDocument(key, createBody(key).put("_rev", anyLeaf).put("_deleted", true));
+    } else if (choice < 30) {
+      replicateDocument(Kind.CONFLICT, key, createSibling(key, base));
+    } else if (choice < 40) {
+      int otherKey = keys.selectWriteKey(random);
+      client.sendRequest(
+          Kind.BULK_DOCS,
+          List.of(id, KeySpace.formatId(otherKey)),
+          "POST",
+          "/_bulk_docs",
+          Map.of("docs", List.of(createBody(key).put("_rev", winner), createBody(otherKey))));
+    } else {
+      putDocument(key, createBody(key).put("_rev", choice < 50 ? anyLeaf : winner));
+    }
+  }
+
+  private @Nullable JsonNode readDocument(int key) {
+    Exchange exchange = client.readDocument(key);
+    if (exchange.status() != 200) {
+      return null;
+    }
+    keys.addReadDocument(key, exchange.response());
+    return exchange.response();
+  }
+
+  private void putDocument(int key, JsonNode body) {
+    String id = KeySpace.formatId(key);
+    client.sendRequest(Kind.PUT, List.of(id), "PUT", "/" + id, body);
+  }
+
+  private void purgeDocument(int key, Object revisions) {
+    String id = KeySpace.formatId(key);
+    client.sendRequest(Kind.PURGE, List.of(id), "POST", "/_purge", Map.of(id, revisions));
+  }
+
+  private void replicateDocument(Kind kind, int key, JsonNode body) {
+    client.sendRequest(
+        kind,
+        List.of(KeySpace.formatId(key)),
+        "POST",
+        "/_bulk_docs",
+        Map.of("new_edits", false, "docs", List.of(body)));
+  }
+
+  private ObjectNode createBody(int key) {
+    return JsonMapper.shared()
+        .createObjectNode()
+        .put("_id", KeySpace.formatId(key))
+        .put("write", "client" + client.clientIndex() + "write" + writeCount++)
+        .put("group", KeySpace.formatGroupTerm(key));
+  }
+
+  private ObjectNode createSibling(int key, JsonNode document) {
+    String hash = HexFormat.of().toHexDigits(random.nextLong()).repeat(2);
+    JsonNode revisions = document.required("_revisions").deepCopy();
+    revisions.withArray("/ids").set(0, hash);
+    return createBody(key)
+        .put("_rev", new Revision(revisions.required("start").intValue(), hash).toString())
+        .set("_revisions", revisions);
+  }
+}

@@ -1,0 +1,72 @@
+package io.purgedb.system.recorder;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * The keys that all clients contend for, and the documents that they have read.
+ *
+ * <p>Writes go to a window of keys that advances with them. Keys behind the window are only read
+ * and replayed, so whatever state a fault left in them stays visible until the end of the run.
+ */
+final class KeySpace {
+  static final int GROUP_SIZE = 8;
+  private static final int WINDOW_SIZE = 12;
+  private static final int WRITES_PER_KEY = 40;
+
+  private final Map<Integer, List<JsonNode>> readDocumentsByKey = new HashMap<>();
+  private int writeCount;
+
+  static String formatId(int key) {
+    return "key%07d".formatted(key);
+  }
+
+  /** Returns the word that every body of the key's group contains. */
+  static String formatGroupTerm(int key) {
+    return "group" + key / GROUP_SIZE;
+  }
+
+  static List<String> listGroupIds(int key) {
+    int firstKey = key - key % GROUP_SIZE;
+    return IntStream.range(firstKey, firstKey + GROUP_SIZE).mapToObj(KeySpace::formatId).toList();
+  }
+
+  synchronized int getKeyCount() {
+    return writeCount / WRITES_PER_KEY + WINDOW_SIZE;
+  }
+
+  synchronized int selectWriteKey(RandomGenerator random) {
+    return writeCount++ / WRITES_PER_KEY + random.nextInt(WINDOW_SIZE);
+  }
+
+  /** Selects within the window, just behind it, or among all keys. */
+  int selectReadKey(RandomGenerator random) {
+    int keyCount = getKeyCount();
+    int span =
+        switch (random.nextInt(4)) {
+          case 0 -> keyCount;
+          case 1 -> Math.min(keyCount, 5 * WINDOW_SIZE);
+          default -> WINDOW_SIZE;
+        };
+    return keyCount - 1 - random.nextInt(span);
+  }
+
+  synchronized void addReadDocument(int key, JsonNode document) {
+    List<JsonNode> documents = readDocumentsByKey.computeIfAbsent(key, _ -> new ArrayList<>());
+    if (documents.isEmpty() || !documents.getLast().equals(document)) {
+      documents.add(document);
+    }
+  }
+
+  /** Returns a document that was read at any earlier time, and may be superseded or purged. */
+  synchronized @Nullable JsonNode selectReadDocument(int key, RandomGenerator random) {
+    List<JsonNode> documents = readDocumentsByKey.get(key);
+    return documents == null ? null : documents.get(random.nextInt(documents.size()));
+  }
+}

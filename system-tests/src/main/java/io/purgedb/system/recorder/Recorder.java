@@ -1,0 +1,138 @@
+package io.purgedb.system.recorder;
+
+import io.purgedb.system.check.Promise;
+import io.purgedb.system.harness.HttpEndpoint;
+import io.purgedb.system.harness.Polling;
+import io.purgedb.system.history.Exchange;
+import io.purgedb.system.history.History;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
+
+/** Records a history in a database that is empty except for the text index. */
+public final class Recorder {
+  private static final int FEED_CLIENT_COUNT = 3;
+  private static final int MAX_FINAL_ROUND_COUNT = 10;
+  private static final Duration THINK_TIME = Duration.ofMillis(10);
+  private static final Duration FEED_PERIOD = Duration.ofMillis(50);
+  private static final Duration FEED_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration FINAL_ROUND_DELAY = Duration.ofSeconds(3);
+  private static final Executor VIRTUAL_THREADS = Thread::startVirtualThread;
+
+  private final List<HttpEndpoint> endpoints;
+  private final String databaseName;
+  private final HistoryFile file;
+  private final KeySpace keys = new KeySpace();
+  private final List<FeedClient> feedClients = new ArrayList<>();
+  private final List<CompletableFuture<Void>> clientTasks = new ArrayList<>();
+  private volatile boolean isStopped;
+
+  private Recorder(List<HttpEndpoint> endpoints, String databaseName, HistoryFile file) {
+    this.endpoints = endpoints;
+    this.databaseName = databaseName;
+    this.file = file;
+  }
+
+  /**
+   * Runs the clients until {@code faultPhase} returns, and then reads every key through every URL.
+   *
+   * @param clientCount rounded up to the URL count; each such client keeps to one URL
+   * @param faultPhase must leave every URL serving
+   */
+  public static History recordHistory(
+      List<HttpEndpoint> endpoints,
+      String databaseName,
+      Path outputFile,
+      int clientCount,
+      long seed,
+      Runnable faultPhase) {
+    try (HistoryFile file = new HistoryFile(outputFile)) {
+      Recorder recorder = new Recorder(endpoints, databaseName, file);
+      recorder.startClients(Math.max(clientCount, endpoints.size()), new SplittableRandom(seed));
+      try {
+        faultPhase.run();
+      } finally {
+        recorder.isStopped = true;
+        recorder.clientTasks.forEach(CompletableFuture::join);
+      }
+      recorder.readFinalState();
+    }
+    return History.readFile(outputFile);
+  }
+
+  private void startClients(int clientCount, SplittableRandom random) {
+    for (int index = 0; index < clientCount; index++) {
+      RecordingClient client =
+          createClient(endpoints.get(index % endpoints.size()), index, 0, REQUEST_TIMEOUT);
+      startLoop(new DocumentClient(client, keys, random.split())::runOperation, THINK_TIME);
+    }
+    for (int index : IntStream.range(clientCount, clientCount + FEED_CLIENT_COUNT).toArray()) {
+      List<RecordingClient> clients =
+          endpoints.stream()
+              .map(endpoint -> createClient(endpoint, index, 0, FEED_TIMEOUT))
+              .toList();
+      FeedClient feedClient = new FeedClient(clients, random.split());
+      feedClients.add(feedClient);
+      startLoop(feedClient::readPage, FEED_PERIOD);
+    }
+  }
+
+  private void startLoop(Runnable operation, Duration delay) {
+    clientTasks.add(
+        CompletableFuture.runAsync(
+            () -> {
+              while (!isStopped) {
+                operation.run();
+                Polling.sleepFor(delay);
+              }
+            },
+            VIRTUAL_THREADS));
+  }
+
+  /** A request with an unknown outcome may take effect during a round, so rounds may repeat. */
+  private void readFinalState() {
+    for (int round : IntStream.rangeClosed(1, MAX_FINAL_ROUND_COUNT).toArray()) {
+      List<CompletableFuture<List<Exchange>>> tasks =
+          endpoints.stream()
+              .map(endpoint -> createClient(endpoint, -1, round, REQUEST_TIMEOUT))
+              .map(
+                  client ->
+                      CompletableFuture.supplyAsync(() -> readAllKeys(client), VIRTUAL_THREADS))
+              .toList();
+      History history = new History(tasks.stream().flatMap(task -> task.join().stream()).toList());
+      if (Promise.NODES_CONVERGE.findViolations(history).isEmpty()) {
+        break;
+      }
+      Polling.sleepFor(FINAL_ROUND_DELAY);
+    }
+    for (FeedClient feedClient : feedClients) {
+      Polling.waitUntil("the head of the change feed", feedClient::readPage, isAtHead -> isAtHead);
+    }
+  }
+
+  /** Queries precede the reads of their keys, since a read repairs the copies that it consults. */
+  private List<Exchange> readAllKeys(RecordingClient client) {
+    List<Exchange> exchanges = new ArrayList<>();
+    exchanges.add(client.sendRequest(Exchange.Kind.DATABASE_INFO, List.of(), "GET", "", null));
+    for (int key = 0; key < keys.getKeyCount() && exchanges.getLast().status() < 500; key++) {
+      if (key % KeySpace.GROUP_SIZE == 0) {
+        exchanges.add(client.searchGroup(key));
+        exchanges.add(client.listGroup(key));
+      }
+      exchanges.add(client.readDocument(key));
+    }
+    return exchanges;
+  }
+
+  private RecordingClient createClient(
+      HttpEndpoint endpoint, int clientIndex, int finalRound, Duration timeout) {
+    return new RecordingClient(
+        file, endpoint, "/" + databaseName, clientIndex, finalRound, timeout);
+  }
+}

@@ -1,0 +1,70 @@
+package io.purgedb.system.scenario;
+
+import io.purgedb.system.harness.ClusterOptions;
+import io.purgedb.system.harness.NodeFiles;
+import io.purgedb.system.harness.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Option;
+
+/** A scenario on its own cluster. The cluster's files are deleted unless the scenario fails. */
+abstract class ClusterScenario implements Callable<Integer> {
+  @Option(names = "--data-dir", description = "The parent of the cluster's new directory.")
+  private Path parentDirectory = Path.of(System.getProperty("java.io.tmpdir"));
+
+  @Option(names = "--workers", description = "Workers per node.")
+  private int workerCount = 2;
+
+  @Option(names = "--heap-megabytes", description = "The maximum heap of each node.")
+  private int heapMegabytes = 8192;
+
+  @Option(
+      names = "--set",
+      paramLabel = "NAME=VALUE",
+      description = "A setting of node.yaml, by its dotted name.")
+  private Map<String, String> settingOverrides = new TreeMap<>();
+
+  private final long startNanos = System.nanoTime();
+
+  int getNodeCount() {
+    return 3;
+  }
+
+  /** Returns the settings of {@code node.yaml} that differ from their defaults. */
+  Map<String, Object> getSettings() {
+    return Map.of();
+  }
+
+  abstract void runScenario(TestCluster cluster);
+
+  @Override
+  public final Integer call() throws IOException {
+    Path directory =
+        Files.createTempDirectory(
+            Files.createDirectories(parentDirectory.toAbsolutePath()), "purgedb-scenario-");
+    ClusterOptions options =
+        new ClusterOptions(getNodeCount(), workerCount, heapMegabytes, getSettings())
+            .withSettings(settingOverrides);
+    printProgress(
+        "Starting %d nodes in %s, with the settings %s"
+            .formatted(getNodeCount(), directory, options.settings()));
+    try (TestCluster cluster = TestCluster.startCluster(directory, options)) {
+      runScenario(cluster);
+    }
+    NodeFiles.deleteTree(directory);
+    printProgress("PASSED");
+    return 0;
+  }
+
+  final double getElapsedSeconds() {
+    return (System.nanoTime() - startNanos) / 1e9;
+  }
+
+  final void printProgress(String text) {
+    System.out.printf("%7.1f s  %s%n", getElapsedSeconds(), text);
+  }
+}

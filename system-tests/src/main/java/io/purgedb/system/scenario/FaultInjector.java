@@ -1,0 +1,143 @@
+package io.purgedb.system.scenario;
+
+import io.purgedb.system.harness.Polling;
+import io.purgedb.system.harness.TestCluster;
+import io.purgedb.system.harness.TestDatabase;
+import io.purgedb.system.harness.TestNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+
+/**
+ * Injects a seeded sequence of faults. It stays within the fault model of docs/guarantees.md: a
+ * node loses its disk only after the previous such node has recovered.
+ */
+final class FaultInjector {
+  private enum Fault {
+    KILL,
+    KILL_ALL,
+    PAUSE,
+    ISOLATE,
+    BLOCK_SENDING,
+    BLOCK_RECEIVING,
+    BLOCK_ONE_PAIR,
+    /** The node that lagged has to form a quorum at once, because another one stops. */
+    ISOLATE_THEN_KILL_PEER,
+    REBOOT,
+    REBOOT_ALL,
+    WIPE,
+    ROLL_BACK
+  }
+
+  private final TestCluster cluster;
+  private final TestDatabase database;
+  private final Random random;
+  private final Consumer<String> log;
+
+  FaultInjector(TestCluster cluster, TestDatabase database, Random random, Consumer<String> log) {
+    this.cluster = cluster;
+    this.database = database;
+    this.random = random;
+    this.log = log;
+  }
+
+  /** Leaves every node serving. */
+  void runRounds(int roundCount) {
+    for (int round = 0; round < roundCount; round++) {
+      List<Fault> faults = new ArrayList<>(List.of(Fault.values()));
+      Collections.shuffle(faults, random);
+      waitRandomly();
+      cluster.getNodes().forEach(FaultInjector::saveBackup);
+      for (Fault fault : faults) {
+        int nodeCount = cluster.getNodes().size();
+        int nodeIndex = random.nextInt(nodeCount);
+        int peerIndex = (nodeIndex + random.nextInt(1, nodeCount)) % nodeCount;
+        log.accept("%s of node%d, with peer node%d".formatted(fault, nodeIndex, peerIndex));
+        if (random.nextInt(3) == 0) {
+          // The fault may hit a compaction. The request may fail, since nodes are still catching
+          // up.
+          cluster.getNode(peerIndex).sendRequest("POST", database.getPath("_compact"), Map.of());
+        }
+        injectFault(fault, nodeIndex, peerIndex);
+        waitRandomly();
+        cluster.getNetwork().healLinks();
+        cluster.restoreNodes();
+        Polling.sleepFor(Duration.ofMillis(random.nextInt(1_000)));
+      }
+    }
+  }
+
+  private void injectFault(Fault fault, int nodeIndex, int peerIndex) {
+    TestNode node = cluster.getNode(nodeIndex);
+    switch (fault) {
+      case KILL -> node.killProcess();
+      case KILL_ALL -> cluster.getNodes().parallelStream().forEach(TestNode::killProcess);
+      case PAUSE -> node.pauseProcess();
+      case ISOLATE -> cluster.getNetwork().isolateNodes(List.of(nodeIndex));
+      case BLOCK_SENDING ->
+          forEachPeer(nodeIndex, index -> cluster.getNetwork().blockOneWay(nodeIndex, index));
+      case BLOCK_RECEIVING ->
+          forEachPeer(nodeIndex, index -> cluster.getNetwork().blockOneWay(index, nodeIndex));
+      case BLOCK_ONE_PAIR -> cluster.getNetwork().blockBothWays(nodeIndex, peerIndex);
+      case ISOLATE_THEN_KILL_PEER -> {
+        cluster.getNetwork().isolateNodes(List.of(nodeIndex));
+        waitRandomly();
+        cluster.getNode(peerIndex).killProcess();
+        cluster.getNetwork().healLinks();
+      }
+      case REBOOT -> rebootNode(node);
+      case REBOOT_ALL -> cluster.getNodes().parallelStream().forEach(FaultInjector::rebootNode);
+      case WIPE -> loseDisk(nodeIndex, peerIndex, node.getFiles()::deleteData);
+      case ROLL_BACK -> loseDisk(nodeIndex, peerIndex, node.getFiles()::restoreBackup);
+    }
+  }
+
+  /**
+   * Isolates the peer first, so that some saved changes are left on a single copy. The node then
+   * returns while it can reach only the peer that lacks them.
+   */
+  private void loseDisk(int nodeIndex, int peerIndex, Runnable diskFault) {
+    TestNode node = cluster.getNode(nodeIndex);
+    cluster.getNetwork().isolateNodes(List.of(peerIndex));
+    waitRandomly();
+    node.killProcess();
+    if (random.nextBoolean()) {
+      node.getFiles().deleteMarkers();
+    }
+    diskFault.run();
+    cluster.getNetwork().isolateNodes(List.of(nodeIndex, peerIndex));
+    cluster.getNetwork().healPair(nodeIndex, peerIndex);
+    node.startProcess();
+    Polling.waitUntil(
+        node + " to listen",
+        () -> node.sendRequest("GET", "/_up", null),
+        reply -> reply.status() <= 503);
+  }
+
+  private void forEachPeer(int nodeIndex, IntConsumer action) {
+    IntStream.range(0, cluster.getNodes().size())
+        .filter(index -> index != nodeIndex)
+        .forEach(action);
+  }
+
+  private static void rebootNode(TestNode node) {
+    node.killProcess();
+    node.getFiles().deleteMarkers();
+  }
+
+  private static void saveBackup(TestNode node) {
+    node.pauseProcess();
+    node.getFiles().saveBackup();
+    node.resumeProcess();
+  }
+
+  private void waitRandomly() {
+    Polling.sleepFor(Duration.ofMillis(random.nextInt(500, 3_000)));
+  }
+}

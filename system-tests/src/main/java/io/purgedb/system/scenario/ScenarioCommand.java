@@ -1,0 +1,33 @@
+package io.purgedb.system.scenario;
+
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+
+/** The entry point of {@code bin/scenario}. The exit status is 0 if every condition holds. */
+@Command(
+    name = "scenario",
+    description = "Runs a fault scenario on real node processes, and checks its conditions.",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    scope = ScopeType.INHERIT,
+    subcommands = {FaultsScenario.class, RecordCommand.class, CheckCommand.class})
+public final class ScenarioCommand {
+  private ScenarioCommand() {}
+
+  public static void main(String[] arguments) {
+    System.exit(runCommand(arguments));
+  }
+
+  /** Returns the exit status. */
+  public static int runCommand(String... arguments) {
+    try {
+      int status = new CommandLine(new ScenarioCommand()).execute(arguments);
+      System.out.flush();
+      return status;
+    } catch (AssertionError failure) {
+      System.err.println("FAILED: " + failure.getMessage());
+      return 1;
+    }
+  }
+}
