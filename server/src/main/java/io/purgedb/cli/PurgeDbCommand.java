@@ -12,7 +12,16 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "purgedb",
     description = "A replicated document store in which purged documents stay gone.",
-    subcommands = {DevCommand.class, ServerCommand.class, HashPasswordCommand.class})
+    subcommands = {
+      DevCommand.class,
+      ServerCommand.class,
+      HashPasswordCommand.class,
+      StatusCommand.class,
+      CheckpointsCommand.class,
+      VerifyCommand.class,
+      SafeToStopCommand.class,
+      DeclareLostCommand.class
+    })
 public final class PurgeDbCommand {
   /** The exit status of a command that failed with a reported error. */
   static final int FAILURE_EXIT_CODE = 1;

@@ -9,6 +9,14 @@ import java.util.function.Consumer;
  * service's own thread, so callbacks must not block and must pass work to their own event loop.
  */
 public interface MetadataService {
+  /** A node's part in the metadata group. */
+  enum VoterState {
+    NON_VOTER,
+    /** Its disk is not provably current, so it waits for the logs of all other voters. */
+    RECOVERING,
+    VOTING
+  }
+
   /**
    * Returns the newest state that this node has cached. Never blocks. Until a node with an empty
    * disk has reached the metadata group, the state has version 0 and no databases, which does not
@@ -38,4 +46,13 @@ public interface MetadataService {
    * unknown.
    */
   CompletableFuture<ClusterMetadata> submit(MetadataCommand command);
+
+  VoterState getVoterState();
+
+  /**
+   * Lets this node's voter finish its running recovery without the log of {@code nodeId}.
+   *
+   * @return whether it was waiting for that node
+   */
+  CompletableFuture<Boolean> declareLost(int nodeId);
 }

@@ -53,6 +53,7 @@ public final class RaftMetadataService implements MetadataService {
   private static final int CLUSTER_ID_BYTES = 16;
 
   private final EventLoop loop;
+  private final int localNodeId;
   private final RandomGenerator secureRandom;
   private final MetadataCache cache;
   private final MetadataDistributor distributor;
@@ -103,6 +104,7 @@ public final class RaftMetadataService implements MetadataService {
       RandomGenerator secureRandom)
       throws IOException {
     this.loop = loop;
+    this.localNodeId = rpc.getLocalNodeId();
     this.secureRandom = secureRandom;
     cache = new MetadataCache(loop, fileSystem, directory, nodes);
     distributor = new MetadataDistributor(loop, rpc, cache);
@@ -139,6 +141,19 @@ public final class RaftMetadataService implements MetadataService {
   public CompletableFuture<ClusterMetadata> submit(MetadataCommand command) {
     return runOnLoop(
         commandPermits, () -> readFromLeader().thenCompose(state -> propose(state, command)));
+  }
+
+  @Override
+  public VoterState getVoterState() {
+    if (!getCurrent().getVoterIds().contains(localNodeId)) {
+      return VoterState.NON_VOTER;
+    }
+    return voter.isVoting() ? VoterState.VOTING : VoterState.RECOVERING;
+  }
+
+  @Override
+  public CompletableFuture<Boolean> declareLost(int nodeId) {
+    return CompletableFuture.supplyAsync(() -> voter.declareLost(nodeId), loop);
   }
 
   private CompletableFuture<ClusterMetadata> runOnLoop(

@@ -5,6 +5,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -26,6 +27,10 @@ public final class Parameters {
     Map<String, String> merged = new HashMap<>(defaults);
     merged.putAll(values);
     return new Parameters(merged);
+  }
+
+  public Set<String> getNames() {
+    return Set.copyOf(values.keySet());
   }
 
   public @Nullable String findString(String name) {

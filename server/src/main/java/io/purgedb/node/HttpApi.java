@@ -2,11 +2,13 @@ package io.purgedb.node;
 
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.coordinator.DocumentCoordinator;
+import io.purgedb.coordinator.admin.AdminService;
 import io.purgedb.coordinator.query.QueryService;
 import io.purgedb.http.HttpLimits;
 import io.purgedb.http.HttpServer;
 import io.purgedb.http.RouteTable;
 import io.purgedb.http.ServerRoutes;
+import io.purgedb.http.admin.AdminRoutes;
 import io.purgedb.http.auth.Authenticator;
 import io.purgedb.http.auth.PasswordHash;
 import io.purgedb.http.document.DocumentRoutes;
@@ -41,6 +43,9 @@ final class HttpApi {
     new DocumentRoutes(queries.getDocumentService()).addTo(routes);
     new CompatibilityRoutes(metadata, queries).addTo(routes);
     new QueryRoutes(queries).addTo(routes);
+    AdminService admin =
+        new AdminService(workers.stream().map(Worker::getAdminWorker).toList(), metadata);
+    new AdminRoutes(admin).addTo(routes);
     return HttpServer.start(
         address,
         loops.stream().map(EpollEventLoop::getNettyLoop).toList(),

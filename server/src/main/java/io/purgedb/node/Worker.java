@@ -4,6 +4,8 @@ import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.IndexDefinition;
 import io.purgedb.cluster.MetadataService;
+import io.purgedb.coordinator.admin.AdminWorker;
+import io.purgedb.coordinator.admin.WorkerParts;
 import io.purgedb.coordinator.query.QueryWorker;
 import io.purgedb.index.IndexConfig;
 import io.purgedb.index.IndexManager;
@@ -43,6 +45,7 @@ public final class Worker {
   private final Replication replication;
   private final IndexManager indexManager;
   private final QueryWorker queryWorker;
+  private final AdminWorker adminWorker;
 
   /** Opens the worker's files in {@code directory} and starts it. Blocks; call it on the loop. */
   public Worker(
@@ -65,6 +68,9 @@ public final class Worker {
     queryWorker =
         new QueryWorker(
             loop, rpc, store, replication.getBarrier(), replication, indexManager, metadataService);
+    adminWorker =
+        new AdminWorker(
+            new WorkerParts(loop, rpc, store, replication, indexManager, metadataService));
     replication.start(this::updateIndexes);
   }
 
@@ -86,6 +92,10 @@ public final class Worker {
 
   public IndexManager getIndexManager() {
     return indexManager;
+  }
+
+  public AdminWorker getAdminWorker() {
+    return adminWorker;
   }
 
   public QueryWorker getQueryWorker() {

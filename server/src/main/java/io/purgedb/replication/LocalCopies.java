@@ -103,6 +103,10 @@ final class LocalCopies {
         .map(replicaSet -> "Shard " + replicaSet.getShard() + " has no reachable quorum.");
   }
 
+  int countShardsWithoutQuorum() {
+    return (int) replicaSets.values().stream().filter(each -> !each.hasReachableQuorum()).count();
+  }
+
   boolean hasHorizon() {
     return horizon != UNKNOWN_HORIZON && continuityId == store.getContinuityId();
   }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -114,6 +115,16 @@ public final class Replication implements ChangeCursors {
 
   public List<CopyStatus> getCopyStatuses() {
     return copies.getCopies().stream().map(ShardCopy::getStatus).toList();
+  }
+
+  public @Nullable CopyStatus findCopyStatus(ShardId shard) {
+    ShardCopy copy = copies.findCopy(shard);
+    return copy == null ? null : copy.getStatus();
+  }
+
+  /** Returns the number of this worker's shards with fewer than two reachable copies. */
+  public int countShardsWithoutQuorum() {
+    return copies.countShardsWithoutQuorum();
   }
 
   /** Returns why a local copy refuses service or a shard has no quorum, if that is so. */

@@ -48,6 +48,9 @@ public interface ShardStore {
   /** Returns the ordinal of {@code key}, or -1. Memory only, like the getters by ordinal. */
   int findOrdinal(DocumentKey key);
 
+  /** Returns the number of keys, which exceeds every ordinal. */
+  int getOrdinalCount();
+
   DocumentKey getKey(int ordinal);
 
   /** Returns the {@link Document#computeDigest} of the current state. */

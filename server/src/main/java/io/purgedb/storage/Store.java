@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * together. Futures that wait for a sync complete in log order.
  */
 public interface Store {
+  /** The size of the log's files, and the free space of their file system at the last check. */
+  record DiskUsage(long logBytes, long freeBytes) {}
+
   @Nullable ShardStore findShard(ShardId shard);
 
   /** Creates an empty copy of {@code shard}, which must not exist. */
@@ -45,6 +48,8 @@ public interface Store {
 
   /** Returns whether the disk has room for new revisions. Purges and compaction use a reserve. */
   boolean hasSpaceForWrites();
+
+  DiskUsage getDiskUsage();
 
   /** Returns whether so many bytes await their sync that callers should refuse or delay changes. */
   boolean isOverloaded();

@@ -42,6 +42,16 @@ public final class InMemoryMetadataService implements MetadataService {
   }
 
   @Override
+  public VoterState getVoterState() {
+    return VoterState.VOTING;
+  }
+
+  @Override
+  public CompletableFuture<Boolean> declareLost(int nodeId) {
+    return CompletableFuture.completedFuture(false);
+  }
+
+  @Override
   public ClusterMetadata getCurrent() {
     return state;
   }

@@ -32,6 +32,16 @@ final class ServerRoutesTest {
     private final ClusterMetadata initialState = cluster.getCurrent();
 
     @Override
+    public VoterState getVoterState() {
+      return VoterState.NON_VOTER;
+    }
+
+    @Override
+    public CompletableFuture<Boolean> declareLost(int nodeId) {
+      return CompletableFuture.completedFuture(false);
+    }
+
+    @Override
     public ClusterMetadata getCurrent() {
       return initialState;
     }

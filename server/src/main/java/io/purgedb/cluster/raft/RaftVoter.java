@@ -44,6 +44,8 @@ public final class RaftVoter {
   private final VoterStore store;
   private final RaftMessageGuard guard = new RaftMessageGuard();
   private @Nullable RaftNodeImpl node;
+  private @Nullable VoterRecovery recovery;
+  private volatile boolean isVoting;
   private int pendingOperationCount;
 
   /**
@@ -72,7 +74,8 @@ public final class RaftVoter {
     if (store.wasProvenAtOpen()) {
       startNode();
     } else if (isVoter()) {
-      new VoterRecovery(
+      recovery =
+          new VoterRecovery(
               loop,
               rpc,
               store.getImage(),
@@ -80,9 +83,21 @@ public final class RaftVoter {
               image -> {
                 store.adoptImage(image);
                 store.runWhenDurable(this::startNode);
-              })
-          .fetchImages();
+              });
+      recovery.fetchImages();
     }
+  }
+
+  /** Returns whether this node takes part in Raft. Thread-safe. */
+  public boolean isVoting() {
+    return isVoting;
+  }
+
+  /**
+   * Stops waiting for the log of {@code nodeId}, and returns whether a recovery did wait for it.
+   */
+  public boolean declareLost(int nodeId) {
+    return recovery != null && recovery.declareLost(nodeId);
   }
 
   /**
@@ -167,6 +182,7 @@ public final class RaftVoter {
         };
     node = RaftNodeFactory.createNode(loop, rpc.getLocalNodeId(), store, transport, state);
     node.start().join();
+    isVoting = true;
   }
 
   private CompletableFuture<Boolean> receiveMessage(RaftMessage message) {

@@ -5,8 +5,10 @@ import io.purgedb.transport.Method;
 import io.purgedb.transport.Rpc;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -37,6 +39,7 @@ final class VoterRecovery {
   private final BooleanSupplier hasEvidenceOfCommit;
   private final Consumer<RaftImage> onRecovered;
   private final Map<Integer, RaftImage> images = new TreeMap<>();
+  private final Set<Integer> lostVoterIds = new HashSet<>();
   private long lastLogNanos;
 
   VoterRecovery(
@@ -66,6 +69,17 @@ final class VoterRecovery {
     CompletableFuture.allOf(calls).whenComplete((_, _) -> loop.execute(this::mergeImages));
   }
 
+  /**
+   * Stops waiting for {@code voterId} if it is missing and the other voters are still a majority. A
+   * majority of intact disks holds every committed entry.
+   */
+  boolean declareLost(int voterId) {
+    int voterCount = getVoterIds().size();
+    return getMissingVoterIds().contains(voterId)
+        && voterCount - lostVoterIds.size() - 1 > voterCount / 2
+        && lostVoterIds.add(voterId);
+  }
+
   private void mergeImages() {
     List<Integer> missingVoterIds = getMissingVoterIds();
     if (!missingVoterIds.isEmpty()) {
@@ -74,11 +88,11 @@ final class VoterRecovery {
     }
     RaftImage best = getMostAdvancedImage();
     if (best.isLogEmpty() && hasEvidenceOfCommit.getAsBoolean()) {
-      images.clear();
+      images.keySet().retainAll(Set.of(rpc.getLocalNodeId()));
       retry("every voter has an empty log, although this node has cached the cluster's metadata");
     } else if (best.isLogEmpty()
         && images.values().stream().map(RaftImage::getVoterIds).distinct().count() > 1) {
-      images.clear();
+      images.keySet().retainAll(Set.of(rpc.getLocalNodeId()));
       retry("the voters are configured with different member lists");
     } else {
       int term = images.values().stream().mapToInt(RaftImage::term).max().orElseThrow();
@@ -87,9 +101,14 @@ final class VoterRecovery {
   }
 
   private List<Integer> getMissingVoterIds() {
+    return getVoterIds().stream()
+        .filter(voterId -> !images.containsKey(voterId) && !lostVoterIds.contains(voterId))
+        .toList();
+  }
+
+  private List<Integer> getVoterIds() {
     RaftImage best = getMostAdvancedImage();
-    return (best.isLogEmpty() ? localImage : best)
-        .getVoterIds().stream().filter(voterId -> !images.containsKey(voterId)).toList();
+    return (best.isLogEmpty() ? localImage : best).getVoterIds();
   }
 
   private RaftImage getMostAdvancedImage() {

@@ -120,6 +120,17 @@ public final class SegmentFiles {
     return view.segments.isEmpty() ? startPosition : view.segments.getFirst().getEndPosition();
   }
 
+  /** Returns the total capacity of the segments. */
+  public long getSizeBytes() {
+    return view.segments.isEmpty()
+        ? 0
+        : allocatedPosition - view.segments.getFirst().basePosition();
+  }
+
+  public long getFreeBytes() {
+    return freeBytes;
+  }
+
   public boolean hasFreeSpace() {
     return !isDiskFull && freeBytes >= config.minFreeBytes();
   }

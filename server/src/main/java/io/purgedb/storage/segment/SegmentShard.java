@@ -54,6 +54,11 @@ final class SegmentShard implements ShardStore {
   }
 
   @Override
+  public int getOrdinalCount() {
+    return keys.getOrdinalCount();
+  }
+
+  @Override
   public DocumentKey getKey(int ordinal) {
     return keys.getKey(ordinal);
   }

@@ -159,6 +159,11 @@ public final class SegmentStore implements Store {
   }
 
   @Override
+  public DiskUsage getDiskUsage() {
+    return new DiskUsage(log.getFiles().getSizeBytes(), log.getFiles().getFreeBytes());
+  }
+
+  @Override
   public boolean isOverloaded() {
     return log.isOverloaded();
   }

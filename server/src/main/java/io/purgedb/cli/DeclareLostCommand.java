@@ -1,0 +1,54 @@
+package io.purgedb.cli;
+
+import io.purgedb.coordinator.admin.LossResult;
+import io.purgedb.node.ConfigException;
+import java.io.IOException;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+
+/** Tells the surviving nodes to stop waiting for a node whose disk is gone. */
+@Command(
+    name = "declare-lost",
+    description = "Let recovering copies and metadata voters continue without a node.",
+    footer = {
+      "A saved change is gone if it was only on that node and on a disk that was also lost.",
+      "Never start the node again with its old data directory."
+    })
+final class DeclareLostCommand extends AdminCommand<LossResult> {
+  @Parameters(paramLabel = "NODE", description = "The id of the lost node.")
+  int nodeId;
+
+  @Option(
+      names = "--confirm",
+      required = true,
+      description = "Confirm that the node's disk will never return.")
+  boolean isConfirmed;
+
+  DeclareLostCommand() {
+    super(LossResult.class);
+  }
+
+  @Override
+  JsonNode sendRequest(ApiClient client) throws IOException, InterruptedException {
+    if (!isConfirmed) {
+      throw new ConfigException("--confirm must be true");
+    }
+    return client.sendJson("POST", "/_cluster/declare_lost?node=" + nodeId, Map.of());
+  }
+
+  @Override
+  boolean isSuccessful(LossResult result) {
+    return result.unreachableNodes().isEmpty();
+  }
+
+  @Override
+  void printResult(LossResult result) {
+    System.out.printf(
+        "%d copies and the metadata voters %s stopped waiting for node %d.%n",
+        result.releasedCopyCount(), result.releasedVoters(), nodeId);
+    printUnreachable(result.unreachableNodes());
+  }
+}

@@ -1,0 +1,146 @@
+package io.purgedb.cli;
+
+import static io.purgedb.cli.TextTable.formatBytes;
+import static io.purgedb.cli.TextTable.formatCount;
+import static io.purgedb.cli.TextTable.formatSeconds;
+
+import io.purgedb.coordinator.admin.AdminJson;
+import io.purgedb.coordinator.admin.ClusterStatus;
+import io.purgedb.coordinator.admin.Convergence;
+import io.purgedb.coordinator.admin.CopyReport;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import tools.jackson.databind.JsonNode;
+
+/** Prints {@code GET /_cluster/status}. */
+@Command(name = "status", description = "Show the nodes, copies, catch-up, indexes and disks.")
+final class StatusCommand extends AdminCommand<ClusterStatus> {
+  /** The copies of one node that are out of service for one reason. */
+  private record Condition(int node, String database, String state, String reason) {}
+
+  StatusCommand() {
+    super(ClusterStatus.class);
+  }
+
+  @Override
+  JsonNode sendRequest(ApiClient client) throws IOException, InterruptedException {
+    return client.getJson("/_cluster/status");
+  }
+
+  @Override
+  boolean isSuccessful(ClusterStatus status) {
+    return true;
+  }
+
+  @Override
+  void printResult(ClusterStatus status) {
+    printNodes(status.nodes());
+    TextTable databases = new TextTable("DATABASE", "SHARDS", "COPIES", "SHARDS WITHOUT QUORUM");
+    for (ClusterStatus.Database each : status.databases()) {
+      databases.addRow(
+          each.name(),
+          each.placement().size(),
+          formatStates(each.copies()),
+          each.shardsWithoutQuorum().size());
+    }
+    databases.printRows();
+    printConditions(status.copies());
+    printUnreachable(status.unreachableNodes());
+    if (!status.hasMetadataMajority()) {
+      System.out.println("The metadata voters have no majority.");
+    }
+    System.out.println(
+        status.isConverged() ? "The cluster has converged." : "The cluster has not converged.");
+  }
+
+  private static void printNodes(List<ClusterStatus.Node> nodes) {
+    TextTable states =
+        new TextTable("NODE", "HOST", "ZONE", "STATE", "METADATA", "COPIES", "INDEXES");
+    TextTable sizes =
+        new TextTable(
+            "NODE",
+            "DOCUMENTS",
+            "REGISTRY",
+            "PURGE LOG",
+            "LIVE DATA",
+            "LOG FILES",
+            "INDEX FILES",
+            "DISK FREE");
+    TextTable catchUp =
+        new TextTable(
+            "NODE",
+            "CATCH-UP PENDING",
+            "RATE/S",
+            "LIMIT/S",
+            "ELAPSED",
+            "REMAINING",
+            "LAST TIME TO CONVERGE");
+    for (ClusterStatus.Node node : nodes) {
+      ClusterStatus.Totals totals = node.totals();
+      String zone = node.zone().isEmpty() ? "-" : node.zone();
+      if (totals == null) {
+        states.addRow(node.id(), node.host(), zone, "unreachable");
+        continue;
+      }
+      states.addRow(
+          node.id(),
+          node.host(),
+          zone,
+          totals.acceptsWrites() ? "up" : "disk full",
+          AdminJson.formatConstant(totals.voterState()),
+          formatStates(totals.copies()),
+          formatStates(totals.indexes()));
+      sizes.addRow(
+          node.id(),
+          formatCount(totals.documentCount()),
+          formatCount(totals.registryCount()),
+          formatCount(totals.purgeLogCount()) + " (" + formatBytes(totals.purgeLogBytes()) + ")",
+          formatBytes(totals.liveBytes()),
+          formatBytes(totals.logBytes()),
+          formatBytes(totals.indexBytes()),
+          formatBytes(totals.freeBytes()));
+      Convergence convergence = totals.convergence();
+      if (convergence.elapsedSeconds() != null || convergence.lastDurationSeconds() != null) {
+        catchUp.addRow(
+            node.id(),
+            formatCount(convergence.pendingCount()),
+            formatCount(convergence.rate()),
+            formatCount(convergence.rateLimit()),
+            formatSeconds(convergence.elapsedSeconds()),
+            formatSeconds(convergence.estimatedSeconds()),
+            formatSeconds(convergence.lastDurationSeconds()));
+      }
+    }
+    states.printRows();
+    sizes.printRows();
+    catchUp.printRows();
+  }
+
+  private static void printConditions(List<CopyReport> copies) {
+    Map<Condition, Integer> counts = new LinkedHashMap<>();
+    for (CopyReport copy : copies) {
+      String reason = copy.reason();
+      if (reason != null) {
+        String state = AdminJson.formatConstant(copy.state());
+        counts.merge(new Condition(copy.node(), copy.database(), state, reason), 1, Integer::sum);
+      }
+    }
+    TextTable table = new TextTable("NODE", "DATABASE", "COPIES", "STATE", "REASON");
+    counts.forEach(
+        (each, count) ->
+            table.addRow(each.node(), each.database(), count, each.state(), each.reason()));
+    table.printRows();
+  }
+
+  private static String formatStates(Map<String, Long> counts) {
+    return counts.isEmpty()
+        ? "0"
+        : counts.entrySet().stream()
+            .map(entry -> entry.getValue() + " " + entry.getKey())
+            .collect(Collectors.joining(", "));
+  }
+}

@@ -1,0 +1,173 @@
+package io.purgedb.cli;
+
+import static io.purgedb.cli.TextTable.formatCount;
+
+import io.purgedb.coordinator.admin.AdminJson;
+import io.purgedb.coordinator.admin.ClusterStatus;
+import io.purgedb.coordinator.admin.VerifyResult;
+import io.purgedb.node.ConfigException;
+import io.purgedb.node.NodeConfig;
+import io.purgedb.runtime.Futures;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Runs the steps of {@code POST /{db}/_verify} for every copy, several per node at a time. */
+@Command(
+    name = "verify",
+    description = "Compare the documents and covers of all copies.",
+    footer = "Exit status: 0 if they are identical, 3 if they differ, 1 if a copy is unverified.")
+final class VerifyCommand implements Callable<Integer> {
+  private record Copy(String database, int shard, int node) {
+    @Override
+    public String toString() {
+      return database + " shard " + shard + " on node " + node;
+    }
+  }
+
+  private static final int DIFFERENCE_EXIT_CODE = 3;
+  private static final int MAX_CONCURRENCY = 16;
+  private static final long PROGRESS_PERIOD_SECONDS = 5;
+
+  @Mixin ConnectionOptions connection = new ConnectionOptions();
+
+  @Option(names = "--database", paramLabel = "NAME", description = "Default: all databases.")
+  @Nullable String database;
+
+  @Option(
+      names = "--concurrency",
+      paramLabel = "N",
+      description = "The copies that each node verifies at a time, 1 to 16. Default: 2.")
+  int concurrency = 2;
+
+  private final AtomicLong checkedCount = new AtomicLong();
+  private final AtomicLong changingCount = new AtomicLong();
+  private final AtomicLong differenceCount = new AtomicLong();
+  private final AtomicInteger finishedCount = new AtomicInteger();
+  private final AtomicInteger unverifiedCount = new AtomicInteger();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException, ExecutionException {
+    NodeConfig.checkRange("--concurrency", concurrency, 1, MAX_CONCURRENCY);
+    long startNanos = System.nanoTime();
+    List<Copy> copies;
+    try (ApiClient client = connection.createClient()) {
+      copies = listCopies(client);
+      verifyCopies(client, copies);
+    }
+    System.out.printf(
+        Locale.ROOT,
+        "Checked %,d records of %d copies in %.1f s; omitted %,d comparisons of changing documents.%n",
+        checkedCount.get(),
+        copies.size(),
+        (System.nanoTime() - startNanos) / 1e9,
+        changingCount.get());
+    if (differenceCount.get() == 0 && unverifiedCount.get() == 0) {
+      System.out.println("All copies have identical documents and covers.");
+      return 0;
+    }
+    System.out.printf(
+        "Found %d differences; %d copies are unverified.%n",
+        differenceCount.get(), unverifiedCount.get());
+    return differenceCount.get() > 0 ? DIFFERENCE_EXIT_CODE : PurgeDbCommand.FAILURE_EXIT_CODE;
+  }
+
+  private List<Copy> listCopies(ApiClient client) throws IOException, InterruptedException {
+    if (database == null) {
+      // This reads the latest metadata, so that a stale cache omits no database.
+      client.getJson("/_all_dbs?limit=0");
+    }
+    ClusterStatus status =
+        AdminJson.MAPPER.treeToValue(client.getJson("/_cluster/status"), ClusterStatus.class);
+    List<Copy> copies = new ArrayList<>();
+    for (ClusterStatus.Database each : status.databases()) {
+      if (database == null || database.equals(each.name())) {
+        for (int shard = 0; shard < each.placement().size(); shard++) {
+          for (int node : each.placement().get(shard)) {
+            copies.add(new Copy(each.name(), shard, node));
+          }
+        }
+      }
+    }
+    if (database != null && copies.isEmpty()) {
+      throw new ConfigException("--database " + database + " does not exist");
+    }
+    return copies;
+  }
+
+  private void verifyCopies(ApiClient client, List<Copy> copies)
+      throws InterruptedException, ExecutionException {
+    Map<Integer, ExecutorService> executorsByNode = new HashMap<>();
+    List<CompletableFuture<Void>> tasks = new ArrayList<>();
+    for (Copy copy : copies) {
+      ExecutorService executor =
+          executorsByNode.computeIfAbsent(
+              copy.node(),
+              _ -> Executors.newFixedThreadPool(concurrency, Thread.ofVirtual().factory()));
+      tasks.add(CompletableFuture.runAsync(() -> verifyCopy(client, copy), executor));
+    }
+    executorsByNode.values().forEach(ExecutorService::shutdown);
+    for (ExecutorService executor : executorsByNode.values()) {
+      while (!executor.awaitTermination(PROGRESS_PERIOD_SECONDS, TimeUnit.SECONDS)) {
+        System.err.printf(
+            "%d of %d copies, %s records%n",
+            finishedCount.get(), copies.size(), formatCount(checkedCount.get()));
+      }
+    }
+    Futures.collectAll(tasks).get();
+  }
+
+  private void verifyCopy(ApiClient client, Copy copy) {
+    String path =
+        "/%s/_verify?shard=%d&node=%d&cursor="
+            .formatted(ApiClient.encodeComponent(copy.database()), copy.shard(), copy.node());
+    try {
+      Integer cursor = 0;
+      while (cursor != null) {
+        VerifyResult result =
+            AdminJson.MAPPER.treeToValue(
+                client.sendJson("POST", path + cursor, Map.of()), VerifyResult.class);
+        checkedCount.addAndGet(result.checkedCount());
+        changingCount.addAndGet(result.changingCount());
+        for (VerifyResult.Difference difference : result.differences()) {
+          differenceCount.addAndGet(difference.count());
+          printFinding(copy, describeDifference(difference));
+        }
+        cursor = result.nextCursor();
+      }
+    } catch (IOException | InterruptedException failure) {
+      unverifiedCount.incrementAndGet();
+      printFinding(copy, "unverified: " + failure.getMessage());
+    }
+    finishedCount.incrementAndGet();
+  }
+
+  private static void printFinding(Copy copy, String finding) {
+    System.out.println(TextTable.removeControls(copy + ": " + finding));
+  }
+
+  private static String describeDifference(VerifyResult.Difference difference) {
+    return formatCount(difference.count())
+        + switch (difference.kind()) {
+          case DOCUMENTS -> " document(s) differ from " + difference.subject();
+          case COVERS -> " purge cover(s) differ from " + difference.subject();
+          case RECORDS -> " stored record(s) differ from their digests in memory";
+          case INDEX -> " document(s) differ from their terms in index " + difference.subject();
+        };
+  }
+}

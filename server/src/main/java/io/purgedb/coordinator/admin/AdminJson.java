@@ -1,0 +1,38 @@
+package io.purgedb.coordinator.admin;
+
+import io.purgedb.model.Encoding;
+import io.purgedb.transport.Codec;
+import io.purgedb.transport.Method;
+import java.util.Locale;
+import tools.jackson.databind.MapperFeature;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.cfg.EnumFeature;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The JSON form of this package's records, between nodes and in the HTTP API. */
+public final class AdminJson {
+  /** Writes names in snake case and constants in lower case. */
+  public static final JsonMapper MAPPER =
+      JsonMapper.builder()
+          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .enable(EnumFeature.WRITE_ENUMS_TO_LOWERCASE)
+          .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
+          .build();
+
+  private AdminJson() {}
+
+  /** Returns the JSON string of {@code constant}, without quotes. */
+  public static String formatConstant(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT);
+  }
+
+  static <Q, R> Method<Q, R> createMethod(int id, Class<Q> requestType, Class<R> responseType) {
+    return new Method<>(id, createCodec(requestType), createCodec(responseType));
+  }
+
+  private static <T> Codec<T> createCodec(Class<T> type) {
+    return new Codec<>(
+        (buffer, value) -> Encoding.writeBytes(buffer, MAPPER.writeValueAsBytes(value)),
+        buffer -> MAPPER.readValue(Encoding.readBytes(buffer), type));
+  }
+}

@@ -1,0 +1,104 @@
+package io.purgedb.coordinator.admin;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.purgedb.model.DatabaseException;
+import io.purgedb.runtime.Futures;
+import io.purgedb.transport.Method;
+import io.purgedb.transport.Rpc;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One worker's part in administration: it answers the same worker of any node. */
+public final class AdminWorker {
+  /** The copies that stopped waiting for a lost node, and whether a metadata voter did. */
+  record Release(int copyCount, boolean isVoterReleased) {}
+
+  static final Method<Boolean, WorkerReport> GET_REPORT =
+      AdminJson.createMethod(64, Boolean.class, WorkerReport.class);
+  static final Method<CheckpointFilter, ExpiryResult> EXPIRE_CHECKPOINTS =
+      AdminJson.createMethod(65, CheckpointFilter.class, ExpiryResult.class);
+
+  /** Answers whether the callee reaches the given node. */
+  static final Method<Integer, Boolean> PROBE_NODE =
+      AdminJson.createMethod(66, Integer.class, Boolean.class);
+
+  static final Method<Integer, Release> DECLARE_LOST =
+      AdminJson.createMethod(67, Integer.class, Release.class);
+  static final Method<Boolean, Boolean> PING =
+      AdminJson.createMethod(68, Boolean.class, Boolean.class);
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(AdminWorker.class);
+  private static final long PROBE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private final WorkerParts parts;
+  private final WorkerMonitor monitor;
+
+  /** Registers the methods. Call it on the worker's loop. */
+  public AdminWorker(WorkerParts parts) {
+    this.parts = parts;
+    this.monitor = new WorkerMonitor(parts);
+    Rpc rpc = parts.rpc();
+    rpc.register(GET_REPORT, _ -> completedFuture(monitor.createReport()));
+    rpc.register(EXPIRE_CHECKPOINTS, this::expireCheckpoints);
+    rpc.register(PING, _ -> completedFuture(true));
+    rpc.register(
+        PROBE_NODE,
+        nodeId -> rpc.call(nodeId, PING, true, PROBE_TIMEOUT_NANOS).exceptionally(_ -> false));
+    rpc.register(DECLARE_LOST, this::declareLost);
+    CopyVerification.registerMethods(parts);
+  }
+
+  void startMonitor() {
+    parts.loop().execute(monitor::startSampling);
+  }
+
+  int getLocalNodeId() {
+    return parts.rpc().getLocalNodeId();
+  }
+
+  /** Calls the same worker of {@code nodeId}. Thread-safe. */
+  <Q, R> CompletableFuture<R> call(int nodeId, Method<Q, R> method, Q request, long timeoutNanos) {
+    return completedFuture(request)
+        .thenComposeAsync(
+            _ -> parts.rpc().call(nodeId, method, request, timeoutNanos), parts.loop());
+  }
+
+  private CompletableFuture<ExpiryResult> expireCheckpoints(CheckpointFilter filter) {
+    List<CompletableFuture<Void>> syncs = new ArrayList<>();
+    List<ExpiryResult.Refusal> refusals = new ArrayList<>();
+    int alreadyExpiredCount = 0;
+    for (LocalCopy copy : parts.listCopies()) {
+      for (CheckpointReport each : monitor.describeCheckpoints(copy)) {
+        if (!filter.matches(each)) {
+          continue;
+        }
+        if (each.state() == CheckpointReport.State.EXPIRED) {
+          alreadyExpiredCount++;
+          continue;
+        }
+        try {
+          syncs.add(parts.replication().expireCheckpoint(copy.status().shard(), each.consumer()));
+        } catch (DatabaseException error) {
+          refusals.add(
+              new ExpiryResult.Refusal(
+                  each.database(), each.shard(), each.node(), each.consumer(), error.getReason()));
+        }
+      }
+    }
+    ExpiryResult result = new ExpiryResult(syncs.size(), alreadyExpiredCount, refusals, List.of());
+    return Futures.collectAll(syncs).thenApply(_ -> result);
+  }
+
+  private CompletableFuture<Release> declareLost(int nodeId) {
+    LOGGER.warn("An operator declared node {} lost", nodeId);
+    return parts
+        .replication()
+        .declareLost(nodeId)
+        .thenCombineAsync(parts.metadata().declareLost(nodeId), Release::new, parts.loop());
+  }
+}

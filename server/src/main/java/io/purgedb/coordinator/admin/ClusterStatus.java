@@ -1,0 +1,146 @@
+package io.purgedb.coordinator.admin;
+
+import io.purgedb.cluster.MetadataService;
+import io.purgedb.cluster.NodeInfo;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of the cluster as one node sees it.
+ *
+ * @param isConverged whether every node answered, every copy serves and every index is ready
+ * @param copies the copies on reachable nodes
+ */
+public record ClusterStatus(
+    boolean isConverged,
+    boolean hasMetadataMajority,
+    List<Integer> unreachableNodes,
+    Convergence convergence,
+    List<Node> nodes,
+    List<Database> databases,
+    List<CopyReport> copies) {
+
+  /** A member, with the totals of its copies, or null for those if it is unreachable. */
+  public record Node(int id, String host, String zone, @Nullable Totals totals) {}
+
+  /**
+   * The state of a reachable node.
+   *
+   * @param copies the number of copies in each state that occurs
+   * @param indexes the number of indexes in each state that occurs
+   */
+  public record Totals(
+      MetadataService.VoterState voterState,
+      Map<String, Long> copies,
+      Map<String, Long> indexes,
+      Convergence convergence,
+      long documentCount,
+      long registryCount,
+      long purgeLogCount,
+      long purgeLogBytes,
+      long liveBytes,
+      long logBytes,
+      long indexBytes,
+      long freeBytes,
+      boolean acceptsWrites) {
+
+    public static Totals create(WorkerReport node) {
+      List<CopyReport> copies = node.copies();
+      List<CopyReport.Index> indexes =
+          copies.stream().flatMap(copy -> copy.indexes().stream()).toList();
+      return new Totals(
+          node.voterState(),
+          countStates(copies.stream().map(CopyReport::state)),
+          countStates(indexes.stream().map(CopyReport.Index::state)),
+          node.convergence(),
+          copies.stream().mapToLong(CopyReport::documentCount).sum(),
+          copies.stream().mapToLong(CopyReport::registryCount).sum(),
+          copies.stream().mapToLong(CopyReport::purgeLogCount).sum(),
+          copies.stream().mapToLong(CopyReport::purgeLogBytes).sum(),
+          copies.stream().mapToLong(CopyReport::liveBytes).sum(),
+          node.logBytes(),
+          indexes.stream().mapToLong(CopyReport.Index::diskBytes).sum(),
+          node.freeBytes(),
+          node.acceptsWrites());
+    }
+  }
+
+  /**
+   * A database.
+   *
+   * @param placement for each shard, the node of each copy
+   * @param copies the number of copies in each state that occurs, including {@code unreachable}
+   */
+  public record Database(
+      String name,
+      List<List<Integer>> placement,
+      Map<String, Long> copies,
+      List<Integer> shardsWithoutQuorum) {}
+
+  public static ClusterStatus create(ClusterReport report) {
+    List<Node> nodes = new ArrayList<>();
+    for (NodeInfo member : report.metadata().nodes().values()) {
+      WorkerReport node = report.nodes().get(member.id());
+      nodes.add(
+          new Node(
+              member.id(),
+              member.host(),
+              member.zone(),
+              node == null ? null : Totals.create(node)));
+    }
+    List<Database> databases = new ArrayList<>();
+    List<CopyReport> copies = new ArrayList<>();
+    report
+        .groupShards()
+        .forEach(
+            (name, shards) -> {
+              databases.add(describeDatabase(name, shards));
+              shards.forEach(shard -> copies.addAll(shard.copies()));
+            });
+    Convergence convergence =
+        Convergence.combine(
+            report.nodes().values().stream().map(WorkerReport::convergence).toList());
+    return new ClusterStatus(
+        report.metadata().version() > 0
+            && report.getUnreachableNodeIds().isEmpty()
+            && convergence.elapsedSeconds() == null
+            && databases.stream().allMatch(each -> each.copies().keySet().equals(Set.of("serving")))
+            && copies.stream().allMatch(CopyReport::hasReadyIndexes),
+        report.hasMetadataMajority(List.of()),
+        report.getUnreachableNodeIds(),
+        convergence,
+        nodes,
+        databases,
+        copies);
+  }
+
+  private static Database describeDatabase(String name, List<ClusterReport.Shard> shards) {
+    Map<String, Long> stateCounts =
+        countStates(
+            shards.stream().flatMap(shard -> shard.copies().stream()).map(CopyReport::state));
+    long missingCount =
+        shards.stream().mapToLong(shard -> shard.nodeIds().size() - shard.copies().size()).sum();
+    if (missingCount > 0) {
+      stateCounts.put("unreachable", missingCount);
+    }
+    return new Database(
+        name,
+        shards.stream().map(ClusterReport.Shard::nodeIds).toList(),
+        stateCounts,
+        shards.stream()
+            .filter(shard -> !shard.hasQuorum())
+            .map(ClusterReport.Shard::index)
+            .toList());
+  }
+
+  private static Map<String, Long> countStates(Stream<? extends Enum<?>> states) {
+    return states.collect(
+        Collectors.groupingBy(AdminJson::formatConstant, TreeMap::new, Collectors.counting()));
+  }
+}

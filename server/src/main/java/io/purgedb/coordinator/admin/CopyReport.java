@@ -1,0 +1,41 @@
+package io.purgedb.coordinator.admin;
+
+import io.purgedb.index.IndexStatus;
+import io.purgedb.replication.CopyStatus;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A snapshot of one shard copy.
+ *
+ * @param reason why the copy is not serving, or null
+ * @param pendingCount an upper bound of the peers' changes and purges that it has yet to check
+ * @param registryCount the number of keys with purge covers
+ * @param purgeLogCount the number of retained purge records
+ */
+public record CopyReport(
+    String database,
+    int shard,
+    int node,
+    CopyStatus.State state,
+    @Nullable String reason,
+    long pendingCount,
+    long documentCount,
+    long registryCount,
+    long purgeLogCount,
+    long purgeLogBytes,
+    long liveBytes,
+    List<Index> indexes) {
+
+  /** One index of the copy. Its name is {@code ids} or {@code <design document>/<name>}. */
+  public record Index(
+      String name,
+      IndexStatus.State state,
+      long pendingCount,
+      long documentCount,
+      long diskBytes) {}
+
+  public boolean hasReadyIndexes() {
+    return indexes.stream().allMatch(index -> index.state() == IndexStatus.State.READY);
+  }
+}

@@ -1,0 +1,168 @@
+package io.purgedb.coordinator.admin;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.purgedb.coordinator.admin.VerifyResult.Difference;
+import io.purgedb.coordinator.admin.VerifyResult.Kind;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
+import io.purgedb.model.ShardId;
+import io.purgedb.replication.CopyStatus;
+import io.purgedb.storage.ShardStore;
+import io.purgedb.transport.Method;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+
+/**
+ * One step of the verification of a local copy; see {@link VerifyResult}. Its cursor is an ordinal,
+ * which a key keeps when it changes, so the steps visit each key once.
+ */
+final class CopyVerification {
+  record Step(ShardId shard, int cursor) {}
+
+  static final Method<Step, VerifyResult> VERIFY =
+      AdminJson.createMethod(69, Step.class, VerifyResult.class);
+
+  /** Each step reads the copy's index files once, and keeps 8 bytes per key and index. */
+  private static final int MAX_STEP_KEY_COUNT = 1 << 19;
+
+  private static final long MAX_STEP_NANOS = TimeUnit.SECONDS.toNanos(60);
+  private static final int PAGE_KEY_COUNT = 2048;
+  private static final int MAX_MISMATCH_COUNT = 16_384;
+  private static final int MAX_RUNNING_COUNT = 16;
+
+  private final WorkerParts parts;
+  private final ShardStore copy;
+  private final long integrityId;
+  private final long deadlineNanos;
+  private final int firstOrdinal;
+  private final int endOrdinal;
+  private final RecordReader reader;
+  private final PeerComparison peer;
+  private int nextOrdinal;
+  private long inconsistentRecordCount;
+
+  private CopyVerification(WorkerParts parts, LocalCopy local, int cursor) {
+    this.parts = parts;
+    copy = local.store();
+    integrityId = copy.getIntegrityId();
+    deadlineNanos = parts.loop().getNanos() + MAX_STEP_NANOS;
+    firstOrdinal = Math.min(cursor, copy.getOrdinalCount());
+    endOrdinal = firstOrdinal + Math.min(MAX_STEP_KEY_COUNT, copy.getOrdinalCount() - firstOrdinal);
+    nextOrdinal = firstOrdinal;
+    reader = new RecordReader(parts.loop(), copy);
+    List<Integer> nodeIds = local.database().placement().get(local.getShardIndex());
+    int peerNodeId = nodeIds.get((local.status().copyIndex() + 1) % nodeIds.size());
+    peer = new PeerComparison(parts, copy.getShard(), reader, peerNodeId);
+  }
+
+  static void registerMethods(WorkerParts parts) {
+    AtomicInteger runningCount = new AtomicInteger();
+    parts
+        .rpc()
+        .register(
+            VERIFY,
+            step -> {
+              LocalCopy copy = getServingCopy(parts, step.shard());
+              if (runningCount.get() == MAX_RUNNING_COUNT) {
+                throw DatabaseException.createUnavailable("Too many verifications are running.");
+              }
+              runningCount.incrementAndGet();
+              return new CopyVerification(parts, copy, step.cursor())
+                  .runStep()
+                  .whenComplete((_, _) -> runningCount.decrementAndGet());
+            });
+    parts
+        .rpc()
+        .register(
+            PeerComparison.READ_FINGERPRINTS,
+            request ->
+                new RecordReader(parts.loop(), getServingCopy(parts, request.shard()).store())
+                    .readFingerprints(request.keys()));
+  }
+
+  private static LocalCopy getServingCopy(WorkerParts parts, ShardId shard) {
+    String prefix = "The copy on node " + parts.rpc().getLocalNodeId();
+    LocalCopy copy = parts.findCopy(shard);
+    if (copy == null) {
+      throw DatabaseException.createUnavailable(prefix + " does not exist.");
+    }
+    if (copy.status().state() != CopyStatus.State.SERVING) {
+      throw DatabaseException.createUnavailable(
+          prefix + " is not serving: " + copy.findReason() + ".");
+    }
+    return copy;
+  }
+
+  private CompletableFuture<VerifyResult> runStep() {
+    return verifyPages().thenCompose(_ -> peer.recheckMismatches()).thenApply(_ -> createResult());
+  }
+
+  private CompletableFuture<Void> verifyPages() {
+    checkIntegrity();
+    int pageOrdinal = nextOrdinal;
+    nextOrdinal = Math.min(endOrdinal, pageOrdinal + PAGE_KEY_COUNT);
+    List<DocumentKey> keys =
+        IntStream.range(pageOrdinal, nextOrdinal).mapToObj(copy::getKey).toList();
+    long[] sequences =
+        IntStream.range(pageOrdinal, nextOrdinal).mapToLong(copy::getUpdateSequence).toArray();
+    long[] fingerprints = new long[keys.size()];
+    CompletableFuture<Void> localRead =
+        reader.readDocuments(
+            keys,
+            (firstIndex, documents) -> {
+              checkIntegrity();
+              for (int index = firstIndex; index < firstIndex + documents.size(); index++) {
+                Document document = documents.get(index - firstIndex);
+                fingerprints[index] = reader.computeFingerprint(document);
+                checkDigest(pageOrdinal + index, sequences[index], document);
+              }
+              return completedFuture(true);
+            });
+    return peer.compareKeys(keys, localRead.thenApply(_ -> fingerprints))
+        .thenCompose(_ -> isStepComplete() ? completedFuture(null) : verifyPages());
+  }
+
+  private void checkDigest(int ordinal, long sequenceBeforeLoad, Document document) {
+    if (copy.getUpdateSequence(ordinal) == sequenceBeforeLoad
+        && copy.getDigest(ordinal) != document.computeDigest()) {
+      inconsistentRecordCount++;
+    }
+  }
+
+  private boolean isStepComplete() {
+    return nextOrdinal == endOrdinal
+        || peer.getMismatchCount() >= MAX_MISMATCH_COUNT
+        || parts.loop().getNanos() - deadlineNanos >= 0;
+  }
+
+  private void checkIntegrity() {
+    if (copy.getIntegrityId() != integrityId) {
+      throw DatabaseException.createUnavailable(
+          "The copy on node " + parts.rpc().getLocalNodeId() + " is damaged.");
+    }
+  }
+
+  private VerifyResult createResult() {
+    checkIntegrity();
+    List<Difference> differences = new ArrayList<>();
+    differences.add(peer.countDifferences(Kind.DOCUMENTS));
+    differences.add(peer.countDifferences(Kind.COVERS));
+    differences.add(new Difference(Kind.RECORDS, "digests", inconsistentRecordCount));
+
+    differences.removeIf(difference -> difference.count() == 0);
+    // Keys that were created during the last step would extend the verification without end.
+    boolean isLast = nextOrdinal == endOrdinal && endOrdinal - firstOrdinal < MAX_STEP_KEY_COUNT;
+    return new VerifyResult(
+        nextOrdinal - firstOrdinal,
+        copy.getOrdinalCount(),
+        peer.countChanging(),
+        differences,
+        isLast ? null : nextOrdinal);
+  }
+}

@@ -1,0 +1,14 @@
+package io.purgedb.coordinator.admin;
+
+import java.util.List;
+
+/** The outcome of an operator's expiry. The checkpoints on {@code unreachableNodes} are unknown. */
+public record ExpiryResult(
+    int expiredCount,
+    int alreadyExpiredCount,
+    List<Refusal> refusals,
+    List<Integer> unreachableNodes) {
+
+  /** A checkpoint that stays live. */
+  public record Refusal(String database, int shard, int node, String consumer, String reason) {}
+}

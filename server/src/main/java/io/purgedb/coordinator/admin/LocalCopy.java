@@ -1,0 +1,52 @@
+package io.purgedb.coordinator.admin;
+
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.IndexDefinition;
+import io.purgedb.index.IndexManager;
+import io.purgedb.replication.CopyStatus;
+import io.purgedb.storage.ShardStore;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A copy of one worker, joined with its database's metadata. Valid within one event loop task. */
+record LocalCopy(DatabaseInfo database, ShardStore store, CopyStatus status) {
+  private static final String PEER_PREFIX = "peer/";
+
+  int getShardIndex() {
+    return status.shard().index();
+  }
+
+  /** Returns the display name of each index by its id. */
+  Map<Long, String> getIndexNames() {
+    Map<Long, String> names = new LinkedHashMap<>();
+    names.put(IndexManager.ID_INDEX, "ids");
+    for (IndexDefinition index : database.indexes()) {
+      names.put(index.id(), index.designDocumentId() + "/" + index.name());
+    }
+    return names;
+  }
+
+  /** Returns the node of a {@code peer/<copy index>} consumer, or null for any other. */
+  @Nullable Integer findConsumerNode(String consumer) {
+    List<Integer> nodeIds = database.placement().get(getShardIndex());
+    for (int copyIndex = 0; copyIndex < nodeIds.size(); copyIndex++) {
+      if (consumer.equals(PEER_PREFIX + copyIndex)) {
+        return nodeIds.get(copyIndex);
+      }
+    }
+    return null;
+  }
+
+  /** Returns why the copy is not serving, or null. */
+  @Nullable String findReason() {
+    String awaited = "must sync from nodes " + status.awaitedNodeIds();
+    return switch (status.state()) {
+      case SERVING -> null;
+      case CATCHING_UP -> "lacks many changes of its peers";
+      case RESEEDING -> "its purge checkpoints expired; " + awaited;
+      case RECOVERING -> "its disk is not provably current; " + awaited;
+    };
+  }
+}

@@ -1,0 +1,142 @@
+package io.purgedb.coordinator.admin;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.purgedb.model.DocumentCodec;
+import io.purgedb.model.DocumentKey;
+import io.purgedb.model.Encoding;
+import io.purgedb.model.ShardId;
+import io.purgedb.transport.Codec;
+import io.purgedb.transport.Method;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Compares the records of a local copy with those of one peer. A mismatch may be a change in
+ * flight, so it is read again until both copies agree. It counts as a difference if they never do,
+ * and the record of one copy stayed the same throughout.
+ */
+final class PeerComparison {
+  record KeyList(ShardId shard, List<DocumentKey> keys) {}
+
+  /** A key with its first fingerprints, and whether each has changed since. */
+  private record Mismatch(
+      DocumentKey key,
+      long local,
+      long remote,
+      boolean hasLocalChanged,
+      boolean hasRemoteChanged) {}
+
+  static final Method<KeyList, long[]> READ_FINGERPRINTS =
+      new Method<>(
+          70,
+          new Codec<>(
+              (buffer, request) -> {
+                DocumentCodec.writeShard(buffer, request.shard());
+                Encoding.writeList(buffer, request.keys(), DocumentCodec::writeKey);
+              },
+              buffer ->
+                  new KeyList(
+                      DocumentCodec.readShard(buffer),
+                      Encoding.readList(buffer, DocumentCodec::readKey))),
+          new Codec<>(Encoding::writeLongs, Encoding::readLongs));
+
+  private static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
+  private static final long RECHECK_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final int RECHECK_COUNT = 20;
+
+  private final WorkerParts parts;
+  private final ShardId shard;
+  private final RecordReader reader;
+  private final int peerNodeId;
+  private List<Mismatch> mismatches = new ArrayList<>();
+
+  PeerComparison(WorkerParts parts, ShardId shard, RecordReader reader, int peerNodeId) {
+    this.parts = parts;
+    this.shard = shard;
+    this.reader = reader;
+    this.peerNodeId = peerNodeId;
+  }
+
+  /** Records the keys for which the peer's fingerprint is not that in {@code localFingerprints}. */
+  CompletableFuture<Void> compareKeys(
+      List<DocumentKey> keys, CompletableFuture<long[]> localFingerprints) {
+    return localFingerprints.thenAcceptBoth(
+        readRemote(keys),
+        (local, remote) -> {
+          for (int index = 0; index < keys.size(); index++) {
+            if (local[index] != remote[index]) {
+              mismatches.add(
+                  new Mismatch(keys.get(index), local[index], remote[index], false, false));
+            }
+          }
+        });
+  }
+
+  int getMismatchCount() {
+    return mismatches.size();
+  }
+
+  CompletableFuture<Void> recheckMismatches() {
+    return recheckMismatches(RECHECK_COUNT);
+  }
+
+  long countChanging() {
+    return mismatches.stream().filter(PeerComparison::isChanging).count();
+  }
+
+  VerifyResult.Difference countDifferences(VerifyResult.Kind kind) {
+    boolean expectsEqualCovers = kind == VerifyResult.Kind.DOCUMENTS;
+    long count =
+        mismatches.stream()
+            .filter(each -> !isChanging(each))
+            .filter(
+                each ->
+                    RecordReader.haveEqualCovers(each.local(), each.remote()) == expectsEqualCovers)
+            .count();
+    return new VerifyResult.Difference(kind, "node " + peerNodeId, count);
+  }
+
+  private static boolean isChanging(Mismatch mismatch) {
+    return mismatch.hasLocalChanged() && mismatch.hasRemoteChanged();
+  }
+
+  private CompletableFuture<Void> recheckMismatches(int remainingCount) {
+    if (mismatches.isEmpty() || remainingCount == 0) {
+      return completedFuture(null);
+    }
+    List<DocumentKey> keys = mismatches.stream().map(Mismatch::key).toList();
+    return parts
+        .loop()
+        .delay(RECHECK_PERIOD_NANOS)
+        .thenCompose(
+            _ ->
+                readRemote(keys).thenAcceptBoth(reader.readFingerprints(keys), this::retainUnequal))
+        .thenCompose(_ -> recheckMismatches(remainingCount - 1));
+  }
+
+  private void retainUnequal(long[] remote, long[] local) {
+    List<Mismatch> remaining = new ArrayList<>();
+    for (int index = 0; index < local.length; index++) {
+      Mismatch first = mismatches.get(index);
+      if (local[index] != remote[index]) {
+        remaining.add(
+            new Mismatch(
+                first.key(),
+                first.local(),
+                first.remote(),
+                first.hasLocalChanged() || local[index] != first.local(),
+                first.hasRemoteChanged() || remote[index] != first.remote()));
+      }
+    }
+    mismatches = remaining;
+  }
+
+  private CompletableFuture<long[]> readRemote(List<DocumentKey> keys) {
+    return parts
+        .rpc()
+        .call(peerNodeId, READ_FINGERPRINTS, new KeyList(shard, keys), CALL_TIMEOUT_NANOS);
+  }
+}

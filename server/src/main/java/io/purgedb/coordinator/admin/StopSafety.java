@@ -1,0 +1,63 @@
+package io.purgedb.coordinator.admin;
+
+import io.purgedb.replication.CopyStatus;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** Whether some nodes can stop together while all requests through the others still succeed. */
+public record StopSafety(boolean isSafe, List<String> reasons, List<Integer> unreachableNodes) {
+  private static final int MAX_NAMED_SHARD_COUNT = 10;
+
+  static StopSafety assess(ClusterReport report, List<Integer> stoppedNodeIds) {
+    List<String> reasons = new ArrayList<>();
+    if (report.metadata().version() == 0) {
+      reasons.add("The answering node has no cluster metadata yet.");
+    }
+    if (!Collections.disjoint(report.metadata().getVoterIds(), stoppedNodeIds)
+        && !report.hasMetadataMajority(stoppedNodeIds)) {
+      reasons.add(
+          "The metadata voters " + report.metadata().getVoterIds() + " would have no majority.");
+    }
+    report
+        .groupShards()
+        .forEach(
+            (database, shards) -> {
+              List<Integer> withoutQuorum = new ArrayList<>();
+              List<Integer> withoutIndex = new ArrayList<>();
+              for (ClusterReport.Shard shard : shards) {
+                if (Collections.disjoint(shard.nodeIds(), stoppedNodeIds)) {
+                  continue;
+                }
+                // A copy that is catching up votes, but would need a repair for most requests.
+                List<CopyReport> remaining =
+                    shard.copies().stream()
+                        .filter(copy -> !stoppedNodeIds.contains(copy.node()))
+                        .filter(copy -> copy.state() == CopyStatus.State.SERVING)
+                        .toList();
+                if (remaining.size() < shard.getQuorumSize()) {
+                  withoutQuorum.add(shard.index());
+                } else if (remaining.stream().noneMatch(CopyReport::hasReadyIndexes)) {
+                  withoutIndex.add(shard.index());
+                }
+              }
+              addReason(reasons, database, withoutQuorum, "quorum of serving copies");
+              addReason(reasons, database, withoutIndex, "copy with ready indexes");
+            });
+    return new StopSafety(reasons.isEmpty(), reasons, report.getUnreachableNodeIds());
+  }
+
+  private static void addReason(
+      List<String> reasons, String database, List<Integer> shards, String requirement) {
+    if (!shards.isEmpty()) {
+      reasons.add(
+          "%d shard(s) of %s would have no %s, %s %s."
+              .formatted(
+                  shards.size(),
+                  database,
+                  requirement,
+                  shards.size() > MAX_NAMED_SHARD_COUNT ? "including" : "namely",
+                  shards.subList(0, Math.min(shards.size(), MAX_NAMED_SHARD_COUNT))));
+    }
+  }
+}

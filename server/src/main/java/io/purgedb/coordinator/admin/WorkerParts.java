@@ -1,0 +1,53 @@
+package io.purgedb.coordinator.admin;
+
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.MetadataService;
+import io.purgedb.index.IndexManager;
+import io.purgedb.model.ShardId;
+import io.purgedb.replication.CopyStatus;
+import io.purgedb.replication.Replication;
+import io.purgedb.runtime.EventLoop;
+import io.purgedb.storage.ShardStore;
+import io.purgedb.storage.Store;
+import io.purgedb.transport.Rpc;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The parts of one worker that operators inspect. Use them on {@code loop}. */
+public record WorkerParts(
+    EventLoop loop,
+    Rpc rpc,
+    Store store,
+    Replication replication,
+    IndexManager indexes,
+    MetadataService metadata) {
+
+  /** Returns the copies of the databases that exist in the cached metadata. */
+  List<LocalCopy> listCopies() {
+    Map<Long, DatabaseInfo> databasesById = new HashMap<>();
+    metadata.getCurrent().databases().values().forEach(each -> databasesById.put(each.id(), each));
+    List<LocalCopy> copies = new ArrayList<>();
+    for (CopyStatus status : replication.getCopyStatuses()) {
+      DatabaseInfo database = databasesById.get(status.shard().databaseId());
+      ShardStore copy = store.findShard(status.shard());
+      if (database != null && copy != null) {
+        copies.add(new LocalCopy(database, copy, status));
+      }
+    }
+    return copies;
+  }
+
+  @Nullable LocalCopy findCopy(ShardId shard) {
+    ShardStore copy = store.findShard(shard);
+    CopyStatus status = replication.findCopyStatus(shard);
+    for (DatabaseInfo database : metadata.getCurrent().databases().values()) {
+      if (database.id() == shard.databaseId() && copy != null && status != null) {
+        return new LocalCopy(database, copy, status);
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,153 @@
+package io.purgedb.http.admin;
+
+import io.netty.handler.codec.http.HttpMethod;
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.coordinator.admin.AdminJson;
+import io.purgedb.coordinator.admin.AdminService;
+import io.purgedb.coordinator.admin.CheckpointFilter;
+import io.purgedb.coordinator.admin.CheckpointListing;
+import io.purgedb.coordinator.admin.ClusterStatus;
+import io.purgedb.coordinator.admin.ExpiryResult;
+import io.purgedb.coordinator.admin.LossResult;
+import io.purgedb.coordinator.admin.StopSafety;
+import io.purgedb.coordinator.admin.VerifyResult;
+import io.purgedb.http.Access;
+import io.purgedb.http.JsonWriter;
+import io.purgedb.http.Parameters;
+import io.purgedb.http.Request;
+import io.purgedb.http.Response;
+import io.purgedb.http.RouteTable;
+import io.purgedb.model.DatabaseException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The routes of {@link AdminService}. Every argument is a query parameter. */
+public final class AdminRoutes {
+  private static final List<String> FILTER_NAMES =
+      List.of("database", "shard", "node", "consumer", "consumer_node");
+
+  private final AdminService service;
+
+  public AdminRoutes(AdminService service) {
+    this.service = service;
+  }
+
+  public void addTo(RouteTable routes) {
+    addRoute(
+        routes,
+        HttpMethod.GET,
+        "/_cluster/status",
+        _ -> service.collectReport().thenApply(ClusterStatus::create));
+    addRoute(routes, HttpMethod.GET, "/_cluster/checkpoints", this::listCheckpoints);
+    addRoute(routes, HttpMethod.POST, "/_cluster/checkpoints/expire", this::expireCheckpoints);
+    addRoute(routes, HttpMethod.GET, "/_cluster/safe_to_stop", this::assessStop);
+    addRoute(routes, HttpMethod.POST, "/_cluster/declare_lost", this::declareLost);
+    addRoute(routes, HttpMethod.POST, "/{db}/_verify", this::verifyCopy);
+    addRoute(
+        routes,
+        HttpMethod.GET,
+        "/_membership",
+        _ -> service.collectReport().thenApply(CouchDbReports::describeMembership));
+    addRoute(
+        routes,
+        HttpMethod.GET,
+        "/_active_tasks",
+        _ -> service.collectReport().thenApply(CouchDbReports::describeTasks));
+  }
+
+  private static void addRoute(
+      RouteTable routes,
+      HttpMethod method,
+      String pattern,
+      Function<Request, CompletableFuture<?>> action) {
+    routes.add(
+        method,
+        pattern,
+        Access.SERVER_ADMIN,
+        request -> {
+          if (method.equals(HttpMethod.POST)) {
+            // A form on another site cannot send this type with the browser's credentials.
+            request.requireJsonContentType();
+            if (request.getBody().length > 0 && !request.parseJsonObject().isEmpty()) {
+              throw DatabaseException.createBadRequest(
+                  "This endpoint takes query parameters, and no body.");
+            }
+          }
+          return action
+              .apply(request)
+              .thenApply(
+                  value ->
+                      Response.createJson(
+                          200,
+                          new JsonWriter()
+                              .writeRawValue(AdminJson.MAPPER.writeValueAsBytes(value))));
+        });
+  }
+
+  private CompletableFuture<CheckpointListing> listCheckpoints(Request request) {
+    boolean includesRows = !request.getParameters().getBoolean("summary_only", false);
+    return service
+        .listCheckpoints(parseFilter(request.getParameters()))
+        .thenApply(
+            listing ->
+                includesRows
+                    ? listing
+                    : new CheckpointListing(
+                        listing.summary(), List.of(), listing.unreachableNodes()));
+  }
+
+  private CompletableFuture<ExpiryResult> expireCheckpoints(Request request) {
+    // A misspelled filter must not widen the selection.
+    if (!FILTER_NAMES.containsAll(request.getParameters().getNames())) {
+      throw DatabaseException.createBadRequest("The only parameters are " + FILTER_NAMES + ".");
+    }
+    return service.expireCheckpoints(parseFilter(request.getParameters()));
+  }
+
+  private CompletableFuture<StopSafety> assessStop(Request request) {
+    String nodes = request.getParameters().findString("nodes");
+    if (nodes == null || nodes.length() > 4096 || !nodes.matches("[0-9]{1,9}(,[0-9]{1,9})*+")) {
+      throw Parameters.createError("nodes", "node ids, separated by commas");
+    }
+    return service.assessStop(Stream.of(nodes.split(",")).map(Integer::valueOf).toList());
+  }
+
+  private CompletableFuture<LossResult> declareLost(Request request) {
+    return service.declareLost(getInteger(request.getParameters(), "node", Integer.MAX_VALUE));
+  }
+
+  private CompletableFuture<VerifyResult> verifyCopy(Request request) {
+    Parameters parameters = request.getParameters();
+    DatabaseInfo database = request.getDatabase();
+    return service.verifyCopy(
+        database,
+        getInteger(parameters, "shard", database.getShardCount() - 1),
+        getInteger(parameters, "node", Integer.MAX_VALUE),
+        parameters.getInt("cursor", 0, 0, Integer.MAX_VALUE));
+  }
+
+  private static CheckpointFilter parseFilter(Parameters parameters) {
+    return new CheckpointFilter(
+        parameters.findString("database"),
+        findInteger(parameters, "shard"),
+        findInteger(parameters, "node"),
+        parameters.findString("consumer"),
+        findInteger(parameters, "consumer_node"));
+  }
+
+  private static @Nullable Integer findInteger(Parameters parameters, String name) {
+    return parameters.findString(name) == null
+        ? null
+        : getInteger(parameters, name, Integer.MAX_VALUE);
+  }
+
+  private static int getInteger(Parameters parameters, String name, int maximum) {
+    if (parameters.findString(name) == null) {
+      throw Parameters.createError(name, "an integer from 0 to " + maximum);
+    }
+    return parameters.getInt(name, 0, 0, maximum);
+  }
+}
