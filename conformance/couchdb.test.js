@@ -1,0 +1,127 @@
+'use strict';
+
+// Compares PurgeDB with the real CouchDB at REFERENCE_COUCHDB_URL, and runs CouchDB's replicator.
+
+const assert = require('node:assert/strict');
+const { test } = require('node:test');
+const { setTimeout: sleep } = require('node:timers/promises');
+const { Database, createDatabase, createLeaf, createRevision, getSortedIds } = require('./client');
+
+const couchUrl = process.env.REFERENCE_COUCHDB_URL;
+
+function defineTest(name, runTest) {
+  test(`couchdb: ${name}`, { timeout: 120000, skip: !couchUrl && 'COUCHDB_COMMAND is not set' }, async (context) => {
+    await runTest({ context, couch: await createDatabase(context, couchUrl), purge: await createDatabase(context, process.env.COUCH_URL) });
+  });
+}
+
+function runReplicator(source, target, options) {
+  const describeEndpoint = ({ url, authorization }) => ({ url, headers: { Authorization: authorization } });
+  return new Database(couchUrl, '_replicate')
+    .fetchJson('POST', '', { source: describeEndpoint(source), target: describeEndpoint(target), ...options });
+}
+
+/** Returns every leaf with its history and attachments, and the winner of each document. */
+async function readContents(database) {
+  const { results } = await database.fetchJson('GET', '/_changes?include_docs=true');
+  const contents = {};
+  for (const { id, doc } of results) {
+    const path = id.startsWith('_design/') ? id : encodeURIComponent(id);
+    const leaves = await database.fetchJson('GET', `/${path}?open_revs=all&revs=true&attachments=true`);
+    contents[id] = { winner: doc._rev, leaves: Object.fromEntries(leaves.map(({ ok }) => [ok._rev, ok])) };
+  }
+  return contents;
+}
+
+async function writeMigrationSource(database) {
+  const docs = Array.from({ length: 700 }, (_, index) => ({ _id: `patient/${index} é+`, index, name: 'Zoë 山田' }));
+  const rows = await database.fetchJson('POST', '/_bulk_docs', { docs });
+  await database.fetchJson('POST', '/_bulk_docs', {
+    docs: rows.slice(0, 200).map(({ id, rev }, index) => ({ _id: id, _rev: rev, _deleted: index % 2 === 0, index })),
+  });
+  await database.fetchJson('POST', '/_bulk_docs', {
+    new_edits: false,
+    docs: [
+      createLeaf('conflict', 'ba', { branch: 1 }), createLeaf('conflict', 'ca', { branch: 2 }),
+      createLeaf('conflict', 'eda', { _deleted: true }), createLeaf('roots', 'a'), createLeaf('roots', 'b'),
+      createLeaf('history', '0123456789abcdef'.repeat(20)), createLeaf('_design/app', 'a', { language: 'javascript' }),
+      createLeaf('large', 'a', { text: 'x'.repeat(2e6) }),
+    ],
+  });
+}
+
+for (const usesBulkGet of [true, false]) {
+  defineTest(`a database replicates to PurgeDB and back identically (use_bulk_get=${usesBulkGet})`, async ({ context, couch, purge }) => {
+    const options = { use_bulk_get: usesBulkGet };
+    const returned = await createDatabase(context, couchUrl);
+    await writeMigrationSource(couch);
+    await runReplicator(couch, purge, options);
+    await runReplicator(purge, returned, options);
+    const expected = await readContents(couch);
+    assert.equal(Object.keys(expected).length, 705);
+    assert.deepEqual(await readContents(purge), expected);
+    assert.deepEqual(await readContents(returned), expected);
+
+    await purge.fetchJson('PUT', '/later', {});
+    const [resumed] = (await runReplicator(purge, returned, options)).history;
+    assert.deepEqual([resumed.missing_checked, resumed.docs_written], [1, 1]);
+  });
+}
+
+defineTest('the replicator passes over purged documents', async ({ couch, purge }) => {
+  await couch.fetchJson('POST', '/_bulk_docs', { new_edits: false, docs: ['same', 'edit', 'other'].map((id) => createLeaf(id, 'a')) });
+  await runReplicator(couch, purge, { use_checkpoints: false });
+  await purge.fetchJson('POST', '/_purge', { same: [createRevision(1, 'a')], edit: [createRevision(1, 'a')] });
+  await couch.fetchJson('PUT', '/edit', { _rev: createRevision(1, 'a') });
+  await couch.fetchJson('PUT', '/new', {});
+  const [result] = (await runReplicator(couch, purge)).history;
+  assert.deepEqual([result.docs_read, result.docs_written, result.doc_write_failures], [2, 1, 1]);
+  assert.deepEqual(getSortedIds((await purge.fetchJson('GET', '/_changes')).results), ['new', 'other']);
+});
+
+defineTest('a continuous replication with a selector follows PurgeDB', async ({ couch, purge }) => {
+  const options = { continuous: true, selector: { clinic: 'north' } };
+  await runReplicator(purge, couch, options);
+  for (const id of ['a', 'b']) {
+    await purge.fetchJson('PUT', `/other-${id}`, { clinic: 'south' });
+    await purge.fetchJson('PUT', `/${id}`, { clinic: 'north' });
+    while ((await couch.sendRequest('GET', `/${id}`)).status !== 200) await sleep(50);
+  }
+  await runReplicator(purge, couch, { ...options, cancel: true });
+  assert.deepEqual(getSortedIds((await couch.fetchJson('GET', '/_all_docs')).rows), ['a', 'b']);
+});
+
+defineTest('selectors and revision reads give the same results', async ({ couch, purge }) => {
+  const values = [null, false, true, -1, 2, 2.5, 9, '', 'a', 'A', 'ä', 'b', 'B1', [], [2], ['a', 2], [[2]], [{ k: 1 }, { k: 5 }], {}, { k: 1 }, { k: 'a' }];
+  const docs = [
+    ...values.map((v, index) => createLeaf(`id${index}`, 'a', { v })), createLeaf('None', 'a'),
+    createLeaf('tree', 'ba', { v: 2 }), createLeaf('tree', 'ca', { v: 9 }), createLeaf('tree', 'eda', { _deleted: true }),
+  ];
+  for (const database of [couch, purge]) await database.fetchJson('POST', '/_bulk_docs', { new_edits: false, docs });
+  const compareResults = async (method, path, body, getItems) => {
+    const [expected, actual] = await Promise.all([couch, purge].map(async (database) =>
+      getItems(await database.fetchJson(method, path, body)).map((item) => JSON.stringify(item)).sort()));
+    assert.deepEqual(actual, expected, `${path} ${JSON.stringify(body)}`);
+  };
+
+  const conditions = [
+    ...['$eq', '$ne', '$lt', '$gte'].flatMap((operator) => values.map((value) => ({ [operator]: value }))),
+    { $in: [2, 'a'] }, { $nin: [2, 'a'] }, { $in: [] }, { $all: [2] }, { $all: [[2]] }, { $all: [] }, { $size: 1 }, { $exists: false },
+    { $type: 'array' }, { $mod: [2, -1] }, { $regex: '^[aB]' }, { $elemMatch: { k: { $gt: 2 } } }, { $allMatch: { $eq: 2 } },
+    { $keyMapMatch: { $eq: 'k' } }, { k: 1 }, { k: { $exists: false } }, { 0: 2 }, { 5: { $exists: false } }, { $gt: 0, $lt: 9 },
+  ];
+  const selectors = [
+    ...conditions.flatMap((v) => [{ v }, { $not: { v } }]), {}, { v: {} }, { $or: [] }, { $and: [] }, { $nor: [] },
+    { $nor: [{ v: 2 }, { v: 9 }] }, { _id: { $lt: 'id2' } }, { _deleted: true },
+  ];
+  for (const selector of selectors) {
+    await compareResults('POST', '/_changes?filter=_selector&style=all_docs', { selector },
+      ({ results }) => results.flatMap(({ id, changes }) => changes.map(({ rev }) => `${id} ${rev}`)));
+  }
+
+  const [root, unknown] = [createRevision(1, 'a'), createRevision(3, 'f')];
+  await compareResults('GET', `/tree?revs=true&latest=true&open_revs=["${root}","${unknown}"]`, undefined, (rows) => rows);
+  await compareResults('POST', '/_revs_diff', { tree: [root, unknown], absent: [root] }, Object.entries);
+  await compareResults('POST', '/_bulk_get?latest=true', { docs: [{ id: 'tree', rev: root }, { id: 'tree' }, { id: 'absent' }, { id: 'tree', rev: unknown }] },
+    ({ results }) => results.flatMap((result) => result.docs));
+});

@@ -1,0 +1,171 @@
+'use strict';
+
+// PurgeDB's replication protocol where it goes beyond conformance.test.js or differs from CouchDB.
+
+const assert = require('node:assert/strict');
+const { test } = require('node:test');
+const PouchDB = require('pouchdb').plugin(require('pouchdb-adapter-memory'));
+const { Database, createDatabase, createLeaf, createRevision, getSortedIds } = require('./client');
+
+function defineTest(name, runTest) {
+  test(`replication: ${name}`, { timeout: 120000 }, async (context) => {
+    const database = await createDatabase(context, process.env.COUCH_URL);
+    const device = new PouchDB(database.name, { adapter: 'memory' });
+    context.after(() => device.destroy());
+    await runTest({ database, device, remote: new PouchDB(database.urlWithCredentials) });
+  });
+}
+
+function storeLeaves(database, docs) {
+  return database.fetchJson('POST', '/_bulk_docs', { docs, new_edits: false });
+}
+
+defineTest('an offline device cannot restore a purged revision, its ancestor or its edit', async ({ database, device, remote }) => {
+  await storeLeaves(database, ['same', 'ancestor', 'edit', 'erased'].map((id) => createLeaf(id, 'ba')));
+  await device.bulkDocs([
+    createLeaf('same', 'ba', { secret: 'unsent' }), createLeaf('ancestor', 'a', { secret: 'unsent' }),
+    createLeaf('edit', 'cba'), createLeaf('erased', 'cba', { secret: 'unsent' }), createLeaf('other', 'a'),
+  ], { new_edits: false });
+  const purged = [createRevision(2, 'b')];
+  await database.fetchJson('POST', '/_purge', { same: purged, ancestor: purged, edit: purged, erased: '*' });
+  const sentBodies = [];
+  const observedRemote = new PouchDB(database.urlWithCredentials, {
+    fetch: (url, options) => {
+      sentBodies.push(options.body);
+      return PouchDB.fetch(url, options);
+    },
+  });
+
+  const { push } = await device.sync(observedRemote);
+
+  assert.deepEqual([push.status, push.docs_written, push.doc_write_failures], ['complete', 1, 1]);
+  assert.deepEqual(push.errors.map((error) => [error.id, error.name]), [['edit', 'forbidden']]);
+  assert.match(sentBodies.join(), /other/);
+  assert.doesNotMatch(sentBodies.join(), /unsent/);
+  assert.deepEqual(getSortedIds((await database.fetchJson('GET', '/_changes')).results), ['other']);
+  assert.equal((await device.replicate.to(remote)).docs_read, 0);
+});
+
+defineTest('an edit of a re-created document is pushed although its generation was purged', async ({ database, device, remote }) => {
+  await database.fetchJson('POST', '/_purge', { a: '*' });
+  await database.fetchJson('PUT', '/a', {});
+  await device.replicate.from(remote);
+  const { rev } = await device.put({ ...await device.get('a'), edited: true });
+  await device.replicate.to(remote);
+  assert.equal((await database.fetchJson('GET', '/a'))._rev, rev);
+});
+
+defineTest('a pull completes when a purge comes between _changes and _bulk_get', async ({ database, device }) => {
+  await storeLeaves(database, [createLeaf('purged', 'a'), createLeaf('retained', 'a')]);
+  const purgingRemote = new PouchDB(database.urlWithCredentials, {
+    fetch: async (url, options) => {
+      if (url.includes('_bulk_get')) await database.fetchJson('POST', '/_purge', { purged: '*' });
+      return PouchDB.fetch(url, options);
+    },
+  });
+  assert.equal((await device.replicate.from(purgingRemote)).status, 'complete');
+  assert.deepEqual(getSortedIds((await device.allDocs()).rows), ['retained']);
+});
+
+defineTest('no read returns a purged leaf, and the other leaf remains', async ({ database }) => {
+  await storeLeaves(database, [createLeaf('a', 'ba'), createLeaf('a', 'ca', { secret: true })]);
+  const [root, remaining, purged] = [createRevision(1, 'a'), createRevision(2, 'b'), createRevision(2, 'c')];
+  await database.fetchJson('POST', '/_purge', { a: [purged] });
+  const leaf = { ok: { _id: 'a', _rev: remaining } };
+  assert.deepEqual(await database.fetchJson('GET', '/a?open_revs=all'), [leaf]);
+  assert.deepEqual(await database.fetchJson('GET', `/a?latest=true&open_revs=["${purged}","${root}"]`), [leaf, { missing: purged }]);
+  const { results } = await database.fetchJson('POST', '/_bulk_get', { docs: [{ id: 'a', rev: purged }] });
+  assert.equal(results[0].docs[0].error.error, 'not_found');
+  assert.deepEqual(await database.fetchJson('POST', '/_revs_diff', { a: [purged, root] }), {});
+  assert.deepEqual((await database.fetchJson('POST', '/_changes?filter=_selector&style=all_docs', { selector: { secret: true } })).results, []);
+});
+
+defineTest('_bulk_get streams large documents in order, and isolates malformed elements', async ({ database }) => {
+  const ids = Array.from({ length: 400 }, (_, index) => `id${index}`);
+  await storeLeaves(database, ids.map((id, index) => createLeaf(id, 'a', { text: 'x'.repeat(index % 25 === 24 ? 2e6 : 10) })));
+  const docs = [...ids.map((id) => ({ id })), {}, { id: 'id0', rev: 'invalid' }];
+  const { results } = await database.fetchJson('POST', '/_bulk_get', { docs });
+  assert.deepEqual(results.map(({ docs: [entry] }) => entry.ok?._id ?? entry.error.error), [...ids, 'illegal_docid', 'bad_request']);
+});
+
+defineTest('every route writes _local documents, and the last write wins', async ({ database }) => {
+  assert.equal((await database.fetchJson('POST', '', { _id: '_local/a' })).rev, '0-1');
+  await storeLeaves(database, [{ _id: '_local/a', _rev: '0-9' }]);
+  await Promise.all(Array.from({ length: 8 }, (_, index) => database.fetchJson('PUT', '/_local%2Fa', { index })));
+  await database.fetchJson('PUT', '/_local/a', { _rev: '0-1', value: 1 });
+  const doc = { _id: '_local/a', _rev: '0-11', value: 1 };
+  assert.deepEqual(await database.fetchJson('GET', '/_local_docs?include_docs=true'),
+    { total_rows: 1, offset: 0, rows: [{ id: doc._id, key: doc._id, value: { rev: doc._rev }, doc }] });
+  assert.equal((await database.fetchJson('DELETE', '/_local/a')).rev, '0-0');
+  assert.deepEqual((await database.fetchJson('GET', '/_local_docs')).rows, []);
+  assert.equal((await database.fetchJson('GET', '')).doc_del_count, 0);
+  assert.equal((await database.sendRequest('PUT', '/a', { _rev: '0-1' })).status, 400);
+});
+
+defineTest('_design_docs and the _design filter list only design documents', async ({ database }) => {
+  await storeLeaves(database, ['A', '_design/a', '_design/b', 'z'].map((id) => createLeaf(id, 'a')));
+  for (const [query, expectedIds] of [
+    ['', ['_design/a', '_design/b']], ['descending=true&limit=1', ['_design/b']], ['startkey="a"', []],
+    ['startkey="A"&endkey="_design/a"', ['_design/a']], ['keys=["z","_design/a"]', [undefined, '_design/a']],
+  ]) {
+    const page = await database.fetchJson('GET', `/_design_docs?${query}`);
+    assert.deepEqual([page.total_rows, page.rows.map((row) => row.id)], [2, expectedIds], query);
+  }
+  assert.deepEqual(getSortedIds((await database.fetchJson('GET', '/_changes?filter=_design')).results), ['_design/a', '_design/b']);
+});
+
+defineTest('a validation function is refused by every route, and a push goes on', async ({ database, device, remote }) => {
+  const design = createLeaf('_design/a', 'a', { validate_doc_update: 'function () {}' });
+  const { _rev, _revisions, ...newDesign } = design;
+  for (const [method, path, body] of [
+    ['PUT', '/_design/a', newDesign], ['PUT', '/_design%2Fa', newDesign], ['POST', '', newDesign],
+    ['PUT', '/_design/a?new_edits=false', design], ['PUT', '/_design/a', { ...newDesign, _deleted: true }],
+  ]) {
+    assert.equal((await database.sendRequest(method, path, body)).status, 403, path);
+  }
+  assert.equal((await database.fetchJson('POST', '/_bulk_docs', { docs: [newDesign] }))[0].error, 'forbidden');
+  await device.bulkDocs([newDesign, { _id: '_design/b', views: { v: { map: 'function () {}' } } }]);
+  assert.equal((await device.replicate.to(remote)).doc_write_failures, 1);
+  assert.deepEqual(getSortedIds((await database.fetchJson('GET', '/_changes')).results), ['_design/b']);
+  for (const path of ['/_design/b/_view/v', '/_changes?filter=b/f', '/_changes?filter=_view&view=b/v']) {
+    const { status, json } = await database.sendRequest('GET', path);
+    assert.deepEqual([status, json.error], [400, 'not_implemented'], path);
+  }
+});
+
+defineTest('_revs_limit bounds the history, and invalid limits get 400', async ({ database }) => {
+  await storeLeaves(database, [createLeaf('a', 'dcba')]);
+  await database.fetchJson('PUT', '/_revs_limit', 2);
+  assert.equal(await new Database(process.env.SECOND_NODE_URL, database.name).fetchJson('GET', '/_revs_limit'), 2);
+  assert.equal((await database.fetchJson('GET', '/a?revs=true'))._revisions.ids.length, 2);
+  for (const limit of [0, 1.5, '3', 2 ** 31]) {
+    assert.equal((await database.sendRequest('PUT', '/_revs_limit', limit)).status, 400);
+  }
+});
+
+defineTest('a write through another node wakes every matching feed', async ({ database }) => {
+  const filters = [['', {}], ['_doc_ids', { doc_ids: ['b'] }], ['_selector', { selector: { match: true } }]];
+  const responses = await Promise.all(Array.from({ length: 300 }, (_, index) => {
+    const [filter, body] = filters[index % filters.length];
+    return database.openRequest('POST', `/_changes?feed=continuous&limit=1&filter=${filter}`, body);
+  }));
+  const secondNode = new Database(process.env.SECOND_NODE_URL, database.name);
+  await secondNode.fetchJson('PUT', '/_local/checkpoint', { match: true });
+  await secondNode.fetchJson('PUT', '/b', { match: true });
+  for (const response of responses) {
+    const lines = (await response.text()).trim().split('\n').map((line) => JSON.parse(line));
+    assert.deepEqual(lines.map((line) => line.id ?? line.pending), ['b', 0]);
+  }
+});
+
+defineTest('deleting the database ends a waiting feed', async ({ database }) => {
+  const response = await database.openRequest('GET', '/_changes?feed=longpoll&heartbeat=50');
+  await database.fetchJson('DELETE', '');
+  await assert.rejects(response.json());
+});
+
+defineTest('a regular expression above its cost limit fails the feed with 400', async ({ database }) => {
+  await database.fetchJson('PUT', '/a', { text: 'x'.repeat(1e6) });
+  const { status, json } = await database.sendRequest('POST', '/_changes?filter=_selector', { selector: { text: { $regex: 'x{500}y' } } });
+  assert.deepEqual([status, json.error], [400, 'bad_arg']);
+});
