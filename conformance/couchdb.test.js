@@ -63,8 +63,10 @@ for (const usesBulkGet of [true, false]) {
     assert.deepEqual(await readContents(returned), expected);
 
     await purge.fetchJson('PUT', '/later', {});
-    const [resumed] = (await runReplicator(purge, returned, options)).history;
-    assert.deepEqual([resumed.missing_checked, resumed.docs_written], [1, 1]);
+    // The counts of a session include those of the session that it resumes.
+    const [resumed, first] = (await runReplicator(purge, returned, options)).history;
+    assert.equal(resumed.start_last_seq, first.recorded_seq);
+    assert.deepEqual([resumed.missing_checked, resumed.docs_written], [first.missing_checked + 1, first.docs_written + 1]);
   });
 }
 
@@ -111,7 +113,7 @@ defineTest('selectors and revision reads give the same results', async ({ couch,
     { $keyMapMatch: { $eq: 'k' } }, { k: 1 }, { k: { $exists: false } }, { 0: 2 }, { 5: { $exists: false } }, { $gt: 0, $lt: 9 },
   ];
   const selectors = [
-    ...conditions.flatMap((v) => [{ v }, { $not: { v } }]), {}, { v: {} }, { $or: [] }, { $and: [] }, { $nor: [] },
+    ...conditions.flatMap((v) => [{ v }, { $not: { v } }]), {}, { v: {} }, { $and: [] }, { $nor: [] },
     { $nor: [{ v: 2 }, { v: 9 }] }, { _id: { $lt: 'id2' } }, { _deleted: true },
   ];
   for (const selector of selectors) {

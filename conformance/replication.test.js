@@ -90,7 +90,7 @@ defineTest('_bulk_get streams large documents in order, and isolates malformed e
 
 defineTest('every route writes _local documents, and the last write wins', async ({ database }) => {
   assert.equal((await database.fetchJson('POST', '', { _id: '_local/a' })).rev, '0-1');
-  await storeLeaves(database, [{ _id: '_local/a', _rev: '0-9' }]);
+  await storeLeaves(database, [{ _id: '_local/a', _rev: '0-9', _revisions: { start: 0, ids: ['9'] } }]);
   await Promise.all(Array.from({ length: 8 }, (_, index) => database.fetchJson('PUT', '/_local%2Fa', { index })));
   await database.fetchJson('PUT', '/_local/a', { _rev: '0-1', value: 1 });
   const doc = { _id: '_local/a', _rev: '0-11', value: 1 };

@@ -212,6 +212,40 @@ final class HttpServerTest {
   }
 
   @Test
+  void countsFeedsApartFromRequestsInFlight() throws Exception {
+    TestConnection client = startServer(new HttpLimits(4, 1, 1 << 20, Duration.ofMinutes(1)));
+    for (int index = 0; index < 3; index++) {
+      server.connect().writeText(formatHead("GET", "/pending"));
+      pendingResponses.take().complete(createFeedResponse());
+      pendingChunks.take();
+    }
+    assertThat(client.sendRequest("GET", "/segments/a").status()).isEqualTo(200);
+
+    client.writeText(formatHead("GET", "/pending"));
+    pendingResponses.take().complete(createFeedResponse());
+    assertThat(client.readReply().text()).contains("3 open change feeds");
+  }
+
+  private Response createFeedResponse() {
+    return Response.createStream(
+        200,
+        Response.JSON_CONTENT_TYPE,
+        new BodySource() {
+          @Override
+          public CompletableFuture<byte[]> readChunk() {
+            CompletableFuture<byte[]> chunk = new CompletableFuture<>();
+            pendingChunks.add(chunk);
+            return chunk;
+          }
+
+          @Override
+          public boolean isFeed() {
+            return true;
+          }
+        });
+  }
+
+  @Test
   void releasesBytesOfAbandonedUpload() throws Exception {
     TestConnection first = startServer(new HttpLimits(10, 10, 1000, Duration.ofMinutes(1)));
     TestConnection second = server.connect();

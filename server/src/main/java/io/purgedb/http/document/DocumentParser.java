@@ -129,7 +129,7 @@ final class DocumentParser {
       case "_rev" -> {
         requireValue(scanner, '"', "Invalid rev format");
         String text = scanner.readString();
-        hasLocalRevision = LocalDocuments.isLocalRevision(text);
+        hasLocalRevision |= LocalDocuments.isLocalRevision(text);
         revision = hasLocalRevision ? null : Revision.parse(text);
       }
       case "_deleted" -> isDeleted = scanner.readBoolean(name);
@@ -148,17 +148,22 @@ final class DocumentParser {
 
   private List<Revision> readHistory() {
     requireValue(scanner, '{', "`_revisions` must be an object.");
-    int start = 0;
+    int start = -1;
     List<String> hashes = new ArrayList<>();
     for (boolean hasNext = scanner.beginObject(); hasNext; hasNext = scanner.continueObject()) {
       String name = scanner.readName();
-      if (name.equals("start") && start == 0) {
+      if (name.equals("start") && start < 0) {
         start = readGeneration();
       } else if (name.equals("ids") && hashes.isEmpty()) {
         readHashes(hashes);
       } else {
         throw createValidationError("`_revisions` has an unknown or duplicate member: " + name);
       }
+    }
+    if (start == 0 && hashes.size() == 1) {
+      // CouchDB's replicator sends the revision of its checkpoint in this form too.
+      hasLocalRevision = true;
+      return List.of();
     }
     if (hashes.isEmpty() || start < hashes.size()) {
       throw createValidationError("`_revisions.ids` must have from 1 to `start` elements.");

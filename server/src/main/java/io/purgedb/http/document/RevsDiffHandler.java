@@ -65,7 +65,6 @@ final class RevsDiffHandler implements Handler {
           document.leaves().stream()
               .map(Leaf::revision)
               .filter(revision -> revision.generation() < maxGeneration)
-              .sorted()
               .toList();
       if (!possibleAncestors.isEmpty()) {
         writer.writeName("possible_ancestors").writeRevisions(possibleAncestors);
