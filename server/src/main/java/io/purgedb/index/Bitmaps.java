@@ -20,14 +20,18 @@ final class Bitmaps {
     words[index >>> 6] &= ~(1L << index);
   }
 
-  /** Returns the number of set bits below {@code endIndex}. */
-  static int countBelow(long[] words, int endIndex) {
+  /**
+   * Returns the number of set bits from {@code startIndex} up to, not including, {@code endIndex}.
+   */
+  static int countRange(long[] words, int startIndex, int endIndex) {
     int count = 0;
-    for (int wordIndex = 0; wordIndex < endIndex >>> 6; wordIndex++) {
+    for (int wordIndex = startIndex >>> 6; wordIndex < endIndex >>> 6; wordIndex++) {
       count += Long.bitCount(words[wordIndex]);
     }
-    return (endIndex & 63) == 0
-        ? count
-        : count + Long.bitCount(words[endIndex >>> 6] & ~(-1L << endIndex));
+    return count + countInLastWord(words, endIndex) - countInLastWord(words, startIndex);
+  }
+
+  private static int countInLastWord(long[] words, int endIndex) {
+    return (endIndex & 63) == 0 ? 0 : Long.bitCount(words[endIndex >>> 6] & ~(-1L << endIndex));
   }
 }

@@ -79,38 +79,44 @@ final class DocumentSet {
     return wrapBitmap(complement);
   }
 
-  int countLive(long[] liveBits) {
-    int count = 0;
+  DocumentSet retainLive(long[] liveBits) {
     if (words != null) {
-      for (int index = 0; index < words.length; index++) {
-        count += Long.bitCount(words[index] & liveBits[index]);
-      }
+      return intersectWith(wrapBitmap(liveBits));
     }
+    int count = 0;
     for (int index = 0; index < size; index++) {
-      count += (int) (liveBits[numbers[index] >>> 6] >>> numbers[index]) & 1;
+      int number = numbers[index];
+      numbers[count] = number;
+      count += (int) (liveBits[number >>> 6] >>> number) & 1;
     }
-    return count;
+    return count == size ? this : wrapSorted(numbers, count);
   }
 
-  /** Returns the lowest live members from {@code firstNumber} on, at most {@code maxCount}. */
-  int[] listLive(long[] liveBits, int firstNumber, int maxCount) {
-    int[] result = new int[maxCount];
-    int count = 0;
-    if (words != null) {
-      long mask = -1L << firstNumber;
-      for (int index = firstNumber >>> 6; index < words.length && count < maxCount; index++) {
-        long word = words[index] & liveBits[index] & mask;
-        for (mask = -1L; word != 0 && count < maxCount; word &= word - 1) {
-          result[count++] = index << 6 | Long.numberOfTrailingZeros(word);
-        }
+  /** Counts the members from {@code start} up to, but not including, {@code end}. */
+  int countRange(int start, int end) {
+    return words != null ? Bitmaps.countRange(words, start, end) : findRank(end) - findRank(start);
+  }
+
+  /** Returns the lowest members of that range, at most {@code maxCount}. */
+  int[] listRange(int start, int end, int maxCount) {
+    int count = Math.min(maxCount, countRange(start, end));
+    if (words == null) {
+      int rank = findRank(start);
+      return Arrays.copyOfRange(numbers, rank, rank + count);
+    }
+    int[] result = new int[count];
+    long mask = -1L << start;
+    for (int wordIndex = start >>> 6, index = 0; index < count; wordIndex++, mask = -1L) {
+      for (long word = words[wordIndex] & mask; word != 0 && index < count; word &= word - 1) {
+        result[index++] = wordIndex << 6 | Long.numberOfTrailingZeros(word);
       }
     }
-    for (int index = 0; index < size && count < maxCount; index++) {
-      if (numbers[index] >= firstNumber && Bitmaps.isSet(liveBits, numbers[index])) {
-        result[count++] = numbers[index];
-      }
-    }
-    return count == maxCount ? result : Arrays.copyOf(result, count);
+    return result;
+  }
+
+  private int findRank(int number) {
+    int index = Arrays.binarySearch(numbers, 0, size, number);
+    return index >= 0 ? index : ~index;
   }
 
   private long[] toBitmap(int documentCount) {

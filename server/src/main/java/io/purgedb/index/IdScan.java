@@ -64,8 +64,8 @@ final class IdScan {
 
   /** Scans the buffers now, and the segments as they are now. */
   CompletableFuture<List<PartResult>> scanParts(SegmentIndex index) {
-    for (TermBuffer buffer : index.parts.buffers) {
-      bufferResults.add(scanBuffer(buffer));
+    for (PostingBuffer buffer : index.parts.buffers) {
+      bufferResults.add(scanBuffer((TermBuffer) buffer));
     }
     return index.readSegments(
         (segmentIndex, segment, liveBits, reader) -> scanSegment(segment, liveBits, reader));
@@ -146,7 +146,7 @@ final class IdScan {
   }
 
   private static int[] countLive(int[] ranks, long[] liveBits) {
-    return Arrays.stream(ranks).map(rank -> Bitmaps.countBelow(liveBits, rank)).toArray();
+    return Arrays.stream(ranks).map(rank -> Bitmaps.countRange(liveBits, 0, rank)).toArray();
   }
 
   private int getBoundLength(int bound) {

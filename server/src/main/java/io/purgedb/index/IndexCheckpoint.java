@@ -2,19 +2,33 @@ package io.purgedb.index;
 
 import io.purgedb.index.IndexConsumer.Commit;
 import io.purgedb.index.IndexConsumer.Origin;
+import io.purgedb.index.IndexConsumer.Position;
 import io.purgedb.storage.PurgeCheckpoint;
 import io.purgedb.storage.PurgeLog;
 import io.purgedb.storage.ShardStore;
+import java.util.Optional;
 import java.util.Set;
 
 /**
  * What a copy records about one of its indexes: the purge checkpoint, and an attribute of the same
- * name with the copy's update sequence at the index's last commit. The attribute rolls back with
- * the copy's files, so it exposes an index that is newer than them even after the copy has moved on
- * to a later incarnation.
+ * name. The attribute rolls back with the copy's files, so it exposes an index that is newer than
+ * them even after the copy has moved on to a later incarnation.
+ *
+ * <p>The attribute also commits purges without a new manifest. That is possible because an index
+ * writes no removals: the same segments and a replay yield every later state of the copy.
  */
 final class IndexCheckpoint {
+  /**
+   * The attribute: four little-endian numbers of eight bytes.
+   *
+   * @param copySequence the copy's update sequence at the last attempt to write a manifest
+   * @param baseSequence commits with at least this copy sequence include {@code purgeSequence}
+   */
+  private record Attribute(
+      long buildId, long copySequence, long baseSequence, long purgeSequence) {}
+
   private static final String PREFIX = "index/";
+  private static final int ATTRIBUTE_BYTES = 32;
 
   private final ShardStore copy;
   private final PurgeLog purgeLog;
@@ -42,8 +56,9 @@ final class IndexCheckpoint {
     }
   }
 
-  /** Registers the checkpoint at the end of the purge log, and returns that sequence. */
-  long register() {
+  /** Voids all commits, registers the checkpoint at the end of the purge log, and returns that. */
+  long register(long buildId) {
+    writeAttribute(new Attribute(buildId, -1, 0, 0));
     long sequence = purgeLog.getSequence();
     purgeLog.registerCheckpoint(name, sequence);
     return sequence;
@@ -55,25 +70,46 @@ final class IndexCheckpoint {
     }
   }
 
-  /** Describes the copy for a commit, which must wait for the copy's next sync. */
-  Origin recordOrigin(boolean isBuilt) {
-    long copySequence = copy.getUpdateSequence();
-    if (copySequence != getRecordedSequence()) {
-      byte[] value = new byte[Long.BYTES];
-      Bytes.setLong(value, 0, copySequence);
-      copy.setAttribute(name, value);
+  /** Adds the purges up to {@code purgeSequence} to the durable commit of {@code origin}. */
+  void extendCommit(Origin origin, long purgeSequence) {
+    if (isBehind(purgeSequence)) {
+      Attribute old = readAttribute();
+      // The log keeps this order, so the checkpoint is never durable without the attribute.
+      writeAttribute(
+          new Attribute(old.buildId, old.copySequence, origin.copySequence(), purgeSequence));
+      advanceTo(purgeSequence);
     }
-    return new Origin(integrityId, copySequence, isBuilt);
   }
 
-  /** Returns whether an index may resume from {@code commit}. */
-  boolean isValid(Commit commit) {
-    long purgeSequence = commit.position().purgeSequence();
-    return commit.origin().integrityId() == copy.getIntegrityId()
-        && commit.origin().copySequence() <= getRecordedSequence()
-        && purgeSequence >= purgeLog.getFloor()
-        && purgeSequence <= purgeLog.getSequence()
-        && isLive();
+  /** Describes the copy for a commit, which must wait for the copy's next sync. */
+  Origin recordOrigin(boolean isBuilt) {
+    Attribute old = readAttribute();
+    long copySequence = copy.getUpdateSequence();
+    if (copySequence != old.copySequence) {
+      writeAttribute(new Attribute(old.buildId, copySequence, old.baseSequence, old.purgeSequence));
+    }
+    return new Origin(old.buildId, integrityId, copySequence, isBuilt);
+  }
+
+  /** Returns {@code commit} with its extension, or nothing if an index may not resume from it. */
+  Optional<Commit> validateCommit(Commit commit) {
+    Attribute attribute = readAttribute();
+    Origin origin = commit.origin();
+    long purgeSequence =
+        Math.max(
+            commit.position().purgeSequence(),
+            origin.copySequence() >= attribute.baseSequence ? attribute.purgeSequence : 0);
+    boolean isValid =
+        origin.buildId() == attribute.buildId
+            && origin.integrityId() == copy.getIntegrityId()
+            && origin.copySequence() <= attribute.copySequence
+            && purgeSequence >= purgeLog.getFloor()
+            && purgeSequence <= purgeLog.getSequence()
+            && isLive();
+    return isValid
+        ? Optional.of(
+            new Commit(origin, new Position(commit.position().updateSequence(), purgeSequence)))
+        : Optional.empty();
   }
 
   boolean hasSameIntegrity() {
@@ -95,9 +131,24 @@ final class IndexCheckpoint {
     return checkpoint != null && checkpoint.sequence() < purgeSequence;
   }
 
-  private long getRecordedSequence() {
+  private Attribute readAttribute() {
     byte[] value = copy.getAttribute(name);
-    return value == null ? -1 : Bytes.getLong(value, 0);
+    return value == null || value.length != ATTRIBUTE_BYTES
+        ? new Attribute(0, -1, 0, 0)
+        : new Attribute(
+            Bytes.getLong(value, 0),
+            Bytes.getLong(value, 8),
+            Bytes.getLong(value, 16),
+            Bytes.getLong(value, 24));
+  }
+
+  private void writeAttribute(Attribute attribute) {
+    byte[] value = new byte[ATTRIBUTE_BYTES];
+    Bytes.setLong(value, 0, attribute.buildId);
+    Bytes.setLong(value, 8, attribute.copySequence);
+    Bytes.setLong(value, 16, attribute.baseSequence);
+    Bytes.setLong(value, 24, attribute.purgeSequence);
+    copy.setAttribute(name, value);
   }
 
   @Override

@@ -6,8 +6,9 @@ import java.util.concurrent.TimeUnit;
  * The limits of one worker's indexes.
  *
  * @param erasureDeadlineNanos the time from a purge until no index file holds its terms or id
- * @param pollIntervalNanos how often an index reads its copy's changes while no query waits
- * @param commitIntervalNanos how often a changed index commits and advances its purge checkpoint
+ * @param pollIntervalNanos how often due work and retries are started
+ * @param commitIntervalNanos how often an index without queries reads its copies' changes, and how
+ *     often a changed index commits and advances its purge checkpoints
  * @param bufferBudgetBytes the total size of the memory buffers above which the largest is flushed
  * @param maxBufferDocumentCount the number of documents at which one buffer is flushed
  * @param maxBatchDocumentCount the number of documents that one event loop task loads
@@ -33,9 +34,9 @@ public record IndexConfig(
           TimeUnit.SECONDS.toNanos(1),
           TimeUnit.SECONDS.toNanos(5),
           64L << 20,
-          4096,
+          60_000,
           128,
-          64 << 10,
+          256 << 10,
           4,
           512,
           20_000);
@@ -45,7 +46,11 @@ public record IndexConfig(
     checkRange("pollIntervalNanos", pollIntervalNanos, 1, erasureDeadlineNanos);
     checkRange("commitIntervalNanos", commitIntervalNanos, 1, Long.MAX_VALUE / 4);
     checkRange("bufferBudgetBytes", bufferBudgetBytes, 1, Long.MAX_VALUE / 4);
-    checkRange("maxBufferDocumentCount", maxBufferDocumentCount, 1, 32_768);
+    checkRange(
+        "maxBufferDocumentCount",
+        maxBufferDocumentCount,
+        1,
+        PostingBuffer.MAX_DOCUMENT_COUNT - 4096);
     checkRange("maxBatchDocumentCount", maxBatchDocumentCount, 1, 4096);
     checkRange("maxInlineBytes", maxInlineBytes, 0, Integer.MAX_VALUE);
     checkRange("mergeFactor", mergeFactor, 2, 8);

@@ -5,12 +5,12 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
+import java.util.function.Function;
 
 /**
  * An index of one copy as {@link IndexFeeder} sees it; an adapter for another search engine would
- * implement this. The feeder runs at most one {@link #applyBatch} and one {@link #commit} at a
- * time. A future that fails with {@link CorruptIndexException} causes a rebuild.
+ * implement this. The feeder runs at most one {@link #applyBatch} at a time. A future that fails
+ * with {@link CorruptIndexException} causes a rebuild.
  */
 interface IndexConsumer {
   /** What a changed document means for the index. */
@@ -39,19 +39,23 @@ interface IndexConsumer {
   /**
    * The feeder's data in a commit.
    *
+   * @param buildId a random value for each build of the copy's index from nothing
    * @param copySequence the copy's update sequence at the commit
    * @param isBuilt whether the index had completed its first pass over the copy
    */
-  record Origin(long integrityId, long copySequence, boolean isBuilt) {}
+  record Origin(long buildId, long integrityId, long copySequence, boolean isBuilt) {}
 
   /** A durable state. After a crash, the changes after its update sequence are applied again. */
   record Commit(Origin origin, Position position) {}
 
-  /** Restores the last commit, if there is one. The future fails if {@code isValid} rejects it. */
-  CompletableFuture<Optional<Commit>> open(Predicate<Commit> isValid);
+  /**
+   * Restores the last commit, if there is one. {@code validator} returns the commit to resume from,
+   * or nothing, which fails the future.
+   */
+  CompletableFuture<Optional<Commit>> open(Function<Commit, Optional<Commit>> validator);
 
   /** Sets the initial position of an index that has no commit. */
-  void startBuild(Position position);
+  void startBuild(long buildId, Position position);
 
   /** Classifies the change of {@code ordinal}, which now has the {@code ShardStore} flags. */
   Action classifyChange(int ordinal, int flags);
@@ -59,21 +63,12 @@ interface IndexConsumer {
   /** Returns whether batches must wait for background work. */
   boolean isStalled();
 
-  /** Completes when queries reflect {@code batch}. No query starts in the meantime. */
+  /** Completes when queries reflect {@code batch}. */
   CompletableFuture<Void> applyBatch(Batch batch);
 
-  /** Returns whether a commit would save replay work or release files. */
-  boolean needsCommit();
+  /** Returns the position from which the index would resume after a commit at this moment. */
+  Position getCommitPosition();
 
-  /**
-   * Makes the state at the call durable, but writes nothing before {@code copySync} completes.
-   * Completes with the committed position, once the files that the commit released are erased.
-   */
-  CompletableFuture<Position> commit(Origin origin, CompletableFuture<Void> copySync);
-
-  /** Completes when the next commit will leave no file with data of the purges applied so far. */
-  CompletableFuture<Void> expungePurged();
-
-  /** Completes when no file is open any more. It does not commit. */
-  CompletableFuture<Void> close();
+  /** Removes the copy's documents. The next erasure pass removes them from the files. */
+  void close();
 }

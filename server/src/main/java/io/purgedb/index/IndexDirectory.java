@@ -11,23 +11,26 @@ import java.nio.ByteOrder;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The files of one index: {@code <number>.segment} and {@code manifest}. All methods block.
  *
- * <p>The manifest is replaced by a rename and holds no terms. Format version 1, little-endian:
- * magic (4), version (4), then eight bytes each for the integrity id, copy sequence, built flag,
- * update sequence, purge sequence and each segment number, and the CRC-32C of all that (4).
+ * <p>The manifest is replaced by a rename and holds no terms. Format version 2, little-endian:
+ * magic (4), version (4), the number of copies (4), for each copy its shard index (4) and eight
+ * bytes each for the build id, integrity id, copy sequence, built flag, update sequence and purge
+ * sequence, then each segment number (8), and the CRC-32C of all that (4).
  */
 record IndexDirectory(FileSystem fileSystem, Path path) {
-  /** A commit and its segment files. */
-  record Manifest(Commit commit, List<Path> segmentPaths) {}
+  /** The commit of each shard index, and the segment files. */
+  record Manifest(Map<Integer, Commit> commits, List<Path> segmentPaths) {}
 
   private static final int MAGIC = 0x4D494450;
-  private static final int VERSION = 1;
-  private static final int MIN_MANIFEST_BYTES = 52;
-  private static final int MAX_MANIFEST_BYTES = 4096;
+  private static final int VERSION = 2;
+  private static final int MIN_MANIFEST_BYTES = 16;
+  private static final int MAX_MANIFEST_BYTES = 4 << 20;
   private static final int ERASE_CHUNK_BYTES = 256 << 10;
   private static final String SEGMENT_SUFFIX = ".segment";
   private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(ERASE_CHUNK_BYTES);
@@ -65,26 +68,39 @@ record IndexDirectory(FileSystem fileSystem, Path path) {
     if (content.getInt() != MAGIC || content.getInt() != VERSION) {
       throw new CorruptIndexException(manifestPath, "not a manifest of version " + VERSION, null);
     }
-    Origin origin = new Origin(content.getLong(), content.getLong(), content.getLong() != 0);
-    Position position = new Position(content.getLong(), content.getLong());
+    Map<Integer, Commit> commits = new TreeMap<>();
+    for (int count = content.getInt(); count > 0; count--) {
+      int shard = content.getInt();
+      Origin origin =
+          new Origin(
+              content.getLong(), content.getLong(), content.getLong(), content.getLong() != 0);
+      commits.put(shard, new Commit(origin, new Position(content.getLong(), content.getLong())));
+    }
     List<Path> segmentPaths = new ArrayList<>();
     while (content.hasRemaining()) {
       segmentPaths.add(getSegmentPath(content.getLong()));
     }
-    return new Manifest(new Commit(origin, position), segmentPaths);
+    return new Manifest(commits, segmentPaths);
   }
 
   /** Replaces the manifest durably. {@code hasNewSegments} syncs their directory entries first. */
   void writeManifest(Manifest manifest, boolean hasNewSegments) throws IOException {
-    Origin origin = manifest.commit().origin();
     ByteBuilder content = new ByteBuilder(256);
     content.appendInt(MAGIC);
     content.appendInt(VERSION);
-    content.appendLong(origin.integrityId());
-    content.appendLong(origin.copySequence());
-    content.appendLong(origin.isBuilt() ? 1 : 0);
-    content.appendLong(manifest.commit().position().updateSequence());
-    content.appendLong(manifest.commit().position().purgeSequence());
+    content.appendInt(manifest.commits().size());
+    manifest
+        .commits()
+        .forEach(
+            (shard, commit) -> {
+              content.appendInt(shard);
+              content.appendLong(commit.origin().buildId());
+              content.appendLong(commit.origin().integrityId());
+              content.appendLong(commit.origin().copySequence());
+              content.appendLong(commit.origin().isBuilt() ? 1 : 0);
+              content.appendLong(commit.position().updateSequence());
+              content.appendLong(commit.position().purgeSequence());
+            });
     manifest.segmentPaths().forEach(segment -> content.appendLong(getSegmentNumber(segment)));
     content.appendChecksum(0);
     Path temporaryPath = path.resolve("manifest.new");

@@ -2,6 +2,7 @@ package io.purgedb.index;
 
 import io.purgedb.index.IndexConsumer.Batch;
 import io.purgedb.index.IndexConsumer.Commit;
+import io.purgedb.index.IndexConsumer.Origin;
 import io.purgedb.index.IndexConsumer.Position;
 import io.purgedb.index.IndexStatus.State;
 import io.purgedb.model.DatabaseException;
@@ -14,12 +15,14 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps one {@link IndexConsumer} current: it feeds it synced changes, commits it, advances its
- * purge checkpoint and starts its erasure.
+ * Keeps one {@link IndexConsumer} current: it feeds it synced changes, and advances its purge
+ * checkpoint after each commit. Without queries it feeds rarely, so that one batch covers all the
+ * updates of a frequently updated document.
  *
  * <p>States: {@code OPENING} becomes {@code READY} with a built commit, and otherwise {@code
  * BUILDING}. That and {@code REBUILDING} become {@code READY} with the first complete batch. An
@@ -32,6 +35,10 @@ final class IndexFeeder {
   private static final Logger LOGGER = LoggerFactory.getLogger(IndexFeeder.class);
   private static final int MAX_WAITER_COUNT = 10_000;
   private static final int MAX_COLD_LOAD_COUNT = 32;
+
+  /** A poll feeds an index with more pending changes, which bounds the wait of a first query. */
+  private static final int MAX_DEFERRED_COUNT = 1024;
+
   private static final long QUERY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long STALL_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
@@ -41,7 +48,6 @@ final class IndexFeeder {
   private final IndexCheckpoint checkpoint;
   private final Consumer<String> invalidationListener;
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
-  private final TaskLimiter commitLock = new TaskLimiter(1);
   private State state;
   private Position position = new Position(0, 0);
 
@@ -53,9 +59,10 @@ final class IndexFeeder {
   private boolean isClosed;
   private boolean isFeeding;
   private boolean isQueued;
-  private boolean hasUnbuiltCommit;
-  private long nextCommitNanos;
-  private long nextErasureNanos;
+  private long nextBatchNanos;
+
+  /** That of the last durable commit. */
+  private @Nullable Origin committedOrigin;
 
   /** {@code invalidationListener} receives the reason for a rebuild, and must close this feeder. */
   IndexFeeder(
@@ -75,7 +82,7 @@ final class IndexFeeder {
 
   void open() {
     if (!isClosed) {
-      handleOutcome(consumer.open(checkpoint::isValid).thenAccept(this::finishOpen));
+      handleOutcome(consumer.open(checkpoint::validateCommit).thenAccept(this::finishOpen));
     }
   }
 
@@ -85,18 +92,17 @@ final class IndexFeeder {
     }
     if (commit.isPresent()) {
       position = commit.get().position();
-      hasUnbuiltCommit = !commit.get().origin().isBuilt();
-      state = hasUnbuiltCommit ? State.BUILDING : State.READY;
+      committedOrigin = commit.get().origin();
+      state = committedOrigin.isBuilt() ? State.READY : State.BUILDING;
     } else {
       state =
           state == State.REBUILDING || checkpoint.isExpired() ? State.REBUILDING : State.BUILDING;
-      position = new Position(0, checkpoint.register());
-      consumer.startBuild(position);
+      long buildId = resources.loop.getRandom().nextLong() | 1;
+      position = new Position(0, checkpoint.register(buildId));
+      consumer.startBuild(buildId, position);
     }
     isOpen = true;
-    // The age of the purges in the files is unknown, so the first erasure is early.
-    nextErasureNanos = drawTime(0, resources.config.erasureDeadlineNanos() / 10);
-    nextCommitNanos = drawTime(0, resources.config.commitIntervalNanos());
+    nextBatchNanos = resources.drawTime(0, resources.config.commitIntervalNanos());
     if (!acceptsQueries()) {
       failQueries(0, createRefusal());
     }
@@ -105,7 +111,6 @@ final class IndexFeeder {
 
   /**
    * Completes when the index reflects the copy's state as of the call, and that state is synced.
-   * The index may be queried in the dependent stage.
    *
    * @param isQuery whether to fail with 503 instead of waiting long
    */
@@ -135,51 +140,48 @@ final class IndexFeeder {
     if (!waiters.isEmpty()) {
       failQueries(QUERY_TIMEOUT_NANOS, createUnavailable("is too far behind"));
     }
-    if (!isOpen || isClosed) {
-      return;
+    boolean isDue = nowNanos - nextBatchNanos >= 0;
+    if (isDue) {
+      nextBatchNanos = nowNanos + resources.config.commitIntervalNanos();
     }
-    requestBatch();
-    IndexConfig config = resources.config;
-    if (nowNanos - nextErasureNanos >= 0) {
-      nextErasureNanos =
-          drawTime(config.erasureDeadlineNanos() / 2, config.erasureDeadlineNanos() / 6);
-      handleOutcome(erasePurged());
-    }
-    if (nowNanos - nextCommitNanos >= 0 && commitLock.isIdle()) {
-      nextCommitNanos = nowNanos + config.commitIntervalNanos();
-      handleOutcome(commitIfChanged());
+    if (isDue
+        || state != State.READY
+        || !waiters.isEmpty()
+        || (needsBatch() && estimatePendingCount() > MAX_DEFERRED_COUNT)) {
+      requestBatch();
     }
   }
 
-  /** Completes when no file holds data that was purged before the call. */
-  CompletableFuture<Void> erasePurged() {
-    return awaitCurrent(false)
-        .thenCompose(ignored -> consumer.expungePurged())
-        .thenCompose(ignored -> commitIfChanged());
+  boolean isOpen() {
+    return isOpen && !isClosed;
   }
 
-  private CompletableFuture<Void> commitIfChanged() {
-    return commitLock.submitTask(
-        () -> {
-          if (!checkValidity()) {
-            return CompletableFuture.failedFuture(createRefusal());
-          }
-          boolean isBuilt = state == State.READY;
-          if (!consumer.needsCommit()
-              && !checkpoint.isBehind(position.purgeSequence())
-              && !(hasUnbuiltCommit && isBuilt)) {
-            return CompletableFuture.completedFuture(null);
-          }
-          return consumer
-              .commit(checkpoint.recordOrigin(isBuilt), copy.awaitSync())
-              .thenAccept(
-                  committed -> {
-                    hasUnbuiltCommit = !isBuilt;
-                    if (checkValidity()) {
-                      checkpoint.advanceTo(committed.purgeSequence());
-                    }
-                  });
-        });
+  /** Returns whether the copy has progress that {@link #extendCommit} cannot record. */
+  boolean needsManifest() {
+    return committedOrigin == null
+        ? checkpoint.isBehind(position.purgeSequence())
+        : state == State.READY && !committedOrigin.isBuilt();
+  }
+
+  /** Commits the applied purges in the copy's log. The segments must be those of the manifest. */
+  void extendCommit() {
+    if (committedOrigin != null) {
+      checkpoint.extendCommit(committedOrigin, position.purgeSequence());
+    }
+  }
+
+  /** Returns the copy's entry for a manifest, which must wait for the copy's next sync. */
+  Commit prepareCommit() {
+    boolean isBuilt = state == State.READY;
+    return new Commit(checkpoint.recordOrigin(isBuilt), consumer.getCommitPosition());
+  }
+
+  /** Takes the result of {@link #prepareCommit} once it is durable. */
+  void finishCommit(Commit commit) {
+    committedOrigin = commit.origin();
+    if (checkValidity()) {
+      checkpoint.advanceTo(commit.position().purgeSequence());
+    }
   }
 
   private void requestBatch() {
@@ -269,16 +271,22 @@ final class IndexFeeder {
 
   /** Returns whether the index may be used, and has it rebuilt if the copy has voided it. */
   boolean checkValidity() {
-    if (!isClosed && !checkpoint.hasSameIntegrity()) {
-      invalidationListener.accept("the copy lost records");
-    } else if (!isClosed && isOpen && !checkpoint.isLive()) {
+    if (checkIntegrity() && isOpen && !checkpoint.isLive()) {
       invalidationListener.accept("its purge checkpoint is expired or missing");
     }
     return !isClosed;
   }
 
+  /** Returns whether the ordinals in the index are valid, and has it rebuilt otherwise. */
+  boolean checkIntegrity() {
+    if (!isClosed && !checkpoint.hasSameIntegrity()) {
+      invalidationListener.accept("the copy lost records");
+    }
+    return !isClosed;
+  }
+
   /** Rebuilds a corrupt index, logs other I/O errors, and stops the node on a defect. */
-  void handleFailure(Throwable failure) {
+  private void handleFailure(Throwable failure) {
     Throwable cause = DatabaseException.unwrap(failure);
     if (!(cause instanceof IOException || cause instanceof DatabaseException)) {
       resources.loop.halt(cause);
@@ -321,11 +329,10 @@ final class IndexFeeder {
     return position;
   }
 
-  CompletableFuture<Void> close() {
+  void close() {
     isClosed = true;
-    CompletableFuture<Void> closed = consumer.close();
+    consumer.close();
     failWaiters(createRefusal());
-    return closed;
   }
 
   private void failWaiters(DatabaseException error) {
@@ -357,11 +364,5 @@ final class IndexFeeder {
 
   private DatabaseException createUnavailable(String reason) {
     return DatabaseException.createUnavailable(checkpoint + " " + reason);
-  }
-
-  private long drawTime(long minDelayNanos, long spreadNanos) {
-    return resources.loop.getNanos()
-        + minDelayNanos
-        + resources.loop.getRandom().nextLong(spreadNanos + 1);
   }
 }

@@ -1,15 +1,15 @@
 package io.purgedb.index;
 
 import io.purgedb.cluster.IndexDefinition;
+import io.purgedb.index.ManagedIndex.FedCopy;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
-import io.purgedb.model.DocumentKey;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.FileSystem;
 import io.purgedb.storage.ShardStore;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -25,8 +24,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The indexes of one worker's shard copies. Each has the directory {@code <shard>-<index id>}. A
- * query fails with status 503 if this worker lacks the index or the index cannot answer now.
+ * The indexes of one worker's shard copies. The copies of a database share each text index, in the
+ * directory {@code <database id>-<index id>}. An index in term order has one copy, and the
+ * directory {@code <shard>-<index id>}. A query fails with status 503 if this worker lacks the
+ * index or the index cannot answer now.
  */
 public final class IndexManager {
   /** The index id of the id-order index that every copy has. */
@@ -37,7 +38,8 @@ public final class IndexManager {
   private final IndexResources resources;
   private final Path directory;
   private final DirectoryEraser eraser;
-  private final Map<ShardStore, List<ManagedIndex>> indexesByCopy = new LinkedHashMap<>();
+  private final Map<Path, ManagedIndex> indexesByPath = new LinkedHashMap<>();
+  private final Map<ShardStore, List<FedCopy>> indexesByCopy = new LinkedHashMap<>();
   private boolean isStarted;
   private boolean isClosed;
 
@@ -57,7 +59,7 @@ public final class IndexManager {
     }
     for (ShardStore copy : List.copyOf(indexesByCopy.keySet())) {
       if (!copies.containsKey(copy)) {
-        Objects.requireNonNull(indexesByCopy.remove(copy)).forEach(ManagedIndex::dropIndex);
+        List.copyOf(Objects.requireNonNull(indexesByCopy.remove(copy))).forEach(this::removeCopy);
       }
     }
     copies.entrySet().stream()
@@ -65,8 +67,7 @@ public final class IndexManager {
         .forEach(entry -> setDefinitions(entry.getKey(), entry.getValue()));
     if (!isStarted) {
       isStarted = true;
-      eraser.eraseUnused(
-          directory, path -> listIndexes().stream().anyMatch(index -> index.path.equals(path)));
+      eraser.eraseUnused(directory, indexesByPath::containsKey);
       pollIndexes();
     }
   }
@@ -81,59 +82,152 @@ public final class IndexManager {
     }
     Set<String> keptIds =
         analyzers.keySet().stream().map(IndexCheckpoint::formatIndexId).collect(Collectors.toSet());
-    List<ManagedIndex> indexes = indexesByCopy.computeIfAbsent(copy, ignored -> new ArrayList<>());
-    for (ManagedIndex index : List.copyOf(indexes)) {
-      if (analyzers.remove(index.indexId) == null) {
-        indexes.remove(index);
-        index.dropIndex();
+    for (FedCopy fed : List.copyOf(indexesByCopy.computeIfAbsent(copy, _ -> new ArrayList<>()))) {
+      if (analyzers.remove(fed.index().indexId) == null) {
+        removeCopy(fed);
       }
     }
     IndexCheckpoint.removeOthers(copy, keptIds);
-    analyzers.forEach(
-        (indexId, analyzer) -> {
-          ManagedIndex index = new ManagedIndex(copy, indexId, analyzer, false);
-          indexes.add(index);
-          index.openIndex();
-        });
+    analyzers.forEach((indexId, analyzer) -> addCopy(copy, indexId, analyzer, false));
+  }
+
+  private void addCopy(ShardStore copy, long indexId, Analyzer analyzer, boolean isRebuild) {
+    long databaseId = copy.getShard().databaseId();
+    String owner = analyzer.isOrderedByTerm() ? copy.getShard().toString() : "" + databaseId;
+    Path path = directory.resolve(owner + "-" + IndexCheckpoint.formatIndexId(indexId));
+    ManagedIndex index = indexesByPath.get(path);
+    if (index == null) {
+      index = new ManagedIndex(resources, databaseId, indexId, analyzer, path, this::rebuildCopies);
+      indexesByPath.put(path, index);
+      resources.haltOnFailure(eraser.awaitErasure(path).thenRun(index::open));
+    }
+    FedCopy fed = index.addCopy(copy, isRebuild);
+    Objects.requireNonNull(indexesByCopy.get(copy)).add(fed);
+    fed.feeder().open();
+  }
+
+  /** Removes a copy from its index, and drops the index with its last copy. */
+  private void removeCopy(FedCopy fed) {
+    ManagedIndex index = fed.index();
+    indexesByCopy.getOrDefault(fed.member().copy, new ArrayList<>()).remove(fed);
+    if (index.copies.equals(List.of(fed))) {
+      indexesByPath.remove(index.segments.getPath());
+      eraser.eraseDirectory(index.segments.getPath(), index::drop);
+      index.copies.clear();
+    } else if (index.copies.remove(fed)) {
+      fed.feeder().close();
+    }
+  }
+
+  private void rebuildCopies(List<FedCopy> copies, String reason) {
+    copies.forEach(this::removeCopy);
+    for (FedCopy fed : copies) {
+      ShardStore copy = fed.member().copy;
+      long indexId = fed.index().indexId;
+      // The callbacks of the failed queries may have rebuilt the copy already.
+      if (indexesByCopy.containsKey(copy) && findCopy(copy, indexId) == null) {
+        LOGGER.warn("Rebuilding index {} of shard {}: {}", indexId, copy.getShard(), reason);
+        addCopy(copy, indexId, fed.index().analyzer, true);
+      }
+    }
   }
 
   /** Completes when the index reflects the copy's state as of the call, and that is synced. */
   public CompletableFuture<Void> awaitCurrent(ShardStore copy, long indexId) {
-    return queryIndex(copy, indexId, index -> CompletableFuture.completedFuture(null));
+    FedCopy fed = findCopy(copy, indexId);
+    return fed == null ? refuseMissingIndex(copy, indexId) : fed.feeder().awaitCurrent(true);
   }
 
-  /** Does {@link #awaitCurrent}, then returns up to {@code limit} hits after {@code afterKey}. */
-  public CompletableFuture<SearchResult> search(
-      ShardStore copy, long indexId, Query query, @Nullable DocumentKey afterKey, int limit) {
-    return queryIndex(
-        copy,
-        indexId,
-        index -> {
-          long updateSequence = index.feeder.getPosition().updateSequence();
-          TextSearch search = new TextSearch(copy, query, afterKey, limit, updateSequence);
-          return index.finishQuery(search.searchParts(index.segments), search::createResult);
-        });
+  /**
+   * Does {@link #awaitCurrent} for {@code copies}, which belong to one database, and then searches
+   * them together. Returns a result for each copy, which is null if that copy cannot answer now.
+   */
+  public CompletableFuture<List<@Nullable SearchResult>> search(
+      List<ShardStore> copies, SearchRequest request) {
+    List<@Nullable FedCopy> searched = new ArrayList<>(copies.size());
+    List<CompletableFuture<Void>> waits = new ArrayList<>();
+    for (ShardStore copy : copies) {
+      int position = searched.size();
+      FedCopy fed = findCopy(copy, request.indexId());
+      searched.add(fed);
+      CompletableFuture<Void> wait = fed == null ? null : fed.feeder().awaitCurrent(true);
+      if (wait != null && (!wait.isDone() || wait.isCompletedExceptionally())) {
+        waits.add(
+            wait.exceptionally(
+                _ -> {
+                  searched.set(position, null);
+                  return null;
+                }));
+      }
+    }
+    return CompletableFuture.allOf(waits.toArray(CompletableFuture<?>[]::new))
+        .thenCompose(_ -> searchCurrent(searched, request));
+  }
+
+  private static CompletableFuture<List<@Nullable SearchResult>> searchCurrent(
+      List<@Nullable FedCopy> copies, SearchRequest request) {
+    List<IndexMember> members = new ArrayList<>(copies.size());
+    ManagedIndex openIndex = null;
+    for (FedCopy fed : copies) {
+      if (fed != null && fed.feeder().checkIntegrity()) {
+        members.add(fed.member());
+        openIndex = fed.index();
+      }
+    }
+    if (openIndex == null) {
+      return CompletableFuture.completedFuture(Collections.nCopies(copies.size(), null));
+    }
+    ManagedIndex index = openIndex;
+    TextSearch search = new TextSearch(request, members);
+    return search
+        .searchParts(index.segments)
+        .handle(
+            (segmentHits, failure) -> {
+              if (failure != null) {
+                index.handleFailure(failure);
+                return Collections.nCopies(copies.size(), null);
+              }
+              copies.replaceAll(fed -> fed != null && fed.feeder().checkIntegrity() ? fed : null);
+              search.addSegmentHits(segmentHits);
+              List<@Nullable SearchResult> results = new ArrayList<>(copies.size());
+              for (FedCopy fed : copies) {
+                results.add(fed == null ? null : search.createResult(fed.member().shard));
+              }
+              return results;
+            });
   }
 
   /** Does {@link #awaitCurrent}, then returns the first {@code limit} ids of {@code range}. */
   public CompletableFuture<IdPage> scanIds(ShardStore copy, IdRange range, int limit) {
-    return queryIndex(
-        copy,
-        ID_INDEX,
-        index -> {
-          IdScan scan = new IdScan(copy, range, limit);
-          return index.finishQuery(scan.scanParts(index.segments), scan::createPage);
+    FedCopy fed = findCopy(copy, ID_INDEX);
+    if (fed == null) {
+      return refuseMissingIndex(copy, ID_INDEX);
+    }
+    IdScan scan = new IdScan(copy, range, limit);
+    return fed.feeder()
+        .awaitCurrent(true)
+        .thenCompose(_ -> finishScan(fed, scan.scanParts(fed.index().segments), scan::createPage));
+  }
+
+  /** Converts the segments' results on the event loop, while their ordinals are still valid. */
+  private static <P, T> CompletableFuture<T> finishScan(
+      FedCopy fed, CompletableFuture<P> read, Function<P, T> converter) {
+    return read.handle(
+        (partialResults, failure) -> {
+          if (failure != null) {
+            fed.index().handleFailure(failure);
+          }
+          if (!fed.feeder().checkIntegrity() || failure != null) {
+            throw fed.feeder().createRefusal();
+          }
+          return converter.apply(partialResults);
         });
   }
 
-  private <T> CompletableFuture<T> queryIndex(
-      ShardStore copy, long indexId, Function<ManagedIndex, CompletableFuture<T>> query) {
-    ManagedIndex index = findIndex(copy, indexId);
-    return index == null
-        ? CompletableFuture.failedFuture(
-            DatabaseException.createUnavailable(
-                "this copy of shard " + copy.getShard() + " has no index " + indexId))
-        : index.feeder.awaitCurrent(true).thenCompose(ignored -> query.apply(index));
+  private static <T> CompletableFuture<T> refuseMissingIndex(ShardStore copy, long indexId) {
+    return CompletableFuture.failedFuture(
+        DatabaseException.createUnavailable(
+            "this copy of shard " + copy.getShard() + " has no index " + indexId));
   }
 
   /** Returns whether a text index of {@code definition} would match {@code document}. */
@@ -142,7 +236,7 @@ public final class IndexManager {
     if (!new TextAnalyzer(definition.fields()).analyze(document, terms)) {
       return false;
     }
-    TextSearch.TermLookup<RuntimeException> lookup =
+    QueryEvaluator.TermLookup<RuntimeException> lookup =
         term -> {
           for (int index = 0; index < terms.count; index++) {
             if (term.matchesTerm(
@@ -152,144 +246,70 @@ public final class IndexManager {
           }
           return DocumentSet.EMPTY;
         };
-    return TextSearch.evaluateQuery(query, 1, lookup).countLive(new long[] {1}) == 1;
+    return QueryEvaluator.evaluateQuery(query, 1, lookup).countRange(0, 1) == 1;
   }
 
-  /** Completes when no index file of {@code copy} holds what was purged before the call. */
-  public CompletableFuture<Void> compact(ShardStore copy) {
-    return CompletableFuture.allOf(
-            List.copyOf(indexesByCopy.getOrDefault(copy, List.of())).stream()
-                .map(ManagedIndex::erasePurged)
-                .toArray(CompletableFuture<?>[]::new))
-        .thenCompose(ignored -> eraser.awaitAll());
+  /**
+   * Completes when no index file of the database holds what was purged before the call. It rewrites
+   * one index at a time, to bound the extra disk space and load, and continues after a failure.
+   */
+  public CompletableFuture<Void> compact(long databaseId) {
+    List<CompletableFuture<Void>> passes = new ArrayList<>();
+    TaskLimiter limiter = new TaskLimiter(1);
+    for (ManagedIndex index : List.copyOf(indexesByPath.values())) {
+      if (index.databaseId == databaseId) {
+        passes.add(limiter.submitTask(index::compact));
+      }
+    }
+    return CompletableFuture.allOf(passes.toArray(CompletableFuture<?>[]::new))
+        .thenCompose(_ -> eraser.awaitAll());
   }
 
   public @Nullable IndexStatus findStatus(ShardStore copy, long indexId) {
-    ManagedIndex index = findIndex(copy, indexId);
-    if (index == null) {
+    FedCopy fed = findCopy(copy, indexId);
+    if (fed == null) {
       return null;
     }
-    PartSet parts = index.segments.parts;
+    PartSet parts = fed.index().segments.parts;
+    LocationTable locations = fed.member().locations;
+    int copyCount = fed.index().copies.size();
     return new IndexStatus(
-        index.feeder.getState(),
-        index.feeder.estimatePendingCount(),
-        index.feeder.getPosition().updateSequence(),
-        index.feeder.getPosition().purgeSequence(),
-        parts.countLiveDocuments(),
+        fed.feeder().getState(),
+        fed.feeder().estimatePendingCount(),
+        fed.feeder().getPosition().updateSequence(),
+        fed.feeder().getPosition().purgeSequence(),
+        locations.getCount(),
         parts.segments.size(),
-        parts.segments.stream().mapToLong(segment -> segment.sizeBytes).sum(),
-        parts.getHeapSizeBytes());
+        parts.segments.stream().mapToLong(segment -> segment.sizeBytes).sum() / copyCount,
+        parts.getHeapSizeBytes() / copyCount + locations.getHeapSizeBytes());
   }
 
   /** Stops all work and closes the files. Call it before closing the store. */
   public CompletableFuture<Void> close() {
     isClosed = true;
-    List<ManagedIndex> indexes = listIndexes();
+    List<ManagedIndex> indexes = List.copyOf(indexesByPath.values());
+    indexesByPath.clear();
     indexesByCopy.clear();
     List<CompletableFuture<Void>> tasks = new ArrayList<>();
     tasks.add(eraser.close());
-    indexes.forEach(index -> tasks.add(index.closeIndex()));
+    indexes.forEach(index -> tasks.add(index.close()));
     return CompletableFuture.allOf(tasks.toArray(CompletableFuture<?>[]::new));
   }
 
   private void pollIndexes() {
     if (!isClosed) {
       long nowNanos = resources.loop.getNanos();
-      listIndexes().forEach(index -> index.feeder.pollWork(nowNanos));
+      List.copyOf(indexesByPath.values()).forEach(index -> index.pollWork(nowNanos));
       resources.loop.schedule(resources.config.pollIntervalNanos(), this::pollIndexes);
     }
   }
 
-  private List<ManagedIndex> listIndexes() {
-    return indexesByCopy.values().stream().flatMap(List::stream).toList();
-  }
-
-  private @Nullable ManagedIndex findIndex(ShardStore copy, long indexId) {
-    for (ManagedIndex index : indexesByCopy.getOrDefault(copy, List.of())) {
-      if (index.indexId == indexId) {
-        return index;
+  private @Nullable FedCopy findCopy(ShardStore copy, long indexId) {
+    for (FedCopy fed : indexesByCopy.getOrDefault(copy, List.of())) {
+      if (fed.index().indexId == indexId) {
+        return fed;
       }
     }
     return null;
-  }
-
-  /** One index from its opening until it is closed, dropped or replaced by a rebuild. */
-  private final class ManagedIndex {
-    final ShardStore copy;
-    final long indexId;
-    final Analyzer analyzer;
-    final Path path;
-    final SegmentIndex segments;
-    final IndexFeeder feeder;
-    private boolean isDropped;
-
-    ManagedIndex(ShardStore copy, long indexId, Analyzer analyzer, boolean isRebuild) {
-      this.copy = copy;
-      this.indexId = indexId;
-      this.analyzer = analyzer;
-      path = directory.resolve(copy.getShard() + "-" + IndexCheckpoint.formatIndexId(indexId));
-      segments = new SegmentIndex(resources, copy, analyzer, path, this::handleFailure);
-      feeder = new IndexFeeder(resources, copy, indexId, segments, isRebuild, this::rebuildIndex);
-    }
-
-    void openIndex() {
-      resources.haltOnFailure(eraser.awaitErasure(path).thenRun(feeder::open));
-    }
-
-    CompletableFuture<Void> closeIndex() {
-      return feeder.close();
-    }
-
-    void dropIndex() {
-      isDropped = true;
-      eraser.eraseDirectory(path, feeder::close);
-    }
-
-    private void rebuildIndex(String reason) {
-      LOGGER.warn("Rebuilding {}: {}", path, reason);
-      ManagedIndex replacement = new ManagedIndex(copy, indexId, analyzer, true);
-      indexesByCopy
-          .getOrDefault(copy, new ArrayList<>())
-          .replaceAll(index -> index.indexId == indexId ? replacement : index);
-      dropIndex();
-      replacement.openIndex();
-    }
-
-    private void handleFailure(Throwable failure) {
-      feeder.handleFailure(failure);
-    }
-
-    /** Converts the segments' results on the event loop, while their ordinals are still valid. */
-    <P, T> CompletableFuture<T> finishQuery(CompletableFuture<P> read, Function<P, T> converter) {
-      if (read.isDone() && !read.isCompletedExceptionally()) {
-        return read.thenApply(converter);
-      }
-      return read.handle(
-          (partialResults, failure) -> {
-            if (failure != null) {
-              handleFailure(failure);
-            }
-            if (!feeder.checkValidity() || failure != null) {
-              throw feeder.createRefusal();
-            }
-            return converter.apply(partialResults);
-          });
-    }
-
-    /** A dropped index needs nothing more, because all its files are being erased. */
-    CompletableFuture<Void> erasePurged() {
-      return feeder
-          .erasePurged()
-          .exceptionally(
-              failure -> {
-                handleFailure(failure);
-                if (isDropped) {
-                  return null;
-                }
-                throw DatabaseException.unwrap(failure) instanceof IOException cause
-                    ? DatabaseException.createUnavailable("cannot compact an index: " + cause)
-                    : new CompletionException(DatabaseException.unwrap(failure));
-              });
-    }
   }
 }

@@ -6,8 +6,8 @@ import java.io.IOException;
  * A memory buffer or a segment. It numbers its documents densely from 0. Only the event loop uses
  * the mutable fields here; an offloaded task works on a copy of {@link #liveBits}.
  */
-abstract sealed class IndexPart permits TermBuffer, Segment {
-  /** The copy's ordinal for each document number. */
+abstract sealed class IndexPart permits PostingBuffer, Segment {
+  /** For each document number, the ordinal in its copy. */
   int[] ordinals;
 
   int documentCount;
@@ -20,12 +20,6 @@ abstract sealed class IndexPart permits TermBuffer, Segment {
   /** The part's identifier in {@link PartSet}. */
   int slot;
 
-  /** A document whose latest change is at or below this update sequence is current here. */
-  long updateSequence;
-
-  /** The part's file holds nothing that was purged at or below this purge sequence. */
-  long purgeSequence;
-
   IndexPart(int[] ordinals, int documentCount) {
     this.ordinals = ordinals;
     this.documentCount = documentCount;
@@ -34,6 +28,12 @@ abstract sealed class IndexPart permits TermBuffer, Segment {
 
   /** Returns two words for each document number: the high and the low half of its key. Blocks. */
   abstract long[] readKeys() throws IOException;
+
+  /** Returns the shard index for each document number. */
+  abstract char[] listShards();
+
+  /** A document of {@code member} with no change after the returned sequence is current here. */
+  abstract long getUpdateSequence(IndexMember member);
 
   /** Returns an iterator over all terms in byte order. Blocks. */
   abstract TermIterator iterateTerms();

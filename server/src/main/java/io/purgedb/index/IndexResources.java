@@ -56,6 +56,11 @@ final class IndexResources {
     }
   }
 
+  /** Returns a time between {@code minDelayNanos} and that plus {@code spreadNanos} from now. */
+  long drawTime(long minDelayNanos, long spreadNanos) {
+    return loop.getNanos() + minDelayNanos + loop.getRandom().nextLong(spreadNanos + 1);
+  }
+
   /** Stops the node if {@code future}, which handles every expected failure, fails. */
   void haltOnFailure(CompletableFuture<?> future) {
     future.whenComplete(

@@ -5,6 +5,7 @@ package io.purgedb.index;
  *
  * @param pendingChangeCount an upper bound of the changes that the index has yet to apply
  * @param purgeSequence the purge sequence that the index has applied, durably or not
+ * @param diskSizeBytes like {@code heapSizeBytes}, an equal share if several copies share the index
  */
 public record IndexStatus(
     State state,

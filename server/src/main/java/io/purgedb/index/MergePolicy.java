@@ -13,20 +13,14 @@ final class MergePolicy {
 
   private MergePolicy() {}
 
-  /** Returns whether the file may hold something that was purged up to {@code purgeSequence}. */
-  static boolean needsErasure(Segment segment, long purgeSequence) {
-    return segment.purgeSequence < purgeSequence && segment.liveCount < segment.documentCount;
-  }
-
   /**
    * Returns, by priority: the segments that need erasure, the smallest segments up to a run of
    * {@code mergeFactor} of similar size, those that are mostly dead, or none.
    */
-  static List<Segment> selectInputs(List<Segment> segments, int mergeFactor, long erasureSequence) {
+  static List<Segment> selectInputs(List<Segment> segments, int mergeFactor) {
     List<Segment> sorted = new ArrayList<>(segments);
     sorted.sort(Comparator.comparingInt(segment -> segment.liveCount));
-    List<Segment> inputs =
-        limitInputs(sorted.stream().filter(next -> needsErasure(next, erasureSequence)).toList());
+    List<Segment> inputs = limitInputs(sorted.stream().filter(next -> next.needsErasure).toList());
     for (int end = mergeFactor; inputs.isEmpty() && end <= sorted.size(); end++) {
       int smallestCount = Math.max(1, sorted.get(end - mergeFactor).liveCount);
       if (sorted.get(end - 1).liveCount <= smallestCount * MAX_SIZE_RATIO) {

@@ -1,30 +1,33 @@
 package io.purgedb.index;
 
+import io.purgedb.index.Segment.Section;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectRBTreeMap;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The buffers and segments of one index, and the location of each ordinal's live document. */
+/**
+ * The members, buffers and segments of one index. The <em>location</em> of a live document is the
+ * slot of its part above its document number. Slot 0 is never assigned.
+ */
 final class PartSet {
-  private static final int NUMBER_BITS = 24;
-  private static final int SLOT_COUNT = 1 << (Integer.SIZE - NUMBER_BITS);
-  private static final int PAGE_BITS = 10;
-  private static final int PAGE_MASK = (1 << PAGE_BITS) - 1;
-  private static final int[] EMPTY_PAGE = {};
+  private static final int NUMBER_BITS = 22;
+  private static final int SLOT_COUNT = 1 << 8;
 
+  /** Bounds the memory and the duration of one merge. */
   static final int MAX_PART_DOCUMENT_COUNT = 1 << NUMBER_BITS;
 
+  /** By shard index. */
+  final Int2ObjectMap<IndexMember> members = new Int2ObjectRBTreeMap<>();
+
   /** Oldest first. */
-  final List<TermBuffer> buffers = new ArrayList<>();
+  final List<PostingBuffer> buffers = new ArrayList<>();
 
   final List<Segment> segments = new ArrayList<>();
 
   private final @Nullable IndexPart[] partsBySlot = new IndexPart[SLOT_COUNT];
-
-  /** For each ordinal, the slot above the document number, or 0. Slot 0 is never assigned. */
-  private int[][] locationPages = new int[0][];
 
   /** Gives {@code part} a slot. It becomes searchable when it is added to one of the lists. */
   void assignSlot(IndexPart part) {
@@ -41,69 +44,58 @@ final class PartSet {
     (part instanceof Segment ? segments : buffers).remove(part);
   }
 
-  boolean containsOrdinal(int ordinal) {
-    return getLocation(ordinal) != 0;
+  /** Returns the member whose documents {@code section} holds, or null if it has been removed. */
+  @Nullable IndexMember findMember(Section section) {
+    IndexMember member = members.get(section.shard());
+    return member != null && member.buildId == section.buildId() ? member : null;
   }
 
-  void removeOrdinal(int ordinal) {
-    int location = getLocation(ordinal);
+  void removeMember(IndexMember member) {
+    members.remove(member.shard);
+    member.locations.drainLocations(this::markDead);
+  }
+
+  void removeOrdinal(IndexMember member, int ordinal) {
+    int location = member.locations.getLocation(ordinal);
     if (location != 0) {
-      IndexPart part = Objects.requireNonNull(partsBySlot[location >>> NUMBER_BITS]);
-      Bitmaps.clearBit(part.liveBits, location & (MAX_PART_DOCUMENT_COUNT - 1));
-      part.liveCount--;
-      locationPages[ordinal >>> PAGE_BITS][ordinal & PAGE_MASK] = 0;
+      markDead(location);
+      member.locations.setLocation(ordinal, 0);
     }
+  }
+
+  private void markDead(int location) {
+    IndexPart part = Objects.requireNonNull(partsBySlot[location >>> NUMBER_BITS]);
+    Bitmaps.clearBit(part.liveBits, location & (MAX_PART_DOCUMENT_COUNT - 1));
+    part.liveCount--;
   }
 
   /** Records that document {@code number} of {@code part} is the live one of its ordinal. */
-  void setLocation(IndexPart part, int number) {
-    int ordinal = part.ordinals[number];
-    int pageIndex = ordinal >>> PAGE_BITS;
-    int pageCount = locationPages.length;
-    if (pageIndex >= pageCount) {
-      locationPages = Arrays.copyOf(locationPages, pageIndex + 1 + pageCount / 2);
-      Arrays.fill(locationPages, pageCount, locationPages.length, EMPTY_PAGE);
-    }
-    if (locationPages[pageIndex].length == 0) {
-      locationPages[pageIndex] = new int[PAGE_MASK + 1];
-    }
-    locationPages[pageIndex][ordinal & PAGE_MASK] = part.slot << NUMBER_BITS | number;
-  }
-
-  void markLive(Segment segment, int number) {
-    setLocation(segment, number);
-    Bitmaps.setBit(segment.liveBits, number);
-    segment.liveCount++;
+  void markLive(IndexMember member, IndexPart part, int number) {
+    member.locations.setLocation(part.ordinals[number], part.slot << NUMBER_BITS | number);
+    Bitmaps.setBit(part.liveBits, number);
+    part.liveCount++;
   }
 
   /**
    * Makes each document of {@code output} live that is still live in one of its {@code inputs}. It
-   * may be offloaded while no batch is applied, since queries do not use the locations.
+   * may be offloaded under the mutation lock, since queries do not use the locations.
    */
   void transferLiveness(List<? extends IndexPart> inputs, Segment output) {
     boolean[] isInputSlot = new boolean[SLOT_COUNT];
     inputs.forEach(input -> isInputSlot[input.slot] = true);
-    for (int number = 0; number < output.documentCount; number++) {
-      if (isInputSlot[getLocation(output.ordinals[number]) >>> NUMBER_BITS]) {
-        markLive(output, number);
+    for (Section section : output.sections) {
+      IndexMember member = findMember(section);
+      for (int number = section.start(); member != null && number < section.end(); number++) {
+        if (isInputSlot[member.locations.getLocation(output.ordinals[number]) >>> NUMBER_BITS]) {
+          markLive(member, output, number);
+        }
       }
     }
   }
 
+  /** Returns the size of the parts, without the locations. */
   long getHeapSizeBytes() {
-    return Arrays.stream(locationPages).mapToLong(page -> 4L * page.length).sum()
-        + segments.stream().mapToLong(Segment::getHeapSizeBytes).sum()
-        + buffers.stream().mapToLong(TermBuffer::getHeapSizeBytes).sum();
-  }
-
-  long countLiveDocuments() {
-    return segments.stream().mapToLong(part -> part.liveCount).sum()
-        + buffers.stream().mapToLong(part -> part.liveCount).sum();
-  }
-
-  private int getLocation(int ordinal) {
-    int pageIndex = ordinal >>> PAGE_BITS;
-    int[] page = pageIndex < locationPages.length ? locationPages[pageIndex] : EMPTY_PAGE;
-    return page.length == 0 ? 0 : page[ordinal & PAGE_MASK];
+    return segments.stream().mapToLong(Segment::getHeapSizeBytes).sum()
+        + buffers.stream().mapToLong(PostingBuffer::getHeapSizeBytes).sum();
   }
 }

@@ -5,19 +5,23 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * An immutable file of sorted terms and their postings, with its metadata in memory.
  *
- * <p>Format version 1 is a series of regions, each followed by its CRC-32C. Fixed-width numbers are
+ * <p>Format version 2 is a series of regions, each followed by its CRC-32C. Fixed-width numbers are
  * little-endian, and an array is prefixed by its 4-byte length.
  *
  * <pre>
  * term blocks, each preceded by its external posting lists
  * keys      16 bytes for each document; only merges read them
- * metadata  updateSequence (8), purgeSequence (8), offset of the keys (8), stem count (4), then the
- *           arrays: ordinals, Bloom filter words, and for the blocks their offsets, lengths, first
- *           term indexes, separator offsets and separators
+ * metadata  offset of the keys (8), stem count (4), then the arrays: sections (the fields of
+ *           {@link Section} in order), ordinals, Bloom filter words, and for the blocks their
+ *           offsets, lengths, first term indexes, separator offsets and separators
  * footer    magic (4), version (4), offset (8) and length (4) of the metadata
  * </pre>
  *
@@ -26,8 +30,36 @@ import java.nio.file.Path;
  * {@code 2 * length + isExternal} follows, and then the {@link PostingList} or its file offset.
  */
 final class Segment extends IndexPart {
+  /**
+   * The documents of one member, numbered from {@code start} up to, not including, {@code end}.
+   *
+   * @param updateSequence a document whose latest change is at or below it is current here
+   * @param purgeSequence the file holds nothing that was purged at or below it
+   */
+  record Section(
+      int shard, int start, int end, long buildId, long updateSequence, long purgeSequence) {
+    static Section read(ByteBuffer input) {
+      return new Section(
+          input.getInt(),
+          input.getInt(),
+          input.getInt(),
+          input.getLong(),
+          input.getLong(),
+          input.getLong());
+    }
+
+    void write(ByteBuilder output) {
+      output.appendInt(shard);
+      output.appendInt(start);
+      output.appendInt(end);
+      output.appendLong(buildId);
+      output.appendLong(updateSequence);
+      output.appendLong(purgeSequence);
+    }
+  }
+
   static final int MAGIC = 0x58494450;
-  static final int VERSION = 1;
+  static final int VERSION = 2;
   static final int FOOTER_LENGTH = 20;
 
   final Path path;
@@ -39,6 +71,17 @@ final class Segment extends IndexPart {
 
   /** Has one more element than there are blocks, which is the number of terms. */
   final int[] firstTermIndexes;
+
+  /** In shard order. Queries use the two arrays, which take fewer cache misses. */
+  final List<Section> sections;
+
+  final int[] sectionShards;
+
+  /** Has one more element than there are sections, which is the number of documents. */
+  final int[] sectionStarts;
+
+  /** Whether an erasure pass waits for this segment to be rewritten. */
+  boolean needsErasure;
 
   private final long keysOffset;
   private final int stemCount;
@@ -53,17 +96,22 @@ final class Segment extends IndexPart {
   /** Parses the verified {@code metadataBytes}. */
   Segment(Path path, FileHandle file, long sizeBytes, byte[] metadataBytes) {
     ByteBuffer metadata = ByteBuffer.wrap(metadataBytes).order(ByteOrder.LITTLE_ENDIAN);
-    long storedUpdateSequence = metadata.getLong();
-    long storedPurgeSequence = metadata.getLong();
     this.keysOffset = metadata.getLong();
     this.stemCount = metadata.getInt();
+    List<Section> storedSections = new ArrayList<>();
+    for (int count = metadata.getInt(); count > 0; count--) {
+      storedSections.add(Section.read(metadata));
+    }
     int[] storedOrdinals = readInts(metadata);
     super(storedOrdinals, storedOrdinals.length);
     this.path = path;
     this.file = file;
     this.sizeBytes = sizeBytes;
-    updateSequence = storedUpdateSequence;
-    purgeSequence = storedPurgeSequence;
+    sections = List.copyOf(storedSections);
+    sectionShards = sections.stream().mapToInt(Section::shard).toArray();
+    sectionStarts =
+        IntStream.concat(sections.stream().mapToInt(Section::start), IntStream.of(documentCount))
+            .toArray();
     bloomWords = readLongs(metadata, metadata.getInt());
     blockOffsets = readLongs(metadata, metadata.getInt());
     blockLengths = readInts(metadata);
@@ -137,6 +185,21 @@ final class Segment extends IndexPart {
   long[] readKeys() throws IOException {
     byte[] bytes = RegionReader.BLOCKING.read(this, keysOffset, documentCount * 2 * Long.BYTES);
     return readLongs(ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN), documentCount * 2);
+  }
+
+  @Override
+  char[] listShards() {
+    char[] shards = new char[documentCount];
+    sections.forEach(next -> Arrays.fill(shards, next.start, next.end, (char) next.shard));
+    return shards;
+  }
+
+  @Override
+  long getUpdateSequence(IndexMember member) {
+    int index = Arrays.binarySearch(sectionShards, member.shard);
+    return index >= 0 && sections.get(index).buildId == member.buildId
+        ? sections.get(index).updateSequence
+        : 0;
   }
 
   @Override

@@ -1,10 +1,13 @@
 package io.purgedb.index;
 
+import io.purgedb.index.Segment.Section;
 import io.purgedb.runtime.FileHandle;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 
@@ -16,25 +19,34 @@ final class SegmentBuilder {
   private final Analyzer analyzer;
   private final List<? extends IndexPart> inputs;
   private final long[][] liveBits;
-  private final long updateSequence;
-  private final long purgeSequence;
+
+  /** A section without documents for each member, in shard order. */
+  private final List<Section> emptySections = new ArrayList<>();
+
   private final int outputCount;
   private final int inputCount;
 
-  SegmentBuilder(Analyzer analyzer, List<? extends IndexPart> inputs, long purgeSequence) {
+  SegmentBuilder(
+      Analyzer analyzer, List<? extends IndexPart> inputs, Collection<IndexMember> members) {
     this.analyzer = analyzer;
     this.inputs = inputs;
-    this.purgeSequence = purgeSequence;
     liveBits = inputs.stream().map(input -> input.liveBits.clone()).toArray(long[][]::new);
-    updateSequence = inputs.stream().mapToLong(input -> input.updateSequence).max().orElseThrow();
+    for (IndexMember member : members) {
+      long updateSequence =
+          inputs.stream().mapToLong(input -> input.getUpdateSequence(member)).max().orElseThrow();
+      emptySections.add(
+          new Section(
+              member.shard, 0, 0, member.buildId, updateSequence, member.position.purgeSequence()));
+    }
     outputCount = inputs.stream().mapToInt(input -> input.liveCount).sum();
     inputCount = inputs.stream().mapToInt(input -> input.documentCount).sum();
   }
 
   Segment build(Path path, FileHandle file, int blockSizeBytes, AtomicBoolean isCancelled)
       throws IOException {
-    // The live documents in input order: their ordinals and keys, with the sign bits flipped.
+    // The live documents in input order: ordinals, shards, and keys with the sign bits flipped.
     int[] liveOrdinals = new int[outputCount];
+    char[] liveShards = new char[outputCount];
     long[] highKeys = new long[outputCount];
     long[] lowKeys = new long[outputCount];
     int[][] newNumbers = new int[inputs.size()][];
@@ -42,11 +54,13 @@ final class SegmentBuilder {
     for (int inputIndex = 0; inputIndex < inputs.size(); inputIndex++) {
       IndexPart input = inputs.get(inputIndex);
       long[] keys = input.readKeys();
+      char[] shards = input.listShards();
       newNumbers[inputIndex] = new int[input.documentCount];
       Arrays.fill(newNumbers[inputIndex], -1);
       for (int number = 0; number < input.documentCount; number++) {
         if (Bitmaps.isSet(liveBits[inputIndex], number)) {
           liveOrdinals[liveIndex] = input.ordinals[number];
+          liveShards[liveIndex] = shards[number];
           highKeys[liveIndex] = keys[2 * number] ^ Long.MIN_VALUE;
           lowKeys[liveIndex] = keys[2 * number + 1] ^ Long.MIN_VALUE;
           newNumbers[inputIndex][number] = liveIndex++;
@@ -55,10 +69,10 @@ final class SegmentBuilder {
     }
     // The live index of each output document. Term order becomes known only while writing.
     int[] order = new int[outputCount];
+    List<Section> sections = createSections(liveShards);
     long stemCount = 0;
     if (!analyzer.isOrderedByTerm()) {
-      Arrays.setAll(order, index -> index);
-      LongArrays.radixSortIndirect(order, highKeys, lowKeys, false);
+      sortByShardAndKey(order, sections, liveShards, highKeys, lowKeys);
       renumberDocuments(newNumbers, order);
       stemCount = inputs.stream().mapToLong(IndexPart::getStemCount).sum();
     }
@@ -73,7 +87,43 @@ final class SegmentBuilder {
       keys.appendLong(highKeys[order[number]] ^ Long.MIN_VALUE);
       keys.appendLong(lowKeys[order[number]] ^ Long.MIN_VALUE);
     }
-    return writer.finishSegment(ordinals, keys, updateSequence, purgeSequence);
+    return writer.finishSegment(ordinals, keys, sections);
+  }
+
+  private List<Section> createSections(char[] shards) {
+    int[] counts = new int[emptySections.getLast().shard() + 1];
+    for (char shard : shards) {
+      counts[shard]++;
+    }
+    List<Section> sections = new ArrayList<>();
+    int start = 0;
+    for (Section empty : emptySections) {
+      int end = start + counts[empty.shard()];
+      if (end > start) {
+        sections.add(
+            new Section(
+                empty.shard(),
+                start,
+                end,
+                empty.buildId(),
+                empty.updateSequence(),
+                empty.purgeSequence()));
+      }
+      start = end;
+    }
+    return sections;
+  }
+
+  private static void sortByShardAndKey(
+      int[] order, List<Section> sections, char[] shards, long[] highKeys, long[] lowKeys) {
+    int[] nextRanks = new int[sections.getLast().shard() + 1];
+    sections.forEach(section -> nextRanks[section.shard()] = section.start());
+    for (int index = 0; index < order.length; index++) {
+      order[nextRanks[shards[index]]++] = index;
+    }
+    for (Section section : sections) {
+      LongArrays.radixSortIndirect(order, highKeys, lowKeys, section.start(), section.end(), false);
+    }
   }
 
   private static void renumberDocuments(int[][] newNumbers, int[] order) {

@@ -13,7 +13,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -26,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SegmentFiles {
   /** The state that the last commit left. */
-  record Snapshot(Optional<Commit> commit, List<Segment> segments, List<Path> allPaths) {}
+  record Snapshot(Map<Integer, Commit> commits, List<Segment> segments, List<Path> allPaths) {}
 
   private final IndexResources resources;
   private final IndexDirectory directory;
@@ -84,7 +83,7 @@ final class SegmentFiles {
         files.add(directory.createFile(path));
         segments.add(Segment.readFrom(path, files.getLast()));
       }
-      return new Snapshot(Optional.ofNullable(manifest).map(Manifest::commit), segments, allPaths);
+      return new Snapshot(manifest == null ? Map.of() : manifest.commits(), segments, allPaths);
     } catch (IOException exception) {
       closeFiles(files);
       throw new CorruptIndexException(getPath(), "cannot open: " + exception, exception);
@@ -132,8 +131,8 @@ final class SegmentFiles {
 
   /** Writes the manifest after {@code copySync}, then erases the files released before the call. */
   CompletableFuture<Void> commit(
-      Commit commit, List<Segment> segments, CompletableFuture<Void> copySync) {
-    Manifest manifest = new Manifest(commit, listPaths(segments));
+      Map<Integer, Commit> commits, List<Segment> segments, CompletableFuture<Void> copySync) {
+    Manifest manifest = new Manifest(commits, listPaths(segments));
     boolean hasNewSegments = !committedPaths.containsAll(manifest.segmentPaths());
     List<Path> erasedPaths = List.copyOf(releasedPaths);
     CompletableFuture<Void> reads = awaitAll(runningReads);

@@ -1,25 +1,26 @@
 package io.purgedb.index;
 
-import io.purgedb.model.Document;
+import io.purgedb.index.IndexConsumer.Batch;
+import io.purgedb.index.IndexConsumer.Commit;
 import io.purgedb.storage.ShardStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An index of one copy, made of memory buffers and segments.
+ * An index made of memory buffers and segments, which hold the documents of one or more copies of a
+ * database: its <em>members</em>.
  *
  * <p>Removals are never written. On opening, a segment's document is live only if the copy has not
  * changed it since the segment's update sequence; any later state is in a later segment or is
- * replayed. So a commit that records purges needs only a new manifest.
+ * replayed. So a commit that records purges needs no new segment.
  */
-final class SegmentIndex implements IndexConsumer {
+final class SegmentIndex {
   /** Reads one segment. It may be abandoned on the event loop and repeated on another thread. */
   @FunctionalInterface
   interface SegmentRead<T> {
@@ -27,23 +28,24 @@ final class SegmentIndex implements IndexConsumer {
         throws IOException;
   }
 
-  private static final int MAX_BUFFER_BYTES = 16 << 20;
+  /** A scan sorts the new terms of a buffer on the event loop, so such a buffer stays small. */
+  private static final int MAX_ORDERED_BUFFER_COUNT = 4096;
+
   private static final int MAX_FROZEN_COUNT = 2;
   private static final int MAX_SEGMENT_COUNT = 64;
 
   final PartSet parts = new PartSet();
 
   private final IndexResources resources;
-  private final ShardStore copy;
   private final Analyzer analyzer;
   private final SegmentFiles files;
   private final SegmentMaintenance maintenance;
 
-  /** Held while a batch is applied or a segment is installed, since both may be offloaded. */
+  /** Held while a batch, a new segment or a change of the members is applied. */
   private final TaskLimiter mutationLock = new TaskLimiter(1);
 
-  private Position position = new Position(0, 0);
-  private @Nullable TermBuffer activeBuffer;
+  private final CompletableFuture<Void> opened = new CompletableFuture<>();
+  private @Nullable PostingBuffer activeBuffer;
 
   /** The share of {@link IndexResources#activeBufferBytes} that belongs to this index. */
   private long activeBufferBytes;
@@ -51,164 +53,118 @@ final class SegmentIndex implements IndexConsumer {
   /** {@code failureListener} receives the I/O errors of background work, which is then retried. */
   SegmentIndex(
       IndexResources resources,
-      ShardStore copy,
       Analyzer analyzer,
       Path directory,
       Consumer<Throwable> failureListener) {
     this.resources = resources;
-    this.copy = copy;
     this.analyzer = analyzer;
     this.files = new SegmentFiles(resources, directory);
     this.maintenance =
-        new SegmentMaintenance(
-            resources,
-            analyzer,
-            parts,
-            files,
-            mutationLock,
-            () -> position.purgeSequence(),
-            failureListener);
+        new SegmentMaintenance(resources, analyzer, parts, files, mutationLock, failureListener);
     resources.openIndexes.add(this);
   }
 
-  @Override
-  public CompletableFuture<Optional<Commit>> open(Predicate<Commit> isValid) {
+  Path getPath() {
+    return files.getPath();
+  }
+
+  /** Adds {@code copy}, whose shard has no open member. */
+  IndexMember addMember(ShardStore copy) {
+    IndexMember member = new IndexMember(this, analyzer, copy);
+    runLocked(() -> parts.members.put(member.shard, member));
+    return member;
+  }
+
+  void removeMember(IndexMember member) {
+    if (!files.isClosed()) {
+      runLocked(() -> parts.removeMember(member));
+    }
+  }
+
+  private void runLocked(Runnable action) {
+    resources.haltOnFailure(
+        mutationLock.submitTask(() -> CompletableFuture.completedFuture(null).thenRun(action)));
+  }
+
+  /** Opens the files, and restores the members that have a valid commit. */
+  CompletableFuture<Void> open() {
     return files
         .openSnapshot()
         .thenCompose(
             snapshot -> {
-              CompletableFuture<Void> restored = new CompletableFuture<>();
               snapshot.segments().forEach(parts::assignSlot);
               parts.segments.addAll(snapshot.segments());
-              snapshot
-                  .commit()
-                  .ifPresentOrElse(
-                      commit -> restoreLiveness(commit, isValid, 0, 0, restored),
-                      () -> restored.complete(null));
-              return restored.thenApply(ignored -> snapshot.commit());
-            });
+              return new LivenessRestorer(resources, parts, snapshot.commits()).restoreMembers();
+            })
+        .thenRun(() -> opened.complete(null));
   }
 
-  /** Restores a slice of one segment in each event loop task. */
-  private void restoreLiveness(
-      Commit commit,
-      Predicate<Commit> isValid,
-      int segmentIndex,
-      int firstNumber,
-      CompletableFuture<Void> restored) {
-    if (files.isClosed()) {
-      restored.completeExceptionally(new IndexClosedException());
-    } else if (!isValid.test(commit)) {
-      restored.completeExceptionally(
-          new CorruptIndexException(files.getPath(), commit + " does not fit the copy", null));
-    } else if (segmentIndex == parts.segments.size()) {
-      position = commit.position();
-      restored.complete(null);
-    } else {
-      Segment segment = parts.segments.get(segmentIndex);
-      int sliceSize = 64 * resources.config.maxBatchDocumentCount();
-      int endNumber = Math.min(segment.documentCount, firstNumber + sliceSize);
-      for (int number = firstNumber; number < endNumber; number++) {
-        int ordinal = segment.ordinals[number];
-        boolean isCurrent =
-            analyzer.dependsOnContent()
-                ? copy.getUpdateSequence(ordinal) <= segment.updateSequence
-                : analyzer.acceptsFlags(copy.getFlags(ordinal));
-        if (isCurrent && !parts.containsOrdinal(ordinal)) {
-          parts.markLive(segment, number);
-        }
-      }
-      boolean isFinished = endNumber == segment.documentCount;
-      int nextIndex = isFinished ? segmentIndex + 1 : segmentIndex;
-      resources.loop.execute(
-          () -> restoreLiveness(commit, isValid, nextIndex, isFinished ? 0 : endNumber, restored));
-    }
+  /** Completes after {@link #open} has succeeded, and never fails. */
+  CompletableFuture<Void> awaitOpen() {
+    return opened;
   }
 
-  @Override
-  public void startBuild(Position initialPosition) {
-    position = initialPosition;
-  }
-
-  @Override
-  public Action classifyChange(int ordinal, int flags) {
-    // An offloaded installation may run now, but it changes no location from or to zero.
-    if (!analyzer.acceptsFlags(flags)) {
-      return parts.containsOrdinal(ordinal) ? Action.REMOVE : Action.SKIP;
-    }
-    return analyzer.dependsOnContent() || !parts.containsOrdinal(ordinal)
-        ? Action.REINDEX
-        : Action.SKIP;
-  }
-
-  @Override
-  public boolean isStalled() {
+  boolean isStalled() {
     if (parts.segments.size() >= MAX_SEGMENT_COUNT) {
       maintenance.startWork();
       return true;
     }
     return maintenance.getFrozenCount() >= MAX_FROZEN_COUNT
-        || resources.frozenBufferBytes > resources.config.bufferBudgetBytes() / 2;
+        || resources.frozenBufferBytes > resources.config.bufferBudgetBytes();
   }
 
-  @Override
-  public CompletableFuture<Void> applyBatch(Batch batch) {
-    return mutationLock.submitTask(() -> applyLocked(batch)).thenRun(this::flushIfDue);
+  CompletableFuture<Void> applyBatch(IndexMember member, Batch batch) {
+    CompletableFuture<Void> applied =
+        mutationLock.isIdle() && isInline(batch)
+            ? applyLocked(member, batch)
+            : mutationLock.submitTask(() -> applyLocked(member, batch));
+    return applied.thenRun(resources::enforceBufferBudget);
   }
 
-  private CompletableFuture<Void> applyLocked(Batch batch) {
-    if (files.isClosed()) {
+  private boolean isInline(Batch batch) {
+    return !analyzer.dependsOnContent() || batch.sizeBytes() <= resources.config.maxInlineBytes();
+  }
+
+  private CompletableFuture<Void> applyLocked(IndexMember member, Batch batch) {
+    if (member.isClosed) {
       return CompletableFuture.failedFuture(new IndexClosedException());
     }
-    batch.removedOrdinals().forEach(parts::removeOrdinal);
-    batch.reindexedOrdinals().forEach(parts::removeOrdinal);
+    for (int index = 0; index < batch.removedOrdinals().size(); index++) {
+      parts.removeOrdinal(member, batch.removedOrdinals().getInt(index));
+    }
     if (batch.documents().isEmpty()) {
-      position = batch.position();
+      member.position = batch.position();
       return CompletableFuture.completedFuture(null);
     }
-    TermBuffer buffer = activeBuffer == null ? createBuffer() : activeBuffer;
-    int firstNumber = buffer.documentCount;
-    CompletableFuture<TermBuffer> added =
-        !analyzer.dependsOnContent() || batch.sizeBytes() <= resources.config.maxInlineBytes()
-            ? CompletableFuture.completedFuture(addDocuments(batch, buffer, resources.terms))
-            : resources.loop.offload(() -> addDocuments(batch, buffer, new TermList()));
-    return added.thenRun(
-        () -> {
-          for (int number = firstNumber; number < buffer.documentCount; number++) {
-            parts.setLocation(buffer, number);
-          }
-          position = batch.position();
-          setActiveBufferBytes(files.isClosed() ? 0 : buffer.getHeapSizeBytes());
-        });
+    PostingBuffer buffer = activeBuffer == null ? createBuffer() : activeBuffer;
+    BatchWriter writer = new BatchWriter(resources, analyzer, parts, buffer, member, batch);
+    if (!isInline(batch)) {
+      return writer.writeInSlices().thenRun(() -> finishBatch(member, batch, buffer));
+    }
+    writer.writeInline();
+    finishBatch(member, batch, buffer);
+    return CompletableFuture.completedFuture(null);
   }
 
-  private TermBuffer createBuffer() {
+  private PostingBuffer createBuffer() {
     long seed = resources.loop.getRandom().nextLong();
-    TermBuffer buffer = new TermBuffer(analyzer.getSuffixLength(), seed, position.updateSequence());
+    PostingBuffer buffer = new TermBuffer(analyzer.getSuffixLength(), seed);
     parts.assignSlot(buffer);
     parts.buffers.add(buffer);
     activeBuffer = buffer;
     return buffer;
   }
 
-  private TermBuffer addDocuments(Batch batch, TermBuffer buffer, TermList terms) {
-    for (int index = 0; index < batch.documents().size(); index++) {
-      Document document = batch.documents().get(index);
-      terms.clear();
-      if (analyzer.analyze(document, terms)) {
-        buffer.addDocument(batch.reindexedOrdinals().getInt(index), document.key(), terms);
-      }
-    }
-    return buffer;
-  }
-
-  private void flushIfDue() {
-    if (activeBuffer != null
-        && (activeBuffer.documentCount >= resources.config.maxBufferDocumentCount()
-            || activeBufferBytes > MAX_BUFFER_BYTES)) {
+  private void finishBatch(IndexMember member, Batch batch, PostingBuffer buffer) {
+    buffer.extendSequenceRange(member, batch.position().updateSequence());
+    member.position = batch.position();
+    setActiveBufferBytes(files.isClosed() ? 0 : buffer.getHeapSizeBytes());
+    if (buffer.documentCount >= resources.config.maxBufferDocumentCount()
+        || (analyzer.isOrderedByTerm() && buffer.documentCount >= MAX_ORDERED_BUFFER_COUNT)
+        // One frozen buffer then stays within the budget, so its flush stalls no batch.
+        || activeBufferBytes > resources.config.bufferBudgetBytes() / 4 * 3) {
       freezeBuffer();
     }
-    resources.enforceBufferBudget();
   }
 
   /** Returns the bytes that {@link #freezeBuffer} would release, or 0 if it may not run now. */
@@ -218,7 +174,6 @@ final class SegmentIndex implements IndexConsumer {
 
   void freezeBuffer() {
     if (activeBuffer != null && !files.isClosed()) {
-      activeBuffer.updateSequence = position.updateSequence();
       activeBuffer = null;
       setActiveBufferBytes(0);
       maintenance.addFrozenBuffer();
@@ -257,30 +212,38 @@ final class SegmentIndex implements IndexConsumer {
     }
   }
 
-  @Override
-  public boolean needsCommit() {
+  /** Returns whether a new manifest would save replay work or release files. */
+  boolean needsCommit() {
+    // Removals alone start no work, so this is where mostly dead segments are noticed.
+    maintenance.startWork();
     return files.differsFromCommit(parts.segments);
   }
 
-  @Override
-  public CompletableFuture<Position> commit(Origin origin, CompletableFuture<Void> copySync) {
-    // Removals alone start no work, so this is where mostly dead segments are noticed.
-    maintenance.startWork();
-    long replaySequence =
-        parts.buffers.isEmpty()
-            ? position.updateSequence()
-            : parts.buffers.getFirst().replaySequence;
-    Commit commit = new Commit(origin, new Position(replaySequence, position.purgeSequence()));
-    return files.commit(commit, parts.segments, copySync).thenApply(ignored -> commit.position());
+  /**
+   * Makes the current segments durable with the {@code commits} of the members, but writes nothing
+   * before {@code copySync} completes. Completes once the files that it released are erased.
+   */
+  CompletableFuture<Void> commit(Map<Integer, Commit> commits, CompletableFuture<Void> copySync) {
+    return files.commit(commits, parts.segments, copySync);
   }
 
-  @Override
-  public CompletableFuture<Void> expungePurged() {
-    return maintenance.expungePurged();
+  /**
+   * Completes when the next commit will leave no file with data of the purges applied so far, or of
+   * the members removed so far.
+   */
+  CompletableFuture<Void> expungePurged() {
+    // The lock makes this follow the removals that are still queued.
+    return mutationLock
+        .submitTask(() -> CompletableFuture.completedFuture(null))
+        .thenCompose(
+            _ ->
+                files.isClosed() || !opened.isDone()
+                    ? CompletableFuture.failedFuture(new IndexClosedException())
+                    : maintenance.expungePurged());
   }
 
-  @Override
-  public CompletableFuture<Void> close() {
+  /** Completes when no file is open any more. It does not commit. */
+  CompletableFuture<Void> close() {
     CompletableFuture<Void> closed = files.close();
     resources.openIndexes.remove(this);
     setActiveBufferBytes(0);

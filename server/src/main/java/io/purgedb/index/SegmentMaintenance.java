@@ -1,11 +1,11 @@
 package io.purgedb.index;
 
+import io.purgedb.index.Segment.Section;
 import io.purgedb.model.DatabaseException;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Flushes, merges and expunges the parts of one index: one flush and one merge at a time. */
@@ -18,7 +18,6 @@ final class SegmentMaintenance {
   private final PartSet parts;
   private final SegmentFiles files;
   private final TaskLimiter mutationLock;
-  private final LongSupplier appliedPurgeSequence;
   private final Consumer<Throwable> failureListener;
 
   /** The first {@code frozenCount} buffers accept no more documents. */
@@ -26,7 +25,10 @@ final class SegmentMaintenance {
 
   private boolean isFlushing;
   private boolean isMerging;
-  private long erasureSequence;
+
+  /** Whether the running flush began before the last call of {@link #expungePurged}. */
+  private boolean isFlushOutdated;
+
   private @Nullable CompletableFuture<Void> erasure;
 
   SegmentMaintenance(
@@ -35,14 +37,12 @@ final class SegmentMaintenance {
       PartSet parts,
       SegmentFiles files,
       TaskLimiter mutationLock,
-      LongSupplier appliedPurgeSequence,
       Consumer<Throwable> failureListener) {
     this.resources = resources;
     this.analyzer = analyzer;
     this.parts = parts;
     this.files = files;
     this.mutationLock = mutationLock;
-    this.appliedPurgeSequence = appliedPurgeSequence;
     this.failureListener = failureListener;
   }
 
@@ -59,15 +59,29 @@ final class SegmentMaintenance {
 
   /** Completes when no unreleased file holds data of the purges that are applied at the call. */
   CompletableFuture<Void> expungePurged() {
-    erasureSequence = appliedPurgeSequence.getAsLong();
+    parts.members.values().forEach(next -> next.erasureSequence = next.position.purgeSequence());
+    parts.segments.forEach(this::markForErasure);
+    isFlushOutdated = isFlushing;
     CompletableFuture<Void> result = erasure == null ? new CompletableFuture<>() : erasure;
     erasure = result;
     startWork();
     return result;
   }
 
+  /** Marks a file that may hold purged data, or that holds data of a removed member. */
+  private void markForErasure(Segment segment) {
+    for (Section section : segment.sections) {
+      IndexMember member = parts.findMember(section);
+      segment.needsErasure |=
+          member == null
+              || (section.purgeSequence() < member.erasureSequence
+                  && Bitmaps.countRange(segment.liveBits, section.start(), section.end())
+                      < section.end() - section.start());
+    }
+  }
+
   void close() {
-    for (TermBuffer buffer : parts.buffers.subList(0, frozenCount)) {
+    for (PostingBuffer buffer : parts.buffers.subList(0, frozenCount)) {
       resources.frozenBufferBytes -= buffer.getHeapSizeBytes();
     }
     frozenCount = 0;
@@ -81,9 +95,8 @@ final class SegmentMaintenance {
     }
     if (!isFlushing && frozenCount > 0) {
       isFlushing = true;
-      TermBuffer buffer = parts.buffers.getFirst();
-      buffer.purgeSequence = appliedPurgeSequence.getAsLong();
-      finishJob(rewriteParts(List.of(buffer)), () -> isFlushing = false);
+      isFlushOutdated = false;
+      finishJob(rewriteParts(List.of(parts.buffers.getFirst())), () -> isFlushing = false);
     }
     if (!isMerging && !selectMergeInputs().isEmpty()) {
       isMerging = true;
@@ -92,18 +105,14 @@ final class SegmentMaintenance {
           () -> isMerging = false);
     }
     if (erasure != null
-        && !(isFlushing
-            && frozenCount > 0
-            && parts.buffers.getFirst().purgeSequence < erasureSequence)
-        && parts.segments.stream()
-            .noneMatch(segment -> MergePolicy.needsErasure(segment, erasureSequence))) {
+        && !(isFlushing && isFlushOutdated)
+        && parts.segments.stream().noneMatch(segment -> segment.needsErasure)) {
       finishErasure(null);
     }
   }
 
   private List<Segment> selectMergeInputs() {
-    return MergePolicy.selectInputs(
-        parts.segments, resources.config.mergeFactor(), erasureSequence);
+    return MergePolicy.selectInputs(parts.segments, resources.config.mergeFactor());
   }
 
   private CompletableFuture<Void> rewriteParts(List<? extends IndexPart> inputs) {
@@ -111,7 +120,7 @@ final class SegmentMaintenance {
       return CompletableFuture.runAsync(() -> replaceParts(inputs, null), resources.loop);
     }
     return files
-        .buildSegment(new SegmentBuilder(analyzer, inputs, appliedPurgeSequence.getAsLong()))
+        .buildSegment(new SegmentBuilder(analyzer, inputs, parts.members.values()))
         .thenCompose(output -> mutationLock.submitTask(() -> installSegment(inputs, output)));
   }
 
@@ -147,6 +156,9 @@ final class SegmentMaintenance {
     }
     if (output != null) {
       parts.segments.add(output);
+      if (erasure != null) {
+        markForErasure(output);
+      }
     }
   }
 

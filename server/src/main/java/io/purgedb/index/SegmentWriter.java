@@ -1,11 +1,13 @@
 package io.purgedb.index;
 
+import io.purgedb.index.Segment.Section;
 import io.purgedb.runtime.FileHandle;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.List;
 
 /** Writes a {@link Segment} file from terms in ascending order. Blocks. */
 final class SegmentWriter {
@@ -85,7 +87,7 @@ final class SegmentWriter {
   }
 
   /** Writes the remaining regions and syncs the file. No document of the result is live yet. */
-  Segment finishSegment(int[] ordinals, ByteBuilder keys, long updateSequence, long purgeSequence)
+  Segment finishSegment(int[] ordinals, ByteBuilder keys, List<Section> sections)
       throws IOException {
     if (block.size > 0) {
       finishBlock();
@@ -93,10 +95,10 @@ final class SegmentWriter {
     firstTermIndexes.add(termCount);
     separatorOffsets.add(separators.size);
     ByteBuilder metadata = new ByteBuilder(4096);
-    metadata.appendLong(updateSequence);
-    metadata.appendLong(purgeSequence);
     metadata.appendLong(writeRegion(keys));
     metadata.appendInt(stemCount);
+    metadata.appendInt(sections.size());
+    sections.forEach(section -> section.write(metadata));
     appendInts(metadata, ordinals);
     appendLongs(metadata, BloomFilter.shrinkWords(bloomWords, stemCount));
     appendLongs(metadata, blockOffsets.toLongArray());

@@ -1,6 +1,5 @@
 package io.purgedb.index;
 
-import io.purgedb.model.DocumentKey;
 import java.util.Arrays;
 
 /**
@@ -11,7 +10,7 @@ import java.util.Arrays;
  * term. The upper bits of the hash depend only on the stem, so one probe sequence finds a word in
  * every field. Beyond {@link #MAX_STEM_ENTRY_COUNT} fields, a word's terms are hashed whole.
  */
-final class TermBuffer extends IndexPart {
+final class TermBuffer extends PostingBuffer {
   private static final int POSTINGS_OFFSET = 4;
   private static final int EARLIER_COUNT = 8;
   private static final int LAST_POSTING = 10;
@@ -21,15 +20,11 @@ final class TermBuffer extends IndexPart {
   private static final int MAX_STEM_ENTRY_COUNT = 32;
   private static final int MIN_POSTING_CAPACITY = 4;
 
-  /** The update sequence after which a replay recreates this buffer. */
-  final long replaySequence;
-
   private final int suffixLength;
   private final long seed;
   private final ByteBuilder records = new ByteBuilder(256);
   private long[] table = new long[32];
   private char[] postings = new char[64];
-  private long[] keys = new long[2 * ordinals.length];
   private int postingsSize;
   private int termCount;
 
@@ -42,29 +37,17 @@ final class TermBuffer extends IndexPart {
 
   private int sortedEnd = FIRST_RECORD;
 
-  TermBuffer(int suffixLength, long seed, long replaySequence) {
-    super(new int[16], 0);
+  TermBuffer(int suffixLength, long seed) {
     this.suffixLength = suffixLength;
     this.seed = seed;
-    this.replaySequence = replaySequence;
     records.size = FIRST_RECORD;
   }
 
-  /** Adds a live document and returns its number. */
-  int addDocument(int ordinal, DocumentKey key, TermList terms) {
-    int number = documentCount++;
-    if (number == ordinals.length) {
-      ordinals = Arrays.copyOf(ordinals, number * 2);
-      keys = Arrays.copyOf(keys, number * 4);
-      liveBits = Arrays.copyOf(liveBits, Bitmaps.getWordCount(number * 2));
-    }
-    ordinals[number] = ordinal;
-    keys[2 * number] = key.high();
-    keys[2 * number + 1] = key.low();
-    Bitmaps.setBit(liveBits, number);
-    liveCount++;
-    hashAndPrefetch(terms);
-    for (int index = 0; index < terms.count; index++) {
+  @Override
+  void addTerms(TermList terms, int startIndex, int endIndex) {
+    int number = documentCount - 1;
+    hashAndPrefetch(terms, startIndex, endIndex);
+    for (int index = startIndex; index < endIndex; index++) {
       addPosting(
           terms.content.bytes,
           terms.offsets[index],
@@ -72,14 +55,13 @@ final class TermBuffer extends IndexPart {
           terms.hashes[index],
           number);
     }
-    return number;
   }
 
   /** The buffer is rarely in the CPU cache; loops of independent loads overlap the misses. */
-  private void hashAndPrefetch(TermList terms) {
+  private void hashAndPrefetch(TermList terms, int startIndex, int endIndex) {
     byte[] bytes = terms.content.bytes;
     int[] hashes = terms.hashes;
-    for (int index = 0; index < terms.count; index++) {
+    for (int index = startIndex; index < endIndex; index++) {
       int offset = terms.offsets[index];
       int stemLength = terms.getLength(index) - suffixLength;
       int suffixHash = suffixLength == 0 ? 0 : bytes[offset + stemLength];
@@ -87,10 +69,10 @@ final class TermBuffer extends IndexPart {
           computeHash(bytes, offset, stemLength) | (suffixHash & ((1 << SUFFIX_HASH_BITS) - 1));
     }
     long sum = 0;
-    for (int index = 0; index < terms.count; index++) {
+    for (int index = startIndex; index < endIndex; index++) {
       sum += table[getHomeIndex(hashes[index])];
     }
-    for (int index = 0; index < terms.count; index++) {
+    for (int index = startIndex; index < endIndex; index++) {
       sum += records.bytes[(int) table[getHomeIndex(hashes[index])] + LAST_POSTING];
     }
     prefetchSum = sum;
@@ -191,6 +173,7 @@ final class TermBuffer extends IndexPart {
     return hash >>> SUFFIX_HASH_BITS & (table.length - 1);
   }
 
+  @Override
   DocumentSet findDocuments(TermQuery query) {
     if (query.isPrefix) {
       return scanRecords(query);
@@ -301,21 +284,8 @@ final class TermBuffer extends IndexPart {
     return Bytes.getChar(records.bytes, record + LAST_POSTING);
   }
 
-  long getHighKey(int number) {
-    return keys[2 * number];
-  }
-
-  DocumentKey getKey(int number) {
-    return new DocumentKey(keys[2 * number], keys[2 * number + 1]);
-  }
-
   private int getTermLength(int record) {
     return Bytes.getInt(records.bytes, record);
-  }
-
-  @Override
-  long[] readKeys() {
-    return keys;
   }
 
   @Override
@@ -330,7 +300,10 @@ final class TermBuffer extends IndexPart {
 
   @Override
   long getHeapSizeBytes() {
-    return records.bytes.length + 8L * table.length + 2L * postings.length + 24L * ordinals.length;
+    return records.bytes.length
+        + 8L * table.length
+        + 2L * postings.length
+        + super.getHeapSizeBytes();
   }
 
   private final class SortedIterator extends TermIterator {

@@ -1,162 +1,234 @@
 package io.purgedb.index;
 
+import io.purgedb.index.Segment.Section;
 import io.purgedb.model.DocumentKey;
-import io.purgedb.storage.ShardStore;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** One execution of a {@link Query} on one index. */
+/** One execution of a {@link Query} for some members of one text index. */
 final class TextSearch {
-  /** Finds the documents of a term in one part. */
-  @FunctionalInterface
-  interface TermLookup<E extends Exception> {
-    DocumentSet findDocuments(TermQuery query) throws E;
-  }
+  /** The matches of one member in a segment: their number, and the first ones in key order. */
+  record SectionHits(int shard, int hitCount, int[] ordinals) {}
 
-  /** The number of matches in a segment, and the ordinals of the first ones in key order. */
-  record SegmentHits(int hitCount, int[] ordinals) {
-    static final SegmentHits NONE = new SegmentHits(0, new int[0]);
-  }
+  /** The matches of one member so far. */
+  private static final class ShardHits {
+    /** Highest first. */
+    final PriorityQueue<DocumentKey> lowestKeys = new PriorityQueue<>(1, Comparator.reverseOrder());
 
-  private final ShardStore copy;
-  private final Query query;
-  private final @Nullable DocumentKey afterKey;
-  private final int limit;
-  private final long updateSequence;
+    long hitCount;
+    long maxHighKey = -1L;
 
-  /** The lowest keys so far, highest first. */
-  private final PriorityQueue<DocumentKey> lowestKeys =
-      new PriorityQueue<>(1, Collections.reverseOrder());
-
-  private long hitCount;
-
-  TextSearch(
-      ShardStore copy,
-      Query query,
-      @Nullable DocumentKey afterKey,
-      int limit,
-      long updateSequence) {
-    this.copy = copy;
-    this.query = query;
-    this.afterKey = afterKey;
-    this.limit = limit;
-    this.updateSequence = updateSequence;
-  }
-
-  /** Evaluates {@code query} on documents 0 to {@code documentCount}, whether live or not. */
-  static <E extends Exception> DocumentSet evaluateQuery(
-      Query query, int documentCount, TermLookup<E> lookup) throws E {
-    return switch (query) {
-      case TermQuery term -> lookup.findDocuments(term);
-      case Query.All() -> DocumentSet.EMPTY.computeComplement(documentCount);
-      case Query.Not(Query clause) ->
-          evaluateQuery(clause, documentCount, lookup).computeComplement(documentCount);
-      case Query.Or(List<Query> clauses) -> {
-        DocumentSet union = DocumentSet.EMPTY;
-        for (Query clause : clauses) {
-          union = union.unionWith(evaluateQuery(clause, documentCount, lookup), documentCount);
+    /** Returns whether {@code key} is among the {@code limit} lowest so far. */
+    boolean offerKey(DocumentKey key, int limit) {
+      if (lowestKeys.size() >= limit) {
+        if (key.compareTo(lowestKeys.element()) > 0) {
+          return false;
         }
-        yield union;
+        lowestKeys.remove();
       }
-      case Query.And(List<Query> clauses) -> {
-        DocumentSet common = evaluateQuery(clauses.getFirst(), documentCount, lookup);
-        for (int index = 1; index < clauses.size() && !common.isKnownEmpty(); index++) {
-          common = common.intersectWith(evaluateQuery(clauses.get(index), documentCount, lookup));
-        }
-        yield common;
-      }
-    };
+      lowestKeys.add(key);
+      maxHighKey = lowestKeys.size() >= limit ? lowestKeys.element().high() : maxHighKey;
+      return true;
+    }
+  }
+
+  private static final int[] NO_ORDINALS = {};
+
+  private final SearchRequest request;
+
+  /** These arrays are indexed by shard. The limit of a shard that is not searched is -1. */
+  private final int[] limits;
+
+  private final @Nullable IndexMember[] members;
+  private final long[] updateSequences;
+  private final @Nullable ShardHits[] hits;
+  private long totalCount;
+
+  TextSearch(SearchRequest request, List<IndexMember> searchedMembers) {
+    this.request = request;
+    int shardCount = 0;
+    for (IndexMember member : searchedMembers) {
+      shardCount = Math.max(shardCount, member.shard + 1);
+    }
+    limits = new int[shardCount];
+    members = new IndexMember[shardCount];
+    updateSequences = new long[shardCount];
+    hits = new ShardHits[shardCount];
+    Arrays.fill(limits, -1);
+    for (IndexMember member : searchedMembers) {
+      limits[member.shard] = request.getHitLimit().applyAsInt(member.shard);
+      members[member.shard] = member;
+      updateSequences[member.shard] = member.position.updateSequence();
+    }
   }
 
   /** Searches the buffers now, and the segments as they are now. */
-  CompletableFuture<List<SegmentHits>> searchParts(SegmentIndex index) {
-    for (TermBuffer buffer : index.parts.buffers) {
+  CompletableFuture<List<List<SectionHits>>> searchParts(SegmentIndex index) {
+    for (PostingBuffer buffer : index.parts.buffers) {
       searchBuffer(buffer);
     }
-    int[] firstNumbers = new int[index.parts.segments.size()];
-    for (int position = 0; afterKey != null && position < firstNumbers.length; position++) {
-      firstNumbers[position] = findFirstNumber(index.parts.segments.get(position), afterKey);
+    DocumentKey afterKey = request.afterKey();
+    List<int[]> firstNumbers = new ArrayList<>(index.parts.segments.size());
+    for (Segment segment : index.parts.segments) {
+      firstNumbers.add(
+          afterKey == null ? segment.sectionStarts : findFirstNumbers(index, segment, afterKey));
     }
     return index.readSegments(
         (segmentIndex, segment, liveBits, reader) ->
-            searchSegment(segment, liveBits, firstNumbers[segmentIndex], reader));
+            searchSegment(segment, liveBits, firstNumbers.get(segmentIndex), reader));
   }
 
-  SearchResult createResult(List<SegmentHits> segmentHits) {
-    for (SegmentHits hits : segmentHits) {
-      hitCount += hits.hitCount();
-      for (int ordinal : hits.ordinals()) {
-        if (!offerKey(copy.getKey(ordinal))) {
-          break;
+  /** Adds the results of {@link #searchParts}, while their ordinals are still valid. */
+  void addSegmentHits(List<List<SectionHits>> segmentHits) {
+    for (List<SectionHits> sections : segmentHits) {
+      sections.forEach(section -> countHits(section.shard(), section.hitCount()));
+    }
+    for (List<SectionHits> sections : segmentHits) {
+      for (SectionHits section : sections) {
+        IndexMember member = Objects.requireNonNull(members[section.shard()]);
+        int limit = member.isClosed ? 0 : getLimit(member.shard, totalCount);
+        ShardHits shardHits = getHits(member.shard);
+        for (int index = 0; index < Math.min(limit, section.ordinals().length); index++) {
+          if (!shardHits.offerKey(member.copy.getKey(section.ordinals()[index]), limit)) {
+            break;
+          }
         }
       }
     }
-    List<DocumentKey> keys = new ArrayList<>(lowestKeys);
+  }
+
+  SearchResult createResult(int shard) {
+    ShardHits shardHits = hits[shard];
+    if (shardHits == null) {
+      return new SearchResult(0, List.of(), updateSequences[shard]);
+    }
+    List<DocumentKey> keys = new ArrayList<>(shardHits.lowestKeys);
     Collections.sort(keys);
-    return new SearchResult(hitCount, keys, updateSequence);
+    return new SearchResult(
+        shardHits.hitCount,
+        keys.subList(0, Math.min(keys.size(), getLimit(shard, totalCount))),
+        updateSequences[shard]);
   }
 
-  private void searchBuffer(TermBuffer buffer) {
-    DocumentSet matches = evaluateQuery(query, buffer.documentCount, buffer::findDocuments);
-    int count = matches.countLive(buffer.liveBits);
-    hitCount += count;
-    if (count > 0 && limit > 0) {
-      long maxHighKey = -1L;
-      for (int number : matches.listLive(buffer.liveBits, 0, count)) {
-        if (Long.compareUnsigned(buffer.getHighKey(number), maxHighKey) > 0) {
-          continue;
-        }
-        DocumentKey key = buffer.getKey(number);
-        if (afterKey == null || key.compareTo(afterKey) > 0) {
-          offerKey(key);
-          maxHighKey = lowestKeys.size() == limit ? lowestKeys.element().high() : maxHighKey;
-        }
-      }
-    }
-  }
-
-  private SegmentHits searchSegment(
-      Segment segment, long[] liveBits, int firstNumber, RegionReader reader) throws IOException {
+  private void searchBuffer(PostingBuffer buffer) {
     DocumentSet matches =
-        evaluateQuery(query, segment.documentCount, term -> segment.findDocuments(term, reader));
-    int count = matches.countLive(liveBits);
-    if (count == 0) {
-      return SegmentHits.NONE;
+        QueryEvaluator.evaluateQuery(request.query(), buffer.documentCount, buffer::findDocuments)
+            .retainLive(buffer.liveBits);
+    if (matches.isKnownEmpty()) {
+      return;
     }
-    int[] ordinals = matches.listLive(liveBits, firstNumber, Math.min(limit, count));
-    for (int index = 0; index < ordinals.length; index++) {
-      ordinals[index] = segment.ordinals[ordinals[index]];
+    int[] numbers = matches.listRange(0, buffer.documentCount, Integer.MAX_VALUE);
+    char[] shards = buffer.listShards();
+    int[] counts = new int[limits.length + 1];
+    for (int number : numbers) {
+      counts[Math.min(shards[number], limits.length)]++;
     }
-    return new SegmentHits(count, ordinals);
-  }
-
-  private int findFirstNumber(Segment segment, DocumentKey lowerBound) {
-    int low = 0;
-    int high = segment.documentCount;
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      if (copy.getKey(segment.ordinals[middle]).compareTo(lowerBound) <= 0) {
-        low = middle + 1;
-      } else {
-        high = middle;
+    for (int shard = 0; shard < limits.length; shard++) {
+      if (counts[shard] > 0 && isSearched(shard)) {
+        countHits(shard, counts[shard]);
       }
     }
-    return low;
+    DocumentKey afterKey = request.afterKey();
+    for (int number : numbers) {
+      int limit = isSearched(shards[number]) ? getLimit(shards[number], totalCount) : 0;
+      if (limit > 0) {
+        ShardHits shardHits = getHits(shards[number]);
+        if (Long.compareUnsigned(buffer.getHighKey(number), shardHits.maxHighKey) <= 0) {
+          DocumentKey key = buffer.getKey(number);
+          if (afterKey == null || key.compareTo(afterKey) > 0) {
+            shardHits.offerKey(key, limit);
+          }
+        }
+      }
+    }
   }
 
-  /** Returns whether {@code key} is among the lowest so far. */
-  private boolean offerKey(DocumentKey key) {
-    if (lowestKeys.size() == limit) {
-      if (key.compareTo(lowestKeys.element()) > 0) {
-        return false;
-      }
-      lowestKeys.remove();
+  /** It may run on another thread, so it uses no mutable field. */
+  private List<SectionHits> searchSegment(
+      Segment segment, long[] liveBits, int[] firstNumbers, RegionReader reader)
+      throws IOException {
+    DocumentSet matches =
+        QueryEvaluator.evaluateQuery(
+                request.query(), segment.documentCount, term -> segment.findDocuments(term, reader))
+            .retainLive(liveBits);
+    if (matches.isKnownEmpty()) {
+      return List.of();
     }
-    return lowestKeys.add(key);
+    List<SectionHits> results = new ArrayList<>();
+    int[] starts = segment.sectionStarts;
+    long segmentCount = 0;
+    for (int section = 0; section < segment.sectionShards.length; section++) {
+      int shard = segment.sectionShards[section];
+      int count = isSearched(shard) ? matches.countRange(starts[section], starts[section + 1]) : 0;
+      if (count > 0) {
+        segmentCount += count;
+        int limit = getLimit(shard, segmentCount);
+        int[] ordinals =
+            limit == 0
+                ? NO_ORDINALS
+                : matches.listRange(firstNumbers[section], starts[section + 1], limit);
+        for (int index = 0; index < ordinals.length; index++) {
+          ordinals[index] = segment.ordinals[ordinals[index]];
+        }
+        results.add(new SectionHits(shard, count, ordinals));
+      }
+    }
+    return results;
+  }
+
+  /** Returns, for each section, the number of its first document after {@code afterKey}. */
+  private int[] findFirstNumbers(SegmentIndex index, Segment segment, DocumentKey afterKey) {
+    int[] firstNumbers = new int[segment.sections.size()];
+    for (int position = 0; position < firstNumbers.length; position++) {
+      Section section = segment.sections.get(position);
+      IndexMember member = isSearched(section.shard()) ? index.parts.findMember(section) : null;
+      int low = section.start();
+      int high = section.end();
+      while (member != null && low < high) {
+        int middle = (low + high) >>> 1;
+        if (member.copy.getKey(segment.ordinals[middle]).compareTo(afterKey) <= 0) {
+          low = middle + 1;
+        } else {
+          high = middle;
+        }
+      }
+      firstNumbers[position] = low;
+    }
+    return firstNumbers;
+  }
+
+  private boolean isSearched(int shard) {
+    return shard < limits.length && limits[shard] >= 0;
+  }
+
+  /**
+   * Returns the hit limit of {@code shard}, if all shards have at least {@code knownCount} hits.
+   */
+  private int getLimit(int shard, long knownCount) {
+    return knownCount <= request.speculationLimit()
+        ? Math.max(limits[shard], request.speculationLimit())
+        : limits[shard];
+  }
+
+  private void countHits(int shard, int hitCount) {
+    getHits(shard).hitCount += hitCount;
+    totalCount += hitCount;
+  }
+
+  private ShardHits getHits(int shard) {
+    ShardHits shardHits = hits[shard];
+    if (shardHits == null) {
+      shardHits = new ShardHits();
+      hits[shard] = shardHits;
+    }
+    return shardHits;
   }
 }

@@ -119,10 +119,9 @@ public final class IndexBenchmark {
   }
 
   private CompletableFuture<Void> searchAll(Query query) {
-    return runOnCopies(
-        copy ->
-            manager.search(
-                copy, IndexFixture.TEXT_INDEX, query, null, copy.getShard().index() == 0 ? 25 : 0));
+    SearchRequest request =
+        new SearchRequest(IndexFixture.TEXT_INDEX, query, null, shard -> shard == 0 ? 25 : 0, 0);
+    return manager.search(copies, request).thenRun(() -> {});
   }
 
   private CompletableFuture<Void> scanRandomRange() {
@@ -162,7 +161,7 @@ public final class IndexBenchmark {
     for (int count = 0; count < 1000; count++) {
       editDocument(random.nextInt(documentCount), true);
     }
-    return runOnCopies(manager::compact);
+    return manager.compact(copies.getFirst().getShard().databaseId());
   }
 
   private void editDocument(int number, boolean isPurge) {

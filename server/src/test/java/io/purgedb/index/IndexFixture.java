@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.purgedb.cluster.IndexDefinition;
 import io.purgedb.model.Content;
+import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Edit;
@@ -23,11 +24,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
-/** One copy and its indexes, on separate simulated disks so that faults can select either. */
+/** Copies and their indexes, on separate simulated disks so that faults can select either. */
 final class IndexFixture {
   static final ShardId SHARD = new ShardId(1, 0);
   static final long TEXT_INDEX = 7;
@@ -42,9 +44,13 @@ final class IndexFixture {
   final SimulatedFileSystem indexDisk;
   final IndexConfig config;
   List<IndexDefinition> definitions = List.of(DEFINITION);
+  List<ShardId> shards = List.of(SHARD);
   SimulatedProcess process;
   Store store;
+
+  /** The copy that the methods for one copy use. */
   ShardStore copy;
+
   IndexManager manager;
   private EventLoop loop;
 
@@ -102,7 +108,11 @@ final class IndexFixture {
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
-    copy = store.findShard(SHARD) == null ? store.createShard(SHARD) : store.findShard(SHARD);
+    copy = openCopy(SHARD);
+  }
+
+  ShardStore openCopy(ShardId shard) {
+    return store.findShard(shard) == null ? store.createShard(shard) : store.findShard(shard);
   }
 
   void openIndexes() {
@@ -112,7 +122,9 @@ final class IndexFixture {
 
   void setDefinitions(List<IndexDefinition> newDefinitions) {
     definitions = newDefinitions;
-    manager.setCopies(Map.of(copy, definitions));
+    Map<ShardStore, List<IndexDefinition>> copies = new LinkedHashMap<>();
+    shards.forEach(shard -> copies.put(openCopy(shard), definitions));
+    manager.setCopies(copies);
   }
 
   void crash(boolean losesPower) {
@@ -166,7 +178,24 @@ final class IndexFixture {
   }
 
   CompletableFuture<SearchResult> startSearch(String query) {
-    return manager.search(copy, TEXT_INDEX, Query.parse(query), null, 1000);
+    return startSearch(Query.parse(query), null, 1000);
+  }
+
+  /** Fails with status 503 if the copy declines. */
+  CompletableFuture<SearchResult> startSearch(Query query, DocumentKey afterKey, int limit) {
+    return manager
+        .search(List.of(copy), new SearchRequest(TEXT_INDEX, query, afterKey, _ -> limit, 0))
+        .thenApply(
+            results -> {
+              if (results.getFirst() == null) {
+                throw DatabaseException.createUnavailable("the copy declined the search");
+              }
+              return results.getFirst();
+            });
+  }
+
+  CompletableFuture<Void> compactIndexes() {
+    return manager.compact(SHARD.databaseId());
   }
 
   long countHits(String query) {

@@ -104,7 +104,7 @@ class IndexManagerTest {
     markers.forEach(text -> assertThat(fixture.indexDisk.findFilesContaining(text)).isNotEmpty());
     fixture.purge("secretid");
     switch (trigger) {
-      case "compact" -> fixture.await(fixture.manager.compact(fixture.copy));
+      case "compact" -> fixture.await(fixture.compactIndexes());
       case "deadline" -> fixture.scheduler.runFor(ERASURE_DEADLINE);
       default -> {
         fixture.scheduler.runFor(ERASURE_DEADLINE.dividedBy(5));
@@ -133,6 +133,23 @@ class IndexManagerTest {
     fixture.waitUntilIdle();
     assertThat(purgeLog.getFloor()).isEqualTo(purgeLog.getSequence());
     assertThat(listSegments()).isEmpty();
+  }
+
+  @Test
+  void commitsPurgeInTheStoreWhileTheSegmentsAreUnchanged() {
+    fixture.scheduler.runFor(ERASURE_DEADLINE.dividedBy(5));
+    writeFillers(8);
+    fixture.waitUntilIdle();
+    fixture.indexDisk.setCapacityBytes(0);
+    fixture.purge("filler0");
+    fixture.waitUntilIdle();
+    PurgeLog purgeLog = fixture.copy.getPurgeLog();
+    assertThat(purgeLog.getFloor()).isPositive().isEqualTo(purgeLog.getSequence());
+    fixture.crash(true);
+    fixture.open();
+    // A rebuild would fail these queries with status 503.
+    assertThat(fixture.countHits("filler")).isEqualTo(7);
+    assertThat(fixture.listIds(IdRange.ALL)).hasSize(7).doesNotContain("filler0");
   }
 
   @Test
@@ -269,7 +286,7 @@ class IndexManagerTest {
     }
     try (FileHandle unlinked = fixture.indexDisk.open(path)) {
       assertUnavailable(fixture.startSearch("filler"));
-      fixture.await(fixture.manager.compact(fixture.copy));
+      fixture.await(fixture.compactIndexes());
       ByteBuffer content = ByteBuffer.allocate((int) unlinked.getSize());
       unlinked.read(content, 0);
       assertThat(content.array()).isNotEmpty().containsOnly(0);

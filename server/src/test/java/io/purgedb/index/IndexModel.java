@@ -1,6 +1,5 @@
 package io.purgedb.index;
 
-import static io.purgedb.index.IndexFixture.TEXT_INDEX;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -117,16 +116,24 @@ final class IndexModel {
       assertThat(IndexManager.matches(IndexFixture.DEFINITION, query, document))
           .isEqualTo(isExpectedHit(search, document));
     }
+    DocumentKey afterKey = random.nextBoolean() ? null : IndexFixture.toKey(drawId());
+    int limit = random.nextBoolean() ? ids.size() : random.nextInt(6);
+    SearchResult result = fixture.await(fixture.startSearch(query, afterKey, limit));
+    verifyResult(search, documents, afterKey, limit, result);
+  }
+
+  static void verifyResult(
+      Search search,
+      List<Document> documents,
+      DocumentKey afterKey,
+      int limit,
+      SearchResult result) {
     List<DocumentKey> expected =
         documents.stream()
             .filter(document -> isExpectedHit(search, document))
             .map(Document::key)
             .sorted()
             .toList();
-    DocumentKey afterKey = random.nextBoolean() ? null : IndexFixture.toKey(drawId());
-    int limit = random.nextBoolean() ? ids.size() : random.nextInt(6);
-    SearchResult result =
-        fixture.await(fixture.manager.search(fixture.copy, TEXT_INDEX, query, afterKey, limit));
     assertThat(result.totalHitCount()).as(search.text()).isEqualTo(expected.size());
     assertThat(result.keys())
         .as(search.text())
@@ -204,7 +211,7 @@ final class IndexModel {
     verdicts.get(document.key()).add(isExpectedHit(search, document));
   }
 
-  private String drawId() {
+  String drawId() {
     return ids.get(random.nextInt(ids.size()));
   }
 }

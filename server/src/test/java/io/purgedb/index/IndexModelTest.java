@@ -7,8 +7,8 @@ import io.purgedb.storage.PurgeLog;
 import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -25,18 +25,7 @@ class IndexModelTest {
   @MethodSource("listSeeds")
   void agreesWithModelThroughCrashesAndWriteErrors(long seed) {
     SplittableRandom random = new SplittableRandom(seed);
-    IndexConfig config =
-        new IndexConfig(
-            Duration.ofSeconds(1).toNanos(),
-            10_000_000,
-            random.nextLong(1, 100_000_000),
-            1 << random.nextInt(10, 18),
-            1 << random.nextInt(8),
-            1 << random.nextInt(6),
-            random.nextBoolean() ? 0 : 1000,
-            random.nextInt(2, 5),
-            1 << random.nextInt(10),
-            Integer.MAX_VALUE);
+    IndexConfig config = drawConfig(random);
     IndexFixture fixture = new IndexFixture(seed, config);
     fixture.indexDisk.setCacheMissRate(random.nextDouble() / 2);
     fixture.storeDisk.setCacheMissRate(random.nextDouble() / 2);
@@ -69,7 +58,7 @@ class IndexModelTest {
       fixture.indexDisk.crashAtOperation(++operationNumber, fixture.process::crash);
       applyChanges(model, 60);
       if (!fixture.process.isCrashed()) {
-        fixture.await(fixture.manager.compact(fixture.copy));
+        fixture.await(fixture.compactIndexes());
       }
       hasCrashed = fixture.process.isCrashed();
       if (hasCrashed) {
@@ -82,12 +71,26 @@ class IndexModelTest {
     assertThat(operationNumber).isGreaterThan(100);
   }
 
-  @Test
-  void agreesWithModelOnLargeSegments() {
-    IndexFixture fixture = new IndexFixture(1, IndexConfig.DEFAULT);
+  @ParameterizedTest
+  @CsvSource({"4096, 25000", "60000, 55000"})
+  void agreesWithModelOnLargeSegments(int bufferDocumentCount, int changeCount) {
+    IndexConfig defaults = IndexConfig.DEFAULT;
+    IndexConfig config =
+        new IndexConfig(
+            defaults.erasureDeadlineNanos(),
+            defaults.pollIntervalNanos(),
+            defaults.commitIntervalNanos(),
+            defaults.bufferBudgetBytes(),
+            bufferDocumentCount,
+            defaults.maxBatchDocumentCount(),
+            defaults.maxInlineBytes(),
+            defaults.mergeFactor(),
+            defaults.blockSizeBytes(),
+            defaults.maxAwaitedBuildCount());
+    IndexFixture fixture = new IndexFixture(1, config);
     IndexModel model = new IndexModel(fixture, 24_000);
     for (int round = 0; round < 2; round++) {
-      for (int count = 0; count < 25_000; count++) {
+      for (int count = 0; count < changeCount; count++) {
         model.applyRandomChange();
         if (count % 1000 == 0) {
           fixture.countHits("w3");
@@ -95,10 +98,24 @@ class IndexModelTest {
         }
       }
       model.verifyIndexes();
-      fixture.await(fixture.manager.compact(fixture.copy));
+      fixture.await(fixture.compactIndexes());
     }
     assertThat(fixture.getStatus(TEXT_INDEX).segmentCount()).isPositive();
     model.verifyIndexes();
+  }
+
+  static IndexConfig drawConfig(SplittableRandom random) {
+    return new IndexConfig(
+        Duration.ofSeconds(1).toNanos(),
+        10_000_000,
+        random.nextLong(1, 100_000_000),
+        1 << random.nextInt(10, 18),
+        1 << random.nextInt(8),
+        1 << random.nextInt(6),
+        random.nextBoolean() ? 0 : 1000,
+        random.nextInt(2, 5),
+        1 << random.nextInt(10),
+        Integer.MAX_VALUE);
   }
 
   private static void applyChanges(IndexModel model, int changeCount) {
@@ -111,7 +128,7 @@ class IndexModelTest {
   private static void verifyErasureOfAll(IndexModel model) {
     IndexFixture fixture = model.fixture;
     model.ids.forEach(fixture::purge);
-    fixture.await(fixture.manager.compact(fixture.copy));
+    fixture.await(fixture.compactIndexes());
     assertThat(fixture.indexDisk.listAllFiles())
         .allMatch(path -> path.getFileName().toString().equals("manifest"));
     PurgeLog purgeLog = fixture.copy.getPurgeLog();

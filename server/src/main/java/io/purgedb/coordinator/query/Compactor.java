@@ -95,7 +95,7 @@ final class Compactor {
 
   /**
    * The barrier delivers the saved purges. Indexes go before the store, because their checkpoints
-   * pin purge records, and one at a time, to bound the extra disk space and load.
+   * pin purge records.
    */
   private void compact(long databaseId) {
     List<ShardId> shards =
@@ -103,11 +103,9 @@ final class Compactor {
             .map(ShardStore::getShard)
             .filter(shard -> shard.databaseId() == databaseId)
             .toList();
-    CompletableFuture<?> steps = barrier.await(shards);
-    for (ShardId shard : shards) {
-      steps = steps.thenCompose(_ -> compactIndexes(shard));
-    }
-    steps
+    barrier
+        .await(shards)
+        .thenCompose(_ -> compactIndexes(databaseId))
         .thenCompose(_ -> store.compact())
         .whenComplete(
             (_, failure) -> {
@@ -122,17 +120,13 @@ final class Compactor {
             });
   }
 
-  private CompletableFuture<Boolean> compactIndexes(ShardId shard) {
-    ShardStore copy = store.findShard(shard);
-    if (copy == null) {
-      return CompletableFuture.completedFuture(false);
-    }
+  private CompletableFuture<Boolean> compactIndexes(long databaseId) {
     return indexes
-        .compact(copy)
+        .compact(databaseId)
         .handle(
             (_, failure) -> {
               if (failure != null) {
-                logFailure("the indexes of shard " + shard, failure);
+                logFailure("the indexes of database " + databaseId, failure);
               }
               return failure == null;
             });

@@ -36,9 +36,14 @@ final class Evaluation {
     return database.placement().get(copy.getShard().index()).indexOf(localNodeId);
   }
 
-  /** Returns the shards that {@link #mapCopies} has not declined. */
+  /** Returns the shards that have not been declined. */
   BitSet getAnsweredShards() {
     return answeredShards;
+  }
+
+  /** Leaves the shard of {@code copy} to another node. */
+  void declineCopy(ShardStore copy) {
+    answeredShards.clear(copy.getShard().index());
   }
 
   /**
@@ -57,7 +62,7 @@ final class Evaluation {
                   (result, failure) -> {
                     if (failure != null) {
                       Futures.requireStatus(failure, 503);
-                      answeredShards.clear(copy.getShard().index());
+                      declineCopy(copy);
                     }
                     return result != null && results.add(result);
                   }));

@@ -6,6 +6,7 @@ import io.purgedb.coordinator.query.DocumentLoader.Target;
 import io.purgedb.coordinator.query.SearchHits.Hit;
 import io.purgedb.index.IndexManager;
 import io.purgedb.index.Query;
+import io.purgedb.index.SearchRequest;
 import io.purgedb.index.SearchResult;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
@@ -91,8 +92,6 @@ final class SearchEvaluator
               (buffer, results) -> Encoding.writeList(buffer, results, ShardHits::write),
               buffer -> Encoding.readList(buffer, ShardHits::read)));
 
-  private record Matches(ShardStore copy, SearchResult result) {}
-
   private final IndexManager indexes;
 
   SearchEvaluator(IndexManager indexes) {
@@ -106,21 +105,22 @@ final class SearchEvaluator
         Query parsedQuery = parameters.parsedQuery();
         Search search =
             new Search(index, parsedQuery != null ? parsedQuery : Query.parse(parameters.text()));
-        return evaluation
-            .<Matches>mapCopies(
-                copy ->
-                    search
-                        .findKeys(copy, parameters.getHitLimit(copy.getShard().index()))
-                        .thenApply(
-                            result ->
-                                result.totalHitCount() > 0 ? new Matches(copy, result) : null))
-            .thenCompose(matches -> search.loadHits(matches, parameters.speculationLimit()));
+        SearchRequest request =
+            new SearchRequest(
+                index.id(),
+                search.query,
+                null,
+                parameters::getHitLimit,
+                parameters.speculationLimit());
+        return indexes
+            .search(evaluation.getCopies(), request)
+            .thenCompose(results -> search.loadHits(evaluation, results));
       }
     }
     throw DatabaseException.createUnavailable("This node does not know the index.");
   }
 
-  private final class Search {
+  private static final class Search {
     private final IndexDefinition index;
     private final Query query;
 
@@ -129,26 +129,18 @@ final class SearchEvaluator
       this.query = query;
     }
 
-    CompletableFuture<SearchResult> findKeys(ShardStore copy, int limit) {
-      return indexes.search(copy, index.id(), query, null, limit);
-    }
-
-    CompletableFuture<List<ShardHits>> loadHits(List<Matches> allMatches, int speculationLimit) {
-      long totalCount = 0;
-      for (Matches matches : allMatches) {
-        totalCount += matches.result().totalHitCount();
-      }
-      List<ShardHits> countedShards = new ArrayList<>(allMatches.size());
+    CompletableFuture<List<ShardHits>> loadHits(
+        Evaluation evaluation, List<@Nullable SearchResult> results) {
+      List<ShardHits> countedShards = new ArrayList<>();
       List<CompletableFuture<ShardHits>> loads = new ArrayList<>();
-      for (Matches matches : allMatches) {
-        ShardStore copy = matches.copy();
-        SearchResult result = matches.result();
-        if (!result.keys().isEmpty()) {
+      for (int position = 0; position < results.size(); position++) {
+        ShardStore copy = evaluation.getCopies().get(position);
+        SearchResult result = results.get(position);
+        if (result == null) {
+          evaluation.declineCopy(copy);
+        } else if (!result.keys().isEmpty()) {
           loads.add(loadShardHits(copy, result));
-        } else if (totalCount <= speculationLimit) {
-          loads.add(
-              findKeys(copy, speculationLimit).thenCompose(keys -> loadShardHits(copy, keys)));
-        } else {
+        } else if (result.totalHitCount() > 0) {
           countedShards.add(
               new ShardHits(copy.getShard().index(), result.totalHitCount(), List.of()));
         }

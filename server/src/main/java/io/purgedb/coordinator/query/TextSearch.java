@@ -25,6 +25,9 @@ final class TextSearch {
   /** A third round needs a hit that changes between the search of its index and its load. */
   private static final int MAX_ROUND_COUNT = 16;
 
+  /** Every coordinator prefers the same copy, so that the others can index in large batches. */
+  private static final int QUERIED_COPY = 0;
+
   private final FanOut fanOut;
   private final DatabaseInfo database;
   private final long indexId;
@@ -67,7 +70,8 @@ final class TextSearch {
                         text,
                         query,
                         hitLimits,
-                        Math.ceilDiv(speculationLimit * subset.cardinality(), shardCount))))
+                        Math.ceilDiv(speculationLimit * subset.cardinality(), shardCount)),
+                _ -> QUERIED_COPY))
         .thenCompose(
             answers -> {
               for (int shard = shards.nextSetBit(0);

@@ -3,6 +3,8 @@ package io.purgedb.simulator.check;
 import io.purgedb.index.IdRange;
 import io.purgedb.index.IndexManager;
 import io.purgedb.index.Query;
+import io.purgedb.index.SearchRequest;
+import io.purgedb.index.SearchResult;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
@@ -130,9 +132,13 @@ final class CopiesAndIndexesConverge implements Checker {
   private Set<DocumentKey> search(SimulatedCopy copy, String text) {
     IndexManager indexes = copy.worker().getIndexManager();
     long indexId = cluster.getDatabase().indexes().getFirst().id();
-    return new TreeSet<>(
-        await(copy, () -> indexes.search(copy.store(), indexId, Query.parse(text), null, 8192))
-            .keys());
+    SearchRequest request = new SearchRequest(indexId, Query.parse(text), null, _ -> 8192, 0);
+    SearchResult result =
+        await(copy, () -> indexes.search(List.of(copy.store()), request)).getFirst();
+    if (result == null) {
+      throw DatabaseException.createUnavailable("its text index declined the search");
+    }
+    return new TreeSet<>(result.keys());
   }
 
   private <T> T await(SimulatedCopy copy, Supplier<CompletableFuture<T>> request) {

@@ -1,0 +1,213 @@
+package io.purgedb.index;
+
+import io.purgedb.index.IndexConsumer.Commit;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.storage.ShardStore;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.BiConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One {@link SegmentIndex} with a feeder for each of its copies, from its opening until it is
+ * closed or dropped. It schedules the commits and the erasure passes.
+ */
+final class ManagedIndex {
+  /** A copy of the index, until it is removed or replaced by a rebuild. */
+  record FedCopy(ManagedIndex index, IndexMember member, IndexFeeder feeder) {}
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(ManagedIndex.class);
+
+  final long databaseId;
+  final long indexId;
+  final Analyzer analyzer;
+  final SegmentIndex segments;
+  final List<FedCopy> copies = new ArrayList<>();
+
+  private final IndexResources resources;
+  private final BiConsumer<List<FedCopy>, String> invalidationListener;
+  private final TaskLimiter commitLock = new TaskLimiter(1);
+  private boolean isClosed;
+  private boolean isDropped;
+  private long nextCommitNanos;
+  private long nextErasureNanos;
+
+  /** {@code invalidationListener} must remove the copies that it receives, and may add new ones. */
+  ManagedIndex(
+      IndexResources resources,
+      long databaseId,
+      long indexId,
+      Analyzer analyzer,
+      Path path,
+      BiConsumer<List<FedCopy>, String> invalidationListener) {
+    this.resources = resources;
+    this.databaseId = databaseId;
+    this.indexId = indexId;
+    this.analyzer = analyzer;
+    this.invalidationListener = invalidationListener;
+    this.segments = new SegmentIndex(resources, analyzer, path, this::handleFailure);
+    // The age of the purges in the files is unknown, so the first erasure is early.
+    nextErasureNanos = resources.drawTime(0, resources.config.erasureDeadlineNanos() / 10);
+    nextCommitNanos = resources.drawTime(0, resources.config.commitIntervalNanos());
+  }
+
+  /** Restores the last commit for the copies that have been added when its files are read. */
+  void open() {
+    handleOutcome(segments.open());
+  }
+
+  FedCopy addCopy(ShardStore copy, boolean isRebuild) {
+    IndexMember member = segments.addMember(copy);
+    IndexFeeder feeder =
+        new IndexFeeder(
+            resources, copy, indexId, member, isRebuild, reason -> invalidateCopy(copy, reason));
+    FedCopy added = new FedCopy(this, member, feeder);
+    copies.add(added);
+    return added;
+  }
+
+  private void invalidateCopy(ShardStore copy, String reason) {
+    invalidationListener.accept(
+        copies.stream().filter(next -> next.member.copy.equals(copy)).toList(), reason);
+  }
+
+  /** Starts the background work that is due. */
+  void pollWork(long nowNanos) {
+    List.copyOf(copies).forEach(copy -> copy.feeder.pollWork(nowNanos));
+    if (isClosed || !segments.awaitOpen().isDone()) {
+      return;
+    }
+    IndexConfig config = resources.config;
+    if (nowNanos - nextErasureNanos >= 0) {
+      nextErasureNanos =
+          resources.drawTime(config.erasureDeadlineNanos() / 2, config.erasureDeadlineNanos() / 6);
+      handleOutcome(erasePurged());
+    }
+    if (nowNanos - nextCommitNanos >= 0 && commitLock.isIdle()) {
+      nextCommitNanos = nowNanos + config.commitIntervalNanos();
+      handleOutcome(commitIfChanged());
+    }
+  }
+
+  /** Like {@link #erasePurged}, but fails only with status 503. A dropped index is being erased. */
+  CompletableFuture<Void> compact() {
+    return erasePurged()
+        .exceptionally(
+            failure -> {
+              handleFailure(failure);
+              if (isDropped) {
+                return null;
+              }
+              throw DatabaseException.unwrap(failure) instanceof IOException cause
+                  ? DatabaseException.createUnavailable("cannot compact an index: " + cause)
+                  : new CompletionException(DatabaseException.unwrap(failure));
+            });
+  }
+
+  /**
+   * Completes when no file holds data that was purged before the call, or data of a removed copy. A
+   * copy that cannot catch up fails the result, but does not prevent the pass.
+   */
+  private CompletableFuture<Void> erasePurged() {
+    if (isClosed) {
+      return CompletableFuture.failedFuture(new IndexClosedException());
+    }
+    CompletableFuture<Void> catchUp =
+        CompletableFuture.allOf(
+            List.copyOf(copies).stream()
+                .map(ManagedIndex::awaitCurrentOrRemoval)
+                .toArray(CompletableFuture<?>[]::new));
+    return catchUp
+        .exceptionally(_ -> null)
+        .thenCompose(_ -> segments.expungePurged())
+        .thenCompose(_ -> commitIfChanged())
+        .thenCompose(_ -> catchUp);
+  }
+
+  private static CompletableFuture<Void> awaitCurrentOrRemoval(FedCopy copy) {
+    return copy.feeder
+        .awaitCurrent(false)
+        .exceptionallyCompose(
+            failure ->
+                copy.member.isClosed
+                    ? CompletableFuture.completedFuture(null)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private CompletableFuture<Void> commitIfChanged() {
+    return commitLock.submitTask(this::commitLocked);
+  }
+
+  private CompletableFuture<Void> commitLocked() {
+    List.copyOf(copies).forEach(copy -> copy.feeder.checkValidity());
+    if (isClosed) {
+      return CompletableFuture.failedFuture(new IndexClosedException());
+    }
+    List<FedCopy> openCopies = copies.stream().filter(copy -> copy.feeder.isOpen()).toList();
+    if (!segments.needsCommit()
+        && openCopies.stream().noneMatch(copy -> copy.feeder.needsManifest())) {
+      openCopies.forEach(copy -> copy.feeder.extendCommit());
+      return CompletableFuture.completedFuture(null);
+    }
+    Map<Integer, Commit> commits = new TreeMap<>();
+    openCopies.forEach(copy -> commits.put(copy.member.shard, copy.feeder.prepareCommit()));
+    CompletableFuture<Void> copySync =
+        CompletableFuture.allOf(
+            openCopies.stream()
+                .map(copy -> copy.member.copy.awaitSync())
+                .toArray(CompletableFuture<?>[]::new));
+    return segments
+        .commit(commits, copySync)
+        .thenRun(
+            () -> {
+              for (FedCopy copy : openCopies) {
+                copy.feeder.finishCommit(Objects.requireNonNull(commits.get(copy.member.shard)));
+              }
+            });
+  }
+
+  /**
+   * Rebuilds all copies after corruption, logs other I/O errors, and stops the node on a defect.
+   */
+  void handleFailure(Throwable failure) {
+    Throwable cause = DatabaseException.unwrap(failure);
+    if (!(cause instanceof IOException || cause instanceof DatabaseException)) {
+      resources.loop.halt(cause);
+    } else if (!isClosed && cause instanceof CorruptIndexException) {
+      invalidationListener.accept(List.copyOf(copies), String.valueOf(cause.getMessage()));
+    } else if (!isClosed) {
+      LOGGER.warn("{} will retry after {}", segments.getPath(), cause.toString());
+    }
+  }
+
+  private void handleOutcome(CompletableFuture<Void> task) {
+    resources.haltOnFailure(
+        task.exceptionally(
+            failure -> {
+              handleFailure(failure);
+              return null;
+            }));
+  }
+
+  /** Closes the index, whose files the caller erases when the result completes. */
+  CompletableFuture<Void> drop() {
+    isDropped = true;
+    return close();
+  }
+
+  /** Completes when no file is open any more. It does not commit. */
+  CompletableFuture<Void> close() {
+    isClosed = true;
+    CompletableFuture<Void> closed = segments.close();
+    List.copyOf(copies).forEach(copy -> copy.feeder.close());
+    return closed;
+  }
+}

@@ -1,0 +1,188 @@
+package io.purgedb.index;
+
+import static io.purgedb.index.IndexFixture.TEXT_INDEX;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.purgedb.index.IndexModel.Search;
+import io.purgedb.index.IndexStatus.State;
+import io.purgedb.model.DocumentKey;
+import io.purgedb.model.ShardId;
+import io.purgedb.storage.ShardStore;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Several copies in one text index. */
+class SharedIndexTest {
+  private static final List<ShardId> SHARDS =
+      List.of(IndexFixture.SHARD, new ShardId(1, 2), new ShardId(1, 3), new ShardId(1, 7));
+
+  private IndexFixture fixture;
+
+  static LongStream listSeeds() {
+    return IndexModelTest.listSeeds();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void agreesWithModelThroughCrashesRebuildsAndRemovals(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    openFixture(seed, IndexModelTest.drawConfig(random));
+    fixture.indexDisk.setCacheMissRate(random.nextDouble() / 2);
+    IndexModel model = new IndexModel(fixture, 8 << random.nextInt(5));
+    for (int round = 0; round < 25; round++) {
+      for (int count = random.nextInt(80); count > 0; count--) {
+        fixture.copy = fixture.openCopy(SHARDS.get(random.nextInt(SHARDS.size())));
+        model.applyRandomChange();
+        fixture.scheduler.runFor(Duration.ofNanos(random.nextLong(6_000_000)));
+      }
+      ShardId shard = SHARDS.get(random.nextInt(SHARDS.size()));
+      switch (random.nextInt(6)) {
+        case 0 -> {
+          fixture.crash(random.nextBoolean());
+          fixture.open();
+        }
+        case 1 -> fixture.indexDisk.failAtOperation(random.nextInt(1, 20));
+        case 2 -> fixture.openCopy(shard).getPurgeLog().removeCheckpoint("index/7");
+        case 3 -> {
+          dropShard(shard);
+          setShards(SHARDS);
+        }
+        default -> {
+          fixture.scheduler.runUntil(this::isReady);
+          for (int count = 0; count < 8; count++) {
+            verifySearch(model);
+          }
+        }
+      }
+    }
+    fixture.await(fixture.manager.close());
+    assertThat(fixture.indexDisk.getOpenHandleCount()).isZero();
+  }
+
+  @Test
+  void rebuildOfOneCopyLeavesTheOthersAvailable() {
+    writeMarkers();
+    fixture.openCopy(SHARDS.get(1)).getPurgeLog().expireCheckpoint("index/7");
+    assertThat(countHitsByCopy("common")).containsExactly(6L, null, 6L, 6L);
+    fixture.waitUntilIdle();
+    assertThat(countHitsByCopy("common")).containsExactly(6L, 6L, 6L, 6L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void erasesTermsOfRemovedCopy(boolean usesCompaction) {
+    writeMarkers();
+    assertThat(fixture.indexDisk.findFilesContaining("3marker")).isNotEmpty();
+    dropShard(new ShardId(1, 3));
+    if (usesCompaction) {
+      fixture.await(fixture.compactIndexes());
+    } else {
+      fixture.scheduler.runFor(IndexFixture.ERASURE_DEADLINE);
+    }
+    fixture.crash(true);
+    assertThat(fixture.indexDisk.findFilesContaining("3marker")).isEmpty();
+    fixture.open();
+    assertThat(countHitsByCopy("common")).containsExactly(6L, 6L, 6L);
+  }
+
+  /** The rebuild cannot replace the manifest, whose entry then describes records that are lost. */
+  @Test
+  void rejectsManifestOfAnEarlierBuildAfterTheCopyHasPassedItsSequence() {
+    writeMarkers();
+    var oldStore = fixture.storeDisk.createSnapshot();
+    IntStream.range(0, 8).forEach(index -> fixture.write("id" + index % 4, "lost"));
+    fixture.waitUntilIdle();
+    fixture.crash(true);
+    var newerIndex = fixture.indexDisk.createSnapshot();
+    fixture.storeDisk.restore(oldStore);
+    fixture.open();
+    fixture.copy = fixture.openCopy(SHARDS.getLast());
+    fixture.copy.startIncarnation(2);
+    IntStream.range(0, 8).forEach(index -> fixture.write("other" + index, "other"));
+    fixture.waitUntilIdle();
+    fixture.crash(true);
+    fixture.indexDisk.restore(newerIndex);
+    fixture.open();
+    fixture.waitUntilIdle();
+    assertThat(countHitsByCopy("lost")).containsOnly(0L);
+    assertThat(countHitsByCopy("common")).containsOnly(6L);
+  }
+
+  private void openFixture(long seed, IndexConfig config) {
+    fixture = new IndexFixture(seed, config);
+    setShards(SHARDS);
+  }
+
+  private void setShards(List<ShardId> shards) {
+    fixture.shards = shards;
+    fixture.setDefinitions(fixture.definitions);
+  }
+
+  private void dropShard(ShardId shard) {
+    setShards(SHARDS.stream().filter(next -> !next.equals(shard)).toList());
+    fixture.await(fixture.store.dropShard(shard));
+  }
+
+  private void writeMarkers() {
+    openFixture(1, IndexFixture.createConfig(4, 200, 1000));
+    for (int index = 0; index < 6; index++) {
+      for (ShardId shard : SHARDS) {
+        fixture.copy = fixture.openCopy(shard);
+        fixture.write("id" + index, "common " + shard.index() + "marker");
+      }
+    }
+    fixture.waitUntilIdle();
+  }
+
+  private boolean isReady() {
+    return listCopies().stream()
+        .allMatch(
+            copy ->
+                copy.getPurgeLog().findCheckpoint("index/7") != null
+                    && fixture.manager.findStatus(copy, TEXT_INDEX).state() == State.READY);
+  }
+
+  private List<ShardStore> listCopies() {
+    return fixture.shards.stream().map(fixture::openCopy).toList();
+  }
+
+  private List<Long> countHitsByCopy(String query) {
+    SearchRequest request = new SearchRequest(TEXT_INDEX, Query.parse(query), null, _ -> 0, 0);
+    return fixture.await(fixture.manager.search(listCopies(), request)).stream()
+        .map(result -> result == null ? null : result.totalHitCount())
+        .toList();
+  }
+
+  private void verifySearch(IndexModel model) {
+    SplittableRandom random = model.random;
+    Search search = model.drawSearch(2);
+    List<ShardStore> copies = listCopies().stream().filter(_ -> random.nextInt(4) > 0).toList();
+    int[] limits = random.ints(8, 0, 4).toArray();
+    DocumentKey afterKey = random.nextBoolean() ? null : IndexFixture.toKey(model.drawId());
+    int speculationLimit = random.nextInt(12);
+    SearchRequest request =
+        new SearchRequest(
+            TEXT_INDEX,
+            Query.parse(search.text()),
+            afterKey,
+            shard -> limits[shard],
+            speculationLimit);
+    List<SearchResult> results = fixture.await(fixture.manager.search(copies, request));
+    long totalCount = results.stream().mapToLong(SearchResult::totalHitCount).sum();
+    for (int index = 0; index < copies.size(); index++) {
+      fixture.copy = copies.get(index);
+      int limit =
+          totalCount <= speculationLimit
+              ? speculationLimit
+              : limits[fixture.copy.getShard().index()];
+      IndexModel.verifyResult(search, model.loadAll(), afterKey, limit, results.get(index));
+    }
+  }
+}
