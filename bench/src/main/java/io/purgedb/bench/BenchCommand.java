@@ -5,6 +5,7 @@ import io.purgedb.bench.couchdb.CouchDbDriver;
 import io.purgedb.bench.data.DocumentGenerator;
 import io.purgedb.bench.data.KeySpace;
 import io.purgedb.bench.driver.Driver;
+import io.purgedb.bench.mongodb.MongoDbDriver;
 import io.purgedb.bench.report.Report;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -58,8 +59,12 @@ public final class BenchCommand implements Callable<Integer> {
     Driver driver;
     try {
       options.validate();
+      String firstUrl = options.urls.getFirst().toString();
       driver =
-          new CouchDbDriver(options.urls, options.database, readCredentials(), keySpace, generator);
+          firstUrl.startsWith(MongoDbDriver.URL_PREFIX)
+              ? new MongoDbDriver(firstUrl, options.database, keySpace, generator)
+              : new CouchDbDriver(
+                  options.urls, options.database, readCredentials(), keySpace, generator);
     } catch (IllegalArgumentException exception) {
       throw new CommandLine.ParameterException(
           spec.commandLine(), exception.getMessage(), exception);
