@@ -10,6 +10,7 @@ import io.purgedb.node.NodeConfig.Cluster;
 import io.purgedb.node.NodeConfig.Listen;
 import io.purgedb.node.NodeConfig.Member;
 import io.purgedb.node.NodeConfigFile;
+import io.purgedb.node.SecurityConfig;
 import io.purgedb.node.Tuning;
 import io.purgedb.runtime.FileHandle;
 import io.purgedb.runtime.FileSystem;
@@ -100,6 +101,7 @@ final class DevDirectory {
               config.http(),
               admin,
               config.cluster(),
+              config.security(),
               config.tuning()));
     }
     return configs;
@@ -162,6 +164,7 @@ final class DevDirectory {
         new Admin("admin", PasswordHash.create(adminPassword).format()),
         new Cluster(
             generateSecret(SECRET_BYTES), workerCount, new Listen(host, clusterPort), members),
+        SecurityConfig.DEFAULT,
         Tuning.DEFAULT);
   }
 
@@ -183,6 +186,7 @@ final class DevDirectory {
             cluster.workerCount(),
             new Listen(cluster.listen().host(), clusterPort + nodeId),
             members),
+        config.security(),
         config.tuning());
   }
 

@@ -4,7 +4,7 @@ package io.purgedb.http;
 public enum Access {
   /** No credentials. */
   PUBLIC,
-  /** Any authenticated user. */
+  /** Any authenticated user. A route of a database also needs membership. */
   USER,
   /** A member of the route's database. */
   MEMBER,

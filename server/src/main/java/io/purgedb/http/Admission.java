@@ -1,49 +1,168 @@
 package io.purgedb.http;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataService;
+import io.purgedb.http.auth.Account;
 import io.purgedb.http.auth.Authenticator;
+import io.purgedb.http.auth.Caller;
+import io.purgedb.http.auth.UserDocuments;
 import io.purgedb.model.DatabaseException;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
-/** Authorizes a request and resolves its database, before the body is read. Thread-safe. */
-final class Admission {
-  private static final CompletableFuture<Void> ADMITTED = CompletableFuture.completedFuture(null);
+/**
+ * Routes, authenticates and authorizes a request and resolves its database, before the body is
+ * read. Thread-safe.
+ */
+public final class Admission {
+  /** The route that serves a user's request for its own document in {@code _users}. */
+  public static final String OWN_USER_PATTERN = "/_session/user";
 
+  private final RouteTable routes;
   private final Authenticator authenticator;
   private final MetadataService metadata;
+  private final AccessRules rules;
+  private final CorsPolicy cors;
 
-  Admission(Authenticator authenticator, MetadataService metadata) {
+  public Admission(
+      RouteTable routes,
+      Authenticator authenticator,
+      MetadataService metadata,
+      Set<String> corsOrigins) {
+    this.routes = routes;
     this.authenticator = authenticator;
     this.metadata = metadata;
+    rules = new AccessRules(metadata);
+    cors = new CorsPolicy(Set.copyOf(corsOrigins));
   }
 
-  /** The future is already complete if the credentials and the database are cached. */
-  CompletableFuture<Void> admit(Route route, Request request) {
-    // The only account is the server administrator, who has every access level.
-    CompletableFuture<Void> authorization =
-        route.access() == Access.PUBLIC
-            ? ADMITTED
-            : authenticator.authenticate(request.findHeader(HttpHeaderNames.AUTHORIZATION));
-    return route.needsDatabase()
-        ? authorization.thenCompose(_ -> resolveDatabase(request))
-        : authorization;
+  /** Returns the caller that the {@code Authorization} header, or else the cookie, identifies. */
+  public static CompletableFuture<Caller> authenticate(
+      Authenticator authenticator, Request request) {
+    String header = request.findHeader(HttpHeaderNames.AUTHORIZATION);
+    return header != null
+        ? authenticator.authenticateBasic(request.getClientAddress(), header)
+        : authenticator.authenticateCookie(request.findHeader(HttpHeaderNames.COOKIE));
   }
 
-  private CompletableFuture<Void> resolveDatabase(Request request) {
+  /**
+   * Returns the route of {@code request}, or throws or fails with a {@link DatabaseException}. The
+   * future is already complete if the credentials and the database are cached.
+   */
+  CompletableFuture<Route> admit(Request request) {
+    if (cors.isPreflight(request)) {
+      return completedFuture(CorsPolicy.PREFLIGHT_ROUTE);
+    }
+    cors.checkRequestOrigin(request);
+    Route route = routes.find(request.getMethod(), request.getSegments());
+    return route.access() == Access.PUBLIC
+        ? completedFuture(route)
+        : authenticate(authenticator, request)
+            .thenCompose(caller -> admitCaller(caller, route, request));
+  }
+
+  List<Route> getRoutes() {
+    return routes.getRoutes();
+  }
+
+  void addHeaders(Request request, Response response) {
+    cors.addHeaders(request, response);
+    Account account = request.caller.account();
+    if (account != null && request.caller.needsNewCookie()) {
+      response.addHeader("Set-Cookie", authenticator.getCookies().formatLoginHeader(account));
+    }
+  }
+
+  /** Returns a source that fails instead of returning a chunk once the caller has lost access. */
+  BodySource guardStream(Route route, Request request, BodySource source) {
+    if (route.access() == Access.PUBLIC || request.caller.isServerAdmin()) {
+      return source;
+    }
+    return new BodySource() {
+      @Override
+      public CompletableFuture<byte[]> readChunk() {
+        return source
+            .readChunk()
+            .thenCompose(chunk -> recheckAccess(route, request).thenApply(_ -> chunk));
+      }
+
+      @Override
+      public void close() {
+        source.close();
+      }
+    };
+  }
+
+  private CompletableFuture<Route> admitCaller(Caller caller, Route route, Request request) {
+    request.caller = caller;
+    if (!route.needsDatabase()) {
+      return completedFuture(authorize(route, request));
+    }
     String name = request.getSegments().getFirst();
+    if (isOwnUserDocument(caller, request.getSegments())) {
+      return completedFuture(routes.find(request.getMethod(), Uris.splitPath(OWN_USER_PATTERN)));
+    }
     request.database = metadata.getCurrent().databases().get(name);
-    if (request.database != null) {
-      return ADMITTED;
+    // An anonymous caller does not learn which databases exist.
+    if (request.database != null || caller.account() == null) {
+      return completedFuture(authorize(route, request));
     }
     return metadata
         .readLatest()
-        .thenAccept(
+        .thenApply(
             latest -> {
               request.database = latest.databases().get(name);
               if (request.database == null) {
-                throw DatabaseException.createNotFound("Database does not exist.");
+                throw createNoDatabaseError();
               }
+              return authorize(route, request);
             });
+  }
+
+  private Route authorize(Route route, Request request) {
+    request.isAdmin = rules.checkAccess(request.caller, route, request, request.database);
+    return route;
+  }
+
+  private static boolean isOwnUserDocument(Caller caller, List<String> segments) {
+    Account account = caller.account();
+    return segments.size() == 2
+        && segments.getFirst().equals(UserDocuments.DATABASE_NAME)
+        && account != null
+        && !account.isServerAdmin()
+        && segments.getLast().equals(UserDocuments.ID_PREFIX + account.name());
+  }
+
+  private CompletableFuture<Void> recheckAccess(Route route, Request request) {
+    Account admitted = request.caller.account();
+    CompletableFuture<Caller> current =
+        admitted == null
+            ? completedFuture(Caller.ANONYMOUS)
+            : authenticator
+                .findUnchangedAccount(admitted)
+                .thenApply(account -> new Caller(account.orElse(null), false, false));
+    return current.thenAccept(
+        caller ->
+            rules.checkAccess(
+                caller,
+                route,
+                request,
+                route.needsDatabase() ? getCurrentState(request.getDatabase()) : null));
+  }
+
+  private DatabaseInfo getCurrentState(DatabaseInfo database) {
+    DatabaseInfo current = metadata.getCurrent().databases().get(database.name());
+    if (current == null || current.id() != database.id()) {
+      throw createNoDatabaseError();
+    }
+    return current;
+  }
+
+  private static DatabaseException createNoDatabaseError() {
+    return DatabaseException.createNotFound("Database does not exist.");
   }
 }

@@ -50,12 +50,13 @@ final class Exchange {
     try {
       checkFraming();
       request = new Request(head, connection.getLoop());
-      route = server.routes.find(head.method(), request.getSegments());
-      reservation = server.budget.reserveRequest();
+      request.clientAddress = connection.getClientAddress();
       server
           .admission
-          .admit(route, request)
-          .whenComplete((_, failure) -> connection.runOnLoop(() -> finishAdmission(failure)));
+          .admit(request)
+          .whenComplete(
+              (admitted, failure) ->
+                  connection.runOnLoop(() -> finishAdmission(admitted, failure)));
     } catch (RuntimeException failure) {
       respondWithFailure(failure);
     }
@@ -120,11 +121,17 @@ final class Exchange {
   }
 
   void respond(Response response) {
+    if (request != null) {
+      server.admission.addHeaders(request, response);
+    }
     boolean mayKeepAlive = (isRequestComplete || canDiscardBody) && HttpUtil.isKeepAlive(head);
     ResponseEncoder encoder =
         new ResponseEncoder(connection.getAllocator(), head, response, mayKeepAlive);
     if (response.source != null) {
-      streamer = new ResponseStreamer(this, connection, encoder, response.source);
+      BodySource source =
+          server.admission.guardStream(
+              Objects.requireNonNull(route), Objects.requireNonNull(request), response.source);
+      streamer = new ResponseStreamer(this, connection, encoder, source);
     }
     if (isAborted) {
       abort();
@@ -159,7 +166,7 @@ final class Exchange {
     }
   }
 
-  private void finishAdmission(@Nullable Throwable failure) {
+  private void finishAdmission(Route admitted, @Nullable Throwable failure) {
     if (isAborted) {
       return;
     }
@@ -168,7 +175,10 @@ final class Exchange {
       return;
     }
     try {
-      startBody(Objects.requireNonNull(route), Objects.requireNonNull(request));
+      route = admitted;
+      // Reserved only now, so that requests which await a password hash cannot use up the budget.
+      reservation = server.budget.reserveRequest();
+      startBody(admitted, Objects.requireNonNull(request));
     } catch (DatabaseException error) {
       respondWithFailure(error);
     }

@@ -12,12 +12,15 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +52,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   EventLoop getLoop() {
     return channel.eventLoop();
+  }
+
+  InetAddress getClientAddress() {
+    return channel.remoteAddress().getAddress();
   }
 
   ByteBufAllocator getAllocator() {
@@ -151,7 +158,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   void closeGracefully() {
     discardInbound();
     channel.config().setAutoRead(true);
-    channel.shutdownOutput();
+    SslHandler tls = channel.pipeline().get(SslHandler.class);
+    if (tls == null) {
+      channel.shutdownOutput();
+    } else {
+      tls.closeOutbound().addListener(_ -> channel.shutdownOutput());
+    }
     Future<?> timer = getLoop().schedule(() -> channel.close(), LINGER_SECONDS, TimeUnit.SECONDS);
     channel.closeFuture().addListener(_ -> timer.cancel(false));
   }
@@ -209,7 +221,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void closeAfterFailure(Throwable failure) {
-    if (!(failure instanceof IOException)) {
+    if (!(failure instanceof IOException || failure.getCause() instanceof SSLException)) {
       Failures.logDefect(failure);
     }
     discardInbound();

@@ -12,9 +12,8 @@ import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.purgedb.cluster.MetadataService;
-import io.purgedb.http.auth.Authenticator;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -22,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
 
 /** Accepts HTTP connections and assigns them to the workers' event loops in rotation. */
 public final class HttpServer implements AutoCloseable {
@@ -34,7 +34,6 @@ public final class HttpServer implements AutoCloseable {
   /** Large enough that a typical write request takes one system call. */
   private static final int MIN_READ_BYTES = 4 << 10;
 
-  final RouteTable routes;
   final Admission admission;
   final HttpLimits limits;
   final InFlightBudget budget;
@@ -43,6 +42,7 @@ public final class HttpServer implements AutoCloseable {
   final ExecutorService backgroundExecutor;
 
   private final List<? extends EventLoop> loops;
+  private final @Nullable SslContext tls;
   private final Set<Channel> connections = ConcurrentHashMap.newKeySet();
   private final ChannelFuture binding;
   private int nextLoopIndex;
@@ -50,11 +50,11 @@ public final class HttpServer implements AutoCloseable {
   private HttpServer(
       InetSocketAddress address,
       List<? extends EventLoop> loops,
-      RouteTable routes,
       Admission admission,
+      @Nullable SslContext tls,
       HttpLimits limits) {
     this.loops = loops;
-    this.routes = routes;
+    this.tls = tls;
     this.admission = admission;
     this.limits = limits;
     budget = new InFlightBudget(limits);
@@ -81,13 +81,11 @@ public final class HttpServer implements AutoCloseable {
   public static HttpServer start(
       InetSocketAddress address,
       List<? extends EventLoop> loops,
-      RouteTable routes,
-      MetadataService metadata,
-      Authenticator authenticator,
+      Admission admission,
+      @Nullable SslContext tls,
       HttpLimits limits)
       throws IOException {
-    HttpServer server =
-        new HttpServer(address, loops, routes, new Admission(authenticator, metadata), limits);
+    HttpServer server = new HttpServer(address, loops, admission, tls, limits);
     if (!server.binding.awaitUninterruptibly().isSuccess()) {
       Throwable cause = server.binding.cause();
       throw new IOException(
@@ -96,6 +94,10 @@ public final class HttpServer implements AutoCloseable {
           cause);
     }
     return server;
+  }
+
+  public List<Route> getRoutes() {
+    return admission.getRoutes();
   }
 
   public InetSocketAddress getAddress() {
@@ -130,6 +132,9 @@ public final class HttpServer implements AutoCloseable {
     socket
         .pipeline()
         .addLast(new HttpRequestDecoder(decoderConfig), new HttpConnection(this, socket));
+    if (tls != null) {
+      socket.pipeline().addFirst(tls.newHandler(socket.alloc()));
+    }
     nextLoopIndex = (nextLoopIndex + 1) % loops.size();
     loops.get(nextLoopIndex).register(socket);
     connections.add(socket);

@@ -6,7 +6,11 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.util.AsciiString;
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.coordinator.DocumentService;
+import io.purgedb.http.auth.Caller;
+import io.purgedb.http.auth.MemberDocuments;
 import io.purgedb.model.DatabaseException;
+import java.net.InetAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
@@ -30,6 +34,9 @@ public final class Request {
   @Nullable DatabaseInfo database;
   @Nullable BodySource bodySource;
   byte[] body = NO_BYTES;
+  @Nullable InetAddress clientAddress;
+  Caller caller = Caller.ANONYMOUS;
+  boolean isAdmin;
 
   Request(HttpRequest head, ScheduledExecutorService loop) {
     this.head = head;
@@ -50,6 +57,22 @@ public final class Request {
   /** Returns the database of a route whose pattern starts with {@code /{db}}. */
   public DatabaseInfo getDatabase() {
     return Objects.requireNonNull(database, "the route's pattern does not start with /{db}");
+  }
+
+  /** Returns the authenticated caller. It is anonymous on a route with {@link Access#PUBLIC}. */
+  public Caller getCaller() {
+    return caller;
+  }
+
+  public InetAddress getClientAddress() {
+    return Objects.requireNonNull(clientAddress);
+  }
+
+  /**
+   * Returns {@code documents} with the caller's rights, for edits whose ids are not in the path.
+   */
+  public DocumentService restrict(DocumentService documents) {
+    return isAdmin ? documents : new MemberDocuments(documents);
   }
 
   public Parameters getParameters() {

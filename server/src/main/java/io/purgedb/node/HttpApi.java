@@ -1,25 +1,37 @@
 package io.purgedb.node;
 
+import io.netty.handler.ssl.SslContext;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.coordinator.DocumentCoordinator;
+import io.purgedb.coordinator.DocumentService;
 import io.purgedb.coordinator.admin.AdminService;
 import io.purgedb.coordinator.query.QueryService;
+import io.purgedb.http.Admission;
 import io.purgedb.http.HttpLimits;
 import io.purgedb.http.HttpServer;
 import io.purgedb.http.RouteTable;
 import io.purgedb.http.ServerRoutes;
 import io.purgedb.http.admin.AdminRoutes;
+import io.purgedb.http.auth.Account;
 import io.purgedb.http.auth.Authenticator;
+import io.purgedb.http.auth.HashQueue;
 import io.purgedb.http.auth.PasswordHash;
+import io.purgedb.http.auth.SessionCookies;
+import io.purgedb.http.auth.UserDirectory;
+import io.purgedb.http.auth.UserWriter;
 import io.purgedb.http.document.DocumentRoutes;
 import io.purgedb.http.query.CompatibilityRoutes;
 import io.purgedb.http.query.QueryRoutes;
+import io.purgedb.http.security.SecurityRoutes;
 import io.purgedb.runtime.linux.EpollEventLoop;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Wires the coordinators and the HTTP routes on top of a node's workers. */
 final class HttpApi {
@@ -27,14 +39,20 @@ final class HttpApi {
 
   static HttpServer start(
       InetSocketAddress address,
+      @Nullable SslContext tls,
       NodeConfig config,
       MetadataService metadata,
       List<EpollEventLoop> loops,
       List<Worker> workers)
       throws IOException {
-    DocumentCoordinator documents =
-        new DocumentCoordinator(
-            workers.stream().map(Worker::getReplication).toList(), config.tuning().writeRouting());
+    DocumentService documents =
+        new UserWriter(
+            new DocumentCoordinator(
+                workers.stream().map(Worker::getReplication).toList(),
+                config.tuning().writeRouting()),
+            PasswordHash.DEFAULT_ITERATION_COUNT,
+            UserDirectory.LEASE);
+    Authenticator authenticator = createAuthenticator(config, metadata, documents);
     QueryService queries =
         new QueryService(
             workers.stream().map(Worker::getQueryWorker).toList(), documents, metadata);
@@ -46,13 +64,28 @@ final class HttpApi {
     AdminService admin =
         new AdminService(workers.stream().map(Worker::getAdminWorker).toList(), metadata);
     new AdminRoutes(admin).addTo(routes);
+    new SecurityRoutes(metadata, documents, authenticator).addTo(routes);
     return HttpServer.start(
         address,
         loops.stream().map(EpollEventLoop::getNettyLoop).toList(),
-        routes,
-        metadata,
-        new Authenticator(config.admin().user(), PasswordHash.parse(config.admin().passwordHash())),
+        new Admission(routes, authenticator, metadata, Set.copyOf(config.security().corsOrigins())),
+        tls,
         HttpLimits.DEFAULT);
+  }
+
+  private static Authenticator createAuthenticator(
+      NodeConfig config, MetadataService metadata, DocumentService documents) {
+    SecurityConfig security = config.security();
+    return new Authenticator(
+        Account.createServerAdmin(
+            config.admin().user(), PasswordHash.parse(config.admin().passwordHash())),
+        new UserDirectory(metadata, documents, System::nanoTime),
+        new SessionCookies(
+            config.cluster().secret(),
+            security.httpTls().hasFiles(),
+            !security.corsOrigins().isEmpty(),
+            InstantSource.system()),
+        new HashQueue());
   }
 
   private static CompletableFuture<Optional<String>> findUnavailabilityReason(

@@ -4,6 +4,8 @@ import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.cluster.NodeInfo;
 import io.purgedb.cluster.RaftMetadataService;
+import io.purgedb.http.HttpServer;
+import io.purgedb.http.Route;
 import io.purgedb.node.NodeConfig.Listen;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.FileSystem;
@@ -44,6 +46,7 @@ public final class Node implements AutoCloseable {
   private final Consumer<Throwable> haltHandler;
   private final FileSystem fileSystem = new LinuxFileSystem();
   private final Deque<AutoCloseable> startedParts = new ArrayDeque<>();
+  private List<Route> routes = List.of();
 
   private Node(NodeConfig config, Consumer<Throwable> haltHandler) {
     this.config = config;
@@ -74,6 +77,10 @@ public final class Node implements AutoCloseable {
     LOGGER.info("node {} stopped", config.nodeId());
   }
 
+  List<Route> getRoutes() {
+    return routes;
+  }
+
   private void stopParts() {
     while (!startedParts.isEmpty()) {
       try {
@@ -86,6 +93,7 @@ public final class Node implements AutoCloseable {
 
   private void startParts(Path baseDirectory) throws IOException {
     int workerCount = config.cluster().workerCount();
+    TlsContexts tls = TlsContexts.load(config, baseDirectory);
     DataDirectory directory =
         DataDirectory.open(
             fileSystem,
@@ -101,12 +109,16 @@ public final class Node implements AutoCloseable {
       workerLoops.add(startLoop("worker" + workerIndex));
     }
     TcpTransport transport =
-        new TcpTransport(config.nodeId(), config.cluster().secret(), workerLoops, metadataLoop);
+        new TcpTransport(
+            config.nodeId(), config.cluster().secret(), tls.cluster(), workerLoops, metadataLoop);
     transport.listen(resolveAddress(config.cluster().listen()));
     MetadataService metadata = startMetadataService(metadataLoop, transport, directory);
     List<Worker> workers = startWorkers(workerLoops, transport, metadata, directory);
-    startedParts.push(
-        HttpApi.start(resolveAddress(config.http()), config, metadata, workerLoops, workers));
+    HttpServer httpServer =
+        HttpApi.start(
+            resolveAddress(config.http()), tls.http(), config, metadata, workerLoops, workers);
+    startedParts.push(httpServer);
+    routes = httpServer.getRoutes();
     LOGGER.info(
         "node {} listens for clients on {}:{}, with {} worker(s)",
         config.nodeId(),

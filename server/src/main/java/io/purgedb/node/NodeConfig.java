@@ -19,6 +19,7 @@ public record NodeConfig(
     Listen http,
     Admin admin,
     Cluster cluster,
+    SecurityConfig security,
     Tuning tuning) {
   public static final int COPY_COUNT = 3;
   public static final int MAX_WORKER_COUNT = 64;

@@ -31,6 +31,8 @@ public final class NodeConfigFile {
   /** The component of {@link NodeConfig} whose settings are at the top level of the file. */
   private static final String TUNING = "tuning";
 
+  private static final String SECURITY = "security";
+
   private static final YAMLMapper MAPPER =
       YAMLMapper.builder()
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -80,6 +82,9 @@ public final class NodeConfigFile {
   public static String toYaml(NodeConfig config) {
     ObjectNode root = MAPPER.valueToTree(config);
     root.remove(TUNING);
+    if (config.security().equals(SecurityConfig.DEFAULT)) {
+      root.remove(SECURITY);
+    }
     return MAPPER.writeValueAsString(root.setAll(config.tuning().source()));
   }
 
@@ -101,6 +106,7 @@ public final class NodeConfigFile {
     addMissing(root, Map.of("data_directory", "data", "pid_file", "pid", "http", Map.of()));
     addMissing(
         root.path("http"), Map.of("host", NodeConfig.LOOPBACK_HOST, "port", DEFAULT_HTTP_PORT));
+    addMissingMembers(root, MAPPER.valueToTree(Map.of(SECURITY, SecurityConfig.DEFAULT)));
     JsonNode cluster = root.path("cluster");
     addMissing(cluster, Map.of("worker_count", DEFAULT_WORKER_COUNT, "listen", Map.of()));
     Map<String, Object> addressDefaults =
@@ -117,8 +123,16 @@ public final class NodeConfigFile {
   }
 
   private static void addMissing(JsonNode section, Map<String, Object> defaults) {
+    addMissingMembers(section, MAPPER.valueToTree(defaults));
+  }
+
+  private static void addMissingMembers(JsonNode section, JsonNode defaults) {
     if (section instanceof ObjectNode mapping) {
-      defaults.forEach((name, value) -> mapping.putIfAbsent(name, MAPPER.valueToTree(value)));
+      defaults.forEachEntry(
+          (name, value) -> {
+            mapping.putIfAbsent(name, value);
+            addMissingMembers(mapping.get(name), value);
+          });
     }
   }
 

@@ -33,6 +33,7 @@ public record SimulatedClient(
     head.headers().set("Content-Type", Response.JSON_CONTENT_TYPE);
     Request request = new Request(head, null);
     request.database = database.get();
+    request.isAdmin = true;
     request.body = body.getBytes(UTF_8);
     Response response =
         scheduler.await(

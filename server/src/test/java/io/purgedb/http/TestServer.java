@@ -3,15 +3,22 @@ package io.purgedb.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.purgedb.cluster.MetadataService;
+import io.purgedb.http.auth.Account;
 import io.purgedb.http.auth.Authenticator;
+import io.purgedb.http.auth.HashQueue;
 import io.purgedb.http.auth.PasswordHash;
+import io.purgedb.http.auth.SessionCookies;
+import io.purgedb.http.auth.UserDirectory;
+import io.purgedb.http.document.InMemoryDocumentService;
 import io.purgedb.runtime.linux.EpollEventLoop;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Set;
 
 /** An {@link HttpServer} with one loop on a free loopback port. It closes its clients too. */
 public final class TestServer implements AutoCloseable {
@@ -24,13 +31,18 @@ public final class TestServer implements AutoCloseable {
 
   public TestServer(RouteTable routes, MetadataService metadata, HttpLimits limits)
       throws IOException {
+    Authenticator authenticator =
+        new Authenticator(
+            Account.createServerAdmin("admin", PasswordHash.create("secret", 1)),
+            new UserDirectory(metadata, new InMemoryDocumentService(), System::nanoTime),
+            new SessionCookies("secret", false, false, InstantSource.system()),
+            new HashQueue());
     server =
         HttpServer.start(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             List.of(loop.getNettyLoop()),
-            routes,
-            metadata,
-            new Authenticator("admin", PasswordHash.create("secret", 1)),
+            new Admission(routes, authenticator, metadata, Set.of()),
+            null,
             limits);
   }
 

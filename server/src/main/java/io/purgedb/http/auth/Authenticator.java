@@ -1,121 +1,210 @@
 package io.purgedb.http.auth;
 
-import io.netty.util.concurrent.DefaultThreadFactory;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.purgedb.model.DatabaseException;
-import java.nio.charset.StandardCharsets;
+import java.net.InetAddress;
 import java.util.Base64;
-import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
- * Verifies the administrator's Basic credentials. A verified header costs one hash table lookup
- * from then on, and concurrent requests with the same header share one verification.
+ * Identifies callers by Basic credentials or a session cookie. A password is hashed once per client
+ * address, and concurrent requests share that hash. The cache is keyed by address because it would
+ * otherwise let any client test passwords without waiting in the {@link HashQueue}.
  */
 public final class Authenticator {
-  static final int MAX_PENDING_VERIFICATION_COUNT = 16;
-
-  private static final int MAX_CACHED_HEADER_COUNT = 1024;
+  private static final int MAX_CACHED_HEADER_COUNT = 65_536;
+  private static final int MAX_HEADER_LENGTH = 2048;
   private static final String SCHEME_PREFIX = "Basic ";
-  private static final CompletableFuture<Void> VERIFIED = CompletableFuture.completedFuture(null);
 
-  private final String adminName;
-  private final PasswordHash adminPasswordHash;
-  private final Executor hashExecutor;
-  private final Set<String> verifiedHeaders = ConcurrentHashMap.newKeySet();
-  private final Map<String, CompletableFuture<Void>> pendingVerifications = new HashMap<>();
+  /** All unknown names share one position in the hash queue's rotation. */
+  private static final String UNKNOWN_NAME = "";
 
-  public Authenticator(String adminName, PasswordHash adminPasswordHash) {
-    this(
-        adminName,
-        adminPasswordHash,
-        new ThreadPoolExecutor(
-            0,
-            1,
-            10,
-            TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(),
-            new DefaultThreadFactory("password-hash", true)));
+  private static final CompletableFuture<Caller> ANONYMOUS = completedFuture(Caller.ANONYMOUS);
+
+  private record Credentials(InetAddress address, String header) {}
+
+  private record Verification(Credentials credentials, PasswordHash hash) {}
+
+  private final Account admin;
+  private final CompletableFuture<Caller> adminCaller;
+  private final UserDirectory users;
+  private final SessionCookies cookies;
+  private final HashQueue hashQueue;
+  private final Map<Credentials, Account> verifiedAccounts = new ConcurrentHashMap<>();
+  private final Map<Verification, CompletableFuture<Boolean>> pendingVerifications =
+      new ConcurrentHashMap<>();
+
+  public Authenticator(
+      Account admin, UserDirectory users, SessionCookies cookies, HashQueue hashQueue) {
+    this.admin = admin;
+    this.users = users;
+    this.cookies = cookies;
+    this.hashQueue = hashQueue;
+    adminCaller = completedFuture(new Caller(admin, false, false));
   }
 
-  Authenticator(String adminName, PasswordHash adminPasswordHash, Executor hashExecutor) {
-    this.adminName = adminName;
-    this.adminPasswordHash = adminPasswordHash;
-    this.hashExecutor = hashExecutor;
+  public static DatabaseException createUnauthorized(String reason) {
+    return new DatabaseException(401, "unauthorized", reason);
+  }
+
+  public SessionCookies getCookies() {
+    return cookies;
   }
 
   /**
-   * Completes if {@code header}, the value of {@code Authorization}, identifies the administrator.
-   * Otherwise fails with status 401, or with 503 if too many verifications are pending.
+   * Returns the caller that the value of an {@code Authorization} header identifies. Fails with
+   * status 401 for wrong credentials, and with 503 if they cannot be verified now.
    */
-  public CompletableFuture<Void> authenticate(@Nullable String header) {
-    if (header == null) {
-      return CompletableFuture.failedFuture(createUnauthorized("Authentication required."));
+  public CompletableFuture<Caller> authenticateBasic(InetAddress address, String header) {
+    Credentials credentials = new Credentials(address, header);
+    Account verified = verifiedAccounts.get(credentials);
+    if (verified == null) {
+      return completedFuture(credentials).thenCompose(this::verifyCredentials);
     }
-    return verifiedHeaders.contains(header) ? VERIFIED : startVerification(header);
+    if (verified.isServerAdmin()) {
+      return adminCaller;
+    }
+    return findUnchangedAccount(verified)
+        .thenCompose(
+            current -> {
+              if (current.isPresent()) {
+                return completedFuture(new Caller(current.get(), false, false));
+              }
+              verifiedAccounts.remove(credentials);
+              return verifyCredentials(credentials);
+            });
   }
 
-  private synchronized CompletableFuture<Void> startVerification(String header) {
-    CompletableFuture<Void> pending = pendingVerifications.get(header);
+  /** As {@link #authenticateBasic}, for the fields of a login request. */
+  public CompletableFuture<Caller> authenticatePassword(
+      InetAddress address, String name, String password) {
+    if (name.contains(":")) {
+      return CompletableFuture.failedFuture(createWrongPasswordError());
+    }
+    byte[] pair = (name + ":" + password).getBytes(UTF_8);
+    return authenticateBasic(address, SCHEME_PREFIX + Base64.getEncoder().encodeToString(pair));
+  }
+
+  /** Returns the caller that a {@code Cookie} header identifies. A void cookie is ignored. */
+  public CompletableFuture<Caller> authenticateCookie(@Nullable String header) {
+    SessionCookies.Token token = header == null ? null : cookies.findToken(header);
+    if (token == null) {
+      return ANONYMOUS;
+    }
+    return findAccount(token.name())
+        .thenApply(
+            found ->
+                found.map(account -> cookies.verifyToken(token, account)).orElse(Caller.ANONYMOUS));
+  }
+
+  /** Returns the current state of {@code account}, unless it was removed or has a new password. */
+  public CompletableFuture<Optional<Account>> findUnchangedAccount(Account account) {
+    return findAccount(account.name())
+        .thenApply(
+            found ->
+                found.filter(current -> current.passwordHash().equals(account.passwordHash())));
+  }
+
+  /**
+   * Validates the user document {@code body} that {@code account} submitted for itself, and
+   * replaces its password, if any, with a hash. Fails with status 503 if the hash queue is full.
+   */
+  public CompletableFuture<ObjectNode> hashOwnPassword(
+      InetAddress address, Account account, ObjectNode body) {
+    UserDocuments.validate(UserDocuments.ID_PREFIX + account.name(), body);
+    if (!body.has(UserDocuments.PASSWORD_MEMBER)) {
+      return completedFuture(body);
+    }
+    String password = body.required(UserDocuments.PASSWORD_MEMBER).stringValue();
+    return hashQueue
+        .submit(address, account.name(), () -> PasswordHash.create(password))
+        .thenApply(hash -> UserDocuments.setPasswordHash(body, hash));
+  }
+
+  private CompletableFuture<Optional<Account>> findAccount(String name) {
+    return name.equals(admin.name())
+        ? completedFuture(Optional.of(admin))
+        : users.findAccount(name);
+  }
+
+  private CompletableFuture<Caller> verifyCredentials(Credentials credentials) {
+    String[] nameAndPassword = decodeHeader(credentials.header()).split(":", 2);
+    if (nameAndPassword.length < 2) {
+      throw createMalformedHeaderError();
+    }
+    return findAccount(nameAndPassword[0])
+        .thenCompose(
+            found ->
+                matchPassword(credentials, found, nameAndPassword[1])
+                    .thenApply(isMatch -> found.filter(_ -> isMatch)))
+        // The account may have changed while the hash was queued.
+        .thenCompose(
+            found -> findUnchangedAccount(found.orElseThrow(this::createWrongPasswordError)))
+        .thenApply(
+            found -> {
+              Account account = found.orElseThrow(this::createWrongPasswordError);
+              if (verifiedAccounts.size() >= MAX_CACHED_HEADER_COUNT) {
+                verifiedAccounts.keySet().stream().findAny().ifPresent(verifiedAccounts::remove);
+              }
+              verifiedAccounts.put(credentials, account);
+              return new Caller(account, false, false);
+            });
+  }
+
+  /** Also hashes the password of an unknown name, so that the latency does not reveal the name. */
+  private CompletableFuture<Boolean> matchPassword(
+      Credentials credentials, Optional<Account> account, String password) {
+    Verification verification = new Verification(credentials, account.orElse(admin).passwordHash());
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    CompletableFuture<Boolean> pending = pendingVerifications.putIfAbsent(verification, result);
     if (pending != null) {
       return pending;
     }
-    if (pendingVerifications.size() >= MAX_PENDING_VERIFICATION_COUNT) {
-      return CompletableFuture.failedFuture(
-          DatabaseException.createUnavailable("Too many password verifications are pending."));
-    }
-    CompletableFuture<Void> verification =
-        CompletableFuture.runAsync(() -> verifyHeader(header), hashExecutor);
-    pendingVerifications.put(header, verification);
-    return verification.whenComplete((_, _) -> finishVerification(header));
+    hashQueue
+        .submit(
+            credentials.address(),
+            account.map(Account::name).orElse(UNKNOWN_NAME),
+            () -> verification.hash().matches(password))
+        .whenComplete(
+            (isMatch, failure) -> {
+              if (failure == null) {
+                result.complete(isMatch);
+              } else {
+                result.completeExceptionally(failure);
+              }
+              pendingVerifications.remove(verification);
+            });
+    return result;
   }
 
-  private synchronized void finishVerification(String header) {
-    pendingVerifications.remove(header);
-  }
-
-  private void verifyHeader(String header) {
-    String credentials = decodeCredentials(header);
-    int separatorIndex = credentials.indexOf(':');
-    if (separatorIndex < 0) {
-      throw createMalformedHeaderError();
-    }
-    // The password is hashed for an unknown name too, so that the latency does not reveal the name.
-    boolean isPasswordCorrect =
-        adminPasswordHash.matches(credentials.substring(separatorIndex + 1));
-    if (!isPasswordCorrect || !credentials.substring(0, separatorIndex).equals(adminName)) {
-      throw createUnauthorized("Name or password is incorrect.");
-    }
-    if (verifiedHeaders.size() >= MAX_CACHED_HEADER_COUNT) {
-      verifiedHeaders.clear();
-    }
-    verifiedHeaders.add(header);
-  }
-
-  private static String decodeCredentials(String header) {
-    if (!header.regionMatches(true, 0, SCHEME_PREFIX, 0, SCHEME_PREFIX.length())) {
+  private static String decodeHeader(String header) {
+    if (header.length() > MAX_HEADER_LENGTH
+        || !header.regionMatches(true, 0, SCHEME_PREFIX, 0, SCHEME_PREFIX.length())) {
       throw createMalformedHeaderError();
     }
     try {
       String token = header.substring(SCHEME_PREFIX.length()).strip();
-      return new String(Base64.getDecoder().decode(token), StandardCharsets.UTF_8);
+      return new String(Base64.getDecoder().decode(token), UTF_8);
     } catch (IllegalArgumentException exception) {
       throw createMalformedHeaderError();
     }
   }
 
-  private static DatabaseException createMalformedHeaderError() {
-    return createUnauthorized("The Authorization header must hold Basic credentials.");
+  private DatabaseException createWrongPasswordError() {
+    return createUnauthorized("Name or password is incorrect.");
   }
 
-  private static DatabaseException createUnauthorized(String reason) {
-    return new DatabaseException(401, "unauthorized", reason);
+  private static DatabaseException createMalformedHeaderError() {
+    return createUnauthorized(
+        "The Authorization header must hold Basic credentials of at most "
+            + MAX_HEADER_LENGTH
+            + " characters.");
   }
 }

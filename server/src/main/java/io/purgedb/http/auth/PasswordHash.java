@@ -1,35 +1,35 @@
 package io.purgedb.http.auth;
 
+import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.HexFormat;
+import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.crypto.SecretKeyFactory;
 import javax.crypto.spec.PBEKeySpec;
 
 /**
- * A salted PBKDF2-HMAC-SHA256 hash. Its text form is {@code
- * pbkdf2-sha256:<iterations>:<salt>:<hash>}, with salt and hash in hexadecimal.
+ * A salted PBKDF2 hash. Its text form is {@code pbkdf2-<digest>:<iterations>:<salt>:<key>}. New
+ * hashes use SHA-256; the other digests occur in users that were replicated from CouchDB.
+ *
+ * @param digestName {@code sha1}, {@code sha224}, {@code sha256}, {@code sha384} or {@code sha512}
+ * @param salt in hexadecimal
+ * @param derivedKey in hexadecimal
  */
-public final class PasswordHash {
-  private static final int DEFAULT_ITERATION_COUNT = 600_000;
+public record PasswordHash(String digestName, int iterationCount, String salt, String derivedKey) {
+  public static final int DEFAULT_ITERATION_COUNT = 600_000;
+
+  private static final String DEFAULT_DIGEST_NAME = "sha256";
   private static final int SALT_BYTES = 16;
-  private static final int HASH_BITS = 256;
+  private static final int KEY_BYTES = 32;
   private static final HexFormat HEX = HexFormat.of();
   private static final Pattern TEXT_FORM =
-      Pattern.compile("pbkdf2-sha256:([1-9][0-9]{0,7}):([0-9a-f]{32}):([0-9a-f]{64})");
-
-  private final int iterationCount;
-  private final byte[] salt;
-  private final byte[] hash;
-
-  private PasswordHash(int iterationCount, byte[] salt, byte[] hash) {
-    this.iterationCount = iterationCount;
-    this.salt = salt;
-    this.hash = hash;
-  }
+      Pattern.compile(
+          "pbkdf2-(sha(?:1|224|256|384|512)):([1-9][0-9]{0,6}):((?:[0-9a-f]{2}){1,128})"
+              + ":((?:[0-9a-f]{2}){20,64})");
 
   /** Hashes {@code password} with a new salt. Takes some hundred milliseconds. */
   public static PasswordHash create(String password) {
@@ -37,9 +37,13 @@ public final class PasswordHash {
   }
 
   public static PasswordHash create(String password, int iterationCount) {
-    byte[] salt = new byte[SALT_BYTES];
-    new SecureRandom().nextBytes(salt);
-    return new PasswordHash(iterationCount, salt, deriveKey(password, salt, iterationCount));
+    byte[] randomBytes = new byte[SALT_BYTES];
+    new SecureRandom().nextBytes(randomBytes);
+    // A user document holds the salt as text.
+    byte[] salt = HEX.formatHex(randomBytes).getBytes(StandardCharsets.US_ASCII);
+    byte[] key = deriveKey(DEFAULT_DIGEST_NAME, password, salt, iterationCount, KEY_BYTES);
+    return new PasswordHash(
+        DEFAULT_DIGEST_NAME, iterationCount, HEX.formatHex(salt), HEX.formatHex(key));
   }
 
   /** Parses the text form, or throws an {@link IllegalArgumentException}. */
@@ -47,32 +51,39 @@ public final class PasswordHash {
     Matcher matcher = TEXT_FORM.matcher(text);
     if (!matcher.matches()) {
       throw new IllegalArgumentException(
-          "a password hash must have the form pbkdf2-sha256:<iterations>:<salt>:<hash>");
+          "a password hash must have the form pbkdf2-<digest>:<iterations>:<salt>:<key>");
     }
     return new PasswordHash(
-        Integer.parseInt(matcher.group(1)),
-        HEX.parseHex(matcher.group(2)),
-        HEX.parseHex(matcher.group(3)));
+        matcher.group(1), Integer.parseInt(matcher.group(2)), matcher.group(3), matcher.group(4));
   }
 
   public String format() {
-    return "pbkdf2-sha256:"
-        + String.join(
-            ":", Integer.toString(iterationCount), HEX.formatHex(salt), HEX.formatHex(hash));
+    return "pbkdf2-" + digestName + ":" + iterationCount + ":" + salt + ":" + derivedKey;
   }
 
   /** Takes as long as {@link #create}. */
   public boolean matches(String password) {
-    return MessageDigest.isEqual(hash, deriveKey(password, salt, iterationCount));
+    byte[] expectedKey = HEX.parseHex(derivedKey);
+    return MessageDigest.isEqual(
+        expectedKey,
+        deriveKey(digestName, password, HEX.parseHex(salt), iterationCount, expectedKey.length));
   }
 
-  private static byte[] deriveKey(String password, byte[] salt, int iterationCount) {
+  @Override
+  public String toString() {
+    return "PasswordHash[" + digestName + "]";
+  }
+
+  private static byte[] deriveKey(
+      String digestName, String password, byte[] salt, int iterationCount, int keyBytes) {
+    String algorithm = "PBKDF2WithHmac" + digestName.toUpperCase(Locale.ROOT);
     try {
-      return SecretKeyFactory.getInstance("PBKDF2WithHmacSHA256")
-          .generateSecret(new PBEKeySpec(password.toCharArray(), salt, iterationCount, HASH_BITS))
+      return SecretKeyFactory.getInstance(algorithm)
+          .generateSecret(
+              new PBEKeySpec(password.toCharArray(), salt, iterationCount, keyBytes * Byte.SIZE))
           .getEncoded();
     } catch (GeneralSecurityException exception) {
-      throw new IllegalStateException("the JDK lacks PBKDF2WithHmacSHA256", exception);
+      throw new IllegalStateException("the JDK lacks " + algorithm, exception);
     }
   }
 }

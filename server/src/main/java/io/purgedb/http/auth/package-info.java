@@ -1,6 +1,6 @@
 /**
- * Password hashes and the verification of credentials. Thread-safe; hashes are computed on a
- * dedicated thread, never on an event loop.
+ * Accounts, the verification of passwords and cookies, and security objects. Thread-safe; password
+ * hashes are computed on dedicated threads, never on an event loop.
  */
 @NullMarked
 package io.purgedb.http.auth;

@@ -27,7 +27,7 @@ final class BulkDocsHandler implements Handler {
   public CompletableFuture<Response> handle(Request request) {
     request.requireJsonContentType();
     List<Edit> edits = parseEdits(new JsonScanner(request.getBody()));
-    return EditBatch.run(documents, request.getDatabase(), edits)
+    return EditBatch.run(request.restrict(documents), request.getDatabase(), edits)
         .thenApply(outcomes -> createResponse(edits, outcomes));
   }
 

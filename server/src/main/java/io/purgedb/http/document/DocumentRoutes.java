@@ -178,7 +178,8 @@ public final class DocumentRoutes {
   }
 
   private CompletableFuture<Response> saveEdit(Request request, Edit edit, int status) {
-    return documents
+    return request
+        .restrict(documents)
         .edit(request.getDatabase(), edit)
         .thenApply(
             result -> {

@@ -9,6 +9,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.epoll.EpollSocketChannel;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import org.jspecify.annotations.Nullable;
 
 /** Opens a connection to another node, and runs the client's side of the {@link Handshake}. */
 final class ClientHandshake extends Handshake {
@@ -20,17 +21,22 @@ final class ClientHandshake extends Handshake {
   private final Peer peer;
   private final int peerNodeId;
   private final Greeting greeting;
+  private final InetSocketAddress address;
+  private final @Nullable MutualTls tls;
 
-  private ClientHandshake(TcpNetwork network, Peer peer, int peerNodeId) {
+  private ClientHandshake(
+      TcpNetwork network, Peer peer, int peerNodeId, InetSocketAddress address) {
     super(network.getTransport().getSecret(), true);
     this.peer = peer;
     this.peerNodeId = peerNodeId;
+    this.address = address;
+    tls = network.getTransport().findTls();
     greeting = Greeting.create(network.getTransport(), network.getChannelIndex());
   }
 
   /** Starts one attempt, and reports its result to {@code peer} after this call has returned. */
   static void connect(TcpNetwork network, Peer peer, int peerNodeId, InetSocketAddress address) {
-    ClientHandshake handshake = new ClientHandshake(network, peer, peerNodeId);
+    ClientHandshake handshake = new ClientHandshake(network, peer, peerNodeId, address);
     network
         .getLoop()
         .offload(() -> InetAddress.getAllByName(address.getHostString())[0])
@@ -58,6 +64,9 @@ final class ClientHandshake extends Handshake {
     Channel socket = connection.channel();
     TcpTransport.configureSocket(socket);
     socket.pipeline().addLast(this);
+    if (tls != null) {
+      tls.addClientHandler(socket, address);
+    }
     socket.writeAndFlush(greeting.encode());
   }
 

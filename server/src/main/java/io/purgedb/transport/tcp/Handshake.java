@@ -9,8 +9,10 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
 import java.security.MessageDigest;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,11 +83,17 @@ abstract class Handshake extends ByteToMessageDecoder {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    abort(
-        context,
-        cause instanceof DecoderException
-            ? String.valueOf(cause.getMessage())
-            : describeEarlyClose());
+    String reason;
+    if (cause.getCause() instanceof SSLException failure) {
+      reason =
+          "TLS failed: " + Objects.requireNonNullElse(failure.getCause(), failure).getMessage();
+    } else {
+      reason =
+          cause instanceof DecoderException
+              ? String.valueOf(cause.getMessage())
+              : describeEarlyClose();
+    }
+    abort(context, reason);
   }
 
   @Override
@@ -107,7 +115,7 @@ abstract class Handshake extends ByteToMessageDecoder {
 
   private String describeEarlyClose() {
     return remoteGreeting == null
-        ? "the peer closed the connection before its greeting"
+        ? "the peer closed the connection before its greeting: it is stopping, or has a different security.cluster_tls"
         : "the peer closed the connection during authentication: it is starting, or has a different"
             + " cluster.secret";
   }

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class TcpTransport {
   private final int nodeId;
   private final String secret;
+  private final @Nullable MutualTls tls;
   private final EpollEventLoop metadataLoop;
 
   /** Indexed by channel: the workers in order, then the metadata group. */
@@ -32,9 +33,14 @@ public final class TcpTransport {
   private volatile Map<Integer, InetSocketAddress> addresses = Map.of();
 
   public TcpTransport(
-      int nodeId, String secret, List<EpollEventLoop> workerLoops, EpollEventLoop metadataLoop) {
+      int nodeId,
+      String secret,
+      @Nullable MutualTls tls,
+      List<EpollEventLoop> workerLoops,
+      EpollEventLoop metadataLoop) {
     this.nodeId = nodeId;
     this.secret = secret;
+    this.tls = tls;
     this.metadataLoop = metadataLoop;
     for (EpollEventLoop loop : workerLoops) {
       networks.add(new TcpNetwork(this, networks.size(), loop));
@@ -75,6 +81,9 @@ public final class TcpTransport {
                   @Override
                   protected void initChannel(Channel socket) {
                     configureSocket(socket);
+                    if (tls != null) {
+                      tls.addServerHandler(socket);
+                    }
                     socket.pipeline().addLast(new ServerHandshake(TcpTransport.this));
                   }
                 })
@@ -109,6 +118,10 @@ public final class TcpTransport {
 
   String getSecret() {
     return secret;
+  }
+
+  @Nullable MutualTls findTls() {
+    return tls;
   }
 
   TcpNetwork getNetwork(int channelIndex) {

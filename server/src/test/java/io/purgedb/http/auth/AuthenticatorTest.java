@@ -4,8 +4,22 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.InMemoryMetadataService;
+import io.purgedb.cluster.MetadataCommand;
+import io.purgedb.coordinator.DocumentService;
+import io.purgedb.http.document.InMemoryDocumentService;
+import io.purgedb.model.Content;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Document;
+import io.purgedb.model.Edit;
+import io.purgedb.model.EditResult;
+import io.purgedb.model.Revision;
+import java.net.InetAddress;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Queue;
@@ -13,55 +27,217 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 final class AuthenticatorTest {
+  private static final InetAddress ADDRESS = InetAddress.ofLiteral("127.0.0.1");
+  private static final InetAddress OTHER_ADDRESS = InetAddress.ofLiteral("127.0.0.2");
+
   private final Queue<Runnable> hashTasks = new ArrayDeque<>();
+  private final InMemoryMetadataService metadata = new InMemoryMetadataService(1);
+  private final DatabaseInfo database = metadata.createDatabase("_users", 1);
+  private final InMemoryDocumentService store = new InMemoryDocumentService();
+  private final UserWriter writer = new UserWriter(store, 10, Duration.ZERO);
+  private final Account admin =
+      Account.createServerAdmin("admin", PasswordHash.create("pä:ss", 10));
+  private Duration time = Duration.ZERO;
+  private int readCount;
+  private boolean hasQuorum = true;
+
+  /** Completes reads on the calling thread, and counts them. */
+  private final DocumentService reader =
+      new DocumentService() {
+        @Override
+        public CompletableFuture<Document> read(
+            DatabaseInfo database, byte[] id, boolean needsFullHistory) {
+          readCount++;
+          return hasQuorum
+              ? CompletableFuture.completedFuture(store.read(database, id, false).join())
+              : CompletableFuture.failedFuture(DatabaseException.createUnavailable("No quorum."));
+        }
+
+        @Override
+        public CompletableFuture<EditResult> edit(DatabaseInfo database, Edit edit) {
+          throw new UnsupportedOperationException();
+        }
+      };
+
   private final Authenticator authenticator =
-      new Authenticator("admin", PasswordHash.create("pä:ss", 10), hashTasks::add);
-  private final String validHeader = encodeHeader("admin:pä:ss");
+      new Authenticator(
+          admin,
+          new UserDirectory(metadata, reader, () -> time.toNanos()),
+          createCookies("secret"),
+          new HashQueue(hashTasks::add));
 
   @Test
-  void hashesValidPasswordOnce() {
-    CompletableFuture<Void> first = authenticator.authenticate(validHeader);
-    CompletableFuture<Void> second = authenticator.authenticate(validHeader);
+  void hashesValidPasswordOncePerAddress() {
+    CompletableFuture<Caller> first = startLogin(ADDRESS, "admin:pä:ss");
+    CompletableFuture<Caller> second = startLogin(ADDRESS, "admin:pä:ss");
     assertThat(first).isNotDone();
 
     hashTasks.remove().run();
 
-    assertThat(first).isCompleted();
+    assertThat(first.resultNow().isServerAdmin()).isTrue();
     assertThat(second).isCompleted();
-    assertThat(authenticator.authenticate(validHeader)).isCompleted();
+    assertThat(startLogin(ADDRESS, "admin:pä:ss")).isCompleted();
     assertThat(hashTasks).isEmpty();
+    assertThat(startLogin(OTHER_ADDRESS, "admin:pä:ss")).isNotDone();
   }
 
   @Test
   void refusesWrongAndMalformedCredentialsRepeatedly() {
-    List<String> headers =
-        List.of(
-            encodeHeader("admin:pä"),
-            encodeHeader("admin:"),
-            encodeHeader("other:pä:ss"),
-            encodeHeader("admin"),
-            "Basic !",
-            "Bearer abc",
-            "");
     for (int attempt = 0; attempt < 2; attempt++) {
-      for (String header : headers) {
-        CompletableFuture<Void> result = authenticator.authenticate(header);
-        hashTasks.remove().run();
-        assertThat(getStatus(result)).as(header).isEqualTo(401);
+      for (String pair : List.of("admin:pä", "admin:", "other:pä:ss", ":", "admin")) {
+        assertThat(getLoginStatus(pair)).as(pair).isEqualTo(401);
+      }
+      for (String header : List.of("Basic !", "Bearer abc", "")) {
+        assertThat(getStatus(authenticator.authenticateBasic(ADDRESS, header))).isEqualTo(401);
       }
     }
   }
 
   @Test
-  void boundsPendingVerificationsWithoutAffectingVerifiedClients() {
-    authenticator.authenticate(validHeader);
+  void wrongPasswordsFromOneAddressDelayAnotherAddressByOneHash() {
+    List<CompletableFuture<Caller>> refused = new ArrayList<>();
+    for (int index = 0; index < 2 * HashQueue.MAX_TASK_COUNT; index++) {
+      saveUser("user" + index, null, "secret", "[]");
+      refused.add(startLogin(ADDRESS, "user" + index + ":wrong"));
+      refused.add(startLogin(ADDRESS, "admin:" + index));
+    }
+    assertThat(hashTasks).hasSize(HashQueue.MAX_TASK_COUNT);
+
+    CompletableFuture<Caller> login = startLogin(OTHER_ADDRESS, "admin:pä:ss");
     hashTasks.remove().run();
-    for (int index = 0; index < Authenticator.MAX_PENDING_VERIFICATION_COUNT; index++) {
-      authenticator.authenticate(encodeHeader("admin:" + index));
+    hashTasks.remove().run();
+
+    assertThat(getStatus(login)).isEqualTo(200);
+    runHashTasks();
+    assertThat(refused.stream().map(AuthenticatorTest::getStatus).distinct())
+        .containsOnly(401, 503);
+  }
+
+  @Test
+  void wrongPasswordsForOtherNamesDelayTheSameAddressByOneHashPerExistingName() {
+    saveUser("ann", null, "secret", "[]");
+    for (int index = 0; index < 1000; index++) {
+      startLogin(ADDRESS, "admin:" + index);
+      startLogin(ADDRESS, "unknown" + index + ":wrong");
     }
 
-    assertThat(getStatus(authenticator.authenticate(encodeHeader("admin:x")))).isEqualTo(503);
-    assertThat(authenticator.authenticate(validHeader)).isCompleted();
+    CompletableFuture<Caller> login = startLogin(ADDRESS, "ann:secret");
+    for (int index = 0; index < 3; index++) {
+      hashTasks.remove().run();
+    }
+
+    assertThat(getStatus(login)).isEqualTo(200);
+  }
+
+  @Test
+  void readsAnActiveUserTwicePerLeaseWithoutHashing() {
+    saveUser("ann", null, "secret", "[]");
+    assertThat(getLoginStatus("ann:secret")).isEqualTo(200);
+    readCount = 0;
+
+    for (int index = 0; index < 1000; index++) {
+      time = time.plus(UserDirectory.LEASE.dividedBy(1000));
+      assertThat(startLogin(ADDRESS, "ann:secret")).isCompleted();
+    }
+
+    assertThat(readCount).isEqualTo(2);
+    assertThat(hashTasks).isEmpty();
+  }
+
+  @Test
+  void appliesNewRolesAndPasswordAfterOneLease() {
+    Revision revision = saveUser("ann", null, "old", "[\"nurse\"]");
+    assertThat(getLoginStatus("ann:old")).isEqualTo(200);
+    String cookie = createCookie("ann:old");
+    assertThat(getCookieCaller(cookie).account().roles()).containsExactly("nurse");
+
+    saveUser("ann", revision, "new", "[]");
+    time = time.plus(UserDirectory.LEASE);
+
+    assertThat(getLoginStatus("ann:old")).isEqualTo(401);
+    assertThat(getCookieCaller(cookie)).isEqualTo(Caller.ANONYMOUS);
+    assertThat(getCookieCaller(createCookie("ann:new")).account().roles()).isEmpty();
+  }
+
+  @Test
+  void refusesPasswordThatChangedWhileItsHashWasQueued() {
+    Revision revision = saveUser("ann", null, "old", "[]");
+    CompletableFuture<Caller> login = startLogin(ADDRESS, "ann:old");
+    saveUser("ann", revision, "new", "[]");
+    time = time.plus(UserDirectory.LEASE);
+
+    runHashTasks();
+
+    assertThat(getStatus(login)).isEqualTo(401);
+  }
+
+  @Test
+  void failsWith503WhenTheLeaseCannotBeRenewed() {
+    saveUser("ann", null, "secret", "[]");
+    assertThat(getLoginStatus("ann:secret")).isEqualTo(200);
+
+    hasQuorum = false;
+    time = time.plus(UserDirectory.LEASE);
+
+    assertThat(getLoginStatus("ann:secret")).isEqualTo(503);
+    assertThat(getLoginStatus("admin:pä:ss")).isEqualTo(200);
+  }
+
+  @Test
+  void refusesUserWithConflictsAndUserOfDeletedDatabase() {
+    saveUser("ann", null, "secret", "[]");
+    saveUser("bob", null, "secret", "[]");
+    byte[] id = UserDocuments.encodeId("ann");
+    Content content = store.read(database, id, false).join().getWinner().content();
+    List<Revision> path = List.of(Revision.parse("1-" + "0".repeat(31) + "1"));
+    writer.edit(database, new Edit.Replicate(id, path, content)).join();
+    assertThat(getLoginStatus("ann:secret")).isEqualTo(401);
+    assertThat(getLoginStatus("bob:secret")).isEqualTo(200);
+
+    metadata.submit(new MetadataCommand.DeleteDatabase("_users")).join();
+
+    assertThat(getLoginStatus("bob:secret")).isEqualTo(401);
+  }
+
+  @Test
+  void acceptsTheSha1HashOfCouchDb() {
+    // The second PBKDF2-HMAC-SHA1 test vector of RFC 6070.
+    String body =
+        """
+        {"type":"user","name":"ann","roles":[],"password_scheme":"pbkdf2","iterations":2,\
+        "salt":"salt","derived_key":"ea6c014dc72d6f8ccd1ed92ace1d41f0d8de8957"}\
+        """;
+    saveBody("ann", null, body);
+
+    assertThat(getLoginStatus("ann:password")).isEqualTo(200);
+    assertThat(getLoginStatus("ann:Password")).isEqualTo(401);
+  }
+
+  @Test
+  void cookieIsRenewedAndExpires() {
+    String cookie = createCookie("admin:pä:ss");
+    assertThat(getCookieCaller("a=b; " + cookie)).isEqualTo(new Caller(admin, true, false));
+
+    time = SessionCookies.RENEWAL_AGE;
+    assertThat(getCookieCaller(cookie)).isEqualTo(new Caller(admin, true, true));
+    time = SessionCookies.LIFETIME;
+    assertThat(getCookieCaller(cookie)).isEqualTo(Caller.ANONYMOUS);
+  }
+
+  @Test
+  void ignoresAlteredCookieAndCookieOfAnotherCluster() {
+    byte[] value = Base64.getUrlDecoder().decode(createCookie("admin:pä:ss").split("=", 2)[1]);
+    for (int index = 0; index < value.length; index++) {
+      byte[] altered = value.clone();
+      altered[index] ^= 1;
+      String cookie = "AuthSession=" + Base64.getUrlEncoder().encodeToString(altered);
+      assertThat(getCookieCaller(cookie)).isEqualTo(Caller.ANONYMOUS);
+    }
+    String foreign = createCookies("other").formatLoginHeader(admin).split(";", 2)[0];
+    for (String cookie :
+        List.of(foreign, "AuthSession=", "AuthSession=!", "AuthSession=AAAA", ";")) {
+      assertThat(getCookieCaller(cookie)).isEqualTo(Caller.ANONYMOUS);
+    }
   }
 
   @Test
@@ -74,11 +250,58 @@ final class AuthenticatorTest {
     assertThatIllegalArgumentException().isThrownBy(() -> PasswordHash.parse("secret"));
   }
 
-  private static int getStatus(CompletableFuture<Void> result) {
-    return ((DatabaseException) result.exceptionNow()).getStatus();
+  private SessionCookies createCookies(String secret) {
+    return new SessionCookies(secret, false, false, () -> Instant.EPOCH.plus(time));
   }
 
-  private static String encodeHeader(String credentials) {
-    return "basic " + Base64.getEncoder().encodeToString(credentials.getBytes(UTF_8));
+  private Revision saveUser(String name, Revision parent, String password, String roles) {
+    return saveBody(
+        name,
+        parent,
+        "{\"type\":\"user\",\"name\":\"%s\",\"password\":\"%s\",\"roles\":%s}"
+            .formatted(name, password, roles));
+  }
+
+  private Revision saveBody(String name, Revision parent, String body) {
+    Content content = new Content(false, body.getBytes(UTF_8), new byte[0]);
+    Edit edit = new Edit.Update(UserDocuments.encodeId(name), parent, content);
+    return writer.edit(database, edit).join().revisions().getFirst();
+  }
+
+  private CompletableFuture<Caller> startLogin(InetAddress address, String pair) {
+    return authenticator.authenticateBasic(
+        address, "basic " + Base64.getEncoder().encodeToString(pair.getBytes(UTF_8)));
+  }
+
+  private int getLoginStatus(String pair) {
+    CompletableFuture<Caller> login = startLogin(ADDRESS, pair);
+    runHashTasks();
+    return getStatus(login);
+  }
+
+  private String createCookie(String pair) {
+    CompletableFuture<Caller> login = startLogin(ADDRESS, pair);
+    runHashTasks();
+    return authenticator
+        .getCookies()
+        .formatLoginHeader(login.resultNow().account())
+        .split(";", 2)[0];
+  }
+
+  private Caller getCookieCaller(String cookie) {
+    return authenticator.authenticateCookie(cookie).resultNow();
+  }
+
+  private void runHashTasks() {
+    while (!hashTasks.isEmpty()) {
+      hashTasks.remove().run();
+    }
+  }
+
+  private static int getStatus(CompletableFuture<Caller> result) {
+    assertThat(result).isDone();
+    return result.isCompletedExceptionally()
+        ? ((DatabaseException) result.exceptionNow()).getStatus()
+        : 200;
   }
 }

@@ -16,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** One copy that applies the production rules, and completes its futures on other threads. */
-final class InMemoryDocumentService implements DocumentService {
+public final class InMemoryDocumentService implements DocumentService {
   final Map<DocumentKey, Document> documents = new ConcurrentHashMap<>();
   final Map<String, DatabaseException> failuresById = new ConcurrentHashMap<>();
 

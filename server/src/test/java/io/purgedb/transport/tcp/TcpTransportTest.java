@@ -49,7 +49,8 @@ class TcpTransportTest {
       for (int index = 0; index <= workerCount; index++) {
         loops.add(new EpollEventLoop("test", haltCauses::add));
       }
-      transport = new TcpTransport(nodeId, secret, loops.subList(0, workerCount), loops.getLast());
+      transport =
+          new TcpTransport(nodeId, secret, null, loops.subList(0, workerCount), loops.getLast());
       nodes.add(this);
       for (int index = 0; index <= workerCount; index++) {
         installListener(index);

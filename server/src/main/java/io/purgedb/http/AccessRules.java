@@ -1,0 +1,95 @@
+package io.purgedb.http;
+
+import static io.purgedb.http.auth.Authenticator.createUnauthorized;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.handler.codec.http.HttpMethod;
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.MetadataService;
+import io.purgedb.http.auth.Caller;
+import io.purgedb.http.auth.MemberDocuments;
+import io.purgedb.http.auth.SecurityObject;
+import io.purgedb.http.auth.UserDocuments;
+import io.purgedb.model.DatabaseException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether a caller may use a route, with CouchDB's status codes. Thread-safe. */
+final class AccessRules {
+  /** The segments of {@code /{db}/_design/{name}}. */
+  private static final int DESIGN_DOCUMENT_SEGMENT_COUNT = 3;
+
+  private record CacheEntry(String json, SecurityObject security) {}
+
+  private final Map<Long, CacheEntry> entriesByDatabaseId = new ConcurrentHashMap<>();
+
+  AccessRules(MetadataService metadata) {
+    metadata.addListener(_ -> entriesByDatabaseId.clear());
+  }
+
+  /**
+   * Throws status 401 or 403 unless {@code caller} may send {@code request} to {@code route}.
+   *
+   * @param database the route's database, if it has one
+   * @return whether the caller is an administrator of the server or of {@code database}
+   */
+  boolean checkAccess(
+      Caller caller, Route route, Request request, @Nullable DatabaseInfo database) {
+    if (caller.isServerAdmin()) {
+      return true;
+    }
+    Access access = route.access();
+    SecurityObject security = database == null ? null : getSecurityObject(database);
+    boolean isMember = security != null && security.isMember(caller);
+    if (caller.account() == null && !(isMember && access == Access.MEMBER)) {
+      throw createUnauthorized("Authentication required.");
+    }
+    if (access == Access.SERVER_ADMIN || (security == null && access != Access.USER)) {
+      throw createUnauthorized("You are not a server admin.");
+    }
+    if (database == null || security == null) {
+      return false;
+    }
+    if (!isMember || database.name().equals(UserDocuments.DATABASE_NAME)) {
+      throw DatabaseException.createForbidden("You are not allowed to access this db.");
+    }
+    if (security.isAdmin(caller)) {
+      return true;
+    }
+    if (changesDesignDocument(request)) {
+      throw MemberDocuments.createDesignError();
+    }
+    if (access == Access.DATABASE_ADMIN) {
+      throw createUnauthorized("You are not a db or server admin.");
+    }
+    return false;
+  }
+
+  /** Covers both {@code _design/name} and {@code _design%2Fname}, and their attachments. */
+  private static boolean changesDesignDocument(Request request) {
+    List<String> segments = request.getSegments();
+    HttpMethod method = request.getMethod();
+    if (segments.size() < 2 || method.equals(HttpMethod.GET) || method.equals(HttpMethod.HEAD)) {
+      return false;
+    }
+    boolean isSlashEncoded = segments.get(1).startsWith(MemberDocuments.DESIGN_PREFIX);
+    if (!isSlashEncoded && !segments.get(1).equals("_design")) {
+      return false;
+    }
+    // A POST below a design document is a query.
+    int documentSegmentCount = DESIGN_DOCUMENT_SEGMENT_COUNT - (isSlashEncoded ? 1 : 0);
+    return !method.equals(HttpMethod.POST) || segments.size() == documentSegmentCount;
+  }
+
+  private SecurityObject getSecurityObject(DatabaseInfo database) {
+    String json = SecurityObject.getJson(database);
+    CacheEntry entry = entriesByDatabaseId.get(database.id());
+    if (entry == null || !entry.json().equals(json)) {
+      entry = new CacheEntry(json, SecurityObject.parse(Json.parse(json.getBytes(UTF_8))));
+      entriesByDatabaseId.put(database.id(), entry);
+    }
+    return entry.security();
+  }
+}

@@ -1,0 +1,33 @@
+package io.purgedb.http.auth;
+
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.coordinator.DocumentService;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Document;
+import io.purgedb.model.Edit;
+import io.purgedb.model.EditResult;
+import java.nio.charset.StandardCharsets;
+import java.util.concurrent.CompletableFuture;
+
+/** The documents as a member may use them: an edit of a design document fails with status 403. */
+public record MemberDocuments(DocumentService documents) implements DocumentService {
+  public static final String DESIGN_PREFIX = "_design/";
+
+  public static DatabaseException createDesignError() {
+    return DatabaseException.createForbidden("Only an admin may change a design document.");
+  }
+
+  @Override
+  public CompletableFuture<Document> read(
+      DatabaseInfo database, byte[] id, boolean needsFullHistory) {
+    return documents.read(database, id, needsFullHistory);
+  }
+
+  @Override
+  public CompletableFuture<EditResult> edit(DatabaseInfo database, Edit edit) {
+    byte[] id = edit.id();
+    return id[0] == '_' && new String(id, StandardCharsets.UTF_8).startsWith(DESIGN_PREFIX)
+        ? CompletableFuture.failedFuture(createDesignError())
+        : documents.edit(database, edit);
+  }
+}

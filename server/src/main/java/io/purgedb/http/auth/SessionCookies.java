@@ -1,0 +1,129 @@
+package io.purgedb.http.auth;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.handler.codec.http.cookie.Cookie;
+import io.netty.handler.codec.http.cookie.CookieHeaderNames.SameSite;
+import io.netty.handler.codec.http.cookie.DefaultCookie;
+import io.netty.handler.codec.http.cookie.ServerCookieDecoder;
+import io.netty.handler.codec.http.cookie.ServerCookieEncoder;
+import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.Base64;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Issues and verifies {@code AuthSession} cookies. The value is the base64url form of an 8-byte
+ * expiry time in epoch seconds, a 32-byte signature, and the account's name in UTF-8. The signature
+ * is an HMAC-SHA256 of the time, the name and the password hash under the cluster secret, so every
+ * node can verify it and a new password voids it.
+ */
+public final class SessionCookies {
+  static final Duration LIFETIME = Duration.ofHours(1);
+  static final Duration RENEWAL_AGE = Duration.ofMinutes(5);
+
+  private static final String COOKIE_NAME = "AuthSession";
+  private static final String ALGORITHM = "HmacSHA256";
+  private static final int SIGNATURE_BYTES = 32;
+
+  /** An unexpired cookie whose signature has not been verified. */
+  record Token(long expiryEpochSecond, byte[] signature, String name) {}
+
+  private final Mac prototypeMac;
+  private final boolean usesTls;
+  private final boolean allowsOtherSites;
+  private final InstantSource clock;
+
+  public SessionCookies(
+      String clusterSecret, boolean usesTls, boolean allowsOtherSites, InstantSource clock) {
+    this.usesTls = usesTls;
+    this.allowsOtherSites = allowsOtherSites;
+    this.clock = clock;
+    try {
+      prototypeMac = Mac.getInstance(ALGORITHM);
+      // The prefix separates these signatures from the proofs of the transport's handshake.
+      prototypeMac.init(new SecretKeySpec(("session:" + clusterSecret).getBytes(UTF_8), ALGORITHM));
+    } catch (GeneralSecurityException exception) {
+      throw new IllegalStateException("the JDK lacks " + ALGORITHM, exception);
+    }
+  }
+
+  /** Returns a {@code Set-Cookie} value that starts a session. */
+  public String formatLoginHeader(Account account) {
+    long expiryEpochSecond = clock.instant().plus(LIFETIME).getEpochSecond();
+    byte[] name = account.name().getBytes(UTF_8);
+    ByteBuffer value = ByteBuffer.allocate(Long.BYTES + SIGNATURE_BYTES + name.length);
+    value.putLong(expiryEpochSecond).put(computeSignature(expiryEpochSecond, account)).put(name);
+    return formatHeader(
+        Base64.getUrlEncoder().withoutPadding().encodeToString(value.array()), LIFETIME);
+  }
+
+  /** Returns a {@code Set-Cookie} value that makes the client discard its cookie. */
+  public String formatLogoutHeader() {
+    return formatHeader("", Duration.ZERO);
+  }
+
+  /** Returns the first well-formed, unexpired token in the value of a {@code Cookie} header. */
+  @Nullable Token findToken(String header) {
+    for (Cookie cookie : ServerCookieDecoder.LAX.decodeAll(header)) {
+      Token token = cookie.name().equals(COOKIE_NAME) ? decodeToken(cookie.value()) : null;
+      if (token != null && token.expiryEpochSecond() > clock.instant().getEpochSecond()) {
+        return token;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the caller that {@code token} proves, given the current state of its account. */
+  Caller verifyToken(Token token, Account account) {
+    long expiryEpochSecond = token.expiryEpochSecond();
+    if (!MessageDigest.isEqual(token.signature(), computeSignature(expiryEpochSecond, account))) {
+      return Caller.ANONYMOUS;
+    }
+    long ageSeconds = clock.instant().getEpochSecond() - expiryEpochSecond + LIFETIME.toSeconds();
+    return new Caller(account, true, ageSeconds >= RENEWAL_AGE.toSeconds());
+  }
+
+  private static @Nullable Token decodeToken(String value) {
+    ByteBuffer bytes;
+    try {
+      bytes = ByteBuffer.wrap(Base64.getUrlDecoder().decode(value));
+    } catch (IllegalArgumentException invalidBase64) {
+      return null;
+    }
+    if (bytes.remaining() <= Long.BYTES + SIGNATURE_BYTES) {
+      return null;
+    }
+    long expiryEpochSecond = bytes.getLong();
+    byte[] signature = new byte[SIGNATURE_BYTES];
+    bytes.get(signature);
+    String name = new String(bytes.array(), bytes.position(), bytes.remaining(), UTF_8);
+    return new Token(expiryEpochSecond, signature, name);
+  }
+
+  private byte[] computeSignature(long expiryEpochSecond, Account account) {
+    String message =
+        expiryEpochSecond + ":" + account.name() + ":" + account.passwordHash().derivedKey();
+    try {
+      return ((Mac) prototypeMac.clone()).doFinal(message.getBytes(UTF_8));
+    } catch (CloneNotSupportedException exception) {
+      throw new IllegalStateException("the JDK cannot clone " + ALGORITHM, exception);
+    }
+  }
+
+  private String formatHeader(String value, Duration maxAge) {
+    DefaultCookie cookie = new DefaultCookie(COOKIE_NAME, value);
+    cookie.setPath("/");
+    cookie.setMaxAge(maxAge.toSeconds());
+    cookie.setHttpOnly(true);
+    cookie.setSecure(usesTls);
+    // Browsers accept SameSite=None only with Secure.
+    cookie.setSameSite(usesTls && allowsOtherSites ? SameSite.None : SameSite.Lax);
+    return ServerCookieEncoder.STRICT.encode(cookie);
+  }
+}

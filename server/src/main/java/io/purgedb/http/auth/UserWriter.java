@@ -1,0 +1,103 @@
+package io.purgedb.http.auth;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.coordinator.DocumentService;
+import io.purgedb.model.Content;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Document;
+import io.purgedb.model.Edit;
+import io.purgedb.model.EditResult;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Applies the rules of {@code _users} beneath every route: it validates users, replaces a password
+ * with its hash, and acknowledges a change once the leases of {@link UserDirectory} have expired.
+ * Other databases pass through.
+ */
+public final class UserWriter implements DocumentService {
+  private final DocumentService documents;
+  private final int iterationCount;
+  private final Executor afterLease;
+
+  /** Only the server administrator's edits use it, and the in-flight budget bounds those. */
+  private final Executor hashExecutor =
+      Executors.newSingleThreadExecutor(new DefaultThreadFactory("password-hash", true));
+
+  public UserWriter(DocumentService documents, int iterationCount, Duration lease) {
+    this.documents = documents;
+    this.iterationCount = iterationCount;
+    // The margin covers different clock rates of the nodes.
+    long delayNanos = lease.toNanos() + lease.toNanos() / 50;
+    afterLease = CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS, Runnable::run);
+  }
+
+  @Override
+  public CompletableFuture<Document> read(
+      DatabaseInfo database, byte[] id, boolean needsFullHistory) {
+    return documents.read(database, id, needsFullHistory);
+  }
+
+  @Override
+  public CompletableFuture<EditResult> edit(DatabaseInfo database, Edit edit) {
+    if (!database.name().equals(UserDocuments.DATABASE_NAME) || isReservedId(edit.id())) {
+      return documents.edit(database, edit);
+    }
+    CompletableFuture<EditResult> saved =
+        completedFuture(edit)
+            .thenCompose(this::prepareEdit)
+            .thenCompose(prepared -> documents.edit(database, prepared));
+    boolean isCreation = edit instanceof Edit.Update update && update.parent() == null;
+    return isCreation ? saved : saved.thenApplyAsync(result -> result, afterLease);
+  }
+
+  /** Design documents and local documents. */
+  private static boolean isReservedId(byte[] id) {
+    return id[0] == '_';
+  }
+
+  private CompletableFuture<Edit> prepareEdit(Edit edit) {
+    if (edit instanceof Edit.Update update) {
+      return removePassword(parseUser(update.id(), update.content()), update.content())
+          .thenApply(content -> new Edit.Update(update.id(), update.parent(), content));
+    }
+    // Hashing would give one revision different bodies in different databases.
+    if (edit instanceof Edit.Replicate replicate
+        && parseUser(replicate.id(), replicate.content()).has(UserDocuments.PASSWORD_MEMBER)) {
+      throw DatabaseException.createForbidden(
+          "With `new_edits=false`, a user must have a password hash instead of `password`.");
+    }
+    return completedFuture(edit);
+  }
+
+  private static ObjectNode parseUser(byte[] id, Content content) {
+    ObjectNode body = UserDocuments.parseBody(content);
+    if (!content.isDeleted()) {
+      UserDocuments.validate(new String(id, UTF_8), body);
+    }
+    return body;
+  }
+
+  private CompletableFuture<Content> removePassword(ObjectNode body, Content content) {
+    if (!body.has(UserDocuments.PASSWORD_MEMBER)) {
+      return completedFuture(content);
+    }
+    if (content.isDeleted()) {
+      return completedFuture(
+          UserDocuments.replaceBody(content, body.without(UserDocuments.PASSWORD_MEMBER)));
+    }
+    String password = body.required(UserDocuments.PASSWORD_MEMBER).stringValue();
+    return CompletableFuture.supplyAsync(
+            () -> PasswordHash.create(password, iterationCount), hashExecutor)
+        .thenApply(
+            hash -> UserDocuments.replaceBody(content, UserDocuments.setPasswordHash(body, hash)));
+  }
+}

@@ -1,0 +1,138 @@
+package io.purgedb.http.security;
+
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.MetadataService;
+import io.purgedb.coordinator.DocumentService;
+import io.purgedb.http.Access;
+import io.purgedb.http.Admission;
+import io.purgedb.http.Json;
+import io.purgedb.http.JsonWriter;
+import io.purgedb.http.Request;
+import io.purgedb.http.Response;
+import io.purgedb.http.RouteTable;
+import io.purgedb.http.auth.Account;
+import io.purgedb.http.auth.Authenticator;
+import io.purgedb.http.auth.UserDocuments;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Edit;
+import io.purgedb.model.Leaf;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Lets a user read and update its own document, without access to its roles and password hash.
+ * These are the only handlers that touch {@code _users} for anyone but the server administrator.
+ */
+final class OwnUserRoutes {
+  private final MetadataService metadata;
+  private final DocumentService documents;
+  private final Authenticator authenticator;
+
+  OwnUserRoutes(MetadataService metadata, DocumentService documents, Authenticator authenticator) {
+    this.metadata = metadata;
+    this.documents = documents;
+    this.authenticator = authenticator;
+  }
+
+  void addTo(RouteTable routes) {
+    routes.add(HttpMethod.GET, Admission.OWN_USER_PATTERN, Access.USER, this::getUser);
+    routes.add(HttpMethod.PUT, Admission.OWN_USER_PATTERN, Access.USER, this::putUser);
+  }
+
+  private CompletableFuture<Response> getUser(Request request) {
+    Account account = Objects.requireNonNull(request.getCaller().account());
+    return readWinner(getDatabase(), account)
+        .thenApply(
+            winner -> {
+              ObjectNode body = UserDocuments.parseBody(winner.content());
+              body.put("_id", UserDocuments.ID_PREFIX + account.name());
+              body.put("_rev", winner.revision().toString());
+              return Response.serializeJson(200, body.remove(UserDocuments.HASH_MEMBERS))
+                  .addHeader("ETag", "\"" + winner.revision() + "\"");
+            });
+  }
+
+  private CompletableFuture<Response> putUser(Request request) {
+    Account account = Objects.requireNonNull(request.getCaller().account());
+    request.requireUtf8Charset();
+    if (!(Json.parse(request.getBody()) instanceof ObjectNode body)) {
+      throw DatabaseException.createBadRequest("Document must be a JSON object");
+    }
+    String revision = getNamedRevision(request, body);
+    body.remove(List.of("_id", "_rev"));
+    if (body.propertyNames().stream().anyMatch(name -> name.startsWith("_"))) {
+      throw DatabaseException.createForbidden(
+          "Only an admin may set a member that starts with an underscore.");
+    }
+    DatabaseInfo database = getDatabase();
+    return readWinner(database, account)
+        .thenCompose(
+            winner -> {
+              if (!winner.revision().toString().equals(revision)) {
+                throw DatabaseException.createConflict();
+              }
+              copyProtectedMembers(UserDocuments.parseBody(winner.content()), body);
+              return authenticator
+                  .hashOwnPassword(request.getClientAddress(), account, body)
+                  .thenCompose(hashed -> saveUser(database, account, winner, hashed));
+            });
+  }
+
+  private static String getNamedRevision(Request request, ObjectNode body) {
+    String revision = request.getParameters().findString("rev");
+    if (revision == null) {
+      revision = Objects.requireNonNullElse(request.findHeader(HttpHeaderNames.IF_MATCH), "");
+    }
+    return body.path("_rev").stringValue(revision.replace("\"", ""));
+  }
+
+  private static void copyProtectedMembers(ObjectNode stored, ObjectNode body) {
+    if (!stored.path("roles").equals(body.path("roles"))) {
+      throw DatabaseException.createForbidden("Only an admin may change `roles`.");
+    }
+    body.remove(UserDocuments.HASH_MEMBERS).setAll(stored.retain(UserDocuments.HASH_MEMBERS));
+  }
+
+  private CompletableFuture<Response> saveUser(
+      DatabaseInfo database, Account account, Leaf parent, ObjectNode body) {
+    byte[] id = UserDocuments.encodeId(account.name());
+    Edit edit =
+        new Edit.Update(id, parent.revision(), UserDocuments.replaceBody(parent.content(), body));
+    return documents
+        .edit(database, edit)
+        .thenApply(
+            result -> {
+              JsonWriter writer = new JsonWriter().beginObject().writeName("ok").writeBoolean(true);
+              writer.writeName("id").writeString(id);
+              writer.writeName("rev").writeRevision(result.revisions().getFirst());
+              return Response.createJson(201, writer.endObject());
+            });
+  }
+
+  /** Fails unless the stored user still has the password that authenticated {@code account}. */
+  private CompletableFuture<Leaf> readWinner(DatabaseInfo database, Account account) {
+    return documents
+        .read(database, UserDocuments.encodeId(account.name()), false)
+        .thenApply(
+            document -> {
+              if (UserDocuments.findAccount(account.name(), document)
+                  .filter(stored -> stored.passwordHash().equals(account.passwordHash()))
+                  .isEmpty()) {
+                throw DatabaseException.createNotFound("missing");
+              }
+              return Objects.requireNonNull(document.getWinner());
+            });
+  }
+
+  private DatabaseInfo getDatabase() {
+    DatabaseInfo database = metadata.getCurrent().databases().get(UserDocuments.DATABASE_NAME);
+    if (database == null) {
+      throw DatabaseException.createNotFound("Database does not exist.");
+    }
+    return database;
+  }
+}

@@ -1,0 +1,124 @@
+package io.purgedb.http.security;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.purgedb.http.Access;
+import io.purgedb.http.Admission;
+import io.purgedb.http.Json;
+import io.purgedb.http.JsonWriter;
+import io.purgedb.http.Request;
+import io.purgedb.http.Response;
+import io.purgedb.http.RouteTable;
+import io.purgedb.http.auth.Account;
+import io.purgedb.http.auth.Authenticator;
+import io.purgedb.http.auth.Caller;
+import io.purgedb.http.auth.UserDocuments;
+import io.purgedb.model.DatabaseException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Serves {@code /_session}. */
+final class SessionRoutes {
+  private static final String PATTERN = "/_session";
+
+  private final Authenticator authenticator;
+
+  SessionRoutes(Authenticator authenticator) {
+    this.authenticator = authenticator;
+  }
+
+  void addTo(RouteTable routes) {
+    routes.add(HttpMethod.POST, PATTERN, Access.PUBLIC, this::startSession);
+    routes.add(HttpMethod.DELETE, PATTERN, Access.PUBLIC, _ -> endSession());
+    routes.add(
+        HttpMethod.GET,
+        PATTERN,
+        Access.PUBLIC,
+        request -> Admission.authenticate(authenticator, request).thenApply(this::describeSession));
+  }
+
+  private CompletableFuture<Response> startSession(Request request) {
+    Map<String, String> fields = parseFields(request);
+    String name = fields.getOrDefault("name", fields.get("username"));
+    String password = fields.get("password");
+    if (name == null || password == null) {
+      throw DatabaseException.createBadRequest("The body must have `name` and `password`.");
+    }
+    return authenticator
+        .authenticatePassword(request.getClientAddress(), name, password)
+        .thenApply(
+            caller -> {
+              Account account = Objects.requireNonNull(caller.account());
+              JsonWriter writer = new JsonWriter().beginObject().writeName("ok").writeBoolean(true);
+              return Response.createJson(200, writeNameAndRoles(writer, account).endObject())
+                  .addHeader("Set-Cookie", authenticator.getCookies().formatLoginHeader(account));
+            });
+  }
+
+  private CompletableFuture<Response> endSession() {
+    return completedFuture(
+        Response.createOk(200)
+            .addHeader("Set-Cookie", authenticator.getCookies().formatLogoutHeader()));
+  }
+
+  private Response describeSession(Caller caller) {
+    Account account = caller.account();
+    JsonWriter writer = new JsonWriter().beginObject().writeName("ok").writeBoolean(true);
+    writeNameAndRoles(writer.writeName("userCtx").beginObject(), account).endObject();
+    writer.writeName("info").beginObject();
+    writer.writeName("authentication_db").writeString(UserDocuments.DATABASE_NAME);
+    writer.writeName("authentication_handlers");
+    writer.writeRawValue(Json.serialize(List.of("cookie", "default")));
+    if (account != null) {
+      writer.writeName("authenticated").writeString(caller.usesCookie() ? "cookie" : "default");
+    }
+    Response response = Response.createJson(200, writer.endObject().endObject());
+    return account != null && caller.needsNewCookie()
+        ? response.addHeader("Set-Cookie", authenticator.getCookies().formatLoginHeader(account))
+        : response;
+  }
+
+  private static JsonWriter writeNameAndRoles(JsonWriter writer, @Nullable Account account) {
+    if (account == null) {
+      return writer.writeName("name").writeNull().writeName("roles").beginArray().endArray();
+    }
+    writer.writeName("name").writeString(account.name());
+    return writer.writeName("roles").writeRawValue(Json.serialize(account.roles()));
+  }
+
+  /** Returns the string fields of a form or of a JSON object. */
+  private static Map<String, String> parseFields(Request request) {
+    Map<String, String> fields = new HashMap<>();
+    String contentType =
+        Objects.requireNonNullElse(request.findHeader(HttpHeaderNames.CONTENT_TYPE), "");
+    if (!contentType
+        .toLowerCase(Locale.ROOT)
+        .startsWith(HttpHeaderValues.APPLICATION_X_WWW_FORM_URLENCODED.toString())) {
+      request.parseJsonObject().properties().stream()
+          .filter(member -> member.getValue().isString())
+          .forEach(member -> fields.put(member.getKey(), member.getValue().stringValue()));
+      return fields;
+    }
+    try {
+      QueryStringDecoder.builder()
+          .hasPath(false)
+          .semicolonIsNormalChar(true)
+          .build(new String(request.getBody(), UTF_8))
+          .parameters()
+          .forEach((name, values) -> fields.put(name, values.getLast()));
+    } catch (IllegalArgumentException exception) {
+      throw DatabaseException.createBadRequest("The form has an invalid percent-encoding.");
+    }
+    return fields;
+  }
+}

@@ -1,0 +1,52 @@
+package io.purgedb.node;
+
+import java.util.List;
+import java.util.regex.Pattern;
+
+/**
+ * The {@code security} section of {@code node.yaml}, described in {@code docs/security.md}. A file
+ * name is relative to the directory of {@code node.yaml}, and empty if TLS is off.
+ *
+ * @param allowPlaintext whether the node may listen beyond loopback without TLS
+ */
+public record SecurityConfig(
+    HttpTls httpTls, ClusterTls clusterTls, boolean allowPlaintext, List<String> corsOrigins) {
+  public static final SecurityConfig DEFAULT =
+      new SecurityConfig(new HttpTls("", ""), new ClusterTls("", "", ""), false, List.of());
+
+  public SecurityConfig {
+    for (String origin : corsOrigins) {
+      if (!Pattern.matches("[a-z][a-z0-9+.-]*://[a-z0-9_.:\\[\\]-]+", origin)) {
+        throw new ConfigException(
+            "cors_origins has '" + origin + "', expected scheme://host[:port] in lowercase");
+      }
+    }
+    corsOrigins = List.copyOf(corsOrigins);
+  }
+
+  /** The PEM files that identify this node to clients. */
+  public record HttpTls(String certificateFile, String keyFile) {
+    public HttpTls {
+      if (certificateFile.isEmpty() != keyFile.isEmpty()) {
+        throw new ConfigException("certificate_file and key_file must be set together");
+      }
+    }
+
+    public boolean hasFiles() {
+      return !certificateFile.isEmpty();
+    }
+  }
+
+  /** The PEM files that identify this node to other nodes, and the authority that signs all. */
+  public record ClusterTls(String certificateFile, String keyFile, String caFile) {
+    public ClusterTls {
+      if (certificateFile.isEmpty() != keyFile.isEmpty() || keyFile.isEmpty() != caFile.isEmpty()) {
+        throw new ConfigException("certificate_file, key_file and ca_file must be set together");
+      }
+    }
+
+    public boolean hasFiles() {
+      return !certificateFile.isEmpty();
+    }
+  }
+}

@@ -1,0 +1,30 @@
+package io.purgedb.transport.tcp;
+
+import io.netty.channel.Channel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import java.net.InetSocketAddress;
+
+/** Encrypts the connections between nodes. The {@link Handshake} then runs inside TLS. */
+public record MutualTls(SslContext serverContext, SslContext clientContext) {
+  /** A connection is closed because its peer is silent, so closing must not wait for that peer. */
+  private static final long CLOSE_NOTIFY_TIMEOUT_MILLIS = 1;
+
+  void addServerHandler(Channel socket) {
+    addHandler(socket, serverContext.newHandler(socket.alloc()));
+  }
+
+  /** The peer's certificate must name the host of {@code address}. */
+  void addClientHandler(Channel socket, InetSocketAddress address) {
+    addHandler(
+        socket,
+        clientContext.newHandler(socket.alloc(), address.getHostString(), address.getPort()));
+  }
+
+  private static void addHandler(Channel socket, SslHandler handler) {
+    handler.setCloseNotifyFlushTimeoutMillis(CLOSE_NOTIFY_TIMEOUT_MILLIS);
+    // The handshake by the cluster secret has a timeout that includes this one.
+    handler.setHandshakeTimeoutMillis(0);
+    socket.pipeline().addFirst(handler);
+  }
+}
