@@ -2,6 +2,7 @@ package io.purgedb.cluster;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 
 /**
@@ -9,18 +10,48 @@ import java.util.SortedMap;
  *
  * @param version increases with every change
  * @param clusterId random, chosen when the cluster is created
+ * @param voterEpoch the version that last changed the voters, or 0
+ * @param removedNodeIds the former members, whose ids are never used again
  * @param databases by name
  * @param properties cluster-wide JSON values by name
  */
 public record ClusterMetadata(
     long version,
     String clusterId,
+    long voterEpoch,
     SortedMap<Integer, NodeInfo> nodes,
+    List<Integer> removedNodeIds,
     SortedMap<String, DatabaseInfo> databases,
     Map<String, String> properties) {
 
   /** Returns the ids of the nodes that vote in the metadata group, in ascending order. */
   public List<Integer> getVoterIds() {
     return nodes.values().stream().filter(NodeInfo::isVoter).map(NodeInfo::id).toList();
+  }
+
+  /** Returns the member {@code nodeId}, which must exist. */
+  public NodeInfo getNode(int nodeId) {
+    return Objects.requireNonNull(nodes.get(nodeId));
+  }
+
+  public List<NodeInfo> getActiveNodes() {
+    return nodes.values().stream().filter(NodeInfo::isActive).toList();
+  }
+
+  /** Returns whether a placement or a move names {@code nodeId}. */
+  public boolean assignsCopiesTo(int nodeId) {
+    return databases.values().stream().anyMatch(database -> database.assignsCopiesTo(nodeId));
+  }
+
+  /** Returns whether no copy is moving, no node is leaving, and the voters are final. */
+  public boolean isTopologyStable() {
+    return nodes.values().stream().allMatch(NodeInfo::isActive)
+        && databases.values().stream().allMatch(database -> database.moves().isEmpty())
+        && !needsOtherVoters();
+  }
+
+  boolean needsOtherVoters() {
+    return getVoterIds().size() != Placement.getVoterCount(getActiveNodes().size())
+        || nodes.values().stream().anyMatch(node -> node.isVoter() && !node.isActive());
   }
 }

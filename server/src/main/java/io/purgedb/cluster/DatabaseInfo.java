@@ -2,8 +2,12 @@ package io.purgedb.cluster;
 
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.ShardId;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
  * A database and the placement of its shards.
@@ -12,6 +16,8 @@ import java.util.Map;
  * @param hashKey the random, immutable key of {@link DocumentKey#compute}
  * @param placement for each shard, the node id of each copy; the position in that list is the
  *     copy's index, and stays the same when another copy moves
+ * @param generations for each shard, the number of changes of its placement
+ * @param moves the moves in progress, by shard index; their sources and targets hold data too
  * @param revsLimit the number of revisions that a leaf's history retains at least
  * @param properties JSON values by name, such as the security object
  */
@@ -20,6 +26,8 @@ public record DatabaseInfo(
     String name,
     byte[] hashKey,
     List<List<Integer>> placement,
+    List<Integer> generations,
+    SortedMap<Integer, Move> moves,
     int revsLimit,
     List<IndexDefinition> indexes,
     Map<String, String> properties) {
@@ -34,5 +42,58 @@ public record DatabaseInfo(
 
   public ShardId getShard(DocumentKey key) {
     return new ShardId(id, key.getShardIndex(getShardCount()));
+  }
+
+  /** Returns whether the placement or a move names {@code nodeId}. */
+  public boolean assignsCopiesTo(int nodeId) {
+    return placement.stream().anyMatch(nodeIds -> nodeIds.contains(nodeId))
+        || moves.values().stream().anyMatch(move -> move.involvesNode(nodeId));
+  }
+
+  DatabaseInfo withMoves(SortedMap<Integer, Move> newMoves) {
+    return withPlacement(placement, generations, newMoves);
+  }
+
+  /** Returns the database in which the target of {@code move} has replaced its source. */
+  DatabaseInfo withCutOver(Move move) {
+    int shardIndex = move.shardIndex();
+    SortedMap<Integer, Move> newMoves = new TreeMap<>(moves);
+    newMoves.put(
+        shardIndex,
+        new Move(
+            move.id(),
+            shardIndex,
+            move.copyIndex(),
+            move.sourceNodeId(),
+            move.targetNodeId(),
+            true));
+    List<Integer> nodeIds =
+        replaceElement(placement.get(shardIndex), move.copyIndex(), move.targetNodeId());
+    return withPlacement(
+        replaceElement(placement, shardIndex, nodeIds),
+        replaceElement(generations, shardIndex, generations.get(shardIndex) + 1),
+        newMoves);
+  }
+
+  private DatabaseInfo withPlacement(
+      List<List<Integer>> newPlacement,
+      List<Integer> newGenerations,
+      SortedMap<Integer, Move> newMoves) {
+    return new DatabaseInfo(
+        id,
+        name,
+        hashKey,
+        newPlacement,
+        newGenerations,
+        Collections.unmodifiableSortedMap(newMoves),
+        revsLimit,
+        indexes,
+        properties);
+  }
+
+  private static <T> List<T> replaceElement(List<T> list, int index, T element) {
+    List<T> copy = new ArrayList<>(list);
+    copy.set(index, element);
+    return List.copyOf(copy);
   }
 }

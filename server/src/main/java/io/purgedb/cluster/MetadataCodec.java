@@ -12,12 +12,16 @@ import static io.purgedb.model.Encoding.writeString;
 import static io.purgedb.model.Encoding.writeVarLong;
 
 import io.netty.buffer.ByteBuf;
+import io.purgedb.cluster.MetadataCommand.AdvanceMoves;
+import io.purgedb.cluster.MetadataCommand.ChangeNodes;
+import io.purgedb.cluster.MetadataCommand.ConfirmErasure;
 import io.purgedb.cluster.MetadataCommand.CreateDatabase;
 import io.purgedb.cluster.MetadataCommand.DeleteDatabase;
 import io.purgedb.cluster.MetadataCommand.SetClusterProperty;
 import io.purgedb.cluster.MetadataCommand.SetDatabaseProperty;
 import io.purgedb.cluster.MetadataCommand.SetIndexes;
 import io.purgedb.cluster.MetadataCommand.SetRevsLimit;
+import io.purgedb.cluster.MetadataCommand.SetVoters;
 import io.purgedb.model.Encoding;
 import io.purgedb.transport.Codec;
 import java.util.Collections;
@@ -41,12 +45,18 @@ final class MetadataCodec {
   private static final int SET_DATABASE_PROPERTY = 3;
   private static final int SET_CLUSTER_PROPERTY = 4;
   private static final int SET_INDEXES = 5;
+  private static final int CHANGE_NODES = 16;
+  private static final int ADVANCE_MOVES = 17;
+  private static final int SET_VOTERS = 18;
+  private static final int CONFIRM_ERASURE = 19;
 
   private MetadataCodec() {}
 
   static void writeState(ByteBuf buffer, ClusterMetadata state) {
     writeString(buffer.writeLong(state.version()), state.clusterId());
-    writeList(buffer, state.nodes().values(), MetadataCodec::writeNode);
+    writeList(
+        buffer.writeLong(state.voterEpoch()), state.nodes().values(), MetadataCodec::writeNode);
+    writeIntegers(buffer, state.removedNodeIds());
     writeList(buffer, state.databases().values(), MetadataCodec::writeDatabase);
     writeProperties(buffer, state.properties());
   }
@@ -55,7 +65,9 @@ final class MetadataCodec {
     return new ClusterMetadata(
         buffer.readLong(),
         readString(buffer),
+        buffer.readLong(),
         createMap(readList(buffer, MetadataCodec::readNode), NodeInfo::id),
+        readIntegers(buffer),
         createMap(readList(buffer, MetadataCodec::readDatabase), DatabaseInfo::name),
         readProperties(buffer));
   }
@@ -79,6 +91,20 @@ final class MetadataCodec {
         writeNullable(buffer, set.expectedValue(), Encoding::writeString);
         writeNullable(buffer, set.value(), Encoding::writeString);
       }
+      case ChangeNodes change -> {
+        writeList(buffer.writeByte(CHANGE_NODES), change.addedNodes(), MetadataCodec::writeNode);
+        writeIntegers(buffer, change.removedNodeIds());
+        buffer.writeBoolean(change.isLost());
+      }
+      case AdvanceMoves advance ->
+          writeList(
+              buffer.writeByte(ADVANCE_MOVES),
+              advance.steps(),
+              (_, step) -> writeMove(buffer.writeLong(step.databaseId()), step.move()));
+      case SetVoters set ->
+          writeIntegers(
+              buffer.writeByte(SET_VOTERS).writeLong(set.expectedEpoch()), set.voterIds());
+      case ConfirmErasure(int nodeId) -> buffer.writeByte(CONFIRM_ERASURE).writeInt(nodeId);
       case SetIndexes set -> {
         buffer.writeByte(SET_INDEXES).writeLong(set.databaseId());
         writeString(buffer, set.designDocumentId());
@@ -108,6 +134,17 @@ final class MetadataCodec {
               readString(buffer),
               readImmutableList(buffer, MetadataCodec::readIndex),
               buffer.readLong());
+      case CHANGE_NODES ->
+          new ChangeNodes(
+              readImmutableList(buffer, MetadataCodec::readNode),
+              readIntegers(buffer),
+              buffer.readBoolean());
+      case ADVANCE_MOVES ->
+          new AdvanceMoves(
+              readImmutableList(
+                  buffer, _ -> new AdvanceMoves.Step(buffer.readLong(), readMove(buffer))));
+      case SET_VOTERS -> new SetVoters(buffer.readLong(), readIntegers(buffer));
+      case CONFIRM_ERASURE -> new ConfirmErasure(buffer.readInt());
       default -> throw new IllegalArgumentException("unknown metadata command type " + type);
     };
   }
@@ -116,6 +153,7 @@ final class MetadataCodec {
     writeString(buffer.writeInt(node.id()), node.zone());
     writeString(buffer, node.host());
     buffer.writeInt(node.port()).writeBoolean(node.isVoter());
+    writeString(buffer, node.state().name());
   }
 
   private static NodeInfo readNode(ByteBuf buffer) {
@@ -124,16 +162,42 @@ final class MetadataCodec {
         readString(buffer),
         readString(buffer),
         buffer.readInt(),
+        buffer.readBoolean(),
+        NodeInfo.State.valueOf(readString(buffer)));
+  }
+
+  private static void writeMove(ByteBuf buffer, Move move) {
+    buffer.writeLong(move.id()).writeInt(move.shardIndex()).writeByte(move.copyIndex());
+    buffer
+        .writeInt(move.sourceNodeId())
+        .writeInt(move.targetNodeId())
+        .writeBoolean(move.isCutOver());
+  }
+
+  private static Move readMove(ByteBuf buffer) {
+    return new Move(
+        buffer.readLong(),
+        buffer.readInt(),
+        buffer.readByte(),
+        buffer.readInt(),
+        buffer.readInt(),
         buffer.readBoolean());
+  }
+
+  private static void writeIntegers(ByteBuf buffer, List<Integer> values) {
+    writeList(buffer, values, (_, value) -> writeVarLong(buffer, value));
+  }
+
+  private static List<Integer> readIntegers(ByteBuf buffer) {
+    return readImmutableList(buffer, Encoding::readVarInt);
   }
 
   private static void writeDatabase(ByteBuf buffer, DatabaseInfo database) {
     writeString(buffer.writeLong(database.id()), database.name());
     writeBytes(buffer, database.hashKey());
-    writeList(
-        buffer,
-        database.placement(),
-        (_, copies) -> writeList(buffer, copies, (_, nodeId) -> writeVarLong(buffer, nodeId)));
+    writeList(buffer, database.placement(), MetadataCodec::writeIntegers);
+    writeIntegers(buffer, database.generations());
+    writeList(buffer, database.moves().values(), MetadataCodec::writeMove);
     buffer.writeInt(database.revsLimit());
     writeList(buffer, database.indexes(), MetadataCodec::writeIndex);
     writeProperties(buffer, database.properties());
@@ -144,7 +208,9 @@ final class MetadataCodec {
         buffer.readLong(),
         readString(buffer),
         readBytes(buffer),
-        readImmutableList(buffer, _ -> readImmutableList(buffer, _ -> readVarInt(buffer))),
+        readImmutableList(buffer, MetadataCodec::readIntegers),
+        readIntegers(buffer),
+        createMap(readList(buffer, MetadataCodec::readMove), Move::shardIndex),
         buffer.readInt(),
         readImmutableList(buffer, MetadataCodec::readIndex),
         readProperties(buffer));

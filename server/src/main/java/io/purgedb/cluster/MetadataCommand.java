@@ -43,4 +43,28 @@ public sealed interface MetadataCommand {
   record SetIndexes(
       long databaseId, String designDocumentId, List<IndexDefinition> indexes, long readVersion)
       implements MetadataCommand {}
+
+  /**
+   * Adds nodes, makes others leave, and starts to rebalance. Repeating it changes nothing. Fails
+   * with 404 for an unknown node, and with 409 for a used id or address or if fewer than 3 active
+   * nodes would remain.
+   *
+   * @param isLost whether the removed nodes will never return, so that no copy waits for them
+   */
+  record ChangeNodes(List<NodeInfo> addedNodes, List<Integer> removedNodeIds, boolean isLost)
+      implements MetadataCommand {}
+
+  /** Cuts over each move that is pre-copying, and finishes each that is cut over. */
+  record AdvanceMoves(List<Step> steps) implements MetadataCommand {
+    /** It is ignored unless {@code move} equals the shard's current move. */
+    public record Step(long databaseId, Move move) {}
+  }
+
+  /**
+   * Ends the Raft group of {@code expectedEpoch}. Fails with 409 if that is not the current one.
+   */
+  record SetVoters(long expectedEpoch, List<Integer> voterIds) implements MetadataCommand {}
+
+  /** Reports that a leaving node has erased all of its copies. */
+  record ConfirmErasure(int nodeId) implements MetadataCommand {}
 }

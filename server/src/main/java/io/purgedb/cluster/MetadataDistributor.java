@@ -36,6 +36,7 @@ final class MetadataDistributor {
   private final SingleFlight<Void> broadcasts = new SingleFlight<>(this::pushToAllNodes);
   private long pollCount;
   private boolean hasPollSucceeded;
+  private boolean hasLastPollFailed;
 
   MetadataDistributor(EventLoop loop, Rpc rpc, MetadataCache cache) {
     this.loop = loop;
@@ -59,19 +60,31 @@ final class MetadataDistributor {
     ClusterMetadata current = cache.getCurrent();
     int localNodeId = rpc.getLocalNodeId();
     List<Integer> voterIds =
-        current.getVoterIds().stream().filter(id -> id != localNodeId).toList();
+        current.nodes().values().stream()
+            // After a failure any node may help, because the cached voters may have been removed.
+            .filter(node -> node.id() != localNodeId && (node.isVoter() || hasLastPollFailed))
+            .map(NodeInfo::id)
+            .toList();
     if (voterIds.isEmpty()) {
       return;
     }
     int voterId = voterIds.get(Math.floorMod(localNodeId + pollCount++, voterIds.size()));
     rpc.call(voterId, POLL, current.version(), CALL_TIMEOUT_NANOS)
-        .thenAccept(
-            state -> {
-              hasPollSucceeded = true;
-              state.ifPresent(cache::advanceTo);
+        .whenComplete(
+            (state, failure) -> {
+              hasLastPollFailed = failure != null;
+              if (failure == null) {
+                hasPollSucceeded = true;
+                state.ifPresent(cache::advanceTo);
+              }
             });
     boolean isStarting = current.version() == 0 || !hasPollSucceeded;
     loop.schedule(isStarting ? RETRY_DELAY_NANOS : POLL_PERIOD_NANOS, this::pollVoter);
+  }
+
+  /** Sends {@code state} to one node, once. */
+  CompletableFuture<Boolean> pushState(int nodeId, ClusterMetadata state) {
+    return rpc.call(nodeId, PUSH, state, POLL_PERIOD_NANOS);
   }
 
   private CompletableFuture<Void> pushToAllNodes() {
@@ -101,7 +114,7 @@ final class MetadataDistributor {
     if (completion.isDone()) {
       return;
     }
-    rpc.call(nodeId, PUSH, state, POLL_PERIOD_NANOS)
+    pushState(nodeId, state)
         .whenComplete(
             (_, failure) -> {
               if (failure == null) {

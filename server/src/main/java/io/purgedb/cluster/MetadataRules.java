@@ -1,11 +1,15 @@
 package io.purgedb.cluster;
 
+import io.purgedb.cluster.MetadataCommand.AdvanceMoves;
+import io.purgedb.cluster.MetadataCommand.ChangeNodes;
+import io.purgedb.cluster.MetadataCommand.ConfirmErasure;
 import io.purgedb.cluster.MetadataCommand.CreateDatabase;
 import io.purgedb.cluster.MetadataCommand.DeleteDatabase;
 import io.purgedb.cluster.MetadataCommand.SetClusterProperty;
 import io.purgedb.cluster.MetadataCommand.SetDatabaseProperty;
 import io.purgedb.cluster.MetadataCommand.SetIndexes;
 import io.purgedb.cluster.MetadataCommand.SetRevsLimit;
+import io.purgedb.cluster.MetadataCommand.SetVoters;
 import io.purgedb.cluster.raft.Codecs;
 import io.purgedb.model.DatabaseException;
 import java.util.ArrayList;
@@ -49,7 +53,9 @@ final class MetadataRules {
     return new ClusterMetadata(
         version,
         clusterId,
+        0,
         Collections.unmodifiableSortedMap(nodesById),
+        List.of(),
         Collections.emptySortedMap(),
         Collections.emptySortedMap());
   }
@@ -63,7 +69,7 @@ final class MetadataRules {
     checkSize(
         "change", Codecs.encode(MetadataCodec::writeCommand, command).length, MAX_COMMAND_BYTES);
     ClusterMetadata next = computeNext(state, command, hashKey);
-    if (!(command instanceof DeleteDatabase)) {
+    if (!(command instanceof DeleteDatabase || command instanceof AdvanceMoves)) {
       checkSize("state", Codecs.encode(MetadataCodec::writeState, next).length, MAX_STATE_BYTES);
     }
     return next;
@@ -82,7 +88,10 @@ final class MetadataRules {
         if (!state.databases().containsKey(name)) {
           throw createNoDatabaseError();
         }
-        yield createNext(state, replaceEntry(state.databases(), name, null), state.properties());
+        SortedMap<String, DatabaseInfo> databases = replaceEntry(state.databases(), name, null);
+        yield state.isTopologyStable()
+            ? createNext(state, databases, state.properties())
+            : new TopologyRules(state, databases).continueRebalancing();
       }
       case SetRevsLimit(long databaseId, int revsLimit) -> {
         DatabaseInfo database = getDatabase(state, databaseId);
@@ -106,6 +115,10 @@ final class MetadataRules {
             state, state.databases(), replaceEntry(state.properties(), set.name(), set.value()));
       }
       case SetIndexes set -> setIndexes(state, set);
+      case ChangeNodes change -> new TopologyRules(state).changeNodes(change);
+      case AdvanceMoves advance -> new TopologyRules(state).advanceMoves(advance);
+      case SetVoters set -> new TopologyRules(state).setVoters(set);
+      case ConfirmErasure(int nodeId) -> new TopologyRules(state).confirmErasure(nodeId);
     };
   }
 
@@ -128,7 +141,7 @@ final class MetadataRules {
     }
     List<List<Integer>> placement =
         Placement.placeShards(
-            state.nodes().values(), state.databases().values(), command.shardCount());
+            state.getActiveNodes(), state.databases().values(), command.shardCount());
     return putDatabase(
         state,
         new DatabaseInfo(
@@ -136,6 +149,8 @@ final class MetadataRules {
             name,
             hashKey,
             placement,
+            Collections.nCopies(placement.size(), 0),
+            Collections.emptySortedMap(),
             DEFAULT_REVS_LIMIT,
             List.of(),
             Collections.emptySortedMap()));
@@ -193,6 +208,8 @@ final class MetadataRules {
             database.name(),
             database.hashKey(),
             database.placement(),
+            database.generations(),
+            database.moves(),
             revsLimit,
             indexes,
             properties));
@@ -208,7 +225,13 @@ final class MetadataRules {
       SortedMap<String, DatabaseInfo> databases,
       Map<String, String> properties) {
     return new ClusterMetadata(
-        state.version() + 1, state.clusterId(), state.nodes(), databases, properties);
+        state.version() + 1,
+        state.clusterId(),
+        state.voterEpoch(),
+        state.nodes(),
+        state.removedNodeIds(),
+        databases,
+        properties);
   }
 
   private static <V> SortedMap<String, V> replaceEntry(
@@ -222,7 +245,7 @@ final class MetadataRules {
     return Collections.unmodifiableSortedMap(copy);
   }
 
-  private static void checkRange(String name, int value, int min, int max) {
+  static void checkRange(String name, int value, int min, int max) {
     if (value < min || value > max) {
       throw DatabaseException.createBadRequest(
           name + " is " + value + ", but must be from " + min + " to " + max + ".");

@@ -38,7 +38,8 @@ final class MetadataStateMachine implements ReplicatedState {
   /**
    * Creates the state machine at version 0.
    *
-   * @param initialState the version 1 that this node proposes if it is the first leader
+   * @param initialState the state that this node proposes if it is the first leader: version 1, or
+   *     the version that ended the previous voter epoch
    */
   MetadataStateMachine(
       ClusterMetadata initialState, BooleanSupplier hasCachedState, Runnable onChange) {
@@ -56,6 +57,11 @@ final class MetadataStateMachine implements ReplicatedState {
 
   ClusterMetadata getState() {
     return state;
+  }
+
+  /** Returns whether another group has taken over, so that {@link #getState} may be outdated. */
+  boolean hasEpochEnded() {
+    return state.voterEpoch() > initialState.voterEpoch();
   }
 
   /** Returns the outcome of a proposal that has been committed. */
@@ -116,7 +122,7 @@ final class MetadataStateMachine implements ReplicatedState {
 
   private void applyProposal(Proposal proposal) {
     boolean mayBeForgotten = proposal.baseVersion() < state.version() - outcomes.size();
-    if (mayBeForgotten || outcomes.containsKey(proposal.id())) {
+    if (hasEpochEnded() || mayBeForgotten || outcomes.containsKey(proposal.id())) {
       return;
     }
     try {

@@ -31,14 +31,24 @@ public final class Placement {
 
   /** Returns {@code nodes} with 1, 3 or 5 voters, spread over the zones. */
   static List<NodeInfo> assignVoters(Collection<NodeInfo> nodes) {
-    int voterCount = nodes.size() >= MIN_NODE_COUNT_FOR_FIVE_VOTERS ? 5 : nodes.size() >= 3 ? 3 : 1;
+    int voterCount = getVoterCount(nodes.size());
     List<NodeInfo> result = new ArrayList<>();
     for (Candidate candidate : interleaveDomains(nodes)) {
-      NodeInfo node = candidate.node();
-      boolean isVoter = result.size() < voterCount;
-      result.add(new NodeInfo(node.id(), node.zone(), node.host(), node.port(), isVoter));
+      result.add(candidate.node().withVoterRole(result.size() < voterCount));
     }
     return result;
+  }
+
+  static int getVoterCount(int nodeCount) {
+    return nodeCount >= MIN_NODE_COUNT_FOR_FIVE_VOTERS ? 5 : nodeCount >= 3 ? 3 : 1;
+  }
+
+  /** Returns the ids of {@code voterCount} of the {@code candidates}, spread over the zones. */
+  static List<Integer> selectVoters(Collection<NodeInfo> candidates, int voterCount) {
+    return interleaveDomains(candidates).stream()
+        .limit(voterCount)
+        .map(candidate -> candidate.node().id())
+        .toList();
   }
 
   /**

@@ -2,6 +2,7 @@ package io.purgedb.cluster;
 
 import io.purgedb.cluster.raft.Codecs;
 import io.purgedb.cluster.raft.RaftVoter;
+import io.purgedb.cluster.raft.VoterHost;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Encoding;
 import io.purgedb.runtime.EventLoop;
@@ -27,6 +28,9 @@ public final class RaftMetadataService implements MetadataService {
   private record KnownState(String clusterId, long version) {}
 
   private record Reply(Outcome outcome, ClusterMetadata state) {}
+
+  /** This node's part in the Raft group of one voter epoch. */
+  private record Group(long epoch, MetadataStateMachine stateMachine, RaftVoter voter) {}
 
   private static final Method<KnownState, Optional<ClusterMetadata>> READ =
       new Method<>(
@@ -58,12 +62,14 @@ public final class RaftMetadataService implements MetadataService {
   private final MetadataCache cache;
   private final MetadataDistributor distributor;
   private final LeaderClient leader;
-  private final MetadataStateMachine stateMachine;
-  private final RaftVoter voter;
+  private final VoterHost voterHost;
+  private final VoterReplacement voterReplacement;
   private final SingleFlight<Optional<ClusterMetadata>> readAttempts =
       new SingleFlight<>(this::attemptRead);
   private final Semaphore readPermits = new Semaphore(MAX_PENDING_READ_COUNT);
   private final Semaphore commandPermits = new Semaphore(MAX_PENDING_COMMAND_COUNT);
+  private Group group;
+  private long cleanedEpoch;
 
   /**
    * Loads the cache from {@code directory} and starts the service. Blocks for the disk, never for
@@ -90,7 +96,8 @@ public final class RaftMetadataService implements MetadataService {
             directory,
             Placement.assignVoters(members),
             secureRandom);
-    loop.execute(service.voter::start);
+    loop.execute(service.voterReplacement::scheduleCheck);
+    service.addListener(_ -> loop.execute(service::followVoterEpoch));
     loop.execute(service.distributor::pollVoter);
     return service;
   }
@@ -109,15 +116,13 @@ public final class RaftMetadataService implements MetadataService {
     cache = new MetadataCache(loop, fileSystem, directory, nodes);
     distributor = new MetadataDistributor(loop, rpc, cache);
     leader = new LeaderClient(loop, rpc, () -> getCurrent().getVoterIds());
+    voterHost = new VoterHost(loop, rpc, fileSystem, directory);
+    voterReplacement = new VoterReplacement(loop, rpc.getLocalNodeId(), this, distributor);
+    ClusterMetadata cached = cache.getCurrent();
     String clusterId = HexFormat.of().formatHex(createRandomBytes(CLUSTER_ID_BYTES));
-    stateMachine =
-        new MetadataStateMachine(
-            MetadataRules.createEmpty(1, clusterId, nodes),
-            () -> getCurrent().version() > 0,
-            this::publishAppliedState);
-    voter =
-        new RaftVoter(
-            loop, rpc, fileSystem, directory, cache.getCurrent().getVoterIds(), stateMachine);
+    group =
+        startGroup(
+            cached.voterEpoch() > 0 ? cached : MetadataRules.createEmpty(1, clusterId, nodes));
     rpc.register(READ, this::serveRead);
     rpc.register(PROPOSE, this::serveProposal);
   }
@@ -208,17 +213,63 @@ public final class RaftMetadataService implements MetadataService {
   }
 
   private CompletableFuture<Optional<ClusterMetadata>> serveRead(KnownState known) {
-    return voter.read(
-        () ->
-            Optional.of(stateMachine.getState())
-                .filter(
-                    state -> !known.equals(new KnownState(state.clusterId(), state.version()))));
+    MetadataStateMachine stateMachine = group.stateMachine();
+    return group
+        .voter()
+        .read(
+            () -> {
+              checkEpochIsCurrent(stateMachine);
+              return Optional.of(stateMachine.getState())
+                  .filter(
+                      state -> !known.equals(new KnownState(state.clusterId(), state.version())));
+            });
   }
 
   private CompletableFuture<Reply> serveProposal(Proposal proposal) {
-    return voter.replicate(
-        MetadataStateMachine.encodeOperation(proposal),
-        () -> new Reply(stateMachine.getOutcome(proposal.id()), stateMachine.getState()));
+    MetadataStateMachine stateMachine = group.stateMachine();
+    return group
+        .voter()
+        .replicate(
+            MetadataStateMachine.encodeOperation(proposal),
+            () -> {
+              checkEpochIsCurrent(stateMachine);
+              return new Reply(stateMachine.getOutcome(proposal.id()), stateMachine.getState());
+            });
+  }
+
+  private static void checkEpochIsCurrent(MetadataStateMachine stateMachine) {
+    if (stateMachine.hasEpochEnded()) {
+      throw DatabaseException.createUnavailable("The metadata voters have changed.");
+    }
+  }
+
+  /** Joins the group of the epoch of {@code initialState}. */
+  private Group startGroup(ClusterMetadata initialState) throws IOException {
+    long epoch = initialState.voterEpoch();
+    MetadataStateMachine stateMachine =
+        new MetadataStateMachine(
+            initialState, () -> getCurrent().version() > epoch, this::publishAppliedState);
+    return new Group(
+        epoch, stateMachine, voterHost.startEpoch(epoch, getCurrent().getVoterIds(), stateMachine));
+  }
+
+  private void followVoterEpoch() {
+    ClusterMetadata current = getCurrent();
+    if (current.voterEpoch() > group.epoch()) {
+      if (group.stateMachine().hasEpochEnded()) {
+        distributor.broadcastState();
+      }
+      try {
+        group = startGroup(current);
+      } catch (IOException failure) {
+        loop.halt(failure);
+        return;
+      }
+    }
+    if (cleanedEpoch < group.epoch() && current.version() > group.epoch()) {
+      cleanedEpoch = group.epoch();
+      voterHost.deleteEarlierFiles();
+    }
   }
 
   /**
@@ -226,7 +277,11 @@ public final class RaftMetadataService implements MetadataService {
    */
   private void publishAppliedState() {
     loop.execute(
-        () -> voter.revealWhenDurable(stateMachine.getState()).thenAccept(cache::advanceTo));
+        () ->
+            group
+                .voter()
+                .revealWhenDurable(group.stateMachine().getState())
+                .thenAccept(cache::advanceTo));
   }
 
   private byte[] createRandomBytes(int count) {

@@ -53,7 +53,7 @@ final class AntiEntropy {
     copyList = List.copyOf(copies.getCopies());
     sessions.values().forEach(session -> session.links.clear());
     for (ShardCopy copy : copies.getCopies()) {
-      for (PeerLink link : copy.links) {
+      for (PeerLink link : copy.role.getPulledLinks()) {
         getSession(link).links.add(link);
       }
     }
@@ -89,7 +89,7 @@ final class AntiEntropy {
 
   private @Nullable PeerLink findLinkToStep(ShardCopy copy) {
     PeerLink chosen = null;
-    for (PeerLink link : copy.links) {
+    for (PeerLink link : copy.role.getPulledLinks()) {
       if (link.needsCatchUp()
           && !link.isRoundInFlight
           && copy.isActive()

@@ -81,6 +81,7 @@ final class CheckpointExpiry {
         }
       }
       copy.links.forEach(link -> link.isPeerReseeding = false);
+      copy.role.targetLink.isPeerReseeding = false;
     }
     observations = nextObservations;
   }
@@ -90,7 +91,10 @@ final class CheckpointExpiry {
     PurgeLog log = copy.store.getPurgeLog();
     long nowNanos = loop.getNanos();
     long lagCount = log.getRecordCount(checkpoint.sequence());
-    PeerLink link = findLink(copy, checkpoint.consumer());
+    PeerLink link =
+        checkpoint.consumer().equals(copy.role.targetLink.consumer)
+            ? copy.role.targetLink
+            : findLink(copy, checkpoint.consumer());
     if (previous == null || lagCount == 0 || (link != null && link.isPeerReseeding)) {
       return new Observation(checkpoint.sequence(), log.getSequence(), lagCount, nowNanos);
     }

@@ -2,6 +2,8 @@ package io.purgedb.replication;
 
 import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.Move;
+import io.purgedb.cluster.NodeInfo;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.ShardId;
 import io.purgedb.runtime.EventLoop;
@@ -23,9 +25,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A copy that is missing from the store may start empty and serve at once only if no earlier
  * disk of this node can have held it: its database must be newer than the <em>horizon</em>, a
- * metadata version at or above all that this node saw before. The horizon is unknown after a break
- * in the store's continuity, until the metadata group reports its latest version. The store
- * attribute holds the continuity id, the horizon and the applied metadata version.
+ * metadata version at or above all that this node saw before, and no copy of its shard may have
+ * moved. The horizon is unknown after a break in the store's continuity, until the metadata group
+ * reports its latest version. The store attribute holds the continuity id, the horizon and the
+ * applied metadata version.
  */
 final class LocalCopies {
   private static final String ATTRIBUTE = "placement";
@@ -38,6 +41,7 @@ final class LocalCopies {
   private final int workerCount;
   private Map<ShardId, ShardCopy> copies = new LinkedHashMap<>();
   private Map<ShardId, ReplicaSet> replicaSets = new HashMap<>();
+  private List<Integer> lostNodeIds = List.of();
   private long continuityId;
   private long horizon = UNKNOWN_HORIZON;
   private long appliedVersion;
@@ -77,7 +81,7 @@ final class LocalCopies {
   DatabaseException createRefusal(ShardId shard) {
     ShardCopy copy = copies.get(shard);
     String prefix = "The copy of shard " + shard + " on node " + rpc.getLocalNodeId();
-    if (copy == null) {
+    if (copy == null || copy.role.getKind() != CopyRole.Kind.HOLDER) {
       return Refusals.createCopyUnavailable(prefix + " does not exist.");
     }
     CopyStatus status = copy.getStatus();
@@ -93,7 +97,10 @@ final class LocalCopies {
 
   Optional<String> findUnavailabilityReason() {
     for (ShardCopy copy : copies.values()) {
-      if (!copy.isServing()) {
+      // A shard that is moving here does not keep the node from serving.
+      if (!copy.isServing()
+          && copy.role.getKind() == CopyRole.Kind.HOLDER
+          && copy.role.findIncomingMove() == null) {
         return Optional.of(createRefusal(copy.getShard()).getReason());
       }
     }
@@ -127,6 +134,11 @@ final class LocalCopies {
     if (metadata.version() < appliedVersion) {
       return false;
     }
+    lostNodeIds =
+        metadata.nodes().values().stream()
+            .filter(node -> node.state() == NodeInfo.State.LOST)
+            .map(NodeInfo::id)
+            .toList();
     Map<ShardId, ShardCopy> nextCopies = new LinkedHashMap<>();
     Map<ShardId, ReplicaSet> nextReplicaSets = new HashMap<>();
     for (DatabaseInfo database : metadata.databases().values()) {
@@ -137,21 +149,19 @@ final class LocalCopies {
         }
         List<Integer> nodeIds = database.placement().get(shardIndex);
         ShardCopy copy = null;
-        if (nodeIds.contains(rpc.getLocalNodeId())) {
-          copy = openCopy(database, shard, nodeIds);
+        CopyRole.Assignment assignment = findAssignment(database, shardIndex);
+        if (assignment != null) {
+          copy = openCopy(database, shard, assignment);
           nextCopies.put(shard, copy);
         }
-        nextReplicaSets.put(shard, new ReplicaSet(shard, nodeIds, copy, rpc, loop.getNanos()));
+        ShardCopy heldCopy = nodeIds.contains(rpc.getLocalNodeId()) ? copy : null;
+        nextReplicaSets.put(shard, new ReplicaSet(shard, nodeIds, heldCopy, rpc, loop.getNanos()));
       }
     }
     for (ShardStore shardStore : List.copyOf(store.getShards())) {
       ShardId shard = shardStore.getShard();
       if (!nextCopies.containsKey(shard) && shard.databaseId() <= metadata.version()) {
-        ShardCopy dropped = copies.get(shard);
-        if (dropped != null) {
-          dropped.close();
-        }
-        store.dropShard(shard);
+        dropCopy(shard);
       }
     }
     copies = nextCopies;
@@ -162,21 +172,65 @@ final class LocalCopies {
     return true;
   }
 
-  private ShardCopy openCopy(DatabaseInfo database, ShardId shard, List<Integer> nodeIds) {
+  /** Erases the copy. The next {@link #applyMetadata} creates an empty one if it is assigned. */
+  void dropCopy(ShardId shard) {
+    ShardCopy dropped = copies.remove(shard);
+    if (dropped != null) {
+      dropped.close();
+    }
+    store.dropShard(shard);
+  }
+
+  /** Returns the members that the operator declared lost. */
+  List<Integer> getLostNodeIds() {
+    return lostNodeIds;
+  }
+
+  private CopyRole.@Nullable Assignment findAssignment(DatabaseInfo database, int shardIndex) {
+    int nodeId = rpc.getLocalNodeId();
+    int copyIndex = database.placement().get(shardIndex).indexOf(nodeId);
+    Move move = database.moves().get(shardIndex);
+    CopyRole.Kind kind = CopyRole.Kind.HOLDER;
+    if (copyIndex < 0) {
+      if (move == null || !move.involvesNode(nodeId)) {
+        return null;
+      }
+      kind = move.isCutOver() ? CopyRole.Kind.OUTGOING : CopyRole.Kind.INCOMING;
+      copyIndex = move.copyIndex();
+    }
+    return new CopyRole.Assignment(
+        kind,
+        copyIndex,
+        database.generations().get(shardIndex),
+        move,
+        move != null && lostNodeIds.contains(move.sourceNodeId()));
+  }
+
+  private ShardCopy openCopy(DatabaseInfo database, ShardId shard, CopyRole.Assignment assignment) {
+    List<Integer> nodeIds = database.placement().get(shard.index());
+    ShardStore stored = store.findShard(shard);
+    if (stored != null && !CopyRole.isReusable(stored, assignment)) {
+      dropCopy(shard);
+    }
     ShardCopy copy = copies.get(shard);
     if (copy == null) {
       ShardStore existing = store.findShard(shard);
-      boolean isFresh = existing == null && hasHorizon() && database.id() > horizon;
+      boolean isFresh =
+          stored == null
+              && hasHorizon()
+              && database.id() > horizon
+              && assignment.generation() == 0
+              && assignment.kind() == CopyRole.Kind.HOLDER;
       copy =
           new ShardCopy(
               existing != null ? existing : store.createShard(shard),
-              nodeIds.indexOf(rpc.getLocalNodeId()),
+              assignment.copyIndex(),
               nodeIds.size(),
               isFresh,
               loop.getNanos());
     }
     copy.revsLimit = database.revsLimit();
-    copy.links.forEach(link -> link.nodeId = nodeIds.get(link.peerIndex));
+    copy.role.assign(assignment, nodeIds, rpc.getLocalNodeId());
     return copy;
   }
 

@@ -74,9 +74,13 @@ final class PeerLink {
   boolean isPeerReseeding;
 
   PeerLink(ShardCopy copy, int peerIndex, long nowNanos) {
+    this(copy, peerIndex, "peer/" + peerIndex, nowNanos);
+  }
+
+  PeerLink(ShardCopy copy, int peerIndex, String consumer, long nowNanos) {
     this.copy = copy;
     this.peerIndex = peerIndex;
-    this.consumer = "peer/" + peerIndex;
+    this.consumer = consumer;
     this.retryAtNanos = nowNanos;
   }
 
@@ -100,6 +104,7 @@ final class PeerLink {
     return new SyncProtocol.Position(
         copy.getShard(),
         copy.getCopyIndex(),
+        copy.role.getGeneration(),
         copy.getIncarnation(),
         updateCursor,
         purgeCursor,

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * The first step of a recovery: a copy takes an incarnation above any that its peers know. Its
@@ -15,9 +16,16 @@ final class Recovery {
   private final QuorumContext context;
   private final LocalCopies copies;
   private final AntiEntropy antiEntropy;
+  private final Consumer<ShardCopy> recreateCopy;
   private final Set<ShardCopy> askingCopies = new HashSet<>();
 
-  Recovery(QuorumContext context, LocalCopies copies, AntiEntropy antiEntropy, long periodNanos) {
+  Recovery(
+      QuorumContext context,
+      LocalCopies copies,
+      AntiEntropy antiEntropy,
+      Consumer<ShardCopy> recreateCopy,
+      long periodNanos) {
+    this.recreateCopy = recreateCopy;
     this.context = context;
     this.copies = copies;
     this.antiEntropy = antiEntropy;
@@ -33,7 +41,7 @@ final class Recovery {
   int declareLost(int nodeId) {
     int releasedCount = 0;
     for (ShardCopy copy : copies.getCopies()) {
-      for (PeerLink link : copy.links) {
+      for (PeerLink link : copy.role.getPulledLinks()) {
         if (link.nodeId == nodeId && link.isSyncRequired) {
           copy.releaseLink(link);
           releasedCount++;
@@ -44,6 +52,7 @@ final class Recovery {
   }
 
   void requestIncarnations() {
+    copies.getLostNodeIds().forEach(this::declareLost);
     for (ShardCopy copy : copies.getCopies()) {
       if (copy.needsIncarnation() && askingCopies.add(copy)) {
         requestIncarnation(copy);
@@ -53,7 +62,8 @@ final class Recovery {
 
   private void requestIncarnation(ShardCopy copy) {
     SyncProtocol.IncarnationRequest request =
-        new SyncProtocol.IncarnationRequest(copy.getShard(), copy.getCopyIndex());
+        new SyncProtocol.IncarnationRequest(
+            copy.getShard(), copy.getCopyIndex(), copy.role.getGeneration());
     List<CompletableFuture<Integer>> responses = new ArrayList<>();
     for (PeerLink link : copy.links) {
       if (link.isSyncRequired) {
@@ -71,14 +81,29 @@ final class Recovery {
         Futures.collectAll(responses),
         knownNumbers -> {
           askingCopies.remove(copy);
-          if (copy.needsIncarnation()) {
-            int highest = knownNumbers.stream().reduce(copy.getHighestOwnIncarnation(), Math::max);
-            copy.startIncarnation(highest + 1);
+          if (copy.needsIncarnation() && copy.role.getGeneration() == request.generation()) {
+            startIncarnation(copy, knownNumbers.stream().reduce(0, Math::max));
             if (askingCopies.isEmpty()) {
               antiEntropy.requestRounds();
             }
           }
         },
         _ -> askingCopies.remove(copy));
+  }
+
+  private void startIncarnation(ShardCopy copy, int highestKnown) {
+    int highest = Math.max(highestKnown, copy.getHighestOwnIncarnation());
+    int provisional = copy.role.provisionalIncarnation;
+    if (provisional != 0 && highestKnown >= provisional) {
+      // Another disk may have issued the sequences that the pre-copied documents have.
+      recreateCopy.accept(copy);
+    } else if (copy.role.getKind() == CopyRole.Kind.INCOMING) {
+      int number = highest + CopyRole.PROVISIONAL_INCARNATION_GAP;
+      copy.role.setProvisionalIncarnation(provisional != 0 ? provisional : number);
+      copy.startIncarnation(number);
+    } else {
+      copy.role.setProvisionalIncarnation(0);
+      copy.startIncarnation(highest + 1);
+    }
   }
 }

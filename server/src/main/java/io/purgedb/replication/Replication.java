@@ -13,6 +13,7 @@ import io.purgedb.transport.Rpc;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -22,6 +23,8 @@ import org.slf4j.LoggerFactory;
 public final class Replication implements ChangeCursors {
   private static final Logger LOGGER = LoggerFactory.getLogger(Replication.class);
   private static final String NO_METADATA = "The node has no current cluster metadata.";
+
+  private static final long DRAIN_POLL_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final QuorumContext context;
   private final Store store;
@@ -37,6 +40,8 @@ public final class Replication implements ChangeCursors {
   private Consumer<ClusterMetadata> copiesListener = _ -> {};
   private long appliedVersion;
   private boolean isReadingHorizon;
+  private boolean isStopping;
+  private int pendingEditCount;
 
   public Replication(
       EventLoop loop,
@@ -55,7 +60,9 @@ public final class Replication implements ChangeCursors {
     budget = new CatchUpBudget(loop, config.catchUp());
     SyncTarget target = new SyncTarget(context, writer, budget, config.syncBatchCount());
     antiEntropy = new AntiEntropy(context, copies, target, budget, periodNanos);
-    recovery = new Recovery(context, copies, antiEntropy, periodNanos);
+    recovery = new Recovery(context, copies, antiEntropy, this::recreateCopy, periodNanos);
+    loop.scheduleRepeatedly(
+        periodNanos, new MoveDriver(context, store, metadataService, copies, target)::checkMoves);
     barrier = new BarrierService(context, copies, target, antiEntropy);
     expiry = new CheckpointExpiry(loop, copies, config.expiry());
     ProposalLocks locks = new ProposalLocks(loop);
@@ -113,8 +120,12 @@ public final class Replication implements ChangeCursors {
     return result;
   }
 
+  /** Returns the copies that the placement names; incoming and outgoing ones are left out. */
   public List<CopyStatus> getCopyStatuses() {
-    return copies.getCopies().stream().map(ShardCopy::getStatus).toList();
+    return copies.getCopies().stream()
+        .filter(copy -> copy.role.getKind() == CopyRole.Kind.HOLDER)
+        .map(ShardCopy::getStatus)
+        .toList();
   }
 
   public @Nullable CopyStatus findCopyStatus(ShardId shard) {
@@ -141,6 +152,19 @@ public final class Replication implements ChangeCursors {
   public CompletableFuture<Void> expireCheckpoint(ShardId shard, String consumer) {
     expiry.expire(getCopy(shard), consumer);
     return store.awaitSync();
+  }
+
+  /**
+   * Declines new edits, which their coordinators then take to another copy, and completes when the
+   * admitted ones have their verdicts.
+   */
+  public CompletableFuture<Void> drainEdits() {
+    isStopping = true;
+    return context
+        .loop()
+        .delay(DRAIN_POLL_PERIOD_NANOS)
+        .thenCompose(
+            _ -> pendingEditCount == 0 ? CompletableFuture.completedFuture(null) : drainEdits());
   }
 
   /** See {@link Recovery#declareLost}. */
@@ -172,13 +196,31 @@ public final class Replication implements ChangeCursors {
   }
 
   private CompletableFuture<EditProtocol.Response> admitEdit(EditProtocol.Request request) {
+    if (isStopping) {
+      throw Refusals.createCopyUnavailable(
+          "Node " + context.rpc().getLocalNodeId() + " is stopping.");
+    }
     ShardCopy copy = copies.getServingCopy(request.shard());
-    return new EditAdmission(admissionServices, getReplicaSet(request.shard()), copy, request)
-        .start();
+    CompletableFuture<EditProtocol.Response> response =
+        new EditAdmission(admissionServices, getReplicaSet(request.shard()), copy, request).start();
+    pendingEditCount++;
+    response.whenComplete((_, _) -> pendingEditCount--);
+    return response;
   }
 
   private void applyMetadata(ClusterMetadata metadata) {
-    if (metadata.version() > appliedVersion && copies.applyMetadata(metadata)) {
+    if (metadata.version() > appliedVersion) {
+      updateCopies(metadata);
+    }
+  }
+
+  private void recreateCopy(ShardCopy copy) {
+    copies.dropCopy(copy.getShard());
+    updateCopies(metadataService.getCurrent());
+  }
+
+  private void updateCopies(ClusterMetadata metadata) {
+    if (copies.applyMetadata(metadata)) {
       appliedVersion = metadata.version();
       writer.forgetFormerStates();
       antiEntropy.updateLinks();

@@ -9,6 +9,7 @@ import io.purgedb.storage.Sequences;
 import io.purgedb.storage.ShardStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,7 @@ final class ShardCopy {
 
   final ShardStore store;
   final List<PeerLink> links = new ArrayList<>();
+  final CopyRole role;
 
   /** The database's setting. */
   int revsLimit;
@@ -67,6 +69,7 @@ final class ShardCopy {
         store.getPurgeLog().registerCheckpoint(link.consumer, 0);
       }
     }
+    role = new CopyRole(this, copyIndex, nowNanos);
     byte[] saved = store.getAttribute(ATTRIBUTE);
     if (saved != null) {
       read(Unpooled.wrappedBuffer(saved));
@@ -98,12 +101,12 @@ final class ShardCopy {
   }
 
   boolean needsIncarnation() {
-    return needsIncarnation && !isClosed;
+    return !isClosed && !isActive();
   }
 
   /** Returns whether the copy may store changes and take part in anti-entropy. */
   boolean isActive() {
-    return !needsIncarnation && !isClosed;
+    return (!needsIncarnation || role.getKind() == CopyRole.Kind.OUTGOING) && !isClosed;
   }
 
   /** Returns whether the copy may vote and answer. */
@@ -113,7 +116,7 @@ final class ShardCopy {
         return false;
       }
     }
-    return isActive();
+    return isActive() && role.isMember();
   }
 
   boolean isCatchingUp() {
@@ -139,7 +142,7 @@ final class ShardCopy {
     }
     List<Integer> awaitedNodeIds = new ArrayList<>();
     long pendingCount = 0;
-    for (PeerLink link : links) {
+    for (PeerLink link : role.getPulledLinks()) {
       pendingCount += link.pendingCount;
       if (link.isSyncRequired || link.isExpiryUnconfirmed) {
         awaitedNodeIds.add(link.nodeId);
@@ -155,7 +158,7 @@ final class ShardCopy {
     integrityId = store.getIntegrityId();
     isRecovering = true;
     needsIncarnation = true;
-    for (PeerLink link : links) {
+    for (PeerLink link : Stream.concat(links.stream(), Stream.of(role.sourceLink)).toList()) {
       link.isSyncRequired = true;
       link.voidRound();
       if (hasLostRecords) {
@@ -248,7 +251,8 @@ final class ShardCopy {
   }
 
   private void finishSync() {
-    isRecovering &= needsIncarnation || links.stream().anyMatch(link -> link.isSyncRequired);
+    isRecovering &=
+        needsIncarnation || role.getPulledLinks().stream().anyMatch(link -> link.isSyncRequired);
     save();
   }
 
@@ -271,7 +275,8 @@ final class ShardCopy {
     Encoding.writeList(buffer, lineage, Encoding::writeVarLong);
     links.forEach(link -> link.write(buffer));
     store.setAttribute(ATTRIBUTE, ByteBufUtil.getBytes(buffer));
-    for (PeerLink link : links) {
+    role.saveProgress();
+    for (PeerLink link : role.getPulledLinks()) {
       long purgeCursor = link.purgeCursor;
       int resetCount = link.resetCount;
       store

@@ -29,12 +29,14 @@ final class SyncProtocol {
   /**
    * One target's position in one source's logs.
    *
+   * @param generation that of the target's placement; a source with another one is unavailable
    * @param checkpoint the purge sequence through which the target has durably applied the log
    * @param registryCursor see {@link PeerLink#registryCursor}
    */
   record Position(
       ShardId shard,
       int copyIndex,
+      int generation,
       Incarnation incarnation,
       long updateCursor,
       long purgeCursor,
@@ -78,7 +80,7 @@ final class SyncProtocol {
    */
   record FetchRequest(ShardId shard, List<Document> registryEntries, boolean isCatchUp) {}
 
-  record IncarnationRequest(ShardId shard, int copyIndex) {}
+  record IncarnationRequest(ShardId shard, int copyIndex, int generation) {}
 
   static final Unavailable UNAVAILABLE = new Unavailable();
 
@@ -125,16 +127,17 @@ final class SyncProtocol {
           new Codec<>(
               (buffer, request) -> {
                 writeShard(buffer, request.shard());
-                buffer.writeByte(request.copyIndex());
+                writeVarLong(buffer.writeByte(request.copyIndex()), request.generation());
               },
-              buffer -> new IncarnationRequest(readShard(buffer), buffer.readByte())),
+              buffer ->
+                  new IncarnationRequest(readShard(buffer), buffer.readByte(), readVarInt(buffer))),
           new Codec<>(ByteBuf::writeInt, ByteBuf::readInt));
 
   private SyncProtocol() {}
 
   private static void writePosition(ByteBuf buffer, Position position) {
     writeShard(buffer, position.shard());
-    buffer.writeByte(position.copyIndex());
+    writeVarLong(buffer.writeByte(position.copyIndex()), position.generation());
     Incarnation.write(buffer, position.incarnation());
     buffer.writeLong(position.updateCursor()).writeLong(position.purgeCursor());
     buffer.writeLong(position.checkpoint()).writeLong(position.registryCursor());
@@ -144,6 +147,7 @@ final class SyncProtocol {
     return new Position(
         readShard(buffer),
         buffer.readByte(),
+        readVarInt(buffer),
         Incarnation.read(buffer),
         buffer.readLong(),
         buffer.readLong(),

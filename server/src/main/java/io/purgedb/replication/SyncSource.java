@@ -63,25 +63,33 @@ final class SyncSource {
 
   private CompletableFuture<Integer> getIncarnation(IncarnationRequest request) {
     ShardCopy copy = copies.findCopy(request.shard());
-    PeerLink link = copy != null ? copy.findLink(request.copyIndex()) : null;
+    PeerLink link =
+        copy != null && copy.role.isMember() && copy.role.getGeneration() == request.generation()
+            ? copy.findLink(request.copyIndex())
+            : null;
     if (link == null) {
       throw copies.createRefusal(request.shard());
     }
-    return completedFuture(link.incarnation);
+    // Once the placement is durable, the former holder of the position cannot raise this number.
+    return link.copy.store.awaitSync().thenApply(_ -> link.incarnation);
   }
 
   private CompletableFuture<List<PullResult>> pull(int targetNodeId, PullRequest request) {
     List<CompletableFuture<PullResult>> results = new ArrayList<>(request.positions().size());
     for (Position position : request.positions()) {
       ShardCopy copy = copies.findCopy(position.shard());
-      PeerLink link = copy != null && copy.isActive() ? copy.findLink(position.copyIndex()) : null;
-      if (link == null
-          || link.nodeId != targetNodeId
-          || position.incarnation().number() < link.incarnation) {
+      PeerLink link =
+          copy != null && copy.isActive()
+              ? copy.role.findPullingLink(targetNodeId, position.copyIndex(), position.generation())
+              : null;
+      if (link == null || position.incarnation().number() < link.incarnation) {
+
         results.add(completedFuture(SyncProtocol.UNAVAILABLE));
       } else {
         // From here on, every vote of this copy voids the votes of the target's former disk.
-        link.copy.observeIncarnation(link, position.incarnation());
+        if (link.copy.links.contains(link)) {
+          link.copy.observeIncarnation(link, position.incarnation());
+        }
         results.add(
             readResult(link, position, request)
                 .thenCompose(result -> link.copy.store.awaitSync().thenApply(_ -> result))

@@ -121,8 +121,12 @@ final class SyncTarget {
 
     /** Returns whether the request's cursors were valid for the incarnation that answered. */
     private boolean isCurrent(PeerLink link, int resetCount, Incarnation source) {
-      if (!link.copy.isActive()) {
+      if (!link.copy.isActive() || link.resetCount != resetCount) {
         return false;
+      }
+      if (link.peerIndex == link.copy.getCopyIndex() && source.number() < link.incarnation) {
+        // The outgoing copy of a move takes no new incarnation after the loss of its disk.
+        link.incarnation = 0;
       }
       link.copy.observeIncarnation(link, source);
       return link.resetCount == resetCount && link.incarnation == source.number();

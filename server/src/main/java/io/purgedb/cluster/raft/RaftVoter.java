@@ -8,14 +8,8 @@ import io.microraft.model.message.RaftMessage;
 import io.microraft.transport.Transport;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
-import io.purgedb.runtime.FileSystem;
-import io.purgedb.transport.Codec;
-import io.purgedb.transport.Method;
 import io.purgedb.transport.Rpc;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -30,11 +24,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class RaftVoter {
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftVoter.class);
-  private static final Method<RaftMessage, Boolean> DELIVER =
-      new Method<>(
-          64,
-          new Codec<>(RaftMessageCodec::writeMessage, RaftMessageCodec::readMessage),
-          Codecs.EMPTY);
   private static final long DELIVER_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
   private static final int MAX_UNCOMMITTED_ENTRY_COUNT = 128;
 
@@ -42,35 +31,33 @@ public final class RaftVoter {
   private final Rpc rpc;
   private final ReplicatedState state;
   private final VoterStore store;
+  private final long epoch;
   private final RaftMessageGuard guard = new RaftMessageGuard();
   private @Nullable RaftNodeImpl node;
   private @Nullable VoterRecovery recovery;
   private volatile boolean isVoting;
   private int pendingOperationCount;
+  private boolean isStopped;
 
-  /**
-   * Reads the voter's file from {@code directory}, and registers its methods. Blocks.
-   *
-   * @param voterIds the voters, if the directory names none
-   */
-  public RaftVoter(
-      EventLoop loop,
-      Rpc rpc,
-      FileSystem fileSystem,
-      Path directory,
-      List<Integer> voterIds,
-      ReplicatedState state)
-      throws IOException {
+  RaftVoter(EventLoop loop, Rpc rpc, VoterStore store, long epoch, ReplicatedState state) {
     this.loop = loop;
     this.rpc = rpc;
+    this.store = store;
+    this.epoch = epoch;
     this.state = state;
-    this.store = new VoterStore(loop, fileSystem, directory, voterIds);
-    rpc.register(DELIVER, this::receiveMessage);
-    rpc.register(VoterRecovery.FETCH_IMAGE, _ -> revealWhenDurable(store.getImage()));
+  }
+
+  /** Leaves the group for good. */
+  void stop() {
+    isStopped = true;
+    if (node != null) {
+      node.terminate();
+      node = null;
+    }
   }
 
   /** Joins the group if this node is a voter. */
-  public void start() {
+  void start() {
     if (store.wasProvenAtOpen()) {
       startNode();
     } else if (isVoter()) {
@@ -78,6 +65,8 @@ public final class RaftVoter {
           new VoterRecovery(
               loop,
               rpc,
+              epoch,
+              () -> isStopped,
               store.getImage(),
               state::hasEvidenceOfCommit,
               image -> {
@@ -160,7 +149,7 @@ public final class RaftVoter {
   }
 
   private void startNode() {
-    if (!isVoter()) {
+    if (isStopped || !isVoter()) {
       return;
     }
     LOGGER.info("Voting in the metadata group of the nodes {}", store.getImage().getVoterIds());
@@ -172,7 +161,10 @@ public final class RaftVoter {
             store.runWhenDurable(
                 () ->
                     rpc.call(
-                        Endpoint.getNodeId(target), DELIVER, corrected, DELIVER_TIMEOUT_NANOS));
+                        Endpoint.getNodeId(target),
+                        VoterHost.DELIVER,
+                        new VoterHost.Envelope(epoch, corrected),
+                        DELIVER_TIMEOUT_NANOS));
           }
 
           @Override
@@ -185,7 +177,11 @@ public final class RaftVoter {
     isVoting = true;
   }
 
-  private CompletableFuture<Boolean> receiveMessage(RaftMessage message) {
+  CompletableFuture<RaftImage> revealImage() {
+    return revealWhenDurable(store.getImage());
+  }
+
+  CompletableFuture<Boolean> receiveMessage(RaftMessage message) {
     if (node != null && !store.isBacklogged()) {
       guard.deliver(node, message);
     }

@@ -1,7 +1,6 @@
 package io.purgedb.cluster.raft;
 
 import io.purgedb.runtime.EventLoop;
-import io.purgedb.transport.Method;
 import io.purgedb.transport.Rpc;
 import java.time.Duration;
 import java.util.Collections;
@@ -25,8 +24,6 @@ import org.slf4j.LoggerFactory;
  * the first start of a cluster is a cold start with empty logs.
  */
 final class VoterRecovery {
-  static final Method<Boolean, RaftImage> FETCH_IMAGE =
-      new Method<>(65, Codecs.EMPTY, RaftImage.CODEC);
 
   private static final Logger LOGGER = LoggerFactory.getLogger(VoterRecovery.class);
   private static final long CALL_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
@@ -35,6 +32,8 @@ final class VoterRecovery {
 
   private final EventLoop loop;
   private final Rpc rpc;
+  private final long epoch;
+  private final BooleanSupplier isCanceled;
   private final RaftImage localImage;
   private final BooleanSupplier hasEvidenceOfCommit;
   private final Consumer<RaftImage> onRecovered;
@@ -45,11 +44,15 @@ final class VoterRecovery {
   VoterRecovery(
       EventLoop loop,
       Rpc rpc,
+      long epoch,
+      BooleanSupplier isCanceled,
       RaftImage localImage,
       BooleanSupplier hasEvidenceOfCommit,
       Consumer<RaftImage> onRecovered) {
     this.loop = loop;
     this.rpc = rpc;
+    this.epoch = epoch;
+    this.isCanceled = isCanceled;
     this.localImage = localImage;
     this.hasEvidenceOfCommit = hasEvidenceOfCommit;
     this.onRecovered = onRecovered;
@@ -63,7 +66,7 @@ final class VoterRecovery {
         getMissingVoterIds().stream()
             .map(
                 voterId ->
-                    rpc.call(voterId, FETCH_IMAGE, true, CALL_TIMEOUT_NANOS)
+                    rpc.call(voterId, VoterHost.FETCH_IMAGE, epoch, CALL_TIMEOUT_NANOS)
                         .thenAccept(image -> images.put(voterId, image)))
             .toArray(CompletableFuture<?>[]::new);
     CompletableFuture.allOf(calls).whenComplete((_, _) -> loop.execute(this::mergeImages));
@@ -81,6 +84,9 @@ final class VoterRecovery {
   }
 
   private void mergeImages() {
+    if (isCanceled.getAsBoolean()) {
+      return;
+    }
     List<Integer> missingVoterIds = getMissingVoterIds();
     if (!missingVoterIds.isEmpty()) {
       retry("the voters " + missingVoterIds + " have not answered");

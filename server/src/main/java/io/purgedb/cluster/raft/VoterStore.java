@@ -23,8 +23,8 @@ import org.slf4j.LoggerFactory;
  * <p>MicroRaft expects a flush to block. Here it does not; instead every effect that could reveal
  * the state (a message, an answer, a published version) waits in {@link #runWhenDurable}.
  *
- * <p>The value of the {@link StateFile} {@code raft} is an incarnation (8 bytes), a sequence (8)
- * and the {@link RaftImage}. The marker holds the incarnation and the last durable sequence.
+ * <p>The value of the {@link StateFile} is an incarnation (8 bytes), a sequence (8) and the {@link
+ * RaftImage}. The marker holds the incarnation and the last durable sequence.
  */
 final class VoterStore implements RaftStore {
   private record Stored(long incarnation, long sequence, RaftImage image) {}
@@ -49,10 +49,15 @@ final class VoterStore implements RaftStore {
   private Stored stored;
 
   /** Reads the state, or starts from an empty log with {@code voterIds} as the voters. Blocks. */
-  VoterStore(EventLoop loop, FileSystem fileSystem, Path directory, List<Integer> voterIds)
+  VoterStore(
+      EventLoop loop,
+      FileSystem fileSystem,
+      Path directory,
+      String fileName,
+      List<Integer> voterIds)
       throws IOException {
     this.loop = loop;
-    file = new StateFile<>(loop, fileSystem, directory, "raft", CODEC);
+    file = new StateFile<>(loop, fileSystem, directory, fileName, CODEC);
     marker = fileSystem.openMarker(directory);
     Stored found = null;
     try {

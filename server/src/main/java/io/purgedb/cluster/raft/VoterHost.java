@@ -1,0 +1,99 @@
+package io.purgedb.cluster.raft;
+
+import io.microraft.model.message.RaftMessage;
+import io.netty.buffer.ByteBuf;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.runtime.EventLoop;
+import io.purgedb.runtime.FileSystem;
+import io.purgedb.transport.Codec;
+import io.purgedb.transport.Method;
+import io.purgedb.transport.Rpc;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a node's {@link RaftVoter} of the current <em>epoch</em>. Each epoch is a separate Raft
+ * group with fixed voters and its own file. Messages name their epoch, and others are refused.
+ */
+public final class VoterHost {
+  record Envelope(long epoch, RaftMessage message) {}
+
+  static final Method<Envelope, Boolean> DELIVER =
+      new Method<>(
+          64,
+          new Codec<>(
+              (buffer, envelope) ->
+                  RaftMessageCodec.writeMessage(
+                      buffer.writeLong(envelope.epoch()), envelope.message()),
+              buffer -> new Envelope(buffer.readLong(), RaftMessageCodec.readMessage(buffer))),
+          Codecs.EMPTY);
+
+  /** Takes an epoch. */
+  static final Method<Long, RaftImage> FETCH_IMAGE =
+      new Method<>(65, new Codec<>(ByteBuf::writeLong, ByteBuf::readLong), RaftImage.CODEC);
+
+  private final EventLoop loop;
+  private final Rpc rpc;
+  private final FileSystem fileSystem;
+  private final Path directory;
+  private @Nullable RaftVoter voter;
+  private long epoch;
+
+  public VoterHost(EventLoop loop, Rpc rpc, FileSystem fileSystem, Path directory) {
+    this.loop = loop;
+    this.rpc = rpc;
+    this.fileSystem = fileSystem;
+    this.directory = directory;
+    rpc.register(DELIVER, sent -> getVoter(sent.epoch()).receiveMessage(sent.message()));
+    rpc.register(FETCH_IMAGE, requestedEpoch -> getVoter(requestedEpoch).revealImage());
+  }
+
+  /**
+   * Stops the voter of the previous epoch, reads the file of {@code newEpoch}, and starts its voter
+   * in a later task. Blocks.
+   *
+   * @param voterIds the voters, if the directory names none
+   */
+  public RaftVoter startEpoch(long newEpoch, List<Integer> voterIds, ReplicatedState state)
+      throws IOException {
+    if (voter != null) {
+      voter.stop();
+    }
+    epoch = newEpoch;
+    VoterStore store = new VoterStore(loop, fileSystem, directory, getFileName(), voterIds);
+    voter = new RaftVoter(loop, rpc, store, newEpoch, state);
+    loop.execute(voter::start);
+    return voter;
+  }
+
+  /** Deletes the files of earlier epochs. The current group must have committed an operation. */
+  public CompletableFuture<Boolean> deleteEarlierFiles() {
+    long currentEpoch = epoch;
+    return loop.offload(
+        () -> {
+          for (Path path : fileSystem.list(directory)) {
+            String name = String.valueOf(path.getFileName()).replace(".tmp", "");
+            if ((name.equals("raft") && currentEpoch > 0)
+                || (name.startsWith("raft-") && Long.parseLong(name.substring(5)) < currentEpoch)) {
+              fileSystem.delete(path);
+            }
+          }
+          return true;
+        });
+  }
+
+  private String getFileName() {
+    return epoch == 0 ? "raft" : "raft-" + epoch;
+  }
+
+  private RaftVoter getVoter(long requestedEpoch) {
+    if (voter == null || requestedEpoch != epoch) {
+      throw DatabaseException.createUnavailable(
+          "The voter epoch is " + epoch + ", not " + requestedEpoch + ".");
+    }
+    return voter;
+  }
+}
