@@ -8,19 +8,23 @@ import io.purgedb.node.ConfigException;
 import io.purgedb.node.NodeConfig;
 import io.purgedb.node.NodeConfig.Admin;
 import io.purgedb.node.NodeConfig.Listen;
+import io.purgedb.node.Worker;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -86,12 +90,12 @@ final class DevCommand implements Callable<Integer> {
     NodeProcesses processes = new NodeProcesses(Path.of(launcher));
     Runtime.getRuntime().addShutdownHook(new Thread(processes::stopAll, "shutdown"));
     System.out.printf("Starting %d node(s) in %s%n", configs.size(), rootDirectory);
-    List<Process> nodes = new ArrayList<>();
+    Map<Integer, Process> nodes = new TreeMap<>();
     for (NodeConfig config : configs) {
       int nodeId = config.nodeId();
       Process node =
           processes.startNode(directory.getConfigFile(nodeId), directory.getLogFile(nodeId));
-      nodes.add(node);
+      nodes.put(nodeId, node);
       node.onExit()
           .thenRun(
               () -> {
@@ -125,7 +129,7 @@ final class DevCommand implements Callable<Integer> {
 
   /** Waits for each running node to answer {@code /_up}, and throws if one has failed to start. */
   private static void waitUntilUp(
-      DevDirectory directory, List<NodeConfig> configs, List<Process> nodes)
+      DevDirectory directory, List<NodeConfig> configs, Map<Integer, Process> nodes)
       throws IOException, InterruptedException {
     Instant deadline = Instant.now().plus(START_TIMEOUT);
     try (HttpClient client =
@@ -134,7 +138,8 @@ final class DevCommand implements Callable<Integer> {
             .proxy(HttpClient.Builder.NO_PROXY)
             .build()) {
       for (NodeConfig config : configs) {
-        while (nodes.get(config.nodeId()).isAlive() && !isUp(client, config)) {
+        while (Objects.requireNonNull(nodes.get(config.nodeId())).isAlive()
+            && !isUp(client, config)) {
           checkNoStartFailure(directory, nodes);
           if (Instant.now().isAfter(deadline)) {
             System.out.printf(
@@ -149,10 +154,11 @@ final class DevCommand implements Callable<Integer> {
     checkNoStartFailure(directory, nodes);
   }
 
-  private static void checkNoStartFailure(DevDirectory directory, List<Process> nodes)
+  private static void checkNoStartFailure(DevDirectory directory, Map<Integer, Process> nodes)
       throws IOException {
-    for (int nodeId = 0; nodeId < nodes.size(); nodeId++) {
-      Process node = nodes.get(nodeId);
+    for (Map.Entry<Integer, Process> entry : nodes.entrySet()) {
+      int nodeId = entry.getKey();
+      Process node = entry.getValue();
       if (!node.isAlive() && node.exitValue() == PurgeDbCommand.FAILURE_EXIT_CODE) {
         List<String> lines = Files.readAllLines(directory.getLogFile(nodeId));
         List<String> tail =
@@ -169,7 +175,8 @@ final class DevCommand implements Callable<Integer> {
             .timeout(REQUEST_TIMEOUT)
             .build();
     try {
-      return client.send(request, BodyHandlers.discarding()).statusCode() == 200;
+      HttpResponse<String> response = client.send(request, BodyHandlers.ofString());
+      return response.statusCode() == 200 || response.body().contains(Worker.NOT_A_MEMBER);
     } catch (IOException notListening) {
       return false;
     }

@@ -35,7 +35,6 @@ final class DevDirectory {
   private static final int SECRET_BYTES = 32;
   private static final int PASSWORD_BYTES = 12;
 
-  private final FileSystem fileSystem = new LinuxFileSystem();
   private final Path root;
 
   /** The user's choices. Null selects the existing cluster's value, or else the default. */
@@ -87,8 +86,12 @@ final class DevDirectory {
         new Admin(
             Objects.requireNonNullElse(options.adminUser(), template.admin().user()), passwordHash);
     List<NodeConfig> configs = new ArrayList<>();
-    for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
+    for (int nodeId = 0; nodeId < CLUSTER_PORT_OFFSET; nodeId++) {
       boolean isExisting = Files.exists(getConfigFile(nodeId));
+      // Nodes above the initial count come from 'node configure'.
+      if (!isExisting && nodeId >= nodeCount) {
+        continue;
+      }
       NodeConfig config = isExisting ? NodeConfigFile.read(getConfigFile(nodeId)) : template;
       if (!isExisting || basePort != existingBasePort) {
         config = assignPorts(config, nodeId, basePort);
@@ -196,7 +199,9 @@ final class DevDirectory {
     return HexFormat.of().formatHex(bytes);
   }
 
-  private void writeFile(Path file, String content) throws IOException {
+  /** Replaces {@code file} atomically with one that only its owner can read. */
+  static void writeFile(Path file, String content) throws IOException {
+    FileSystem fileSystem = new LinuxFileSystem();
     Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
     fileSystem.createDirectories(file.resolveSibling(""));
     try (FileHandle handle = fileSystem.open(temporaryFile)) {

@@ -15,6 +15,7 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       DevCommand.class,
       ServerCommand.class,
+      NodeCommand.class,
       HashPasswordCommand.class,
       StatusCommand.class,
       CheckpointsCommand.class,

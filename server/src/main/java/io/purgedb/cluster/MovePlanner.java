@@ -71,8 +71,8 @@ public final class MovePlanner {
                   .findFirst()
                   .orElse(null);
           if (targetId != null) {
-            sourceIds.remove(sourceId);
-            targetIds.remove(targetId);
+            sourceIds.remove(/* element */ sourceId);
+            targetIds.remove(/* element */ targetId);
             moves.add(new PlannedMove(database.id(), shardIndex, sourceId, targetId));
           }
         }

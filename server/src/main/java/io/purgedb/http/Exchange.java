@@ -124,7 +124,9 @@ final class Exchange {
     if (request != null) {
       server.admission.addHeaders(request, response);
     }
-    boolean mayKeepAlive = (isRequestComplete || canDiscardBody) && HttpUtil.isKeepAlive(head);
+    
+    boolean mayKeepAlive =
+        (isRequestComplete || canDiscardBody) && HttpUtil.isKeepAlive(head) && !server.isStopping;
     ResponseEncoder encoder =
         new ResponseEncoder(connection.getAllocator(), head, response, mayKeepAlive);
     if (response.source != null) {

@@ -31,6 +31,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** A periodic check counts idle time, so that no request reads the clock or sets a timer. */
   private static final int IDLE_CHECKS_PER_TIMEOUT = 8;
 
+  /** The user event with which a stopping server closes the connections that have no request. */
+  static final Object CLOSE_IF_IDLE = new Object();
+
   private static final long LINGER_SECONDS = 5;
   private static final int MIN_PROGRESSIVE_WRITE_BYTES = 64 << 10;
 
@@ -98,6 +101,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
     if (exchange != null) {
       exchange.abort();
+    }
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (CLOSE_IF_IDLE.equals(event)
+        && inbound.isEmpty()
+        && (exchange == null || exchange.isComplete())) {
+      channel.close();
     }
   }
 

@@ -22,6 +22,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 
 /** Accepts HTTP connections and assigns them to the workers' event loops in rotation. */
 public final class HttpServer implements AutoCloseable {
@@ -33,6 +35,9 @@ public final class HttpServer implements AutoCloseable {
 
   /** Large enough that a typical write request takes one system call. */
   private static final int MIN_READ_BYTES = 4 << 10;
+
+  private static final long DRAIN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long DRAIN_POLL_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   final Admission admission;
   final HttpLimits limits;
@@ -46,6 +51,9 @@ public final class HttpServer implements AutoCloseable {
   private final Set<Channel> connections = ConcurrentHashMap.newKeySet();
   private final ChannelFuture binding;
   private int nextLoopIndex;
+
+  /** Whether each response ends its connection. */
+  volatile boolean isStopping;
 
   private HttpServer(
       InetSocketAddress address,
@@ -104,10 +112,21 @@ public final class HttpServer implements AutoCloseable {
     return (InetSocketAddress) binding.channel().localAddress();
   }
 
-  /** Closes the listener and every connection. Call it outside the loops, before they stop. */
+  /**
+   * Closes the listener, lets the requests in flight finish for a bounded time, and closes every
+   * connection. Call it outside the loops, before they stop.
+   */
   @Override
   public void close() {
     binding.channel().close().awaitUninterruptibly();
+    isStopping = true;
+    long deadlineNanos = System.nanoTime() + DRAIN_TIMEOUT_NANOS;
+    do {
+      // The first delay lets busy clients learn of the stop from a response, not from a reset.
+      LockSupport.parkNanos(connections.isEmpty() ? 0 : DRAIN_POLL_PERIOD_NANOS);
+      connections.forEach(
+          socket -> socket.pipeline().fireUserEventTriggered(HttpConnection.CLOSE_IF_IDLE));
+    } while (!connections.isEmpty() && System.nanoTime() - deadlineNanos < 0);
     for (Channel connection : connections) {
       connection.close().awaitUninterruptibly();
     }

@@ -1,6 +1,7 @@
 package io.purgedb.node;
 
 import io.netty.handler.ssl.SslContext;
+import io.purgedb.http.topology.TopologyRoutes;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.coordinator.DocumentCoordinator;
 import io.purgedb.coordinator.DocumentService;
@@ -61,6 +62,7 @@ final class HttpApi {
     new DocumentRoutes(queries.getDocumentService()).addTo(routes);
     new CompatibilityRoutes(metadata, queries).addTo(routes);
     new QueryRoutes(queries).addTo(routes);
+    new TopologyRoutes(metadata).addTo(routes);
     AdminService admin =
         new AdminService(workers.stream().map(Worker::getAdminWorker).toList(), metadata);
     new AdminRoutes(admin).addTo(routes);

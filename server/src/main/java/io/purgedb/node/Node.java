@@ -29,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -119,6 +120,9 @@ public final class Node implements AutoCloseable {
             resolveAddress(config.http()), tls.http(), config, metadata, workerLoops, workers);
     startedParts.push(httpServer);
     routes = httpServer.getRoutes();
+    metadataLoop.execute(
+        new Departure(metadataLoop, config.nodeId(), metadata, workers)::scheduleCheck);
+    
     LOGGER.info(
         "node {} listens for clients on {}:{}, with {} worker(s)",
         config.nodeId(),
@@ -188,17 +192,22 @@ public final class Node implements AutoCloseable {
     }
     waitForResult(CompletableFuture.allOf(futures.toArray(CompletableFuture[]::new)));
     List<Worker> workers = futures.stream().map(CompletableFuture::join).toList();
+    pushStopStep(workers, Worker::close);
+    pushStopStep(workers, worker -> worker.getReplication().drainEdits());
+    return workers;
+  }
+
+  private void pushStopStep(List<Worker> workers, Function<Worker, CompletableFuture<Void>> step) {
     startedParts.push(
         () ->
             CompletableFuture.allOf(
                     workers.stream()
                         .map(
                             worker ->
-                                callOnLoop(worker.getLoop(), worker::close)
-                                    .thenCompose(closing -> closing))
+                                CompletableFuture.completedFuture(worker)
+                                    .thenComposeAsync(step, worker.getLoop()))
                         .toArray(CompletableFuture[]::new))
                 .get(WORKER_CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS));
-    return workers;
   }
 
   private static Map<Integer, InetSocketAddress> collectAddresses(Iterable<NodeInfo> nodes) {

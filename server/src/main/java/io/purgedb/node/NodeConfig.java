@@ -34,6 +34,14 @@ public record NodeConfig(
     }
   }
 
+  /** Returns this node's entry in {@code cluster.nodes}. */
+  public Member getLocalMember() {
+    return cluster.nodes().stream()
+        .filter(member -> member.id() == nodeId)
+        .findFirst()
+        .orElseThrow();
+  }
+
   /** A local address to bind. */
   public record Listen(String host, int port) {
     public Listen {

@@ -39,7 +39,13 @@ public final class Worker {
         new Config(StoreConfig.DEFAULT, ReplicationConfig.DEFAULT, IndexConfig.DEFAULT);
   }
 
+  /** Why a node that has yet to be added, or has been removed, is unavailable. */
+  public static final String NOT_A_MEMBER = "The node is not a member of the cluster.";
+
   private final EventLoop loop;
+  private final FileSystem fileSystem;
+  private final Path indexDirectory;
+  private final MetadataService metadataService;
   private final Rpc rpc;
   private final Store store;
   private final Replication replication;
@@ -59,9 +65,12 @@ public final class Worker {
       Config config)
       throws IOException {
     this.loop = loop;
+    this.fileSystem = fileSystem;
+    this.metadataService = metadataService;
+    indexDirectory = directory.resolve("indexes");
     store = SegmentStore.open(loop, fileSystem, directory.resolve("store"), config.store());
     rpc = new Rpc(loop, network);
-    indexManager = new IndexManager(loop, fileSystem, directory.resolve("indexes"), config.index());
+    indexManager = new IndexManager(loop, fileSystem, indexDirectory, config.index());
     replication =
         new Replication(
             loop, rpc, store, metadataService, workerIndex, workerCount, config.replication());
@@ -104,7 +113,18 @@ public final class Worker {
 
   /** Returns why this worker cannot serve all of its shards, if it cannot. */
   public Optional<String> findUnavailabilityReason() {
-    return replication.findUnavailabilityReason();
+    return metadataService.getCurrent().nodes().containsKey(rpc.getLocalNodeId())
+        ? replication.findUnavailabilityReason()
+        : Optional.of(NOT_A_MEMBER);
+  }
+
+  /** Returns whether the worker has no copy, and no file holds the data of a former one. */
+  public CompletableFuture<Boolean> hasErasedAllCopies() {
+    if (!store.getShards().isEmpty() || store.isCompacting()) {
+      return CompletableFuture.completedFuture(false);
+    }
+    return loop.offload(
+        () -> !fileSystem.exists(indexDirectory) || fileSystem.list(indexDirectory).isEmpty());
   }
 
   public CompletableFuture<Void> close() {

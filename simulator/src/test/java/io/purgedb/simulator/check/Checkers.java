@@ -29,6 +29,7 @@ public final class Checkers {
             new UnprovenCopyAwaitsBothPeers(cluster),
             new CopiesAndIndexesConverge(cluster, history),
             new PurgedBytesAreErased(cluster, history),
+            new MovedCopyIsErased(cluster, history),
             new CoverageSampler(cluster));
     checkers.forEach(history::addListener);
     sampleCopies();

@@ -8,9 +8,14 @@ import io.purgedb.storage.StoreConfig;
 import java.time.Duration;
 import java.util.random.RandomGenerator;
 
-/** The shape and the limits of a simulated cluster. */
+/**
+ * The shape and the limits of a simulated cluster.
+ *
+ * @param spareNodeCount the nodes that run from the start, but are no members until they are added
+ */
 public record ClusterConfig(
     int nodeCount,
+    int spareNodeCount,
     int workerCount,
     int shardCount,
     int revsLimit,
@@ -28,6 +33,7 @@ public record ClusterConfig(
             128L << random.nextInt(8));
     return new ClusterConfig(
         random.nextInt(5) == 0 ? random.nextInt(4, 6) : 3,
+        random.nextInt(3) == 0 ? random.nextInt(1, 4) : 0,
         random.nextInt(8) == 0 ? 2 : 1,
         random.nextInt(1, 4),
         1 << random.nextInt(4),
@@ -39,7 +45,7 @@ public record ClusterConfig(
   public static ClusterConfig createSingleShard(RandomGenerator random) {
     ReplicationConfig.Expiry expiry = ReplicationConfig.DEFAULT.expiry();
     return new ClusterConfig(
-        3, 1, 1, 4, WriteRouting.LOCAL_COPY, createWorkerConfig(random, expiry));
+        3, 0, 1, 1, 4, WriteRouting.LOCAL_COPY, createWorkerConfig(random, expiry));
   }
 
   private static Worker.Config createWorkerConfig(

@@ -26,6 +26,7 @@ public final class FaultInjector {
   private final List<Consumer<SimulatedNode>> faults = new ArrayList<>();
   private final Map<SimulatedNode, List<SimulatedFileSystem.Snapshot>> snapshots = new HashMap<>();
   private final long meanGapNanos;
+  private final TopologyFaults topologyFaults;
 
   /** The node that lost synced data most recently, or null. */
   private SimulatedNode damagedNode;
@@ -39,6 +40,7 @@ public final class FaultInjector {
     this.cluster = cluster;
     network = cluster.network;
     random = cluster.scheduler.createRandom();
+    topologyFaults = new TopologyFaults(cluster, this::tryDamage);
     meanGapNanos = Duration.ofMillis(150L << random.nextInt(4)).toNanos();
     List<Consumer<SimulatedNode>> kinds =
         List.of(
@@ -72,11 +74,13 @@ public final class FaultInjector {
       snapshots.put(node, new ArrayList<>(List.of(node.disk.createSnapshot())));
     }
     scheduleNextFault();
+    topologyFaults.start();
   }
 
   /** Ends all faults and restarts the nodes that are down. */
   public void stop() {
     isStopped = true;
+    topologyFaults.stop();
     cluster.trace("faults stop");
     network.heal();
     restoreNetworkQuality();
@@ -176,6 +180,7 @@ public final class FaultInjector {
       recordFault(Event.OLD_DISK, node);
       crashNode(node);
       node.restoreDisk(pickElement(nodeSnapshots));
+      topologyFaults.rollBackMetadata(node);
     } else {
       cluster.trace("snapshot", node);
       nodeSnapshots.add(node.disk.createSnapshot());
@@ -187,6 +192,7 @@ public final class FaultInjector {
       recordFault(Event.EMPTY_DISK, node);
       crashNode(node);
       node.eraseDisk();
+      topologyFaults.rollBackMetadata(node);
     }
   }
 

@@ -34,7 +34,7 @@ public final class SimulatedCluster {
     this.traceOutput = traceOutput;
     network = new SimulatedNetwork(scheduler);
     metadata = new InMemoryMetadataService(config.nodeCount());
-    for (int id = 0; id < config.nodeCount(); id++) {
+    for (int id = 0; id < config.nodeCount() + config.spareNodeCount(); id++) {
       nodes.add(new SimulatedNode(this, id));
     }
     nodes.forEach(SimulatedNode::start);
@@ -57,9 +57,15 @@ public final class SimulatedCluster {
 
   /** Returns why the copies are not all serving with equal documents, or null if they are. */
   public String findDivergence() {
+    if (!getDatabase().moves().isEmpty()) {
+      return "copies are moving: "
+          + getDatabase().moves()
+          + ", "
+          + getCopies().stream().map(SimulatedCopy::status).toList();
+    }
     List<SimulatedCopy> copies = getCopies();
-    if (copies.size() < config.shardCount() * getDatabase().placement().getFirst().size()) {
-      return "only " + copies.size() + " copies are open";
+    if (copies.size() != config.shardCount() * getDatabase().placement().getFirst().size()) {
+      return copies.size() + " copies are open";
     }
     Map<ShardId, Map<DocumentKey, Long>> digestsByShard = new HashMap<>();
     for (SimulatedCopy copy : copies) {

@@ -1,5 +1,6 @@
 package io.purgedb.simulator.cluster;
 
+import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.coordinator.DocumentCoordinator;
 import io.purgedb.coordinator.DocumentService;
 import io.purgedb.coordinator.query.QueryService;
@@ -22,6 +23,8 @@ import java.util.function.Supplier;
 public final class SimulatedNode {
   public final int id;
   public final SimulatedFileSystem disk;
+  final CachedMetadata metadata;
+
   private final SimulatedCluster cluster;
   private final SimulatedFileSystem.Snapshot emptyDisk;
   private final List<Worker> workers = new ArrayList<>();
@@ -37,6 +40,7 @@ public final class SimulatedNode {
   SimulatedNode(SimulatedCluster cluster, int id) {
     this.cluster = cluster;
     this.id = id;
+    metadata = new CachedMetadata(cluster.metadata);
     disk = new SimulatedFileSystem(cluster.scheduler.createRandom());
     emptyDisk = disk.createSnapshot();
   }
@@ -85,6 +89,11 @@ public final class SimulatedNode {
     }
   }
 
+  /** Records that the metadata declares this node lost. */
+  void markLost() {
+    isDeclaredLost = true;
+  }
+
   public boolean isDeclaredLost() {
     return isDeclaredLost;
   }
@@ -102,7 +111,15 @@ public final class SimulatedNode {
   public boolean hasRecovered() {
     long placedCount =
         cluster.getDatabase().placement().stream().filter(ids -> ids.contains(id)).count();
+    ClusterMetadata state = cluster.metadata.getCurrent();
+    // A copy that left this node has recovered only when its successor serves.
+    boolean isHandingOver =
+        cluster.getDatabase().moves().values().stream()
+            .anyMatch(move -> move.isCutOver() && move.sourceNodeId() == id);
     return queries != null
+        && !isHandingOver
+        && !(isDeclaredLost && state.assignsCopiesTo(id))
+        && metadata.getCurrent().version() == state.version()
         && getCopies().stream().filter(SimulatedCopy::isServing).count() == placedCount;
   }
 
@@ -176,7 +193,7 @@ public final class SimulatedNode {
                 loop,
                 disk,
                 cluster.network.createEndpoint(id, index, loop),
-                cluster.metadata,
+                metadata,
                 Path.of("/data/worker" + index),
                 index,
                 config.workerCount(),
@@ -191,11 +208,12 @@ public final class SimulatedNode {
             workers.stream().map(Worker::getReplication).toList(), config.routing());
     queries =
         new QueryService(
-            workers.stream().map(Worker::getQueryWorker).toList(), documents, cluster.metadata);
+            workers.stream().map(Worker::getQueryWorker).toList(), documents, metadata);
   }
 
   private void handleCrash() {
     disk.crashProcess();
+    metadata.removeListeners();
     workers.clear();
     queries = null;
     List<CompletableFuture<?>> calls = List.copyOf(pendingCalls);

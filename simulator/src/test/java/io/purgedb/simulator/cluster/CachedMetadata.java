@@ -1,0 +1,72 @@
+package io.purgedb.simulator.cluster;
+
+import io.purgedb.cluster.ClusterMetadata;
+import io.purgedb.cluster.MetadataCommand;
+import io.purgedb.cluster.MetadataService;
+import io.purgedb.model.DatabaseException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** One node's view of the metadata group, which can be cut off, skip versions and roll back. */
+final class CachedMetadata implements MetadataService {
+  private final MetadataService group;
+  private final List<Consumer<ClusterMetadata>> listeners = new ArrayList<>();
+  private ClusterMetadata current;
+  private boolean isConnected = true;
+
+  CachedMetadata(MetadataService group) {
+    this.group = group;
+    current = group.getCurrent();
+    group.addListener(_ -> followGroup());
+  }
+
+  void setConnected(boolean isConnected) {
+    this.isConnected = isConnected;
+    followGroup();
+  }
+
+  /** Replaces the cache of a node that is down, and cuts the node off from the group. */
+  void rollBack(ClusterMetadata state) {
+    isConnected = false;
+    current = state;
+  }
+
+  void removeListeners() {
+    listeners.clear();
+  }
+
+  @Override
+  public ClusterMetadata getCurrent() {
+    return current;
+  }
+
+  @Override
+  public void addListener(Consumer<ClusterMetadata> listener) {
+    listeners.add(listener);
+    listener.accept(current);
+  }
+
+  @Override
+  public CompletableFuture<ClusterMetadata> readLatest() {
+    return isConnected ? group.readLatest() : createFailure();
+  }
+
+  @Override
+  public CompletableFuture<ClusterMetadata> submit(MetadataCommand command) {
+    return isConnected ? group.submit(command) : createFailure();
+  }
+
+  private void followGroup() {
+    if (isConnected && group.getCurrent().version() > current.version()) {
+      current = group.getCurrent();
+      List.copyOf(listeners).forEach(listener -> listener.accept(current));
+    }
+  }
+
+  private static CompletableFuture<ClusterMetadata> createFailure() {
+    return CompletableFuture.failedFuture(
+        DatabaseException.createUnavailable("The node is cut off from the metadata group."));
+  }
+}
