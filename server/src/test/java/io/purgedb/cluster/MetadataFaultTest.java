@@ -2,6 +2,7 @@ package io.purgedb.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.purgedb.cluster.MetadataCommand.ChangeNodes;
 import io.purgedb.cluster.MetadataCommand.SetClusterProperty;
 import io.purgedb.cluster.raft.Codecs;
 import io.purgedb.model.DatabaseException;
@@ -85,6 +86,57 @@ final class MetadataFaultTest {
     for (MetadataService service : group.services) {
       assertThat(service.getCurrent().databases()).hasSize(voterIds.size());
     }
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void keepsOneHistoryWhileEveryVoterIsReplaced(long seed) {
+    int nodeCount = 9;
+    group = new SimulatedMetadataGroup(seed, nodeCount);
+    random = group.scheduler.createRandom();
+    group.listener = this::checkSingleHistory;
+    group.startAllNodes();
+    group.readLatest(0);
+    group.network.setLossRate(random.nextDouble(0.03));
+    group.network.setReordering(0.05, Duration.ofSeconds(10));
+    // Node 8 stays, and its disk may lose data.
+    List<Integer> removedIds = List.of(0, 1, 2, 3, 4, 5);
+
+    for (int step = 0; step < STEP_COUNT; step++) {
+      int nodeId = random.nextInt(nodeCount);
+      // An I/O error while a node reads the file of a new epoch stops it, which this test rejects.
+      if (random.nextInt(12) == 0) {
+        injectFault(nodeId, List.of(8));
+        group.disks[nodeId].failAtOperation(Integer.MAX_VALUE);
+      } else if (group.isRunning(nodeId)) {
+        startRequests(nodeId, "name" + step);
+        if (step % 10 == 0) {
+          group.services[nodeId].submit(new ChangeNodes(List.of(), List.of(step / 100), true));
+        }
+      }
+      group.scheduler.runFor(Duration.ofMillis(random.nextLong(1L << random.nextInt(12))));
+    }
+    group.network.setLossRate(0);
+    group.network.setReordering(0, Duration.ZERO);
+    repairFaults();
+    group.scheduler.runFor(Duration.ofSeconds(30));
+    List<Integer> memberIds =
+        removedIds.stream().filter(group.readLatest(6).nodes()::containsKey).toList();
+    group.submit(6, new ChangeNodes(List.of(), memberIds, true));
+    group.scheduler.runFor(Duration.ofSeconds(10));
+    removedIds.forEach(group::killNode);
+    group.createDatabase(7, "first");
+    group.killNode(6);
+    group.scheduler.runFor(Duration.ofSeconds(10));
+
+    ClusterMetadata state = group.createDatabase(8, "second");
+    assertThat(state.nodes()).containsOnlyKeys(6, 7, 8);
+    assertThat(state.getVoterIds()).containsExactly(6, 7, 8);
+    assertThat(savedNames).isNotEmpty();
+    assertThat(state.properties().keySet()).containsAll(savedNames);
+    assertThat(group.disks[7].listAllFiles())
+        .map(path -> path.getFileName().toString())
+        .containsOnly("cache", "raft-" + state.voterEpoch());
   }
 
   private void injectFault(int nodeId, List<Integer> faultyDiskIds) {

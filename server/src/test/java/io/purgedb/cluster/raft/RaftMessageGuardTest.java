@@ -112,7 +112,7 @@ final class RaftMessageGuardTest {
     SimulatedFileSystem fileSystem = new SimulatedFileSystem(scheduler.createRandom());
     Path directory = Path.of("/metadata");
     fileSystem.createDirectories(directory);
-    store = new VoterStore(loop, fileSystem, directory, image.getVoterIds());
+    store = new VoterStore(loop, fileSystem, directory, "raft", image.getVoterIds());
     store.adoptImage(image);
     Transport transport =
         new Transport() {

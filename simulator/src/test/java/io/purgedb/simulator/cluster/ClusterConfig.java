@@ -24,6 +24,11 @@ public record ClusterConfig(
   /** The erasure deadline of the indexes, which equals that of the document files. */
   public static final Duration ERASURE_DEADLINE = Duration.ofSeconds(10);
 
+  /** Creates a cluster whose nodes never change. */
+  public ClusterConfig(int nodeCount, int workerCount, int shardCount, int revsLimit, WriteRouting routing, Worker.Config worker) {
+    this(nodeCount, 0, workerCount, shardCount, revsLimit, routing, worker);
+  }
+
   /** Returns limits so small that expiry, reseed, stemming and compaction occur within seconds. */
   public static ClusterConfig createRandom(RandomGenerator random) {
     ReplicationConfig.Expiry expiry =
@@ -45,7 +50,7 @@ public record ClusterConfig(
   public static ClusterConfig createSingleShard(RandomGenerator random) {
     ReplicationConfig.Expiry expiry = ReplicationConfig.DEFAULT.expiry();
     return new ClusterConfig(
-        3, 0, 1, 1, 4, WriteRouting.LOCAL_COPY, createWorkerConfig(random, expiry));
+        3, 1, 1, 4, WriteRouting.LOCAL_COPY, createWorkerConfig(random, expiry));
   }
 
   private static Worker.Config createWorkerConfig(
