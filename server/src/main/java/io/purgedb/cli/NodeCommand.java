@@ -77,7 +77,7 @@ final class NodeCommand {
       throws IOException, InterruptedException {
     List<Member> added = new ArrayList<>();
     for (Path configFile : configFiles) {
-      added.add(NodeConfigFile.read(configFile).getLocalMember());
+      added.add(NodeConfigFile.read(configFile).findLocalMember());
     }
     try (ApiClient client = options.connection.createClient()) {
       JsonNode topology =

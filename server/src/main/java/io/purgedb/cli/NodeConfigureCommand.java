@@ -70,7 +70,7 @@ final class NodeConfigureCommand implements Callable<Integer> {
   }
 
   private NodeConfig deriveConfig(NodeConfig template) {
-    Member member = template.getLocalMember();
+    Member member = template.findLocalMember();
     String newHost = Objects.requireNonNullElse(host, member.host());
     int portOffset = newHost.equals(member.host()) ? nodeId - member.id() : 0;
     Cluster cluster = template.cluster();

@@ -35,7 +35,7 @@ public record NodeConfig(
   }
 
   /** Returns this node's entry in {@code cluster.nodes}. */
-  public Member getLocalMember() {
+  public Member findLocalMember() {
     return cluster.nodes().stream()
         .filter(member -> member.id() == nodeId)
         .findFirst()
