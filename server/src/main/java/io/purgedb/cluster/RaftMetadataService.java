@@ -68,7 +68,7 @@ public final class RaftMetadataService implements MetadataService {
       new SingleFlight<>(this::attemptRead);
   private final Semaphore readPermits = new Semaphore(MAX_PENDING_READ_COUNT);
   private final Semaphore commandPermits = new Semaphore(MAX_PENDING_COMMAND_COUNT);
-  private Group group;
+  private volatile Group group;
   private long cleanedEpoch;
 
   /**
@@ -153,12 +153,12 @@ public final class RaftMetadataService implements MetadataService {
     if (!getCurrent().getVoterIds().contains(localNodeId)) {
       return VoterState.NON_VOTER;
     }
-    return voter.isVoting() ? VoterState.VOTING : VoterState.RECOVERING;
+    return group.voter().isVoting() ? VoterState.VOTING : VoterState.RECOVERING;
   }
 
   @Override
   public CompletableFuture<Boolean> declareLost(int nodeId) {
-    return CompletableFuture.supplyAsync(() -> voter.declareLost(nodeId), loop);
+    return CompletableFuture.supplyAsync(() -> group.voter().declareLost(nodeId), loop);
   }
 
   private CompletableFuture<ClusterMetadata> runOnLoop(

@@ -24,6 +24,7 @@ import io.purgedb.http.document.DocumentRoutes;
 import io.purgedb.http.query.CompatibilityRoutes;
 import io.purgedb.http.query.QueryRoutes;
 import io.purgedb.http.security.SecurityRoutes;
+import io.purgedb.http.topology.TopologyRoutes;
 import io.purgedb.runtime.linux.EpollEventLoop;
 import java.io.IOException;
 import java.net.InetSocketAddress;

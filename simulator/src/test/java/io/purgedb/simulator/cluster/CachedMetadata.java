@@ -58,6 +58,16 @@ final class CachedMetadata implements MetadataService {
     return isConnected ? group.submit(command) : createFailure();
   }
 
+  @Override
+  public VoterState getVoterState() {
+    return group.getVoterState();
+  }
+
+  @Override
+  public CompletableFuture<Boolean> declareLost(int nodeId) {
+    return group.declareLost(nodeId);
+  }
+
   private void followGroup() {
     if (isConnected && group.getCurrent().version() > current.version()) {
       current = group.getCurrent();

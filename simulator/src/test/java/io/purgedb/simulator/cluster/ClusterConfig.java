@@ -25,7 +25,13 @@ public record ClusterConfig(
   public static final Duration ERASURE_DEADLINE = Duration.ofSeconds(10);
 
   /** Creates a cluster whose nodes never change. */
-  public ClusterConfig(int nodeCount, int workerCount, int shardCount, int revsLimit, WriteRouting routing, Worker.Config worker) {
+  public ClusterConfig(
+      int nodeCount,
+      int workerCount,
+      int shardCount,
+      int revsLimit,
+      WriteRouting routing,
+      Worker.Config worker) {
     this(nodeCount, 0, workerCount, shardCount, revsLimit, routing, worker);
   }
 
