@@ -121,7 +121,7 @@ final class MetadataFaultTest {
     repairFaults();
     group.scheduler.runFor(Duration.ofSeconds(30));
     List<Integer> memberIds =
-        removedIds.stream().filter(group.readLatest(6).nodes()::containsKey).toList();
+        removedIds.stream().filter(group.readLatest(6).nodes().keySet()::contains).toList();
     group.submit(6, new ChangeNodes(List.of(), memberIds, true));
     group.scheduler.runFor(Duration.ofSeconds(10));
     removedIds.forEach(group::killNode);
