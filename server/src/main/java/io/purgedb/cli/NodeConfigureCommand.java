@@ -87,6 +87,7 @@ final class NodeConfigureCommand implements Callable<Integer> {
             cluster.workerCount(),
             deriveListen(cluster.listen(), member.host(), newHost, portOffset),
             members),
+        template.security(),
         template.tuning());
   }
 

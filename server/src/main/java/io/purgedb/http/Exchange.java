@@ -124,7 +124,7 @@ final class Exchange {
     if (request != null) {
       server.admission.addHeaders(request, response);
     }
-    
+
     boolean mayKeepAlive =
         (isRequestComplete || canDiscardBody) && HttpUtil.isKeepAlive(head) && !server.isStopping;
     ResponseEncoder encoder =

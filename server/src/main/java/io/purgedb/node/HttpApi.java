@@ -1,7 +1,6 @@
 package io.purgedb.node;
 
 import io.netty.handler.ssl.SslContext;
-import io.purgedb.http.topology.TopologyRoutes;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.coordinator.DocumentCoordinator;
 import io.purgedb.coordinator.DocumentService;

@@ -122,7 +122,7 @@ public final class Node implements AutoCloseable {
     routes = httpServer.getRoutes();
     metadataLoop.execute(
         new Departure(metadataLoop, config.nodeId(), metadata, workers)::scheduleCheck);
-    
+
     LOGGER.info(
         "node {} listens for clients on {}:{}, with {} worker(s)",
         config.nodeId(),
