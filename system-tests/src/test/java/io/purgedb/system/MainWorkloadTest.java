@@ -9,8 +9,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -49,9 +47,9 @@ class MainWorkloadTest {
       Process bench = Launcher.startCommand(logFile, arguments);
       try {
         TestNode node = cluster.getNode(1);
-        waitForRunSecond(bench, logFile, DURATION_SECONDS * 2 / 5);
+        Launcher.waitForBenchSecond(bench, logFile, DURATION_SECONDS * 2 / 5);
         node.killProcess();
-        waitForRunSecond(bench, logFile, DURATION_SECONDS / 2);
+        Launcher.waitForBenchSecond(bench, logFile, DURATION_SECONDS / 2);
         node.startProcess();
 
         assertThat(bench.waitFor()).as(() -> Launcher.readFile(logFile)).isZero();
@@ -60,17 +58,6 @@ class MainWorkloadTest {
       } finally {
         bench.destroyForcibly();
       }
-    }
-  }
-
-  /** The generator exits by itself if it stalls, so this needs no timeout. */
-  private static void waitForRunSecond(Process bench, Path logFile, int second)
-      throws InterruptedException {
-    Pattern progressLine = Pattern.compile("(?m)^run +" + second + " s");
-    while (!progressLine.matcher(Launcher.readFile(logFile)).find()) {
-      assertThat(bench.waitFor(100, TimeUnit.MILLISECONDS))
-          .withFailMessage(() -> "bench exited early:\n" + Launcher.readFile(logFile))
-          .isFalse();
     }
   }
 }

@@ -49,6 +49,32 @@ class PurgeTest extends ThreeNodeTestBase {
   }
 
   @Test
+  void compactionKeepsPurgesThatStoppedCopyStillNeeds() {
+    laggingNode.killProcess();
+    database.purgeDocuments(currentNode, documents);
+    database.compactCopies(currentNode);
+
+    assertContentInEveryQuorum();
+  }
+
+  @Test
+  void oldDataDirectoryNeverRestoresDocument() {
+    laggingNode.pauseProcess();
+    laggingNode.getFiles().saveBackup();
+    laggingNode.resumeProcess();
+    database.purgeDocuments(currentNode, documents);
+    database.compactCopies(currentNode);
+    laggingNode.killProcess();
+    laggingNode.getFiles().restoreBackup();
+
+    cluster.restoreNodes();
+
+    database.assertContent(cluster.getNodes());
+    spareNode.killProcess();
+    database.assertContent(List.of(laggingNode, currentNode));
+  }
+
+  @Test
   void pausedCopyNeverRestoresDocument() {
     laggingNode.pauseProcess();
     database.purgeDocuments(currentNode, database.updateDocuments(currentNode, documents));

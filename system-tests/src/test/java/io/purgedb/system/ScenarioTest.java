@@ -9,7 +9,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Runs each command of {@code bin/scenario} at a small size. */
 class ScenarioTest {
   @ParameterizedTest
-  @ValueSource(strings = {"faults --rounds=1 --seed=1"})
+  @ValueSource(
+      strings = {
+        "faults --rounds=1 --seed=1",
+        "long-split --purges=30000 --documents=5000 --shards=8 --set=checkpoint_expiry.max_silence=8s"
+            + " --set=checkpoint_expiry.check_period=500ms --set=catch_up.max_rate=2000",
+        "index-crashes --kills=5 --documents=20000 --shards=2 --purge-rate=1000",
+        "heal --documents=5000 --rate=1000 --warmup-seconds=2 --split-seconds=5 --heal-seconds=5 --report-only",
+        "hot-document --updates=1200"
+      })
   void scenarioPasses(String arguments) {
     assertThat(ScenarioCommand.runCommand((arguments + " --heap-megabytes=1024").split(" ", -1)))
         .isZero();

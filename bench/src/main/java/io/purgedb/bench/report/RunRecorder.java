@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /** Accumulates the seconds of the run phase into a {@link RunResult}. */
 public final class RunRecorder {
@@ -44,6 +45,9 @@ public final class RunRecorder {
             interval.getSuccessCount(),
             interval.getFailureCount(),
             getP99Ms(interval.getSeries(OperationKind.READ)),
+            IntStream.range(0, urls.size())
+                .mapToObj(index -> getP99Ms(interval.getSeries(index)))
+                .toList(),
             getP99Ms(interval.getSeries(OperationKind.UPDATE)),
             serverTime.toMillis() / 1e3);
     if (isMeasured) {
@@ -53,7 +57,7 @@ public final class RunRecorder {
       generatorCpuTime = generatorCpuTime.plus(generatorTime);
       for (int index = 0; index < urls.size(); index++) {
         worstReadP99MsByUrl[index] =
-            Math.max(worstReadP99MsByUrl[index], getP99Ms(interval.getSeries(index)));
+            Math.max(worstReadP99MsByUrl[index], second.readP99MsByUrl().get(index));
       }
     }
     return second;

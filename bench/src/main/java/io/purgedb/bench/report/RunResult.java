@@ -38,6 +38,7 @@ public record RunResult(
       long requests,
       long failures,
       double readP99Ms,
+      List<Double> readP99MsByUrl,
       double writeP99Ms,
       double serverCores) {}
 

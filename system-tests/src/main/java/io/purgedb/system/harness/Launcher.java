@@ -6,9 +6,11 @@ import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.regex.Pattern;
 
 /** Runs {@code bin/purgedb} with credentials that are generated for this test run. */
 public final class Launcher {
@@ -41,6 +43,19 @@ public final class Launcher {
       return builder.start();
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
+    }
+  }
+
+  /**
+   * Waits for a second of the run phase. The generator exits if it stalls, so no timeout is needed.
+   */
+  public static void waitForBenchSecond(Process bench, Path logFile, int second) {
+    Pattern progressLine = Pattern.compile("(?m)^run +" + second + " s");
+    while (!progressLine.matcher(readFile(logFile)).find()) {
+      if (!bench.isAlive()) {
+        throw new AssertionError("bench exited early:\n" + readFile(logFile));
+      }
+      Polling.sleepFor(Duration.ofMillis(100));
     }
   }
 

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Option;
+import tools.jackson.dataformat.yaml.YAMLMapper;
 
 /** A scenario on its own cluster. The cluster's files are deleted unless the scenario fails. */
 abstract class ClusterScenario implements Callable<Integer> {
@@ -46,9 +47,11 @@ abstract class ClusterScenario implements Callable<Integer> {
     Path directory =
         Files.createTempDirectory(
             Files.createDirectories(parentDirectory.toAbsolutePath()), "purgedb-scenario-");
+    Map<String, Object> settings = new TreeMap<>(getSettings());
+    settingOverrides.forEach(
+        (name, value) -> settings.put(name, YAMLMapper.shared().readTree(value)));
     ClusterOptions options =
-        new ClusterOptions(getNodeCount(), workerCount, heapMegabytes, getSettings())
-            .withSettings(settingOverrides);
+        new ClusterOptions(getNodeCount(), workerCount, heapMegabytes, settings);
     printProgress(
         "Starting %d nodes in %s, with the settings %s"
             .formatted(getNodeCount(), directory, options.settings()));

@@ -29,6 +29,8 @@ final class FaultInjector {
     BLOCK_ONE_PAIR,
     /** The node that lagged has to form a quorum at once, because another one stops. */
     ISOLATE_THEN_KILL_PEER,
+    EXPIRE_PEER,
+    EXPIRE_INDEXES,
     REBOOT,
     REBOOT_ALL,
     WIPE,
@@ -91,6 +93,13 @@ final class FaultInjector {
         cluster.getNode(peerIndex).killProcess();
         cluster.getNetwork().healLinks();
       }
+      case EXPIRE_PEER -> {
+        cluster.getNetwork().isolateNodes(List.of(nodeIndex));
+        waitRandomly();
+        log.accept(new ClusterAdmin(cluster).expirePeer(nodeIndex) + " checkpoints expired");
+      }
+      case EXPIRE_INDEXES ->
+          log.accept(new ClusterAdmin(cluster).expireIndexes(nodeIndex) + " checkpoints expired");
       case REBOOT -> rebootNode(node);
       case REBOOT_ALL -> cluster.getNodes().parallelStream().forEach(FaultInjector::rebootNode);
       case WIPE -> loseDisk(nodeIndex, peerIndex, node.getFiles()::deleteData);

@@ -4,6 +4,7 @@ import io.purgedb.system.check.HistoryReport;
 import io.purgedb.system.harness.TestCluster;
 import io.purgedb.system.harness.TestDatabase;
 import io.purgedb.system.recorder.Recorder;
+import java.util.Map;
 import java.util.Random;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -32,6 +33,12 @@ final class FaultsScenario extends ClusterScenario {
   }
 
   @Override
+  Map<String, Object> getSettings() {
+    // Erasure passes then overlap the faults.
+    return Map.of("erasure_deadline", "5s");
+  }
+
+  @Override
   void runScenario(TestCluster cluster) {
     TestDatabase database = TestDatabase.createDatabase(cluster);
     FaultInjector injector =
@@ -44,5 +51,6 @@ final class FaultsScenario extends ClusterScenario {
             clientCount,
             seed,
             () -> injector.runRounds(roundCount)));
+    new ClusterAdmin(cluster).assertCopiesIdentical();
   }
 }

@@ -11,7 +11,15 @@ import picocli.CommandLine.ScopeType;
     mixinStandardHelpOptions = true,
     showDefaultValues = true,
     scope = ScopeType.INHERIT,
-    subcommands = {FaultsScenario.class, RecordCommand.class, CheckCommand.class})
+    subcommands = {
+      FaultsScenario.class,
+      LongSplitScenario.class,
+      IndexCrashesScenario.class,
+      HealScenario.class,
+      HotDocumentScenario.class,
+      RecordCommand.class,
+      CheckCommand.class
+    })
 public final class ScenarioCommand {
   private ScenarioCommand() {}
 
