@@ -107,8 +107,8 @@ class ConcurrentEditTest {
         (sourceId, _, message) -> sourceId != first.id || !Scenario.isRequest(message));
     scenario.network.heal();
     scenario.network.disconnect(first.id, scenario.second.id);
-    // The branch must not reach the paused copy ahead of the watermark.
-    scenario.network.blockOneWay(scenario.second.id, scenario.third.id);
+    // No proposal or repair may bring the branch to the paused copy ahead of the watermark.
+    scenario.network.isolate(scenario.third.id);
     scenario.saveEdit(scenario.second, scenario.createBranch(null));
     scenario.network.releaseHeldMessages();
     assertThat(scenario.scheduler.await(purge).status).isEqualTo(503);
