@@ -75,6 +75,12 @@ final class BenchOptions {
   int durationSeconds = 30;
 
   @Option(
+      names = "--stop-file",
+      paramLabel = "FILE",
+      description = "End the run early once this file exists.")
+  @Nullable Path stopFile;
+
+  @Option(
       names = "--warmup",
       paramLabel = "SECONDS",
       description = "Unmeasured time before it. Default: ${DEFAULT-VALUE}.")

@@ -19,6 +19,7 @@ import io.purgedb.bench.workload.SlotSweep;
 import io.purgedb.bench.workload.Sweeps;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -136,13 +137,19 @@ final class Benchmark {
     RunRecorder recorder =
         new RunRecorder(
             driver.getEndpointNames(), new CpuMeter(options.pids, options.clusterDirectories));
+    MainWorkload workload = new MainWorkload(settings, state, reads, writes);
     try {
       engine.runPhase(
-          new MainWorkload(settings, state, reads, writes),
+          workload,
           engine.getConnectionCount(),
           options.requestsPerSecond,
           totalSeconds,
-          (secondIndex, interval) -> recordRunInterval(recorder, secondIndex, interval));
+          (secondIndex, interval) -> {
+            recordRunInterval(recorder, secondIndex, interval);
+            if (options.stopFile != null && Files.exists(options.stopFile)) {
+              workload.stopWorkload();
+            }
+          });
     } finally {
       runResult = recorder.createResult(options.requestsPerSecond);
     }

@@ -16,6 +16,7 @@ class ScenarioTest {
             + " --set=checkpoint_expiry.check_period=500ms --set=catch_up.max_rate=2000",
         "index-crashes --kills=5 --documents=20000 --shards=2 --purge-rate=1000",
         "heal --documents=5000 --rate=1000 --warmup-seconds=2 --split-seconds=5 --heal-seconds=5 --report-only",
+        "topology --documents=5000 --shards=16 --rate=1000 --warmup-seconds=4 --report-only",
         "hot-document --updates=1200"
       })
   void scenarioPasses(String arguments) {

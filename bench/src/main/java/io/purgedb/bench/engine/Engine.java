@@ -80,7 +80,7 @@ public final class Engine implements AutoCloseable {
       boolean isFinished = awaitPhaseEnd(startNanos + (second + 1) * INTERVAL_NANOS);
       Measurements interval = collectMeasurements();
       listener.onInterval(second, interval);
-      if (isFinished && second + 1 >= expectedSeconds) {
+      if (isFinished && (second + 1 >= expectedSeconds || source.isStopped())) {
         return;
       }
       if (expectedSeconds == 0 && interval.getSuccessCount() > 0) {

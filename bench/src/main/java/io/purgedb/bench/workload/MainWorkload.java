@@ -56,6 +56,7 @@ public final class MainWorkload implements OperationSource {
   private final long durationNanos;
   private final AtomicLong extraPurgeCount = new AtomicLong();
   private volatile int lastPurgedSlot;
+  private volatile boolean isStopped;
   private volatile @Nullable String changesCursor;
 
   /** The workload's duration starts now. {@code state} has at least one slot. */
@@ -69,10 +70,20 @@ public final class MainWorkload implements OperationSource {
     this.durationNanos = settings.duration().toNanos();
   }
 
+  /** Ends the workload before its duration. */
+  public void stopWorkload() {
+    isStopped = true;
+  }
+
+  @Override
+  public boolean isStopped() {
+    return isStopped;
+  }
+
   @Override
   public @Nullable Operation createOperation(RandomGenerator random, long nowNanos) {
     long elapsedNanos = nowNanos - startNanos;
-    if (elapsedNanos >= durationNanos) {
+    if (elapsedNanos >= durationNanos || isStopped) {
       return null;
     }
     if (claimExtraPurgeBatch(elapsedNanos)) {

@@ -8,4 +8,9 @@ import org.jspecify.annotations.Nullable;
 public interface OperationSource {
   /** Returns the next operation, or null once the phase has no more. */
   @Nullable Operation createOperation(RandomGenerator random, long nowNanos);
+
+  /** Returns whether a timed phase has ended before its duration. */
+  default boolean isStopped() {
+    return false;
+  }
 }

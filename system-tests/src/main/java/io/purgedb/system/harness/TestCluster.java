@@ -8,6 +8,7 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -25,39 +26,62 @@ public final class TestCluster implements AutoCloseable {
       Integer.parseInt(System.getenv().getOrDefault("PURGEDB_TEST_MIN_PORT", "12000"));
   private static final int CLUSTER_PORT_OFFSET = 500;
 
-  /** The HTTP ports of the open clusters of this process, whose nodes may be stopped. */
+  /** The ports of the open clusters of this process, whose nodes may be stopped. */
   private static final Set<Integer> RESERVED_PORTS = ConcurrentHashMap.newKeySet();
 
   private final Path directory;
   private final int basePort;
-  private final List<TestNode> nodes;
+  private final List<TestNode> nodes = new ArrayList<>();
+
+  /** The number of nodes, spare ones included, that have reserved ports. */
+  private final int capacity;
+
+  private final int clusterPortOffset;
+
   private final HttpClient client = HttpEndpoint.createClient();
   private @Nullable Process devProcess;
   private @Nullable ProxyNetwork network;
 
-  private TestCluster(Path directory, int nodeCount) {
+  private TestCluster(Path directory, int nodeCount, int capacity, int clusterPortOffset) {
     this.directory = directory;
-    this.basePort = reserveBasePort(nodeCount);
-    this.nodes =
-        IntStream.range(0, nodeCount)
-            .mapToObj(
-                index -> new TestNode(directory.resolve("node" + index), basePort + index, client))
-            .toList();
+    this.capacity = capacity;
+    this.clusterPortOffset = clusterPortOffset;
+    this.basePort = reserveBasePort();
+    IntStream.range(0, nodeCount).forEach(_ -> addSpareNode());
+  }
+
+  /** Appends a node that has a directory name and ports, but no files and no process yet. */
+  public TestNode addSpareNode() {
+    int index = nodes.size();
+    if (index == capacity) {
+      throw new IllegalStateException("the cluster has ports for only " + capacity + " nodes");
+    }
+    nodes.add(new TestNode(directory.resolve("node" + index), basePort + index, client));
+    return nodes.getLast();
   }
 
   /** Starts a cluster in the existing {@code directory}, and waits until every node serves. */
   public static TestCluster startCluster(Path directory, int nodeCount) {
-    return startCluster(directory, nodeCount, TestCluster::startDev);
+    return startCluster(
+        new TestCluster(directory, nodeCount, nodeCount, CLUSTER_PORT_OFFSET),
+        TestCluster::startDev);
   }
 
   /** Like the other overload, with given settings and with the traffic between nodes proxied. */
   public static TestCluster startCluster(Path directory, ClusterOptions options) {
-    return startCluster(directory, options.nodeCount(), cluster -> cluster.startServers(options));
+    return startCluster(directory, options, 0);
   }
 
-  private static TestCluster startCluster(
-      Path directory, int nodeCount, Consumer<TestCluster> starter) {
-    TestCluster cluster = new TestCluster(directory, nodeCount);
+  /** Also reserves the ports for {@code spareNodeCount} calls of {@link #addSpareNode}. */
+  public static TestCluster startCluster(
+      Path directory, ClusterOptions options, int spareNodeCount) {
+    int capacity = options.nodeCount() + spareNodeCount;
+    return startCluster(
+        new TestCluster(directory, options.nodeCount(), capacity, capacity),
+        cluster -> cluster.startServers(options));
+  }
+
+  private static TestCluster startCluster(TestCluster cluster, Consumer<TestCluster> starter) {
     try {
       starter.accept(cluster);
       return cluster;
@@ -73,7 +97,7 @@ public final class TestCluster implements AutoCloseable {
             .mapToObj(
                 index ->
                     new InetSocketAddress(
-                        InetAddress.ofLiteral("127.0.0.1"), basePort + CLUSTER_PORT_OFFSET + index))
+                        InetAddress.ofLiteral("127.0.0.1"), basePort + clusterPortOffset + index))
             .toList();
     network = new ProxyNetwork(listenAddresses);
     options.writeNodeFiles(nodes, network);
@@ -143,25 +167,28 @@ public final class TestCluster implements AutoCloseable {
     }
     // Markers are in shared memory, so deleting the cluster's directory would leave them behind.
     nodes.forEach(node -> node.getFiles().deleteMarkers());
-    IntStream.range(basePort, basePort + nodes.size()).forEach(RESERVED_PORTS::remove);
+    listPorts(basePort).forEach(RESERVED_PORTS::remove);
   }
 
-  private static synchronized int reserveBasePort(int nodeCount) {
-    int freeBasePort =
-        ThreadLocalRandom.current()
-            .ints(1_000, MIN_PORT, MIN_PORT + CLUSTER_PORT_OFFSET - nodeCount)
-            .filter(
-                basePort ->
-                    IntStream.range(basePort, basePort + nodeCount)
-                        .allMatch(
-                            port ->
-                                !RESERVED_PORTS.contains(port)
-                                    && isPortFree(port)
-                                    && isPortFree(port + CLUSTER_PORT_OFFSET)))
-            .findFirst()
-            .orElseThrow(() -> new AssertionError("no free ports for " + nodeCount + " nodes"));
-    IntStream.range(freeBasePort, freeBasePort + nodeCount).forEach(RESERVED_PORTS::add);
-    return freeBasePort;
+  private int reserveBasePort() {
+    synchronized (RESERVED_PORTS) {
+      int freeBasePort =
+          ThreadLocalRandom.current()
+              .ints(1_000, MIN_PORT, MIN_PORT + CLUSTER_PORT_OFFSET - 2 * capacity)
+              .filter(
+                  first ->
+                      listPorts(first)
+                          .allMatch(port -> !RESERVED_PORTS.contains(port) && isPortFree(port)))
+              .findFirst()
+              .orElseThrow(() -> new AssertionError("no free ports for " + capacity + " nodes"));
+      listPorts(freeBasePort).forEach(RESERVED_PORTS::add);
+      return freeBasePort;
+    }
+  }
+
+  private IntStream listPorts(int firstPort) {
+    return IntStream.range(firstPort, firstPort + capacity)
+        .flatMap(port -> IntStream.of(port, port + clusterPortOffset));
   }
 
   private static boolean isPortFree(int port) {

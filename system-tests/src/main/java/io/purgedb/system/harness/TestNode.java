@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One node of a {@link TestCluster}: its process, directory and HTTP endpoint. */
@@ -47,8 +48,17 @@ public final class TestNode {
 
   /** Sends SIGKILL and waits for the process to exit. */
   public void killProcess() {
+    endProcess(ProcessHandle::destroyForcibly);
+  }
+
+  /** Sends SIGTERM and waits for the process to exit. */
+  public void stopProcess() {
+    endProcess(ProcessHandle::destroy);
+  }
+
+  private void endProcess(Consumer<ProcessHandle> sendSignal) {
     ProcessHandle handle = getRunningProcess();
-    handle.destroyForcibly();
+    sendSignal.accept(handle);
     Polling.waitUntil("the exit of " + this, handle::isAlive, isAlive -> !isAlive);
     process = null;
     isPaused = false;

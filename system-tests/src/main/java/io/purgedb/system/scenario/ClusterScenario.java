@@ -35,6 +35,11 @@ abstract class ClusterScenario implements Callable<Integer> {
     return 3;
   }
 
+  /** Returns the number of nodes that the scenario adds. */
+  int getSpareNodeCount() {
+    return 0;
+  }
+
   /** Returns the settings of {@code node.yaml} that differ from their defaults. */
   Map<String, Object> getSettings() {
     return Map.of();
@@ -55,7 +60,7 @@ abstract class ClusterScenario implements Callable<Integer> {
     printProgress(
         "Starting %d nodes in %s, with the settings %s"
             .formatted(getNodeCount(), directory, options.settings()));
-    try (TestCluster cluster = TestCluster.startCluster(directory, options)) {
+    try (TestCluster cluster = TestCluster.startCluster(directory, options, getSpareNodeCount())) {
       runScenario(cluster);
     }
     NodeFiles.deleteTree(directory);

@@ -3,9 +3,7 @@ package io.purgedb.system.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.system.harness.ClusterOptions;
-import io.purgedb.system.harness.Launcher;
 import io.purgedb.system.harness.TestCluster;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -14,7 +12,6 @@ import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
 
 /**
  * One of three zones is cut off, so every shard keeps a quorum and has a copy that must catch up.
@@ -87,7 +84,7 @@ final class HealScenario extends ClusterScenario {
     int rate = requestRate > 0 ? requestRate : measureRate(cluster);
     int durationSeconds = warmupSeconds + splitSeconds + healSeconds;
     BenchRun bench =
-        new BenchRun(
+        startBench(
             cluster,
             "heal",
             "--rate=" + rate,
@@ -152,7 +149,7 @@ final class HealScenario extends ClusterScenario {
 
   private int measureRate(TestCluster cluster) {
     JsonNode run =
-        new BenchRun(
+        startBench(
                 cluster,
                 "capacity",
                 "--warmup=" + warmupSeconds,
@@ -213,35 +210,10 @@ final class HealScenario extends ClusterScenario {
     }
   }
 
-  /** A process of the load generator, which checks every answer, through every node. */
-  private final class BenchRun {
-    private final Path logFile;
-    private final Path reportFile;
-    private final Process process;
-
-    BenchRun(TestCluster cluster, String name, String... options) {
-      logFile = cluster.getDirectory().resolve(name + ".log");
-      reportFile = cluster.getDirectory().resolve(name + ".json");
-      List<String> arguments =
-          new ArrayList<>(
-              List.of(
-                  "bench",
-                  "--documents=" + documentCount,
-                  "--shards=" + shardCount,
-                  "--json=" + reportFile));
-      arguments.addAll(List.of(options));
-      cluster.getNodes().forEach(node -> arguments.add(node.getUrl()));
-      process = Launcher.startCommand(logFile, arguments);
-      printProgress("The generator logs to " + logFile);
-    }
-
-    void waitForSecond(int second) {
-      Launcher.waitForBenchSecond(process, logFile, second);
-    }
-
-    JsonNode waitForReport() {
-      assertThat(process.onExit().join().exitValue()).as(() -> Launcher.readFile(logFile)).isZero();
-      return JsonMapper.shared().readTree(reportFile).required("run");
-    }
+  private BenchRun startBench(TestCluster cluster, String name, String... options) {
+    List<String> arguments =
+        new ArrayList<>(List.of("--documents=" + documentCount, "--shards=" + shardCount));
+    arguments.addAll(List.of(options));
+    return new BenchRun(cluster.getDirectory(), name, cluster.getNodes(), arguments);
   }
 }

@@ -17,6 +17,7 @@ import picocli.CommandLine.ScopeType;
       IndexCrashesScenario.class,
       HealScenario.class,
       HotDocumentScenario.class,
+      TopologyScenario.class,
       RecordCommand.class,
       CheckCommand.class
     })
