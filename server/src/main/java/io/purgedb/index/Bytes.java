@@ -85,11 +85,13 @@ final class Bytes {
     return foldProduct(hash, 0xBF58476D1CE4E5B9L);
   }
 
-  private static long foldProduct(long first, long second) {
+  /** Returns the exclusive or of the two halves of the 128-bit product. */
+  static long foldProduct(long first, long second) {
     return Math.unsignedMultiplyHigh(first, second) ^ (first * second);
   }
 
-  private static long getLeadingBytes(byte[] padded, int offset, int length) {
+  /** Returns the first eight bytes of a padded range, zero-extended. */
+  static long getLeadingBytes(byte[] padded, int offset, int length) {
     // Two shifts, because a single shift by 64 would be a shift by 0.
     int halfBitCount = Math.min(length, Long.BYTES) * 4;
     return getLong(padded, offset) & ~(-1L << halfBitCount << halfBitCount);

@@ -97,7 +97,7 @@ final class IdScan {
     int[] records = buffer.getSortedRecords();
     long[] liveRanks = new long[Bitmaps.getWordCount(records.length)];
     for (int rank = 0; rank < records.length; rank++) {
-      if (Bitmaps.isSet(buffer.liveBits, buffer.getLastPosting(records[rank]))) {
+      if (Bitmaps.isSet(buffer.liveBits, buffer.records.getValue(records[rank]))) {
         Bitmaps.setBit(liveRanks, rank);
       }
     }
@@ -105,8 +105,8 @@ final class IdScan {
     Arrays.setAll(ranks, bound -> buffer.findRank(bounds[bound], 0, getBoundLength(bound)));
     List<Entry> entries = new ArrayList<>();
     for (int rank : selectRanks(ranks, candidate -> Bitmaps.isSet(liveRanks, candidate))) {
-      int ordinal = buffer.ordinals[buffer.getLastPosting(records[rank])];
-      entries.add(new Entry(buffer.copyTerm(records[rank], 1), ordinal));
+      int ordinal = buffer.ordinals[buffer.records.getValue(records[rank])];
+      entries.add(new Entry(buffer.records.copyTerm(records[rank], 1), ordinal));
     }
     return new PartResult(countLive(ranks, liveRanks), entries);
   }

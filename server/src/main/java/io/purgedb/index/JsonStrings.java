@@ -14,6 +14,9 @@ final class JsonStrings {
     if (first >= 0) {
       return first == '\\' ? decodeEscape(json, offset) : pack(first, 1);
     }
+    if (first < (byte) 0xE0) {
+      return pack((first & 0x1F) << 6 | (json[offset + 1] & 0x3F), 2);
+    }
     int length = Integer.numberOfLeadingZeros(~first << 24);
     int codePoint = first & (0x7F >> length);
     for (int index = 1; index < length; index++) {

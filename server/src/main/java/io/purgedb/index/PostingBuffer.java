@@ -6,7 +6,7 @@ import java.util.IdentityHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The documents that were added since the last flush. A subclass holds their terms. */
-abstract sealed class PostingBuffer extends IndexPart permits TermBuffer {
+abstract sealed class PostingBuffer extends IndexPart permits TermBuffer, WordBuffer {
   /** The changes of one member that a buffer holds. */
   static final class SequenceRange {
     /** The update sequence after which a replay recreates the member's documents. */
@@ -48,8 +48,6 @@ abstract sealed class PostingBuffer extends IndexPart permits TermBuffer {
 
   /** Adds the terms from {@code startIndex} up to {@code endIndex} to the last document. */
   abstract void addTerms(TermList terms, int startIndex, int endIndex);
-
-  abstract DocumentSet findDocuments(TermQuery query);
 
   /** Records that this buffer holds the changes of {@code member} up to {@code updateSequence}. */
   final void extendSequenceRange(IndexMember member, long updateSequence) {

@@ -37,6 +37,17 @@ final class PostingList {
     count += ~number >>> 31;
   }
 
+  /** Appends the live ones of the {@code rawCount} old numbers that follow the collected ones. */
+  void addRenumbered(int rawCount, int[] newNumbers) {
+    int nextIndex = count;
+    for (int index = nextIndex, end = index + rawCount; index < end; index++) {
+      int number = newNumbers[numbers[index]];
+      numbers[nextIndex] = number;
+      nextIndex += ~number >>> 31;
+    }
+    count = nextIndex;
+  }
+
   void encodeTo(ByteBuilder output) {
     if (isBitmap(count, documentCount)) {
       for (int index = 0; index < count; index++) {

@@ -123,11 +123,8 @@ final class SegmentCursor extends TermIterator {
       }
       return;
     }
-    int start = postings.count;
-    PostingList.decodeDifferences(bytes, offset, postingCount, postings.numbers, start);
-    for (int index = start; index < start + postingCount; index++) {
-      postings.addIfLive(newNumbers[postings.numbers[index]]);
-    }
+    PostingList.decodeDifferences(bytes, offset, postingCount, postings.numbers, postings.count);
+    postings.addRenumbered(postingCount, newNumbers);
   }
 
   private byte[] readPostingBytes() throws IOException {

@@ -50,6 +50,9 @@ final class SegmentIndex {
   /** The share of {@link IndexResources#activeBufferBytes} that belongs to this index. */
   private long activeBufferBytes;
 
+  /** After a full buffer, the next one starts with a table of the same size. */
+  private long nextTableSizeBytes;
+
   /** {@code failureListener} receives the I/O errors of background work, which is then retried. */
   SegmentIndex(
       IndexResources resources,
@@ -147,8 +150,11 @@ final class SegmentIndex {
   }
 
   private PostingBuffer createBuffer() {
-    long seed = resources.loop.getRandom().nextLong();
-    PostingBuffer buffer = new TermBuffer(analyzer.getSuffixLength(), seed);
+    PostingBuffer buffer =
+        analyzer.isOrderedByTerm()
+            ? new TermBuffer()
+            : new WordBuffer(resources.loop.getRandom(), nextTableSizeBytes);
+    nextTableSizeBytes = 0;
     parts.assignSlot(buffer);
     parts.buffers.add(buffer);
     activeBuffer = buffer;
@@ -163,6 +169,10 @@ final class SegmentIndex {
         || (analyzer.isOrderedByTerm() && buffer.documentCount >= MAX_ORDERED_BUFFER_COUNT)
         // One frozen buffer then stays within the budget, so its flush stalls no batch.
         || activeBufferBytes > resources.config.bufferBudgetBytes() / 4 * 3) {
+      if (buffer instanceof WordBuffer words) {
+        nextTableSizeBytes =
+            Math.min(words.getTableSizeBytes(), resources.config.bufferBudgetBytes() / 4);
+      }
       freezeBuffer();
     }
   }

@@ -9,9 +9,6 @@ final class TermList {
   /** Term {@code i} occupies {@code offsets[i]} to {@code offsets[i + 1]} of the content. */
   int[] offsets = new int[256];
 
-  /** Scratch space for one value per term. */
-  int[] hashes = new int[256];
-
   int count;
 
   void clear() {
@@ -19,13 +16,17 @@ final class TermList {
     count = 0;
   }
 
+  /** Makes room for {@code termCount} more terms and returns {@link #offsets}. */
+  int[] reserveOffsets(int termCount) {
+    if (count + termCount >= offsets.length) {
+      offsets = Arrays.copyOf(offsets, 2 * (count + termCount));
+    }
+    return offsets;
+  }
+
   /** Completes the term whose bytes were written up to {@code endOffset}. */
   void finishTerm(int endOffset) {
-    if (++count == offsets.length) {
-      offsets = Arrays.copyOf(offsets, count * 2);
-      hashes = new int[count * 2];
-    }
-    offsets[count] = endOffset;
+    reserveOffsets(1)[++count] = endOffset;
     content.size = endOffset;
   }
 

@@ -12,14 +12,15 @@ final class TermQuery implements Query {
   final boolean isPrefix;
   final long stemHash;
 
-  private final boolean hasField;
-  private final long fieldHash;
+  final boolean hasField;
+  final long fieldHash;
 
   /** Takes the word of term {@code termIndex}. A null {@code field} is any field. */
   TermQuery(TermList terms, int termIndex, @Nullable String field, boolean isPrefix) {
     int offset = terms.offsets[termIndex];
     this.length = terms.getLength(termIndex) - WordTokenizer.FIELD_HASH_BYTES - (isPrefix ? 1 : 0);
-    this.bytes = Arrays.copyOfRange(terms.content.bytes, offset, offset + length + Bytes.PADDING);
+    this.bytes =
+        Arrays.copyOfRange(terms.content.bytes, offset, offset + length + 2 * Bytes.PADDING);
     this.isPrefix = isPrefix;
     this.stemHash = Bytes.computeHash(bytes, 0, length, 0);
     this.hasField = field != null;

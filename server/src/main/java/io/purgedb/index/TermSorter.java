@@ -3,14 +3,14 @@ package io.purgedb.index;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 
-/** Sorts the term records of a {@link TermBuffer}: a radix sort on four bytes at a time. */
+/** Sorts {@link TermRecords}: a radix sort on four bytes at a time. */
 final class TermSorter {
   private static final int KEY_BYTES = 4;
   private static final int MAX_RADIX_DEPTH = 64;
   private static final int MIN_RADIX_COUNT = 6;
   private static final int MIN_COUNTING_SORT_COUNT = 64;
 
-  private final TermBuffer buffer;
+  private final TermRecords terms;
   private final int[] records;
 
   /** The sort key in the upper half and the record in the lower half. */
@@ -19,25 +19,25 @@ final class TermSorter {
   private final long[] scratch;
   private final int[] bucketOffsets = new int[256];
 
-  private TermSorter(TermBuffer buffer, int[] records) {
-    this.buffer = buffer;
+  private TermSorter(TermRecords terms, int[] records) {
+    this.terms = terms;
     this.records = records;
     this.entries = new long[records.length];
     this.scratch = new long[records.length];
   }
 
-  static void sortRecords(TermBuffer buffer, int[] records) {
-    new TermSorter(buffer, records).sortRange(0, records.length, 0);
+  static void sortRecords(TermRecords terms, int[] records) {
+    new TermSorter(terms, records).sortRange(0, records.length, 0);
   }
 
   /** Sorts a range of terms whose first {@code depth} zero-extended bytes are equal. */
   private void sortRange(int start, int end, int depth) {
     if (end - start < MIN_RADIX_COUNT || depth >= MAX_RADIX_DEPTH) {
-      IntArrays.quickSort(records, start, end, buffer::compareRecords);
+      IntArrays.quickSort(records, start, end, terms::compareRecords);
       return;
     }
     for (int index = start; index < end; index++) {
-      entries[index] = (buffer.getSortPrefix(records[index], depth) & -1L << 32) | records[index];
+      entries[index] = (terms.getSortPrefix(records[index], depth) & -1L << 32) | records[index];
     }
     sortEntries(start, end);
     for (int index = start; index < end; index++) {

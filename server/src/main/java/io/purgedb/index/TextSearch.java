@@ -73,7 +73,7 @@ final class TextSearch {
   /** Searches the buffers now, and the segments as they are now. */
   CompletableFuture<List<List<SectionHits>>> searchParts(SegmentIndex index) {
     for (PostingBuffer buffer : index.parts.buffers) {
-      searchBuffer(buffer);
+      searchBuffer((WordBuffer) buffer);
     }
     DocumentKey afterKey = request.afterKey();
     List<int[]> firstNumbers = new ArrayList<>(index.parts.segments.size());
@@ -118,7 +118,7 @@ final class TextSearch {
         updateSequences[shard]);
   }
 
-  private void searchBuffer(PostingBuffer buffer) {
+  private void searchBuffer(WordBuffer buffer) {
     DocumentSet matches =
         QueryEvaluator.evaluateQuery(request.query(), buffer.documentCount, buffer::findDocuments)
             .retainLive(buffer.liveBits);

@@ -25,9 +25,20 @@ final class WordTokenizer {
   private static final int SHARP_S = 0xDF;
   private static final int[] CHARACTER_CLASSES = new int[0x800];
 
+  /** The bytes that end a word by themselves, and are neither an escape nor the closing quote. */
+  private static final boolean[] IS_PLAIN_SEPARATOR = new boolean[256];
+
+  /** The length of the longest word that {@link #tokenizeAsciiWords} takes. */
+  private static final int MAX_ASCII_WORD_BYTES = 2 * Long.BYTES;
+
+  private static final int MAX_ASCII_WORD_COUNT = 64;
+
   static {
     for (int codePoint = 0; codePoint < CHARACTER_CLASSES.length; codePoint++) {
       CHARACTER_CLASSES[codePoint] = classifyCharacter(codePoint);
+    }
+    for (int ascii = 0; ascii < 0x80; ascii++) {
+      IS_PLAIN_SEPARATOR[ascii] = CHARACTER_CLASSES[ascii] == 0 && ascii != '"' && ascii != '\\';
     }
   }
 
@@ -40,58 +51,83 @@ final class WordTokenizer {
    */
   static int tokenizeString(byte[] json, int offset, long fieldHash, TermList terms) {
     int position = offset;
+    while (json[position] != '"') {
+      position =
+          tokenizeWord(
+              json, tokenizeAsciiWords(json, position, fieldHash, terms), fieldHash, terms);
+    }
+    return position + 1;
+  }
+
+  /**
+   * Appends words as long as they are short, alphanumeric ASCII and followed by a plain separator,
+   * and returns the offset after them. No branch depends on the length of a word.
+   */
+  private static int tokenizeAsciiWords(byte[] json, int offset, long fieldHash, TermList terms) {
+    byte[] output =
+        terms.content.reserve(MAX_ASCII_WORD_COUNT * (MAX_ASCII_WORD_BYTES + 1 + FIELD_HASH_BYTES));
+    int[] offsets = terms.reserveOffsets(MAX_ASCII_WORD_COUNT);
+    int count = terms.count;
+    int maxCount = count + MAX_ASCII_WORD_COUNT;
+    int end = terms.content.size;
+    int position = offset;
+    while (count < maxCount && position < json.length - MAX_ASCII_WORD_BYTES) {
+      long first = Bytes.getLong(json, position);
+      long second = Bytes.getLong(json, position + Long.BYTES);
+      int length = countLeadingAlphanumerics(first);
+      length += countLeadingAlphanumerics(second) & -(length >>> 3);
+      if (!IS_PLAIN_SEPARATOR[json[position + length] & 0xFF]) {
+        break;
+      }
+      Bytes.setLong(output, end, first | CASE_BITS);
+      Bytes.setLong(output, end + Long.BYTES, second | CASE_BITS);
+      output[end + length] = 0;
+      Bytes.setLong(output, end + length + 1, fieldHash);
+      int wordMask = -length >> 31;
+      end += (length + 1 + FIELD_HASH_BYTES) & wordMask;
+      count -= wordMask;
+      offsets[count] = end;
+      position += length + 1;
+    }
+    terms.count = count;
+    terms.content.size = end;
+    return position;
+  }
+
+  /**
+   * Appends the word at {@code offset}, if one starts there. Returns the offset after its
+   * separator, or that of the closing quote.
+   */
+  private static int tokenizeWord(byte[] json, int offset, long fieldHash, TermList terms) {
     byte[] output = terms.content.reserve(MAX_TERM_BYTES);
     int start = terms.content.size;
     int end = start;
+    int position = offset;
     int wordFlags = 0;
-    while (true) {
-      if (position <= json.length - Long.BYTES) {
-        long chunk = Bytes.getLong(json, position);
-        int runLength = countLeadingAlphanumerics(chunk);
-        Bytes.setLong(output, end, chunk | CASE_BITS);
-        end = Math.min(end + runLength, start + MAX_WORD_BYTES);
-        position += runLength;
-        if (runLength == Long.BYTES) {
-          continue;
-        }
+    while (json[position] != '"' && (wordFlags & IS_WHOLE_WORD) == 0) {
+      int decoded = JsonStrings.decodeCharacter(json, position);
+      int characterClass = getCharacterClass(JsonStrings.getCodePoint(decoded));
+      if ((characterClass & IS_WHOLE_WORD) != 0 && end > start) {
+        break;
       }
-      int next = json[position];
-      int length = 1;
-      if (next != ' ' && next != '"') {
-        int decoded = JsonStrings.decodeCharacter(json, position);
-        int characterClass = getCharacterClass(JsonStrings.getCodePoint(decoded));
-        length = JsonStrings.getEncodedLength(decoded);
-        boolean isWholeWord = (characterClass & IS_WHOLE_WORD) != 0;
-        if (isWholeWord && end > start) {
-          // Finish the preceding word, and read this character again.
-          length = 0;
-        } else if (characterClass != 0) {
-          end = writeFolded(output, end, characterClass & CODE_POINT_MASK);
-          end = Math.min(end, start + MAX_WORD_BYTES);
-          wordFlags |= characterClass;
-          if (!isWholeWord) {
-            position += length;
-            continue;
-          }
-        }
+      position += JsonStrings.getEncodedLength(decoded);
+      if (characterClass == 0) {
+        break;
       }
-      position += length;
-      if (end > start) {
-        if ((wordFlags & NEEDS_NORMALIZATION) != 0) {
-          end = normalizeWord(output, start, end);
-        }
-        output[end] = 0;
-        Bytes.setLong(output, end + 1, fieldHash);
-        start = end + 1 + FIELD_HASH_BYTES;
-        end = start;
-        wordFlags = 0;
-        terms.finishTerm(start);
-        output = terms.content.reserve(MAX_TERM_BYTES);
-      }
-      if (next == '"') {
-        return position;
-      }
+      end =
+          Math.min(
+              writeFolded(output, end, characterClass & CODE_POINT_MASK), start + MAX_WORD_BYTES);
+      wordFlags |= characterClass;
     }
+    if (end > start) {
+      if ((wordFlags & NEEDS_NORMALIZATION) != 0) {
+        end = normalizeWord(output, start, end);
+      }
+      output[end] = 0;
+      Bytes.setLong(output, end + 1, fieldHash);
+      terms.finishTerm(end + 1 + FIELD_HASH_BYTES);
+    }
+    return position;
   }
 
   /** Counts the ASCII letters and digits at the start of eight little-endian bytes. */
@@ -140,7 +176,11 @@ final class WordTokenizer {
       output[offset + 1] = 's';
       return offset + 2;
     }
-    int length = codePoint < 0x800 ? 2 : codePoint < 0x10000 ? 3 : 4;
+    if (codePoint < 0x800) {
+      Bytes.setChar(output, offset, 0x80C0 | codePoint >>> 6 | (codePoint & 0x3F) << 8);
+      return offset + 2;
+    }
+    int length = codePoint < 0x10000 ? 3 : 4;
     int rest = codePoint;
     for (int index = length - 1; index > 0; index--) {
       output[offset + index] = (byte) (0x80 | (rest & 0x3F));

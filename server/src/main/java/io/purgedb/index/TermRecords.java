@@ -1,0 +1,115 @@
+package io.purgedb.index;
+
+import java.util.Arrays;
+
+/**
+ * Terms with one value each, back to back in an array. A <em>record</em> is the offset of a term's
+ * length (4 bytes), value (4) and bytes.
+ */
+final class TermRecords {
+  /** Appends the new numbers of the postings that the {@code value} of a record stands for. */
+  @FunctionalInterface
+  interface PostingSource {
+    void collectPostings(int value, int[] newNumbers, PostingList postings);
+  }
+
+  private static final int VALUE = 4;
+  private static final int TERM = 8;
+
+  private final ByteBuilder content;
+  private int count;
+
+  TermRecords(int capacityBytes) {
+    content = new ByteBuilder(capacityBytes);
+  }
+
+  void addRecord(byte[] paddedTerm, int offset, int length, int value) {
+    content.appendInt(length);
+    content.appendInt(value);
+    content.appendPadded(paddedTerm, offset, length);
+    count++;
+  }
+
+  int getCount() {
+    return count;
+  }
+
+  /** Returns the record that the next {@link #addRecord} creates. */
+  int getNextRecord() {
+    return content.size;
+  }
+
+  int getValue(int record) {
+    return Bytes.getInt(content.bytes, record + VALUE);
+  }
+
+  byte[] copyTerm(int record, int skippedLength) {
+    int offset = record + TERM;
+    return Arrays.copyOfRange(content.bytes, offset + skippedLength, offset + getLength(record));
+  }
+
+  int compareWithTerm(int record, byte[] paddedTerm, int offset, int length) {
+    return Bytes.compare(
+        content.bytes, record + TERM, getLength(record), paddedTerm, offset, length);
+  }
+
+  int compareRecords(int first, int second) {
+    return compareWithTerm(first, content.bytes, second + TERM, getLength(second));
+  }
+
+  long getSortPrefix(int record, int depth) {
+    int length = getLength(record) - depth;
+    return length <= 0 ? 0 : Bytes.getSortPrefix(content.bytes, record + TERM + depth, length);
+  }
+
+  /** Returns the {@code recordCount} records from {@code firstRecord} on, in term order. */
+  int[] sortRecords(int firstRecord, int recordCount) {
+    int[] result = new int[recordCount];
+    int record = firstRecord;
+    for (int index = 0; index < recordCount; index++) {
+      result[index] = record;
+      record += TERM + getLength(record);
+    }
+    TermSorter.sortRecords(this, result);
+    return result;
+  }
+
+  TermIterator iterateSorted(PostingSource source) {
+    return new SortedIterator(source);
+  }
+
+  long getHeapSizeBytes() {
+    return content.bytes.length;
+  }
+
+  private int getLength(int record) {
+    return Bytes.getInt(content.bytes, record);
+  }
+
+  private final class SortedIterator extends TermIterator {
+    private final PostingSource source;
+    private final int[] order = sortRecords(0, count);
+    private int nextIndex;
+
+    SortedIterator(PostingSource source) {
+      this.source = source;
+      term = content.bytes;
+    }
+
+    @Override
+    boolean advanceTerm() {
+      if (nextIndex == order.length) {
+        return false;
+      }
+      int record = order[nextIndex++];
+      termOffset = record + TERM;
+      termLength = getLength(record);
+      return true;
+    }
+
+    @Override
+    void collectPostings(int[] newNumbers, PostingList postings) {
+      source.collectPostings(getValue(termOffset - TERM), newNumbers, postings);
+    }
+  }
+}
