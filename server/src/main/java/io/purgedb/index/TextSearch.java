@@ -4,7 +4,6 @@ import io.purgedb.index.Segment.Section;
 import io.purgedb.model.DocumentKey;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -44,10 +43,9 @@ final class TextSearch {
 
   private final SearchRequest request;
 
-  /** These arrays are indexed by shard. The limit of a shard that is not searched is -1. */
-  private final int[] limits;
-
+  /** These arrays are indexed by shard. A shard that is not searched has no member. */
   private final @Nullable IndexMember[] members;
+
   private final long[] updateSequences;
   private final @Nullable ShardHits[] hits;
   private long totalCount;
@@ -58,13 +56,10 @@ final class TextSearch {
     for (IndexMember member : searchedMembers) {
       shardCount = Math.max(shardCount, member.shard + 1);
     }
-    limits = new int[shardCount];
     members = new IndexMember[shardCount];
     updateSequences = new long[shardCount];
     hits = new ShardHits[shardCount];
-    Arrays.fill(limits, -1);
     for (IndexMember member : searchedMembers) {
-      limits[member.shard] = request.getHitLimit().applyAsInt(member.shard);
       members[member.shard] = member;
       updateSequences[member.shard] = member.position.updateSequence();
     }
@@ -127,18 +122,22 @@ final class TextSearch {
     }
     int[] numbers = matches.listRange(0, buffer.documentCount, Integer.MAX_VALUE);
     char[] shards = buffer.listShards();
-    int[] counts = new int[limits.length + 1];
+    int[] counts = new int[members.length + 1];
     for (int number : numbers) {
-      counts[Math.min(shards[number], limits.length)]++;
+      counts[Math.min(shards[number], members.length)]++;
     }
-    for (int shard = 0; shard < limits.length; shard++) {
+    for (int shard = 0; shard < members.length; shard++) {
       if (counts[shard] > 0 && isSearched(shard)) {
         countHits(shard, counts[shard]);
       }
     }
+    int[] limits = new int[members.length + 1];
+    for (int shard = 0; shard < members.length; shard++) {
+      limits[shard] = counts[shard] > 0 && isSearched(shard) ? getLimit(shard, totalCount) : 0;
+    }
     DocumentKey afterKey = request.afterKey();
     for (int number : numbers) {
-      int limit = isSearched(shards[number]) ? getLimit(shards[number], totalCount) : 0;
+      int limit = limits[Math.min(shards[number], members.length)];
       if (limit > 0) {
         ShardHits shardHits = getHits(shards[number]);
         if (Long.compareUnsigned(buffer.getHighKey(number), shardHits.maxHighKey) <= 0) {
@@ -206,16 +205,14 @@ final class TextSearch {
   }
 
   private boolean isSearched(int shard) {
-    return shard < limits.length && limits[shard] >= 0;
+    return shard < members.length && members[shard] != null;
   }
 
   /**
    * Returns the hit limit of {@code shard}, if all shards have at least {@code knownCount} hits.
    */
   private int getLimit(int shard, long knownCount) {
-    return knownCount <= request.speculationLimit()
-        ? Math.max(limits[shard], request.speculationLimit())
-        : limits[shard];
+    return request.hitLimits().getHitLimit(shard, knownCount);
   }
 
   private void countHits(int shard, int hitCount) {

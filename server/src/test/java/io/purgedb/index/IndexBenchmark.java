@@ -120,7 +120,7 @@ public final class IndexBenchmark {
 
   private CompletableFuture<Void> searchAll(Query query) {
     SearchRequest request =
-        new SearchRequest(IndexFixture.TEXT_INDEX, query, null, shard -> shard == 0 ? 25 : 0, 0);
+        new SearchRequest(IndexFixture.TEXT_INDEX, query, null, (shard, _) -> shard == 0 ? 25 : 0);
     return manager.search(copies, request).thenRun(() -> {});
   }
 

@@ -184,7 +184,7 @@ final class IndexFixture {
   /** Fails with status 503 if the copy declines. */
   CompletableFuture<SearchResult> startSearch(Query query, DocumentKey afterKey, int limit) {
     return manager
-        .search(List.of(copy), new SearchRequest(TEXT_INDEX, query, afterKey, _ -> limit, 0))
+        .search(List.of(copy), new SearchRequest(TEXT_INDEX, query, afterKey, (_, _) -> limit))
         .thenApply(
             results -> {
               if (results.getFirst() == null) {

@@ -154,7 +154,7 @@ class SharedIndexTest {
   }
 
   private List<Long> countHitsByCopy(String query) {
-    SearchRequest request = new SearchRequest(TEXT_INDEX, Query.parse(query), null, _ -> 0, 0);
+    SearchRequest request = new SearchRequest(TEXT_INDEX, Query.parse(query), null, (_, _) -> 0);
     return fixture.await(fixture.manager.search(listCopies(), request)).stream()
         .map(result -> result == null ? null : result.totalHitCount())
         .toList();
@@ -166,22 +166,16 @@ class SharedIndexTest {
     List<ShardStore> copies = listCopies().stream().filter(_ -> random.nextInt(4) > 0).toList();
     int[] limits = random.ints(8, 0, 4).toArray();
     DocumentKey afterKey = random.nextBoolean() ? null : IndexFixture.toKey(model.drawId());
-    int speculationLimit = random.nextInt(12);
+    int scale = random.nextInt(40);
+    SearchRequest.HitLimits hitLimits =
+        (shard, matchCount) -> limits[shard] + (int) (scale / (1 + shard * matchCount));
     SearchRequest request =
-        new SearchRequest(
-            TEXT_INDEX,
-            Query.parse(search.text()),
-            afterKey,
-            shard -> limits[shard],
-            speculationLimit);
+        new SearchRequest(TEXT_INDEX, Query.parse(search.text()), afterKey, hitLimits);
     List<SearchResult> results = fixture.await(fixture.manager.search(copies, request));
     long totalCount = results.stream().mapToLong(SearchResult::totalHitCount).sum();
     for (int index = 0; index < copies.size(); index++) {
       fixture.copy = copies.get(index);
-      int limit =
-          totalCount <= speculationLimit
-              ? speculationLimit
-              : limits[fixture.copy.getShard().index()];
+      int limit = hitLimits.getHitLimit(fixture.copy.getShard().index(), totalCount);
       IndexModel.verifyResult(search, model.loadAll(), afterKey, limit, results.get(index));
     }
   }

@@ -25,6 +25,7 @@ final class IndexSynchronizer implements DocumentService {
 
   private final DocumentService documents;
   private final MetadataService metadata;
+  private final DefinitionCache definitionCache = new DefinitionCache();
 
   IndexSynchronizer(DocumentService documents, MetadataService metadata) {
     this.documents = documents;
@@ -127,7 +128,7 @@ final class IndexSynchronizer implements DocumentService {
       DatabaseInfo database, String designId) {
     return documents
         .read(database, designId.getBytes(StandardCharsets.UTF_8), false)
-        .thenApply(DesignDocuments::getDefinitions);
+        .thenApply(definitionCache::getDefinitions);
   }
 
   private static IndexDefinition getIndex(DatabaseInfo database, String designId, String name) {

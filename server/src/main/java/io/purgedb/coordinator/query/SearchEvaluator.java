@@ -27,7 +27,8 @@ final class SearchEvaluator
    *
    * @param parsedQuery saves the local node from parsing {@code text} again; it is not sent
    * @param hitLimits by shard index, the number of hits to load; a missing element is 0
-   * @param speculationLimit if these shards have no more matches together, all are loaded
+   * @param speculationLimit the lowest shards that are expected to hold this many of the message's
+   *     matches load as many hits as shard 0
    */
   record Parameters(
       long indexId,
@@ -35,8 +36,9 @@ final class SearchEvaluator
       @Nullable Query parsedQuery,
       int[] hitLimits,
       int speculationLimit) {
-    int getHitLimit(int shard) {
-      return shard < hitLimits.length ? hitLimits[shard] : 0;
+    int getHitLimit(int shard, long matchCount, int shardCount) {
+      int index = shard * matchCount < (long) shardCount * speculationLimit ? 0 : shard;
+      return index < hitLimits.length ? hitLimits[index] : 0;
     }
 
     static Parameters read(ByteBuf buffer) {
@@ -105,13 +107,13 @@ final class SearchEvaluator
         Query parsedQuery = parameters.parsedQuery();
         Search search =
             new Search(index, parsedQuery != null ? parsedQuery : Query.parse(parameters.text()));
+        int shardCount = evaluation.getDatabase().getShardCount();
         SearchRequest request =
             new SearchRequest(
                 index.id(),
                 search.query,
                 null,
-                parameters::getHitLimit,
-                parameters.speculationLimit());
+                (shard, matchCount) -> parameters.getHitLimit(shard, matchCount, shardCount));
         return indexes
             .search(evaluation.getCopies(), request)
             .thenCompose(results -> search.loadHits(evaluation, results));

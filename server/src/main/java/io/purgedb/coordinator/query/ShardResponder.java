@@ -86,7 +86,9 @@ final class ShardResponder {
 
   /** A copy that finds a damaged record forgets its key, so a concurrent result may lack a row. */
   private static long[] getIntegrityIds(List<ShardStore> copies) {
-    return copies.stream().mapToLong(ShardStore::getIntegrityId).toArray();
+    long[] integrityIds = new long[copies.size()];
+    Arrays.setAll(integrityIds, index -> copies.get(index).getIntegrityId());
+    return integrityIds;
   }
 
   private static <R> CompletableFuture<Response<R>> decline() {

@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
  * One text query. Hits are ordered by key, and so by shard, which lets it load little more than the
  * hits that it returns.
  *
- * <p>The first round counts in every shard. It loads the hits of shard 0, which completes a common
- * term, and those of each message that has at most its share of the limit, which completes a rare
- * one. A further round asks only the shards whose hits are still missing.
+ * <p>The first round counts in every shard. Keys are uniform, so each message can tell from its own
+ * count which shards probably hold the first hits, and loads theirs. A further round asks only the
+ * shards whose hits are still missing.
  */
 final class TextSearch {
   /** A third round needs a hit that changes between the search of its index and its load. */
@@ -49,7 +49,9 @@ final class TextSearch {
   }
 
   CompletableFuture<SearchHits> run() {
-    return runRound(ShardQuery.getAllShards(database), new int[] {limit}, limit);
+    // The margin is two standard deviations of the number of hits in a range of keys.
+    int speculationLimit = limit + (int) (2 * Math.sqrt(limit));
+    return runRound(ShardQuery.getAllShards(database), new int[] {limit}, speculationLimit);
   }
 
   private CompletableFuture<SearchHits> runRound(

@@ -132,7 +132,7 @@ final class CopiesAndIndexesConverge implements Checker {
   private Set<DocumentKey> search(SimulatedCopy copy, String text) {
     IndexManager indexes = copy.worker().getIndexManager();
     long indexId = cluster.getDatabase().indexes().getFirst().id();
-    SearchRequest request = new SearchRequest(indexId, Query.parse(text), null, _ -> 8192, 0);
+    SearchRequest request = new SearchRequest(indexId, Query.parse(text), null, (_, _) -> 8192);
     SearchResult result =
         await(copy, () -> indexes.search(List.of(copy.store()), request)).getFirst();
     if (result == null) {
