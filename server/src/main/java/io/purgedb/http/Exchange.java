@@ -144,13 +144,29 @@ final class Exchange {
     }
   }
 
+  /** Writes part of the response, which counts as in flight until the socket has accepted it. */
+  void writeChunk(ByteBuf buffer, Runnable onWritten) {
+    int sizeBytes = buffer.readableBytes();
+    chargeBytes(sizeBytes);
+    connection.write(
+        buffer,
+        () -> {
+          chargeBytes(-sizeBytes);
+          onWritten.run();
+        });
+  }
+
+  private void chargeBytes(int sizeBytes) {
+    if (reservation != null) {
+      reservation.chargeBytes(sizeBytes);
+    }
+  }
+
   /** Writes the last bytes of the response. */
   void writeLast(ByteBuf buffer, boolean keepsAlive) {
     int sizeBytes = buffer.readableBytes();
     connection.write(buffer, () -> finishResponse(keepsAlive));
-    if (reservation != null) {
-      reservation.chargeBytes(sizeBytes);
-    }
+    chargeBytes(sizeBytes);
   }
 
   private void checkFraming() {

@@ -75,7 +75,7 @@ final class ResponseStreamer {
       close();
       exchange.writeLast(encoder.encodeChunk(chunk), encoder.keepsAlive());
     } else {
-      connection.write(encoder.encodeChunk(chunk), this::readChunk);
+      exchange.writeChunk(encoder.encodeChunk(chunk), this::readChunk);
     }
   }
 }

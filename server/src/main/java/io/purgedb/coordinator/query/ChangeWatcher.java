@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ChangeWatcher {
   private static final long MIN_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-  private static final long MAX_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long MAX_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** The polls of all databases together are at least this far apart on average. */
   private static final long POLL_SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(1);

@@ -20,12 +20,14 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** {@code _all_docs}, {@code _design_docs} and {@code _local_docs}. */
 final class AllDocsHandler implements Handler {
+  /** Selects {@link RangeReader#getDocumentCount} as {@code total_rows}. */
+  private static final long READER_COUNT = -1;
+
   private final QueryService queries;
   private final IdScope scope;
 
@@ -46,13 +48,12 @@ final class AllDocsHandler implements Handler {
     if (keys == null || keys.isNull()) {
       RangeReader reader =
           queries.openRange(database, scope.restrict(range), skipCount, limit, renderer != null);
-      return scope == IdScope.DESIGN
-          ? scope
-              .countDocuments(queries, database)
-              .thenCompose(
-                  count ->
-                      RowStream.createResponse(new RangeRenderer(reader, renderer, () -> count)))
-          : RowStream.createResponse(new RangeRenderer(reader, renderer, reader::getDocumentCount));
+      // The reader counts a whole namespace, of which the design documents are a part.
+      CompletableFuture<Long> count =
+          scope == IdScope.DESIGN
+              ? scope.countDocuments(queries, database)
+              : CompletableFuture.completedFuture(READER_COUNT);
+      return RowStream.createResponse(new RangeRenderer(reader, renderer, count));
     }
     if (!keys.isArray()) {
       throw DatabaseException.createBadRequest("`keys` member must be an array.");
@@ -142,11 +143,13 @@ final class AllDocsHandler implements Handler {
   private static final class RangeRenderer implements RowStream.BatchRenderer {
     private final RangeReader reader;
     private final @Nullable DocumentRenderer renderer;
-    private final LongSupplier documentCount;
+    private final CompletableFuture<Long> documentCount;
     private boolean hasHeader;
 
     RangeRenderer(
-        RangeReader reader, @Nullable DocumentRenderer renderer, LongSupplier documentCount) {
+        RangeReader reader,
+        @Nullable DocumentRenderer renderer,
+        CompletableFuture<Long> documentCount) {
       this.documentCount = documentCount;
       this.reader = reader;
       this.renderer = renderer;
@@ -156,11 +159,15 @@ final class AllDocsHandler implements Handler {
     public CompletableFuture<Boolean> renderBatch(JsonWriter writer) {
       return reader
           .readBatch()
-          .thenApply(
-              documents -> {
+          .thenCombine(
+              documentCount,
+              (documents, count) -> {
                 if (!hasHeader) {
                   hasHeader = true;
-                  writeHeader(writer, documentCount.getAsLong(), reader.getOffset());
+                  writeHeader(
+                      writer,
+                      count == READER_COUNT ? reader.getDocumentCount() : count,
+                      reader.getOffset());
                 }
                 documents.forEach(document -> writeRow(writer, document, renderer));
                 return writeTrailer(writer, reader.isFinished());

@@ -22,7 +22,10 @@ import tools.jackson.databind.JsonNode;
 final class ChangesHandler implements Handler {
   private static final List<String> STYLES = List.of("main_only", "all_docs");
   private static final List<String> FEEDS = List.of("normal", "longpoll", "continuous");
-  private static final long DEFAULT_TIMEOUT_MILLIS = 60_000;
+
+  /** Only a write reveals that a client has vanished, so no feed is silent for longer. */
+  private static final long MAX_SILENCE_MILLIS = 60_000;
+
   private static final long MIN_HEARTBEAT_MILLIS = 10;
   private static final int MAX_DOC_ID_COUNT = 100_000;
 
@@ -80,12 +83,14 @@ final class ChangesHandler implements Handler {
     long heartbeatMillis =
         switch (Objects.requireNonNullElse(parameters.findString("heartbeat"), "false")) {
           case "false", "0" -> 0;
-          case "true" -> DEFAULT_TIMEOUT_MILLIS;
+          case "true" -> MAX_SILENCE_MILLIS;
           default ->
-              Math.max(
-                  MIN_HEARTBEAT_MILLIS, parameters.getInt("heartbeat", 0, 0, Integer.MAX_VALUE));
+              Math.clamp(
+                  parameters.getLong("heartbeat", 0, 0, Long.MAX_VALUE),
+                  MIN_HEARTBEAT_MILLIS,
+                  MAX_SILENCE_MILLIS);
         };
-    long timeoutMillis = parameters.getLong("timeout", DEFAULT_TIMEOUT_MILLIS, 0, Long.MAX_VALUE);
+    long timeoutMillis = parameters.getLong("timeout", MAX_SILENCE_MILLIS, 0, Long.MAX_VALUE);
     long rowsToAwait =
         switch (feedType) {
           case "continuous" -> limit;
@@ -93,7 +98,9 @@ final class ChangesHandler implements Handler {
           default -> 0;
         };
     return new TimedFeedStream.Policy(
-        rowsToAwait, heartbeatMillis, heartbeatMillis > 0 ? Long.MAX_VALUE : timeoutMillis);
+        rowsToAwait,
+        heartbeatMillis,
+        heartbeatMillis > 0 ? Long.MAX_VALUE : Math.min(timeoutMillis, MAX_SILENCE_MILLIS));
   }
 
   private static ChangeFilter parseFilter(
