@@ -125,5 +125,5 @@ defineTest('selectors and revision reads give the same results', async ({ couch,
   await compareResults('GET', `/tree?revs=true&latest=true&open_revs=["${root}","${unknown}"]`, undefined, (rows) => rows);
   await compareResults('POST', '/_revs_diff', { tree: [root, unknown], absent: [root] }, Object.entries);
   await compareResults('POST', '/_bulk_get?latest=true', { docs: [{ id: 'tree', rev: root }, { id: 'tree' }, { id: 'absent' }, { id: 'tree', rev: unknown }] },
-    ({ results }) => results.flatMap((result) => result.docs));
+    ({ results }) => results.flatMap((result) => result.docs).map(({ ok, error }) => ok ?? Object.entries(error).sort()));
 });

@@ -23,7 +23,7 @@ final class BulkGetHandler implements Handler {
   /**
    * One element of {@code docs}.
    *
-   * @param revision null selects the winner
+   * @param revision null selects every leaf
    * @param error why the element is malformed, or null
    */
   private record Item(
@@ -83,7 +83,7 @@ final class BulkGetHandler implements Handler {
       Revision revision = item.revision();
       List<Leaf> leaves =
           revision == null
-              ? document.leaves().stream().limit(1).toList()
+              ? document.leaves()
               : OpenRevisions.findLeaves(document, revision, followsDescendants);
       for (Leaf leaf : leaves) {
         renderer.render(writer.beginObject().writeName("ok"), document, leaf);

@@ -20,14 +20,12 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** {@code _all_docs}, {@code _design_docs} and {@code _local_docs}. */
 final class AllDocsHandler implements Handler {
-  /** Selects {@link RangeReader#getDocumentCount} as {@code total_rows}. */
-  private static final long READER_COUNT = -1;
-
   private final QueryService queries;
   private final IdScope scope;
 
@@ -48,12 +46,18 @@ final class AllDocsHandler implements Handler {
     if (keys == null || keys.isNull()) {
       RangeReader reader =
           queries.openRange(database, scope.restrict(range), skipCount, limit, renderer != null);
-      // The reader counts a whole namespace, of which the design documents are a part.
-      CompletableFuture<Long> count =
-          scope == IdScope.DESIGN
-              ? scope.countDocuments(queries, database)
-              : CompletableFuture.completedFuture(READER_COUNT);
-      return RowStream.createResponse(new RangeRenderer(reader, renderer, count));
+      boolean startsUnbounded = range.startId() == null && range.endId() == null && skipCount == 0;
+      Function<Integer, CompletableFuture<Long>> countDocuments =
+          firstBatchSize -> {
+            if (scope != IdScope.DESIGN) {
+              return CompletableFuture.completedFuture(reader.getDocumentCount());
+            }
+            // The reader counts a whole namespace, of which the design documents are a part.
+            return startsUnbounded && reader.isFinished() && firstBatchSize < limit
+                ? CompletableFuture.completedFuture((long) firstBatchSize)
+                : scope.countDocuments(queries, database);
+          };
+      return RowStream.createResponse(new RangeRenderer(reader, renderer, countDocuments));
     }
     if (!keys.isArray()) {
       throw DatabaseException.createBadRequest("`keys` member must be an array.");
@@ -143,14 +147,14 @@ final class AllDocsHandler implements Handler {
   private static final class RangeRenderer implements RowStream.BatchRenderer {
     private final RangeReader reader;
     private final @Nullable DocumentRenderer renderer;
-    private final CompletableFuture<Long> documentCount;
+    private final Function<Integer, CompletableFuture<Long>> countDocuments;
     private boolean hasHeader;
 
     RangeRenderer(
         RangeReader reader,
         @Nullable DocumentRenderer renderer,
-        CompletableFuture<Long> documentCount) {
-      this.documentCount = documentCount;
+        Function<Integer, CompletableFuture<Long>> countDocuments) {
+      this.countDocuments = countDocuments;
       this.reader = reader;
       this.renderer = renderer;
     }
@@ -159,19 +163,23 @@ final class AllDocsHandler implements Handler {
     public CompletableFuture<Boolean> renderBatch(JsonWriter writer) {
       return reader
           .readBatch()
-          .thenCombine(
-              documentCount,
-              (documents, count) -> {
-                if (!hasHeader) {
-                  hasHeader = true;
-                  writeHeader(
-                      writer,
-                      count == READER_COUNT ? reader.getDocumentCount() : count,
-                      reader.getOffset());
-                }
-                documents.forEach(document -> writeRow(writer, document, renderer));
-                return writeTrailer(writer, reader.isFinished());
-              });
+          .thenCompose(
+              documents ->
+                  hasHeader
+                      ? CompletableFuture.completedFuture(writeRows(writer, documents))
+                      : countDocuments
+                          .apply(documents.size())
+                          .thenApply(
+                              count -> {
+                                hasHeader = true;
+                                writeHeader(writer, count, reader.getOffset());
+                                return writeRows(writer, documents);
+                              }));
+    }
+
+    private boolean writeRows(JsonWriter writer, List<Document> documents) {
+      documents.forEach(document -> writeRow(writer, document, renderer));
+      return writeTrailer(writer, reader.isFinished());
     }
   }
 

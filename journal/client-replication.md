@@ -1,0 +1,41 @@
+# Replication with clients
+
+## What `_revs_diff` says about a purged revision
+
+| Option | Result |
+|---|---|
+| Missing, as in CouchDB | Every device uploads erased content once, to have it refused |
+| Not missing for any id with covers | Wrong: after a re-creation, a device's edit of the new document would be dropped silently |
+| **Not missing exactly if the revision is covered whatever its ancestors are** | Chosen. An edit above the watermark still travels, and the device learns that it was refused |
+
+A watermark has no hashes, so a device's new document under a purged id looks like an ancestor and
+is skipped without an error. `_bulk_docs` would refuse it for the same reason.
+
+PouchDB aborts a pull when `_bulk_get` has an `error` row, and with continuous purges that race is
+routine. It skips a `missing` row, so requests with `latest=true` get that form for a purged id.
+
+## A feed that must end
+
+Reading until each shard is at its head never ends if writers outpace the client. Stopping at the
+head of the first batch ends, but omits every document that an update moved behind that head, and a
+one-shot replication would lack it in any version. The store has no snapshots. So once a shard has
+scanned twice its first backlog, the feed finishes it in ordinal order, which updates do not change.
+The token stays put until that sweep is complete. A sweep reads the sequence of every ordinal in
+its range, which is why it is not the default.
+
+## Waiting
+
+A notification from the store would put work on every write, and needs subscriptions that survive
+the loss of a copy. One poll of the shard heads for each database and node needs neither, and its
+barrier gives it the guarantees of a query. The price is latency: up to 100 ms on an idle database.
+
+Comparing two successive polls is not enough. A poll can see an unsaved change on one copy while
+the feed reads another, and the head of the first does not move when that change is saved. So each
+feed's own token is compared with the heads.
+
+## Found only with a real CouchDB
+
+- Its replicator sends `_revisions` with `"start":0` in a checkpoint. The second checkpoint of a job
+  failed until the parser accepted that.
+- `_bulk_get` without `rev` returns every leaf. The first version returned the winner.
+- An empty `$or` matches everything. That one is not copied.
