@@ -68,6 +68,22 @@ final class HttpServerTest {
   }
 
   @Test
+  void stopClosesIdleConnectionsAndAnswersTheRequestInFlight() throws Exception {
+    TestConnection busyClient = startServer(HttpLimits.DEFAULT);
+    TestConnection idleClient = server.connect();
+    idleClient.sendRequest("GET", "/segments/idle");
+    busyClient.writeText(formatHead("GET", "/pending"));
+    CompletableFuture<Response> response = pendingResponses.take();
+
+    Thread stopper = Thread.ofPlatform().start(server::stopServer);
+    assertThat(idleClient.readToEnd()).isEmpty();
+    response.complete(Response.createOk(202));
+
+    assertThat(busyClient.readToEnd()).startsWith("HTTP/1.1 202").contains("Connection: close");
+    stopper.join();
+  }
+
+  @Test
   void decodesPathSegmentsStrictly() throws Exception {
     TestConnection client = startServer(HttpLimits.DEFAULT);
 

@@ -52,6 +52,11 @@ public final class TestServer implements AutoCloseable {
     return connection;
   }
 
+  /** Stops the server while its clients stay connected. */
+  void stopServer() {
+    server.close();
+  }
+
   @Override
   public void close() throws IOException {
     for (TestConnection connection : connections) {

@@ -10,7 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** One node's view of the metadata group, which can be cut off, skip versions and roll back. */
-final class CachedMetadata implements MetadataService {
+public final class CachedMetadata implements MetadataService {
   private final MetadataService group;
   private final List<Consumer<ClusterMetadata>> listeners = new ArrayList<>();
   private ClusterMetadata current;
@@ -22,13 +22,13 @@ final class CachedMetadata implements MetadataService {
     group.addListener(_ -> followGroup());
   }
 
-  void setConnected(boolean isConnected) {
+  public void setConnected(boolean isConnected) {
     this.isConnected = isConnected;
     followGroup();
   }
 
   /** Replaces the cache of a node that is down, and cuts the node off from the group. */
-  void rollBack(ClusterMetadata state) {
+  public void rollBack(ClusterMetadata state) {
     isConnected = false;
     current = state;
   }

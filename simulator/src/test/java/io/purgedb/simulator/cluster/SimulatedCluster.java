@@ -24,7 +24,7 @@ public final class SimulatedCluster {
   public final ClusterConfig config;
   public final Coverage coverage = new Coverage();
   public final List<SimulatedNode> nodes = new ArrayList<>();
-  final InMemoryMetadataService metadata;
+  public final InMemoryMetadataService metadata;
   private final Consumer<String> traceOutput;
 
   /** Starts the nodes and creates the database. {@code traceOutput} may be null. */

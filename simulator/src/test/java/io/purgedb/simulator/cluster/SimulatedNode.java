@@ -23,7 +23,7 @@ import java.util.function.Supplier;
 public final class SimulatedNode {
   public final int id;
   public final SimulatedFileSystem disk;
-  final CachedMetadata metadata;
+  public final CachedMetadata metadata;
 
   private final SimulatedCluster cluster;
   private final SimulatedFileSystem.Snapshot emptyDisk;

@@ -54,6 +54,12 @@ public enum RemovedRule {
       new Patch(
           "replication/Vote", "incarnations[other.copyIndex] <= other.getIncarnation()", "true"),
       new Patch("replication/Vote", "other.incarnations[copyIndex] <= getIncarnation()", "true")),
+  MOVE_HANDOVER(
+      "MoveTest#targetWaitsForTheLastWriteOfTheOutgoingCopy",
+      new Patch("replication/CopyRole", "!(hasSource && sourceLink.isSyncRequired)", "true")),
+  PLACEMENT_GENERATION(
+      "MoveTest#oldDiskWithStaleMetadataDoesNotRecoverFromTheFormerHolder",
+      new Patch("replication/CopyRole", "return assignment.generation();", "return 0;")),
   STEM_VERSION(
       "LaggingCopyTest#stemmedAncestorDoesNotReturnWhenTheTipIsPurgedAfterTheHeal",
       new Patch("model/DocumentMerger", "leaf.version() > other.stemVersion()", "true")),

@@ -1,0 +1,164 @@
+package io.purgedb.simulator.scenario;
+
+import static io.purgedb.simulator.scenario.Scenario.createPurge;
+import static io.purgedb.simulator.scenario.Scenario.getCopy;
+import static io.purgedb.simulator.scenario.Scenario.getState;
+import static io.purgedb.simulator.scenario.Scenario.hasMarker;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.purgedb.cluster.ClusterMetadata;
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.MetadataCommand.AdvanceMoves;
+import io.purgedb.cluster.MetadataCommand.ChangeNodes;
+import io.purgedb.cluster.Move;
+import io.purgedb.cluster.NodeInfo;
+import io.purgedb.replication.CopyStatus.State;
+import io.purgedb.simulator.cluster.ClusterConfig;
+import io.purgedb.simulator.cluster.SimulatedNode;
+import io.purgedb.simulator.history.KnownRevision;
+import io.purgedb.storage.Sequences;
+import io.purgedb.testing.SimulatedFileSystem;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The first copy moves to a spare node, the target. */
+class MoveTest {
+  private Scenario scenario;
+  private SimulatedNode target;
+
+  @SeededTest
+  void cutOverWaitsForAPeerThatIsDown(long seed) {
+    createScenario(seed);
+    KnownRevision revision = scenario.saveUpdate(scenario.first, null);
+    preCopyWithoutCutOver();
+    assertThat(hasMarker(target, revision)).isTrue();
+    scenario.third.crashProcess();
+    scenario.runForSeconds(3);
+    target.metadata.setConnected(true);
+    scenario.runForSeconds(10);
+
+    assertThat(getMove().isCutOver()).isFalse();
+    KnownRevision update = scenario.saveUpdate(scenario.first, revision);
+    scenario.startNode(scenario.third);
+    scenario.assertConvergesTo(update);
+    assertThat(hasMarker(scenario.first, update)).isFalse();
+  }
+
+  @SeededTest
+  void targetWaitsForTheLastWriteOfTheOutgoingCopy(long seed) {
+    createScenario(seed);
+    preCopyWithoutCutOver();
+    scenario.network.isolate(scenario.third.id);
+    scenario.network.isolate(target.id);
+    KnownRevision revision = scenario.saveUpdate(scenario.first, null);
+    // The outgoing copy is now the only holder of the saved write.
+    scenario.second.eraseDisk();
+    scenario.first.crashProcess();
+    DatabaseInfo database = scenario.simulation.cluster.getDatabase();
+    scenario.simulation.cluster.metadata.submit(
+        new AdvanceMoves(List.of(new AdvanceMoves.Step(database.id(), getMove()))));
+    target.metadata.setConnected(true);
+    scenario.network.heal();
+    scenario.startNode(scenario.second);
+    scenario.runForSeconds(10);
+
+    assertThat(scenario.tryRead(scenario.third)).isFalse();
+    scenario.first.start();
+    scenario.assertConvergesTo(revision);
+  }
+
+  @SeededTest
+  void oldDiskWithStaleMetadataDoesNotRecoverFromTheFormerHolder(long seed) {
+    createScenario(seed);
+    ClusterMetadata oldState = scenario.simulation.cluster.metadata.getCurrent();
+    SimulatedFileSystem.Snapshot oldDisk = scenario.second.disk.createSnapshot();
+    scenario.first.metadata.setConnected(false);
+    startMove(true);
+    scenario.scheduler.runUntil(() -> getMove() == null);
+    scenario.network.isolate(scenario.third.id);
+    KnownRevision revision = scenario.saveUpdate(scenario.second, null);
+    target.crashProcess();
+    scenario.second.restoreDisk(oldDisk);
+    scenario.second.metadata.rollBack(oldState);
+    scenario.network.heal();
+    scenario.startNode(scenario.second);
+    scenario.runForSeconds(10);
+
+    assertThat(getState(scenario.second)).isEqualTo(State.RECOVERING);
+    Stream.of(scenario.first, scenario.second).forEach(node -> node.metadata.setConnected(true));
+    scenario.startNode(target);
+    scenario.assertConvergesTo(revision);
+  }
+
+  @SeededTest
+  void lostNodeThatStillRunsCannotReturnAPurgedDocument(long seed) {
+    createScenario(seed);
+    KnownRevision revision = scenario.saveUpdate(scenario.first, null);
+    scenario.first.metadata.setConnected(false);
+    scenario.network.isolate(scenario.first.id);
+    startMove(true);
+    scenario.scheduler.runUntil(() -> getMove() == null);
+    scenario.network.isolate(scenario.third.id);
+    scenario.saveEdit(target, createPurge(revision));
+    // The former holder and the third copy agree on the purged revision.
+    scenario.second.crashProcess();
+    target.crashProcess();
+    scenario.network.heal();
+    scenario.runForSeconds(2);
+
+    assertThat(scenario.tryRead(scenario.first)).isFalse();
+    scenario.first.metadata.setConnected(true);
+    Stream.of(scenario.second, target).forEach(scenario::startNode);
+    scenario.assertConvergesTo();
+  }
+
+  @SeededTest
+  void preCopyIsDiscardedIfTheSourceReachesItsIncarnation(long seed) {
+    createScenario(seed);
+    KnownRevision revision = scenario.saveUpdate(scenario.first, null);
+    preCopyWithoutCutOver();
+    int recoveryCount = 20;
+    for (int count = 0; count < recoveryCount; count++) {
+      scenario.first.cutPower();
+      scenario.startNode(scenario.first);
+      scenario.scheduler.runUntil(() -> getCopy(scenario.first).isServing());
+    }
+    target.metadata.setConnected(true);
+    scenario.assertConvergesTo(revision);
+
+    assertThat(Sequences.getIncarnation(getCopy(target).store().getUpdateSequence(0)))
+        .isGreaterThan(1 + recoveryCount);
+  }
+
+  private void createScenario(long seed) {
+    scenario =
+        new Scenario(
+            seed,
+            random -> {
+              ClusterConfig base = ClusterConfig.createSingleShard(random);
+              return new ClusterConfig(3, 1, 1, 1, base.revsLimit(), base.routing(), base.worker());
+            });
+    target = scenario.simulation.cluster.nodes.getLast();
+  }
+
+  private void startMove(boolean isSourceLost) {
+    NodeInfo added = new NodeInfo(target.id, "", "target", 1, false);
+    scenario
+        .simulation
+        .cluster
+        .metadata
+        .submit(new ChangeNodes(List.of(added), List.of(scenario.first.id), isSourceLost))
+        .join();
+  }
+
+  /** The target cannot submit the cut-over while it is cut off from the metadata group. */
+  private void preCopyWithoutCutOver() {
+    startMove(false);
+    target.metadata.setConnected(false);
+    scenario.runForSeconds(5);
+  }
+
+  private Move getMove() {
+    return scenario.simulation.cluster.getDatabase().moves().get(0);
+  }
+}
