@@ -9,6 +9,7 @@ import io.purgedb.storage.log.RecordType;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,9 @@ final class SegmentPurgeLog implements PurgeLog {
 
   /** The eraser has overwritten the ids through here; the scrubbed sequence follows. */
   long scrubCursor;
+
+  /** Completes when the eraser has saved its progress through both cursors. */
+  CompletableFuture<Void> lastProgress = CompletableFuture.completedFuture(null);
 
   private final SegmentStore store;
   private final SegmentShard shard;
@@ -64,7 +68,9 @@ final class SegmentPurgeLog implements PurgeLog {
 
   @Override
   public List<PurgeCheckpoint> getCheckpoints() {
-    return List.copyOf(state.checkpoints.values());
+    return state.checkpoints.values().stream()
+        .sorted(Comparator.comparing(PurgeCheckpoint::consumer))
+        .toList();
   }
 
   @Override

@@ -6,6 +6,8 @@ import io.purgedb.storage.ShardStore;
 import io.purgedb.storage.table.ArchiveTable;
 import io.purgedb.storage.table.KeyTable;
 import io.purgedb.storage.table.PurgeIndex;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +19,7 @@ final class ShardState {
   final KeyTable keys = new KeyTable();
   final ArchiveTable archives = new ArchiveTable();
   final PurgeIndex purges = new PurgeIndex();
-  final TreeMap<String, PurgeCheckpoint> checkpoints = new TreeMap<>();
+  final Map<String, PurgeCheckpoint> checkpoints = new LinkedHashMap<>();
   final TreeMap<String, byte[]> attributes = new TreeMap<>();
 
   /** Null during replay until the shard's own record, which compaction may have moved, is read. */

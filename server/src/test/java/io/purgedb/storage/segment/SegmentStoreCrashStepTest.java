@@ -45,6 +45,30 @@ class SegmentStoreCrashStepTest {
   }
 
   @Test
+  void erasesOtherDocumentsBeforeLongChainAndHoldsCheckpointUntilItsEnd() {
+    StoreFixture fixture = createFixtureWithPurgedLongChain();
+    fixture.write("b", "later-body");
+    fixture.purge("b");
+    fixture.sync();
+    fixture.scheduler.runUntil(() -> !fixture.fileSystem.hasSyncedText("later-body"));
+    assertThat(fixture.fileSystem.hasSyncedText("secret")).isTrue();
+    PurgeLog purgeLog = fixture.getShard().getPurgeLog();
+    fixture.scheduler.runUntil(
+        () -> purgeLog.findCheckpoint(PurgeCheckpoint.ERASER).sequence() > 0);
+    assertThat(fixture.fileSystem.hasSyncedText("secret")).isFalse();
+  }
+
+  @Test
+  void erasesLongChainAfterCrashAtItsMiddle() {
+    StoreFixture fixture = createFixtureWithPurgedLongChain();
+    fixture.fileSystem.crashAtOperation(100, fixture.process::crash);
+    fixture.scheduler.runUntil(fixture.process::isCrashed);
+    fixture.restart();
+    assertThat(fixture.fileSystem.findFilesContaining("secret")).isNotEmpty();
+    checkErasedAtCheckpoint(fixture);
+  }
+
+  @Test
   void keepsReplayedBatchThroughLaterPowerLoss() {
     StoreFixture fixture = crashBeforeSync(each -> each.write("b", "unsynced"));
     fixture.restart();
@@ -76,6 +100,18 @@ class SegmentStoreCrashStepTest {
     StoreFixture fixture = StoreFixture.createWithShard(seed, 4096);
     fixture.write("a", "secret");
     fixture.runMaintenance();
+    return fixture;
+  }
+
+  /** Returns a store whose segments are too large for compaction to wipe the chain. */
+  private static StoreFixture createFixtureWithPurgedLongChain() {
+    StoreFixture fixture = StoreFixture.createWithShard(1, 1 << 20);
+    fixture.write("a", "secret");
+    for (int index = 0; index < 10 * ChainEraser.MAX_FIRST_PASS_RECORD_COUNT; index++) {
+      fixture.write("a", "update");
+    }
+    fixture.sync();
+    fixture.purge("a");
     return fixture;
   }
 

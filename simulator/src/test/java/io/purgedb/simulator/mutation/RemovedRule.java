@@ -73,7 +73,7 @@ public enum RemovedRule {
   ERASURE(
       "DiskFaultTest#purgeErasesBodiesTermsAndTheIdFromEveryFile",
       new Patch(
-          "storage/segment/Eraser",
+          "storage/segment/ChainEraser",
           "writer.writeZeros(record.getPayloadPosition(), record.endPosition());",
           ""));
 
