@@ -15,6 +15,7 @@ import java.util.function.Function;
  */
 public final class Encoding {
   private static final byte[] NO_BYTES = {};
+  private static final long[] NO_LONGS = {};
 
   private Encoding() {}
 
@@ -67,16 +68,24 @@ public final class Encoding {
 
   public static void writeLongs(ByteBuf buffer, long[] values) {
     writeVarLong(buffer, values.length);
-    for (long value : values) {
-      buffer.writeLong(value);
+    if (values.length > 0) {
+      int sizeBytes = values.length * Long.BYTES;
+      int index = buffer.ensureWritable(sizeBytes).writerIndex();
+      buffer.internalNioBuffer(index, sizeBytes).asLongBuffer().put(values);
+      buffer.writerIndex(index + sizeBytes);
     }
   }
 
   public static long[] readLongs(ByteBuf buffer) {
-    long[] values = new long[readCount(buffer)];
-    for (int index = 0; index < values.length; index++) {
-      values[index] = buffer.readLong();
+    int count = readCount(buffer);
+    if (count == 0) {
+      return NO_LONGS;
     }
+    int index = buffer.readerIndex();
+    int sizeBytes = Math.clamp((long) count * Long.BYTES, 0, Integer.MAX_VALUE);
+    buffer.skipBytes(sizeBytes);
+    long[] values = new long[count];
+    buffer.nioBuffer(index, sizeBytes).asLongBuffer().get(values);
     return values;
   }
 

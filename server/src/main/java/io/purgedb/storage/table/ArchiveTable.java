@@ -16,7 +16,7 @@ public final class ArchiveTable {
 
   private static final Entry[] NO_ENTRIES = {};
 
-  private final List<@Nullable Entry[]> chunks = new ArrayList<>();
+  private @Nullable Entry[][] chunks = {};
   private long sizeBytes;
 
   public long getSizeBytes() {
@@ -52,18 +52,19 @@ public final class ArchiveTable {
 
   /** Removes the archives whose id is not in the sorted {@code archiveIds}. */
   public void retainEntries(int ordinal, long[] archiveIds) {
-    if (findFirst(ordinal) != null) {
-      removeEntries(ordinal, id -> Arrays.binarySearch(archiveIds, id) < 0);
-    }
+    removeEntries(ordinal, id -> Arrays.binarySearch(archiveIds, id) < 0);
   }
 
   private void removeEntries(int ordinal, LongPredicate isRemoved) {
-    List<Entry> entries = getEntries(ordinal);
-    if (entries.stream().noneMatch(entry -> isRemoved.test(entry.archiveId))) {
+    Entry removed = findFirst(ordinal);
+    while (removed != null && !isRemoved.test(removed.archiveId)) {
+      removed = removed.next;
+    }
+    if (removed == null) {
       return;
     }
     Entry first = null;
-    for (Entry entry : entries) {
+    for (Entry entry : getEntries(ordinal)) {
       if (isRemoved.test(entry.archiveId)) {
         sizeBytes -= entry.sizeBytes;
       } else {
@@ -75,18 +76,20 @@ public final class ArchiveTable {
 
   private @Nullable Entry findFirst(int ordinal) {
     int chunkIndex = ordinal >>> CHUNK_BITS;
-    Entry[] chunk = chunkIndex < chunks.size() ? chunks.get(chunkIndex) : NO_ENTRIES;
+    Entry[] chunk = chunkIndex < chunks.length ? chunks[chunkIndex] : NO_ENTRIES;
     return chunk.length == 0 ? null : chunk[ordinal & CHUNK_MASK];
   }
 
   private void setFirst(int ordinal, @Nullable Entry first) {
     int chunkIndex = ordinal >>> CHUNK_BITS;
-    while (chunks.size() <= chunkIndex) {
-      chunks.add(NO_ENTRIES);
+    int oldLength = chunks.length;
+    if (chunkIndex >= oldLength) {
+      chunks = Arrays.copyOf(chunks, chunkIndex * 2 + 1);
+      Arrays.fill(chunks, oldLength, chunks.length, NO_ENTRIES);
     }
-    if (chunks.get(chunkIndex).length == 0) {
-      chunks.set(chunkIndex, new Entry[1 << CHUNK_BITS]);
+    if (chunks[chunkIndex].length == 0) {
+      chunks[chunkIndex] = new Entry[1 << CHUNK_BITS];
     }
-    chunks.get(chunkIndex)[ordinal & CHUNK_MASK] = first;
+    chunks[chunkIndex][ordinal & CHUNK_MASK] = first;
   }
 }

@@ -21,6 +21,7 @@ public final class ChangeList {
     long[] entries = new long[16];
     int entryCount;
     int liveCount;
+    long lastDistance;
 
     void add(long distance, int ordinal) {
       if (entryCount == entries.length) {
@@ -28,6 +29,7 @@ public final class ChangeList {
       }
       entries[entryCount++] = distance << 32 | ordinal;
       liveCount++;
+      lastDistance = distance;
     }
 
     /** Returns the index of the first entry whose distance is at least {@code distance}. */
@@ -35,7 +37,19 @@ public final class ChangeList {
       if (distance > Integer.MAX_VALUE) {
         return entryCount;
       }
-      int index = Arrays.binarySearch(entries, 0, entryCount, Math.max(0, distance) << 32);
+      // Interpolation is exact in a block without gaps, and saves most cache misses in the others.
+      long bound = Math.max(0, distance) << 32;
+      int low = (int) Math.min(entryCount, (bound >>> 32) * entryCount / (lastDistance + 1));
+      int high = low;
+      for (int step = 1; low > 0 && entries[low - 1] >= bound; step *= 2) {
+        high = low - 1;
+        low = Math.max(0, low - step);
+      }
+      for (int step = 1; high < entryCount && entries[high] < bound; step *= 2) {
+        low = high + 1;
+        high = Math.min(entryCount, high + step);
+      }
+      int index = Arrays.binarySearch(entries, low, high, bound);
       return index >= 0 ? index : -index - 1;
     }
 
@@ -140,7 +154,7 @@ public final class ChangeList {
     boolean isMerged =
         blockIndex > 0
             && previous.liveCount + block.liveCount <= BLOCK_CAPACITY
-            && distance + (block.entries[block.entryCount - 1] >>> 32) <= Integer.MAX_VALUE;
+            && distance + block.lastDistance <= Integer.MAX_VALUE;
     Block rewritten = new Block();
     rewritten.entries = new long[block.liveCount + (isMerged ? previous.liveCount : 0)];
     if (isMerged) {

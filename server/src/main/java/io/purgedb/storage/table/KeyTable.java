@@ -7,7 +7,7 @@ import java.util.Arrays;
 
 /**
  * The current record of each key: 48 bytes by ordinal, and a hash table of ordinals. The hash table
- * consists of 256 partitions that grow separately, which keeps each resize short.
+ * of a large copy consists of 256 partitions that grow separately, which keeps each resize short.
  *
  * <p>Recovery addresses entries by ordinal only, and then calls {@link #buildHashTable}.
  */
@@ -26,10 +26,24 @@ public final class KeyTable {
 
   private static final float MAX_LOAD_FACTOR = 0.7f;
 
-  /** Linear probing; a slot holds an ordinal plus 1, or 0. */
-  private final int[][] partitions = new int[1 << PARTITION_BITS][];
+  /** A smaller table has one partition, which saves a cache miss in each lookup. */
+  private static final int MIN_PARTITIONED_ORDINAL_COUNT = 1 << 15;
 
-  private final int[] partitionCounts = new int[1 << PARTITION_BITS];
+  private static final int MIN_SLOT_COUNT = 16;
+
+  /**
+   * Linear probing. A slot holds 0, or an ordinal plus 1 in the bits of {@link #getOrdinalMask} and
+   * bits of the key's hash in the others, so that a probe rarely reads the entry of another key.
+   */
+  private int[][] partitions = {};
+
+  /**
+   * The lengths of the partitions minus 1. Reading them from here avoids a dependent cache miss.
+   */
+  private int[] slotMasks = {};
+
+  private int[] partitionCounts = {};
+  private int partitionMask;
   private long[][] chunks = {};
   private boolean hasHashTable;
   private int ordinalCount;
@@ -42,16 +56,22 @@ public final class KeyTable {
    * Enables {@link #findOrdinal}. One pass over presized partitions is faster than growing them.
    */
   public void buildHashTable() {
-    for (int ordinal = 0; ordinal < ordinalCount; ordinal++) {
-      partitionCounts[getPartitionIndex(computeHash(ordinal))]++;
-    }
-    Arrays.setAll(
-        partitions,
-        index -> new int[HashCommon.arraySize(partitionCounts[index], MAX_LOAD_FACTOR)]);
+    int partitionCount = ordinalCount < MIN_PARTITIONED_ORDINAL_COUNT ? 1 : 1 << PARTITION_BITS;
+    partitionMask = partitionCount - 1;
+    partitions = new int[partitionCount][];
+    slotMasks = new int[partitionCount];
+    partitionCounts = new int[partitionCount];
     for (int ordinal = 0; ordinal < ordinalCount; ordinal++) {
       if (getPosition(ordinal) != 0) {
-        long hash = computeHash(ordinal);
-        fillSlot(partitions[getPartitionIndex(hash)], hash, ordinal);
+        partitionCounts[getPartitionIndex(computeHash(ordinal))]++;
+      }
+    }
+    for (int index = 0; index < partitionCount; index++) {
+      allocatePartition(index);
+    }
+    for (int ordinal = 0; ordinal < ordinalCount; ordinal++) {
+      if (getPosition(ordinal) != 0) {
+        fillSlot(ordinal);
       }
     }
     hasHashTable = true;
@@ -65,16 +85,20 @@ public final class KeyTable {
   /** Returns the ordinal of {@code key}, or -1. */
   public int findOrdinal(DocumentKey key) {
     long hash = computeHash(key.high(), key.low());
-    int[] slots = partitions[getPartitionIndex(hash)];
-    int mask = slots.length - 1;
-    for (int slot = (int) hash & mask; ; slot = (slot + 1) & mask) {
-      int ordinal = slots[slot] - 1;
-      if (ordinal < 0
-          || (getField(ordinal, KEY_LOW) == key.low()
-              && getField(ordinal, KEY_HIGH) == key.high())) {
+    int partitionIndex = getPartitionIndex(hash);
+    int[] slots = partitions[partitionIndex];
+    int slotMask = slotMasks[partitionIndex];
+    int tag = getTag(hash, slotMask);
+    int ordinalMask = getOrdinalMask(slotMask);
+    for (int slot = (int) hash & slotMask; slots[slot] != 0; slot = (slot + 1) & slotMask) {
+      int ordinal = (slots[slot] & ordinalMask) - 1;
+      if ((slots[slot] & ~ordinalMask) == tag
+          && getField(ordinal, KEY_LOW) == key.low()
+          && getField(ordinal, KEY_HIGH) == key.high()) {
         return ordinal;
       }
     }
+    return -1;
   }
 
   public DocumentKey getKey(int ordinal) {
@@ -124,6 +148,7 @@ public final class KeyTable {
     if (chunk[offset + POSITION] == 0) {
       chunk[offset + KEY_HIGH] = key.high();
       chunk[offset + KEY_LOW] = key.low();
+      chunk[offset + POSITION] = position;
       if (hasHashTable) {
         insertOrdinal(ordinal);
       }
@@ -177,27 +202,57 @@ public final class KeyTable {
   }
 
   private void insertOrdinal(int ordinal) {
-    long hash = computeHash(ordinal);
-    int partitionIndex = getPartitionIndex(hash);
+    int partitionIndex = getPartitionIndex(computeHash(ordinal));
     int[] oldSlots = partitions[partitionIndex];
-    if (++partitionCounts[partitionIndex] > oldSlots.length * MAX_LOAD_FACTOR) {
-      partitions[partitionIndex] = new int[oldSlots.length * 2];
+    int oldOrdinalMask = getOrdinalMask(slotMasks[partitionIndex]);
+    boolean isFull =
+        ++partitionCounts[partitionIndex] > oldSlots.length * MAX_LOAD_FACTOR
+            || ordinal >= oldOrdinalMask;
+    if (partitionMask == 0 && (isFull || ordinalCount >= MIN_PARTITIONED_ORDINAL_COUNT)) {
+      buildHashTable();
+      return;
+    }
+    if (isFull) {
+      allocatePartition(partitionIndex);
       for (int value : oldSlots) {
         if (value != 0) {
-          fillSlot(partitions[partitionIndex], computeHash(value - 1), value - 1);
+          fillSlot((value & oldOrdinalMask) - 1);
         }
       }
     }
-    fillSlot(partitions[partitionIndex], hash, ordinal);
+    fillSlot(ordinal);
   }
 
-  private static void fillSlot(int[] slots, long hash, int ordinal) {
-    int mask = slots.length - 1;
-    int slot = (int) hash & mask;
-    while (slots[slot] != 0) {
-      slot = (slot + 1) & mask;
+  /** Replaces a partition by an empty one that fits its count and can hold every ordinal. */
+  private void allocatePartition(int partitionIndex) {
+    int slotCount = MIN_SLOT_COUNT;
+    while (partitionCounts[partitionIndex] > slotCount * MAX_LOAD_FACTOR
+        || ordinalCount > getOrdinalMask(slotCount - 1)) {
+      slotCount *= 2;
     }
-    slots[slot] = ordinal + 1;
+    partitions[partitionIndex] = new int[slotCount];
+    slotMasks[partitionIndex] = slotCount - 1;
+  }
+
+  private void fillSlot(int ordinal) {
+    long hash = computeHash(ordinal);
+    int partitionIndex = getPartitionIndex(hash);
+    int[] slots = partitions[partitionIndex];
+    int slotMask = slotMasks[partitionIndex];
+    int slot = (int) hash & slotMask;
+    while (slots[slot] != 0) {
+      slot = (slot + 1) & slotMask;
+    }
+    slots[slot] = getTag(hash, slotMask) | (ordinal + 1);
+  }
+
+  /** Returns a mask that admits twice as many ordinals as 256 such partitions have slots. */
+  private static int getOrdinalMask(int slotMask) {
+    return (int) Math.min(Integer.MAX_VALUE, ((slotMask + 1L) << (PARTITION_BITS + 1)) - 1);
+  }
+
+  private static int getTag(long hash, int slotMask) {
+    return (int) (hash >>> (Integer.SIZE - PARTITION_BITS)) & ~getOrdinalMask(slotMask);
   }
 
   private long computeHash(int ordinal) {
@@ -208,7 +263,7 @@ public final class KeyTable {
     return HashCommon.mix(keyHigh * 31 + keyLow);
   }
 
-  private static int getPartitionIndex(long hash) {
-    return (int) (hash >>> (Long.SIZE - PARTITION_BITS));
+  private int getPartitionIndex(long hash) {
+    return (int) (hash >>> (Long.SIZE - PARTITION_BITS)) & partitionMask;
   }
 }
