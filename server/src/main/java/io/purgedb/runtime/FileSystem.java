@@ -13,6 +13,15 @@ public interface FileSystem {
   /** Opens {@code path} for reading and writing, and creates it if it is absent. */
   FileHandle open(Path path) throws IOException;
 
+  /**
+   * Like {@link #open}, for a file that has {@code sizeBytes} from its first {@link
+   * FileHandle#tryReadCached} until it is closed. Those reads are then cheaper, but may wait for
+   * the disk for about 0.1% of the time, and may return wrong bytes after an I/O error.
+   */
+  default FileHandle openMapped(Path path, long sizeBytes) throws IOException {
+    return open(path);
+  }
+
   boolean exists(Path path) throws IOException;
 
   /** Returns the entries of {@code directory}, sorted by name. */

@@ -32,6 +32,13 @@ final class Libc {
   private static final int OWNER_ONLY_DIRECTORY_MODE = 0700;
   private static final int SEEK_END = 2;
   private static final int RWF_NOWAIT = 8;
+  private static final int PROT_READ = 1;
+  private static final int MAP_SHARED = 1;
+  private static final long MAP_FAILED = -1;
+  private static final int MADV_RANDOM = 1;
+  private static final int RUSAGE_THREAD = 1;
+  private static final int RUSAGE_FIELD_COUNT = 18;
+  private static final int RUSAGE_MAJOR_FAULTS_INDEX = 9;
   private static final int ENOENT = 2;
   private static final int EINTR = 4;
   private static final int EACCES = 13;
@@ -70,6 +77,17 @@ final class Libc {
       linkFunction(
           "preadv2",
           FunctionDescriptor.of(JAVA_LONG, JAVA_INT, ADDRESS, JAVA_INT, JAVA_LONG, JAVA_INT));
+  private static final MethodHandle MMAP =
+      linkFunction(
+          "mmap",
+          FunctionDescriptor.of(
+              ADDRESS, ADDRESS, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG));
+  private static final MethodHandle MADVISE =
+      linkFunction("madvise", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT));
+  private static final MethodHandle MUNMAP =
+      linkFunction("munmap", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG));
+  private static final MethodHandle GETRUSAGE =
+      linkFunction("getrusage", FunctionDescriptor.of(JAVA_INT, JAVA_INT, ADDRESS));
   private static final MethodHandle STRERROR =
       linkFunction("strerror", FunctionDescriptor.of(ADDRESS, JAVA_INT));
 
@@ -132,6 +150,38 @@ final class Libc {
       return (long) PREADV2.invokeExact(descriptor, vector, 1, offset, RWF_NOWAIT);
     } catch (Throwable failure) {
       throw new IllegalStateException("cannot invoke preadv2", failure);
+    }
+  }
+
+  /** Maps a file read-only and without readahead. Returns an empty segment if that is refused. */
+  static MemorySegment mapForRandomReads(int descriptor, long sizeBytes) {
+    long address =
+        callOnce(
+            _ ->
+                ((MemorySegment)
+                        MMAP.invokeExact(
+                            MemorySegment.NULL, sizeBytes, PROT_READ, MAP_SHARED, descriptor, 0L))
+                    .address());
+    if (address == MAP_FAILED) {
+      return MemorySegment.NULL;
+    }
+    MemorySegment mapping = MemorySegment.ofAddress(address).reinterpret(sizeBytes);
+    callOnce(_ -> (int) MADVISE.invokeExact(mapping, sizeBytes, MADV_RANDOM));
+    return mapping;
+  }
+
+  static void unmap(MemorySegment mapping) {
+    if (mapping.byteSize() > 0) {
+      callOnce(_ -> (int) MUNMAP.invokeExact(mapping, mapping.byteSize()));
+    }
+  }
+
+  /** Returns the number of page faults of the calling thread that needed I/O. */
+  static long getMajorFaultCount() {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment usage = arena.allocate(JAVA_LONG, RUSAGE_FIELD_COUNT);
+      callOnce(_ -> (int) GETRUSAGE.invokeExact(RUSAGE_THREAD, usage));
+      return usage.getAtIndex(JAVA_LONG, RUSAGE_MAJOR_FAULTS_INDEX);
     }
   }
 

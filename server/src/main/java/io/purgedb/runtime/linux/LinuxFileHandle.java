@@ -11,9 +11,11 @@ import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** One file descriptor. Heap buffers are copied through native memory in bounded chunks. */
-final class LinuxFileHandle implements FileHandle {
+sealed class LinuxFileHandle implements FileHandle permits MappedFileHandle {
   private static final int CLOSED = -1;
-  private static final long MAX_CHUNK_BYTES = 256 * 1024;
+  private static final long MAX_CHUNK_BYTES = 64 * 1024;
+  private static final ThreadLocal<MemorySegment> STAGING_BUFFER =
+      ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(MAX_CHUNK_BYTES));
 
   private final Path path;
   private final AtomicInteger descriptor;
@@ -29,13 +31,11 @@ final class LinuxFileHandle implements FileHandle {
     if (segment.isNative()) {
       readFully(segment, offset);
     } else {
-      try (Arena arena = Arena.ofConfined()) {
-        MemorySegment staging = arena.allocate(Math.min(segment.byteSize(), MAX_CHUNK_BYTES));
-        for (long start = 0; start < segment.byteSize(); start += MAX_CHUNK_BYTES) {
-          long length = Math.min(segment.byteSize() - start, MAX_CHUNK_BYTES);
-          readFully(staging.asSlice(0, length), offset + start);
-          MemorySegment.copy(staging, 0, segment, start, length);
-        }
+      MemorySegment staging = STAGING_BUFFER.get();
+      for (long start = 0; start < segment.byteSize(); start += MAX_CHUNK_BYTES) {
+        long length = Math.min(segment.byteSize() - start, MAX_CHUNK_BYTES);
+        readFully(staging.asSlice(0, length), offset + start);
+        MemorySegment.copy(staging, 0, segment, start, length);
       }
     }
     target.position(target.limit());
@@ -61,13 +61,11 @@ final class LinuxFileHandle implements FileHandle {
     if (segment.isNative()) {
       writeFully(segment, offset);
     } else {
-      try (Arena arena = Arena.ofConfined()) {
-        MemorySegment staging = arena.allocate(Math.min(segment.byteSize(), MAX_CHUNK_BYTES));
-        for (long start = 0; start < segment.byteSize(); start += MAX_CHUNK_BYTES) {
-          long length = Math.min(segment.byteSize() - start, MAX_CHUNK_BYTES);
-          MemorySegment.copy(segment, start, staging, 0, length);
-          writeFully(staging.asSlice(0, length), offset + start);
-        }
+      MemorySegment staging = STAGING_BUFFER.get();
+      for (long start = 0; start < segment.byteSize(); start += MAX_CHUNK_BYTES) {
+        long length = Math.min(segment.byteSize() - start, MAX_CHUNK_BYTES);
+        MemorySegment.copy(segment, start, staging, 0, length);
+        writeFully(staging.asSlice(0, length), offset + start);
       }
     }
     source.position(source.limit());
@@ -112,7 +110,7 @@ final class LinuxFileHandle implements FileHandle {
     }
   }
 
-  private int getOpenDescriptor() throws ClosedChannelException {
+  final int getOpenDescriptor() throws ClosedChannelException {
     int openDescriptor = descriptor.get();
     if (openDescriptor == CLOSED) {
       throw new ClosedChannelException();

@@ -14,6 +14,14 @@ import java.util.stream.Stream;
 
 /** The machine's file system. New files and directories are accessible to their owner only. */
 public final class LinuxFileSystem implements FileSystem {
+  private final PageFaultGuard pageFaultGuard =
+      new PageFaultGuard(Libc::getMajorFaultCount, System.nanoTime());
+
+  @Override
+  public FileHandle openMapped(Path path, long sizeBytes) throws IOException {
+    return MappedFileHandle.open(path, sizeBytes, pageFaultGuard);
+  }
+
   @Override
   public FileHandle open(Path path) throws IOException {
     return new LinuxFileHandle(path);

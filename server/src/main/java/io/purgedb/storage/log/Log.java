@@ -14,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Log {
   private static final int MAX_CACHED_READ_BYTES = 128 << 10;
+  private static final int SCAN_WINDOW_BYTES = 64 << 10;
   private static final int MAX_RETAINED_BUFFER_BYTES = 4 << 20;
 
   /** The records of one purge. A batch with no more, and no successor, indicates a lone client. */
@@ -57,6 +59,7 @@ public final class Log {
   private final StoreConfig config;
   private final ByteBuffer directReadBuffer = ByteBuffer.allocateDirect(MAX_CACHED_READ_BYTES);
   private final byte[] readBuffer = new byte[MAX_CACHED_READ_BYTES];
+  private final byte[] scanBuffer = new byte[SCAN_WINDOW_BYTES];
   private ByteBuf metadataBuffer = createBuffer();
   private ByteBuf payloadBuffer = createBuffer();
   private Batch openBatch = new Batch();
@@ -192,8 +195,8 @@ public final class Log {
   /**
    * Reads a record from memory or the page cache.
    *
-   * @return null if the read needs {@link #readAll}, or a gap if the record is not intact. The
-   *     result is valid until the next call on this log.
+   * @return null if the read needs {@link #readAll}. The result is valid until the next call on
+   *     this log.
    */
   public @Nullable LogRecord tryRead(long position, int sizeBytes) {
     if (position >= syncedPosition) {
@@ -205,13 +208,50 @@ public final class Log {
           position,
           files.getSalt());
     }
-    if (sizeBytes > MAX_CACHED_READ_BYTES
-        || files.isClosed()
-        || !files.getView().tryReadCached(position, directReadBuffer.clear().limit(sizeBytes))) {
+    if (sizeBytes > MAX_CACHED_READ_BYTES || !tryReadCached(position, readBuffer, sizeBytes)) {
       return null;
     }
-    directReadBuffer.get(0, readBuffer, 0, sizeBytes);
-    return RecordFormat.parseIntact(readBuffer, 0, sizeBytes, position, files.getSalt());
+    LogRecord record =
+        RecordFormat.parseIntact(readBuffer, 0, sizeBytes, position, files.getSalt());
+    // Only a blocking read tells damage from an I/O error.
+    return record.type() == RecordType.GAP ? null : record;
+  }
+
+  /**
+   * Passes the records from {@code position} to {@code visitor}, as far as one read from the page
+   * cache reaches and until it returns false. A record's payload is unverified, and its bytes are
+   * valid only during the call.
+   *
+   * @param toPosition a synced position at or before which all passed records end
+   * @return the position after the last record that {@code visitor} accepted
+   */
+  public long scanCached(long position, long toPosition, Predicate<LogRecord> visitor) {
+    int length = (int) Math.min(scanBuffer.length, toPosition - position);
+    if (!tryReadCached(position, scanBuffer, length)) {
+      return position;
+    }
+    int offset = 0;
+    while (offset < length) {
+      LogRecord record =
+          RecordFormat.parseUnverified(scanBuffer, offset, length - offset, position + offset);
+      if (record == null
+          || record.endPosition() > position + length
+          || !RecordFormat.hasValidHeader(record, files.getSalt())
+          || !visitor.test(record)) {
+        break;
+      }
+      offset += record.getSizeBytes();
+    }
+    return position + offset;
+  }
+
+  private boolean tryReadCached(long position, byte[] target, int length) {
+    if (files.isClosed()
+        || !files.getView().tryReadCached(position, directReadBuffer.clear().limit(length))) {
+      return false;
+    }
+    directReadBuffer.get(0, target, 0, length);
+    return true;
   }
 
   /**

@@ -27,8 +27,14 @@ record Segment(long basePosition, long capacityBytes, FileHandle file) {
 
   static Segment open(FileSystem fileSystem, Path path) throws IOException {
     long basePosition = Long.parseLong(path.getFileName().toString(), 0, 16, 16);
-    FileHandle file = fileSystem.open(path);
-    return new Segment(basePosition, Math.max(0, file.getSize() - FileHeader.SIZE_BYTES), file);
+    long sizeBytes;
+    try (FileHandle file = fileSystem.open(path)) {
+      sizeBytes = file.getSize();
+    }
+    return new Segment(
+        basePosition,
+        Math.max(0, sizeBytes - FileHeader.SIZE_BYTES),
+        fileSystem.openMapped(path, sizeBytes));
   }
 
   /** Creates a durable, zero-filled segment. A full disk leaves no file behind. */
@@ -36,7 +42,11 @@ record Segment(long basePosition, long capacityBytes, FileHandle file) {
       FileSystem fileSystem, Path directory, long salt, long basePosition, long capacityBytes)
       throws IOException {
     Path temporaryPath = directory.resolve(TEMPORARY_NAME);
-    Segment segment = new Segment(basePosition, capacityBytes, fileSystem.open(temporaryPath));
+    Segment segment =
+        new Segment(
+            basePosition,
+            capacityBytes,
+            fileSystem.openMapped(temporaryPath, FileHeader.SIZE_BYTES + capacityBytes));
     try {
       new FileHeader(salt, 0, 0).write(segment.file, 0);
       segment.writeZeros(basePosition, segment.getEndPosition());

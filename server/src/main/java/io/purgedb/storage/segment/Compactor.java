@@ -10,10 +10,12 @@ import io.purgedb.storage.log.RecordType;
 import io.purgedb.storage.log.SegmentFiles;
 import io.purgedb.storage.log.SegmentView;
 import io.purgedb.storage.table.ArchiveTable;
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -24,11 +26,11 @@ import java.util.concurrent.TimeUnit;
  * go first, a record outlives every record that it supersedes.
  */
 final class Compactor {
-  private static final int THROTTLED_STEP_BYTES = 128 << 10;
-  private static final int UNTHROTTLED_STEP_BYTES = 2 << 20;
+  /** These two limits bound the time for which a step occupies the event loop. */
+  private static final int STEP_BYTES = 512 << 10;
 
-  /** Bounds the time for which a step occupies the event loop. */
-  private static final int MAX_STEP_RECORD_COUNT = 2048;
+  private static final int MAX_STEP_RECORD_COUNT = 1024;
+  private static final int MAX_UNSYNCED_STEP_COUNT = 8;
 
   private static final int WINDOW_BYTES = 256 << 10;
   private static final int STEP_OVERREAD_BYTES = 8 << 10;
@@ -39,13 +41,18 @@ final class Compactor {
   private static final double UNTHROTTLED_RATIO = 1.75;
   private static final double FULL_DISK_RATIO = 1.05;
 
+  private interface TableUpdate {
+    void setLocation(long position, int sizeBytes);
+  }
+
   private final SegmentStore store;
   private final Log log;
   private final SegmentFiles files;
   private final StoreConfig config;
   private final TreeMap<Long, List<CompletableFuture<Void>>> wipeWaiters = new TreeMap<>();
+  private final LongArrayFIFOQueue stepEndPositions = new LongArrayFIFOQueue();
   private long wipedPosition;
-  private long previousStepEndPosition;
+  private int stepRecordCount;
   private boolean isRunning;
   private boolean isThrottled;
 
@@ -115,25 +122,53 @@ final class Compactor {
   }
 
   private void runStep(long position, long roundEndPosition) {
+    if (files.isClosed()) {
+      return;
+    }
     if (position >= roundEndPosition) {
       finishRound(position);
       return;
     }
-    long limitPosition = log.getSyncedPosition();
-    long stepEndPosition =
-        Math.min(
-            roundEndPosition,
-            position + (isThrottled ? THROTTLED_STEP_BYTES : UNTHROTTLED_STEP_BYTES));
+    long stepEndPosition = Math.min(roundEndPosition, position + STEP_BYTES);
+    long cachedEndPosition = moveCachedRecords(position, stepEndPosition);
+    CompletableFuture<Long> step =
+        cachedEndPosition > position
+            ? CompletableFuture.completedFuture(cachedEndPosition)
+            : moveUncachedRecords(position, stepEndPosition);
     log.haltOnFailure(
-        files
-            .call(view -> readRecords(view, position, stepEndPosition, limitPosition))
-            .thenCompose(
-                records -> {
-                  records.forEach(this::moveIfLive);
-                  long nextPosition = records.getLast().endPosition();
-                  return awaitBudget(nextPosition - position)
-                      .thenRun(() -> runStep(nextPosition, roundEndPosition));
-                }));
+        step.thenCompose(
+            nextPosition ->
+                awaitBudget(nextPosition - position)
+                    .thenRun(() -> runStep(nextPosition, roundEndPosition))));
+  }
+
+  /** Returns the position of the first record that is left for a later step. */
+  private long moveCachedRecords(long fromPosition, long toPosition) {
+    stepRecordCount = 0;
+    long position = fromPosition;
+    while (position < toPosition) {
+      long nextPosition =
+          log.scanCached(
+              position,
+              toPosition,
+              record -> ++stepRecordCount <= MAX_STEP_RECORD_COUNT && tryMoveIfLive(record));
+      if (nextPosition == position) {
+        break;
+      }
+      position = nextPosition;
+    }
+    return position;
+  }
+
+  private CompletableFuture<Long> moveUncachedRecords(long fromPosition, long toPosition) {
+    long limitPosition = log.getSyncedPosition();
+    return files
+        .call(view -> readRecords(view, fromPosition, toPosition, limitPosition))
+        .thenApply(
+            records -> {
+              records.forEach(this::moveIfLive);
+              return records.getLast().endPosition();
+            });
   }
 
   private static List<LogRecord> readRecords(
@@ -152,63 +187,60 @@ final class Compactor {
     return records;
   }
 
+  /** Moves {@code record}, which a blocking read returned, or reports its damage. */
   private void moveIfLive(LogRecord record) {
     if (record.type() == RecordType.GAP) {
       store.forgetRange(record);
-      return;
+    } else if (!tryMoveIfLive(record)) {
+      ByteBuf metadata = record.getMetadata();
+      SegmentShard shard =
+          store.getShard(
+              Objects.requireNonNull(store.state.shards.get(Encoding.readVarInt(metadata))));
+      if (record.type() == RecordType.PURGE) {
+        shard.getPurgeLog().reportLostRecord(DataRecords.readSequence(metadata), record);
+      } else {
+        shard.reportLostKey(Encoding.readVarInt(metadata), record);
+      }
     }
+  }
+
+  /** Returns false, and changes nothing, if {@code record} is live and not intact. */
+  private boolean tryMoveIfLive(LogRecord record) {
     if (record.type() == RecordType.COMMIT || record.type() == RecordType.STATE) {
-      return;
+      return true;
     }
     ByteBuf metadata = record.getMetadata();
     ShardState shard = store.state.shards.get(Encoding.readVarInt(metadata));
     if (shard == null) {
-      return;
+      return true;
     }
     if (record.type() == RecordType.PURGE) {
-      movePurge(record, shard, DataRecords.readSequence(metadata));
-    } else if (record.type() == RecordType.ARCHIVE) {
-      moveArchive(record, shard, Encoding.readVarInt(metadata), metadata.readLong());
-    } else {
-      moveDocument(record, shard, Encoding.readVarInt(metadata));
+      long sequence = DataRecords.readSequence(metadata);
+      return sequence <= shard.purgeFloor
+          || shard.purges.getPosition(sequence) != record.position()
+          || tryMove(record, (position, size) -> shard.purges.setEntry(sequence, position, size));
     }
+    int ordinal = Encoding.readVarInt(metadata);
+    if (record.type() == RecordType.ARCHIVE) {
+      long archiveId = metadata.readLong();
+      ArchiveTable.Entry entry = shard.archives.findEntry(ordinal, archiveId);
+      return entry == null
+          || entry.position() != record.position()
+          || tryMove(
+              record,
+              (position, size) -> shard.archives.setEntry(ordinal, archiveId, position, size));
+    }
+    return shard.keys.getPosition(ordinal) != record.position()
+        || tryMove(record, (position, size) -> shard.keys.moveEntry(ordinal, position, size));
   }
 
-  private void moveDocument(LogRecord record, ShardState shard, int ordinal) {
-    if (shard.keys.getPosition(ordinal) != record.position()) {
-      return;
+  private boolean tryMove(LogRecord record, TableUpdate tableUpdate) {
+    if (!record.isIntact()) {
+      return false;
     }
-    if (record.isIntact()) {
-      long position = appendCopy(record);
-      shard.keys.moveEntry(ordinal, position, log.getSizeBytesFrom(position));
-    } else {
-      store.getShard(shard).reportLostKey(ordinal, record);
-    }
-  }
-
-  private void moveArchive(LogRecord record, ShardState shard, int ordinal, long archiveId) {
-    ArchiveTable.Entry entry = shard.archives.findEntry(ordinal, archiveId);
-    if (entry == null || entry.position() != record.position()) {
-      return;
-    }
-    if (record.isIntact()) {
-      long position = appendCopy(record);
-      shard.archives.setEntry(ordinal, archiveId, position, log.getSizeBytesFrom(position));
-    } else {
-      store.getShard(shard).reportLostKey(ordinal, record);
-    }
-  }
-
-  private void movePurge(LogRecord record, ShardState shard, long sequence) {
-    if (sequence <= shard.purgeFloor || shard.purges.getPosition(sequence) != record.position()) {
-      return;
-    }
-    if (record.isIntact()) {
-      long position = appendCopy(record);
-      shard.purges.setEntry(sequence, position, log.getSizeBytesFrom(position));
-    } else {
-      store.getShard(shard).getPurgeLog().reportLostRecord(sequence, record);
-    }
+    long position = appendCopy(record);
+    tableUpdate.setLocation(position, log.getSizeBytesFrom(position));
+    return true;
   }
 
   /** Appends a copy that links to {@code record}, which the eraser must find until it is wiped. */
@@ -223,16 +255,16 @@ final class Compactor {
         record.getPayload());
   }
 
-  /** Keeps at most two steps unsynced, and a throttled round at its scan rate. */
+  /** Bounds the unsynced steps and a throttled round's scan rate, and yields to other tasks. */
   private CompletableFuture<Void> awaitBudget(long scannedBytes) {
-    CompletableFuture<Void> sync = log.awaitSync(previousStepEndPosition);
-    previousStepEndPosition = log.getEndPosition();
-    if (!isThrottled) {
-      return sync;
-    }
-    double seconds = (double) scannedBytes / config.compactionBytesPerSecond();
-    return CompletableFuture.allOf(
-        sync, store.loop.delay((long) (seconds * TimeUnit.SECONDS.toNanos(1))));
+    stepEndPositions.enqueue(log.getEndPosition());
+    long requiredPosition =
+        stepEndPositions.size() < MAX_UNSYNCED_STEP_COUNT
+            ? LogRecord.NO_POSITION
+            : stepEndPositions.dequeueLong();
+    double seconds = isThrottled ? (double) scannedBytes / config.compactionBytesPerSecond() : 0;
+    return log.awaitSync(requiredPosition)
+        .thenCompose(_ -> store.loop.delay((long) (seconds * TimeUnit.SECONDS.toNanos(1))));
   }
 
   private void finishRound(long newStartPosition) {

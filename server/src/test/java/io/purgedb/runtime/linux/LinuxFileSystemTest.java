@@ -40,6 +40,20 @@ class LinuxFileSystemTest extends FileSystemContract {
   }
 
   @Test
+  void mappedReadSeesLaterWritesAndFailsOutsideTheFileOrAfterClose() throws IOException {
+    FileHandle file = fileSystem.openMapped(directory.resolve("file"), 4);
+    ByteBuffer target = ByteBuffer.allocateDirect(4);
+    try (file) {
+      file.write(ByteBuffer.wrap(new byte[] {1, 2, 3, 4}), 0);
+      assertThat(file.tryReadCached(ByteBuffer.allocateDirect(4), 1)).isFalse();
+      file.write(ByteBuffer.wrap(new byte[] {9}), 2);
+      assertThat(file.tryReadCached(target.position(1), 1)).isTrue();
+      assertThat(target.flip().getInt()).isEqualTo(0x020904);
+    }
+    assertThat(file.tryReadCached(target.clear(), 0)).isFalse();
+  }
+
+  @Test
   void markerBelongsToOneDirectoryAndSurvivesReopening() throws IOException {
     Path other = directory.resolve("other");
     try {

@@ -14,6 +14,7 @@ import io.purgedb.runtime.linux.LinuxFileSystem;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.storage.StoreConfig;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -30,20 +31,22 @@ import java.util.stream.Stream;
 
 /**
  * Measures one store on a real disk. Arguments: directory, document count, body bytes, and phases
- * from {@code insert load update purge retain compact heap}. It exits without closing the store, as
- * a killed process does, so the next run measures recovery. {@code -Drate} bounds the operations
- * per second.
+ * from {@code insert load sample update purge retain compact heap}. It exits without closing the
+ * store, as a killed process does, so the next run measures recovery. {@code -Drate} bounds the
+ * operations per second.
  */
 public final class StoreBenchmark {
   private static final int SHARD_COUNT = 32;
   private static final int OPERATIONS_PER_TASK = 64;
   private static final long TASK_INTERVAL_NANOS =
       OPERATIONS_PER_TASK * 1_000_000_000L / Long.getLong("rate", Long.MAX_VALUE);
+  private static final long DELAY_SAMPLE_NANOS = 5_000_000;
   private static final long POLL_NANOS = 100_000_000;
 
   private final EpollEventLoop loop = new EpollEventLoop("store", StoreBenchmark::halt);
   private final SplittableRandom random = new SplittableRandom(1);
   private final List<ShardStore> shards = new ArrayList<>();
+  private final LongArrayList loopDelays = new LongArrayList();
   private final Path directory;
   private final int documentCount;
   private final Content content;
@@ -65,6 +68,7 @@ public final class StoreBenchmark {
             shards.add(
                 store.findShard(shard) != null ? store.findShard(shard) : store.createShard(shard));
           }
+          measureLoopDelay();
           return store.awaitSync();
         });
   }
@@ -91,9 +95,11 @@ public final class StoreBenchmark {
       System.out.printf("heap: %.1f B per key%n", (double) heapBytes / documentCount);
       return;
     }
-    int count = phase.equals("purge") ? documentCount / 4 : documentCount;
+    int count = phase.equals("purge") || phase.equals("sample") ? documentCount / 4 : documentCount;
     long startNanos = System.nanoTime();
     long startCpuNanos = getCpuNanos();
+    long startReadBytes = getDiskReadBytes();
+    loop.execute(loopDelays::clear);
     runOnLoop(() -> startPhase(phase, count).thenCompose(_ -> store.awaitSync()));
     double seconds = (System.nanoTime() - startNanos) / 1e9;
     double cpuMicros = (getCpuNanos() - startCpuNanos) / 1e3;
@@ -113,12 +119,19 @@ public final class StoreBenchmark {
           diskBytes >> 20,
           (double) diskBytes / liveBytes);
     }
+    long[] delays = runOnLoop(() -> CompletableFuture.completedFuture(loopDelays.toLongArray()));
+    Arrays.sort(delays);
+    System.out.printf(
+        "  %d B read from disk each; timer delay p99 %.2f ms, max %.2f ms%n",
+        (getDiskReadBytes() - startReadBytes) / count,
+        delays[delays.length * 99 / 100] / 1e6,
+        delays[delays.length - 1] / 1e6);
   }
 
   private CompletableFuture<Void> startPhase(String phase, int count) {
     return switch (phase) {
       case "insert" -> runOperations(count, this::update);
-      case "load" -> runOperations(count, _ -> load(random.nextInt(documentCount)));
+      case "load", "sample" -> runOperations(count, _ -> load(random.nextInt(documentCount)));
       case "update" ->
           runOperations(count, _ -> update((int) Math.pow(documentCount, random.nextDouble()) - 1));
       case "purge" ->
@@ -232,6 +245,23 @@ public final class StoreBenchmark {
 
   private static byte[] toId(int index) {
     return ("patient-" + index).getBytes(UTF_8);
+  }
+
+  private void measureLoopDelay() {
+    long dueNanos = System.nanoTime() + DELAY_SAMPLE_NANOS;
+    loop.schedule(
+        DELAY_SAMPLE_NANOS,
+        () -> {
+          loopDelays.add(System.nanoTime() - dueNanos);
+          measureLoopDelay();
+        });
+  }
+
+  private static long getDiskReadBytes() throws IOException {
+    return Files.readAllLines(Path.of("/proc/self/io")).stream()
+        .filter(line -> line.startsWith("read_bytes: "))
+        .mapToLong(line -> Long.parseLong(line.substring(line.indexOf(' ') + 1)))
+        .sum();
   }
 
   private static long getCpuNanos() {
