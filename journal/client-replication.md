@@ -39,3 +39,11 @@ feed's own token is compared with the heads.
   failed until the parser accepted that.
 - `_bulk_get` without `rev` returns every leaf. The first version returned the winner.
 - An empty `$or` matches everything. That one is not copied.
+
+## `_design_docs`
+
+It was the slowest endpoint against CouchDB (11 ms against 6.5 ms), because `total_rows` took a second
+range query. Running both concurrently measured 37 ms, though at a higher machine load (49 against
+32). Taking the count from a complete, unbounded first batch measured 8.8 ms against CouchDB's 8.3 ms
+at load 50. `_local_docs` remains at 1.5 to 1.8 times the latency of CouchDB with one copy; it has
+not been profiled.
