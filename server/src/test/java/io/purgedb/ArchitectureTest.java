@@ -24,6 +24,7 @@ class ArchitectureTest {
       List.of(
           "cli",
           "node",
+          "metrics",
           "http",
           "coordinator",
           "replication",

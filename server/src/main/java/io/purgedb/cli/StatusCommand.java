@@ -39,12 +39,14 @@ final class StatusCommand extends AdminCommand<ClusterStatus> {
   @Override
   void printResult(ClusterStatus status) {
     printNodes(status.nodes());
-    TextTable databases = new TextTable("DATABASE", "SHARDS", "COPIES", "SHARDS WITHOUT QUORUM");
+    TextTable databases =
+        new TextTable("DATABASE", "SHARDS", "COPIES", "MOVES", "SHARDS WITHOUT QUORUM");
     for (ClusterStatus.Database each : status.databases()) {
       databases.addRow(
           each.name(),
           each.placement().size(),
           formatStates(each.copies()),
+          each.moveCount(),
           each.shardsWithoutQuorum().size());
     }
     databases.printRows();
@@ -59,7 +61,8 @@ final class StatusCommand extends AdminCommand<ClusterStatus> {
 
   private static void printNodes(List<ClusterStatus.Node> nodes) {
     TextTable states =
-        new TextTable("NODE", "HOST", "ZONE", "STATE", "METADATA", "COPIES", "INDEXES");
+        new TextTable(
+            "NODE", "HOST", "ZONE", "MEMBERSHIP", "STATE", "METADATA", "COPIES", "INDEXES");
     TextTable sizes =
         new TextTable(
             "NODE",
@@ -82,14 +85,16 @@ final class StatusCommand extends AdminCommand<ClusterStatus> {
     for (ClusterStatus.Node node : nodes) {
       ClusterStatus.Totals totals = node.totals();
       String zone = node.zone().isEmpty() ? "-" : node.zone();
+      String membership = AdminJson.formatConstant(node.membership());
       if (totals == null) {
-        states.addRow(node.id(), node.host(), zone, "unreachable");
+        states.addRow(node.id(), node.host(), zone, membership, "unreachable");
         continue;
       }
       states.addRow(
           node.id(),
           node.host(),
           zone,
+          membership,
           totals.acceptsWrites() ? "up" : "disk full",
           AdminJson.formatConstant(totals.voterState()),
           formatStates(totals.copies()),

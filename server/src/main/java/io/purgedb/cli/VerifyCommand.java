@@ -30,7 +30,7 @@ import picocli.CommandLine.Option;
 /** Runs the steps of {@code POST /{db}/_verify} for every copy, several per node at a time. */
 @Command(
     name = "verify",
-    description = "Compare the documents and covers of all copies.",
+    description = "Compare the documents, covers and indexes of all copies.",
     footer = "Exit status: 0 if they are identical, 3 if they differ, 1 if a copy is unverified.")
 final class VerifyCommand implements Callable<Integer> {
   private record Copy(String database, int shard, int node) {
@@ -78,7 +78,7 @@ final class VerifyCommand implements Callable<Integer> {
         (System.nanoTime() - startNanos) / 1e9,
         changingCount.get());
     if (differenceCount.get() == 0 && unverifiedCount.get() == 0) {
-      System.out.println("All copies have identical documents and covers.");
+      System.out.println("All copies and indexes are identical.");
       return 0;
     }
     System.out.printf(

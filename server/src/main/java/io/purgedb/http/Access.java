@@ -1,6 +1,6 @@
 package io.purgedb.http;
 
-/** The privilege that a route requires. Each level includes the preceding ones. */
+/** The privilege that a route requires. The server administrator has all of them. */
 public enum Access {
   /** No credentials. */
   PUBLIC,
@@ -10,6 +10,8 @@ public enum Access {
   MEMBER,
   /** An administrator of the route's database. */
   DATABASE_ADMIN,
+  /** A user with the role {@code _metrics}, which grants nothing else. */
+  METRICS,
   /** An administrator of the cluster. */
   SERVER_ADMIN
 }

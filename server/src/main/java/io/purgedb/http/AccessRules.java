@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataService;
+import io.purgedb.http.auth.Account;
 import io.purgedb.http.auth.Caller;
 import io.purgedb.http.auth.MemberDocuments;
 import io.purgedb.http.auth.SecurityObject;
@@ -45,6 +46,12 @@ final class AccessRules {
     boolean isMember = security != null && security.isMember(caller);
     if (caller.account() == null && !(isMember && access == Access.MEMBER)) {
       throw createUnauthorized("Authentication required.");
+    }
+    Account account = caller.account();
+    if (access == Access.METRICS
+        && account != null
+        && account.roles().contains(Account.METRICS_ROLE)) {
+      return false;
     }
     if (access == Access.SERVER_ADMIN || (security == null && access != Access.USER)) {
       throw createUnauthorized("You are not a server admin.");

@@ -65,6 +65,10 @@ public final class Admission {
             .thenCompose(caller -> admitCaller(caller, route, request));
   }
 
+  RequestObserver getObserver() {
+    return routes.getObserver();
+  }
+
   List<Route> getRoutes() {
     return routes.getRoutes();
   }

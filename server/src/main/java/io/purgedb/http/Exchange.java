@@ -24,6 +24,7 @@ final class Exchange {
   private final HttpServer server;
   private final HttpConnection connection;
   private final HttpRequest head;
+  private final long startNanos = System.nanoTime();
 
   private InFlightBudget.@Nullable Reservation reservation;
   private @Nullable Route route;
@@ -31,6 +32,9 @@ final class Exchange {
   private @Nullable BodyReceiver receiver;
   private @Nullable ResponseStreamer streamer;
   private long contentLength;
+
+  /** The status of the response until the observer has been told of it, and otherwise 0. */
+  private int unreportedStatus;
 
   /** Whether the end of the request body is known to arrive soon, unprompted. */
   private boolean canDiscardBody;
@@ -109,6 +113,7 @@ final class Exchange {
   /** Reports that the connection is closed. A running handler keeps its reservation. */
   void abort() {
     isAborted = true;
+    reportResponse();
     if (receiver != null) {
       abortReceiver(DatabaseException.createBadRequest("The request body is incomplete."));
     }
@@ -121,6 +126,10 @@ final class Exchange {
   }
 
   void respond(Response response) {
+    unreportedStatus = response.status;
+    if (response.source != null && response.source.isFeed()) {
+      reportResponse();
+    }
     if (request != null) {
       server.admission.addHeaders(request, response);
     }
@@ -164,9 +173,20 @@ final class Exchange {
 
   /** Writes the last bytes of the response. */
   void writeLast(ByteBuf buffer, boolean keepsAlive) {
+    reportResponse();
     int sizeBytes = buffer.readableBytes();
     connection.write(buffer, () -> finishResponse(keepsAlive));
     chargeBytes(sizeBytes);
+  }
+
+  private void reportResponse() {
+    if (unreportedStatus != 0) {
+      server
+          .admission
+          .getObserver()
+          .observeResponse(route, unreportedStatus, System.nanoTime() - startNanos);
+      unreportedStatus = 0;
+    }
   }
 
   private void checkFraming() {

@@ -18,6 +18,8 @@ public final class RouteTable {
   private final PathNode root = new PathNode();
   private final List<Route> routes = new ArrayList<>();
 
+  private RequestObserver observer = (_, _, _) -> {};
+
   private static final class PathNode {
     final Map<String, PathNode> literalChildren = new HashMap<>();
     final Map<HttpMethod, Route> routes = new HashMap<>();
@@ -50,6 +52,14 @@ public final class RouteTable {
           "duplicate route " + route.method() + " " + route.pattern());
     }
     routes.add(route);
+  }
+
+  public void setObserver(RequestObserver observer) {
+    this.observer = observer;
+  }
+
+  RequestObserver getObserver() {
+    return observer;
   }
 
   public List<Route> getRoutes() {

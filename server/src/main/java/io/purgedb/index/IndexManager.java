@@ -209,6 +209,26 @@ public final class IndexManager {
         .thenCompose(_ -> finishScan(fed, scan.scanParts(fed.index().segments), scan::createPage));
   }
 
+  /**
+   * Does {@link #awaitCurrent}, then reads all postings of the ordinals below {@code endOrdinal}.
+   */
+  public CompletableFuture<IndexAudit> startAudit(
+      ShardStore copy, long indexId, int firstOrdinal, int endOrdinal) {
+    FedCopy fed = findCopy(copy, indexId);
+    if (fed == null) {
+      return refuseMissingIndex(copy, indexId);
+    }
+    SegmentIndex segments = fed.index().segments;
+    return fed.feeder()
+        .awaitCurrent(true)
+        .thenCompose(
+            _ ->
+                finishScan(
+                    fed,
+                    segments.readForAudit(fed.member(), firstOrdinal, endOrdinal),
+                    Function.identity()));
+  }
+
   /** Converts the segments' results on the event loop, while their ordinals are still valid. */
   private static <P, T> CompletableFuture<T> finishScan(
       FedCopy fed, CompletableFuture<P> read, Function<P, T> converter) {
@@ -263,6 +283,14 @@ public final class IndexManager {
     }
     return CompletableFuture.allOf(passes.toArray(CompletableFuture<?>[]::new))
         .thenCompose(_ -> eraser.awaitAll());
+  }
+
+  /** Returns how far the oldest complete erasure pass lies beyond the erasure deadline, or 0. */
+  public long getErasureOverdueNanos() {
+    long earliestAllowedNanos = resources.loop.getNanos() - resources.config.erasureDeadlineNanos();
+    return indexesByPath.values().stream()
+        .mapToLong(index -> earliestAllowedNanos - index.erasedAtNanos)
+        .reduce(0, Math::max);
   }
 
   public @Nullable IndexStatus findStatus(ShardStore copy, long indexId) {

@@ -32,6 +32,9 @@ final class ManagedIndex {
   final SegmentIndex segments;
   final List<FedCopy> copies = new ArrayList<>();
 
+  /** The start of the last complete erasure pass, or else the time of opening. */
+  long erasedAtNanos;
+
   private final IndexResources resources;
   private final BiConsumer<List<FedCopy>, String> invalidationListener;
   private final TaskLimiter commitLock = new TaskLimiter(1);
@@ -54,6 +57,7 @@ final class ManagedIndex {
     this.analyzer = analyzer;
     this.invalidationListener = invalidationListener;
     this.segments = new SegmentIndex(resources, analyzer, path, this::handleFailure);
+    erasedAtNanos = resources.loop.getNanos();
     // The age of the purges in the files is unknown, so the first erasure is early.
     nextErasureNanos = resources.drawTime(0, resources.config.erasureDeadlineNanos() / 10);
     nextCommitNanos = resources.drawTime(0, resources.config.commitIntervalNanos());
@@ -120,6 +124,7 @@ final class ManagedIndex {
     if (isClosed) {
       return CompletableFuture.failedFuture(new IndexClosedException());
     }
+    long startNanos = resources.loop.getNanos();
     CompletableFuture<Void> catchUp =
         CompletableFuture.allOf(
             List.copyOf(copies).stream()
@@ -129,7 +134,8 @@ final class ManagedIndex {
         .exceptionally(_ -> null)
         .thenCompose(_ -> segments.expungePurged())
         .thenCompose(_ -> commitIfChanged())
-        .thenCompose(_ -> catchUp);
+        .thenCompose(_ -> catchUp)
+        .thenRun(() -> erasedAtNanos = startNanos);
   }
 
   private static CompletableFuture<Void> awaitCurrentOrRemoval(FedCopy copy) {

@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -220,6 +222,33 @@ final class SegmentIndex {
             return results;
           });
     }
+  }
+
+  /** Reads every part on another thread, for the ordinals of {@code member} in the given range. */
+  CompletableFuture<IndexAudit> readForAudit(IndexMember member, int firstOrdinal, int endOrdinal) {
+    Supplier<CompletableFuture<IndexAudit>> startRead =
+        () -> {
+          if (activeBuffer != null && activeBuffer.findSequenceRange(member) != null) {
+            freezeBuffer();
+          }
+          List<IndexPart> snapshot = new ArrayList<>(parts.buffers);
+          snapshot.remove(activeBuffer);
+          snapshot.addAll(parts.segments);
+          List<long[]> liveBits = snapshot.stream().map(part -> part.liveBits.clone()).toList();
+          IndexAudit audit =
+              new IndexAudit(resources.loop, member, analyzer, firstOrdinal, endOrdinal);
+          return files.offloadRead(
+              () -> {
+                for (int index = 0; index < snapshot.size(); index++) {
+                  audit.readPart(snapshot.get(index), liveBits.get(index));
+                }
+                return audit;
+              });
+        };
+    // The lock covers the snapshot, but not the read.
+    return mutationLock
+        .submitTask(() -> CompletableFuture.completedFuture(startRead.get()))
+        .thenCompose(Function.identity());
   }
 
   /** Returns whether a new manifest would save replay work or release files. */

@@ -12,6 +12,7 @@ import io.purgedb.http.HttpServer;
 import io.purgedb.http.RouteTable;
 import io.purgedb.http.ServerRoutes;
 import io.purgedb.http.admin.AdminRoutes;
+import io.purgedb.http.admin.StatusPageRoutes;
 import io.purgedb.http.auth.Account;
 import io.purgedb.http.auth.Authenticator;
 import io.purgedb.http.auth.HashQueue;
@@ -24,6 +25,7 @@ import io.purgedb.http.query.CompatibilityRoutes;
 import io.purgedb.http.query.QueryRoutes;
 import io.purgedb.http.security.SecurityRoutes;
 import io.purgedb.http.topology.TopologyRoutes;
+import io.purgedb.metrics.MetricsRoute;
 import io.purgedb.runtime.linux.EpollEventLoop;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -67,6 +69,8 @@ final class HttpApi {
         new AdminService(workers.stream().map(Worker::getAdminWorker).toList(), metadata);
     new AdminRoutes(admin).addTo(routes);
     new SecurityRoutes(metadata, documents, authenticator).addTo(routes);
+    StatusPageRoutes.addTo(routes);
+    new MetricsRoute(admin, loops.getFirst()).addTo(routes);
     return HttpServer.start(
         address,
         loops.stream().map(EpollEventLoop::getNettyLoop).toList(),

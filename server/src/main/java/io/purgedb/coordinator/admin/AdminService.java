@@ -3,6 +3,7 @@ package io.purgedb.coordinator.admin;
 import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataService;
+import io.purgedb.cluster.NodeInfo;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.ShardId;
 import io.purgedb.runtime.Futures;
@@ -147,8 +148,11 @@ public final class AdminService {
             VERIFY_TIMEOUT_NANOS);
   }
 
+  /** Also omits the nodes that are being removed as lost. */
   private List<Integer> listNodesExcept(@Nullable Integer excludedNodeId) {
-    return metadata.getCurrent().nodes().keySet().stream()
+    return metadata.getCurrent().nodes().values().stream()
+        .filter(node -> node.state() != NodeInfo.State.LOST)
+        .map(NodeInfo::id)
         .filter(nodeId -> !nodeId.equals(excludedNodeId))
         .toList();
   }

@@ -1,10 +1,12 @@
 package io.purgedb.coordinator.admin;
 
+import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.cluster.NodeInfo;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -14,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The state of the cluster as one node sees it.
  *
- * @param isConverged whether every node answered, every copy serves and every index is ready
+ * @param isConverged whether every node answered, every copy serves, none moves, and every index is
+ *     ready
  * @param copies the copies on reachable nodes
  */
 public record ClusterStatus(
@@ -27,7 +30,8 @@ public record ClusterStatus(
     List<CopyReport> copies) {
 
   /** A member, with the totals of its copies, or null for those if it is unreachable. */
-  public record Node(int id, String host, String zone, @Nullable Totals totals) {}
+  public record Node(
+      int id, String host, String zone, NodeInfo.State membership, @Nullable Totals totals) {}
 
   /**
    * The state of a reachable node.
@@ -81,6 +85,7 @@ public record ClusterStatus(
       String name,
       List<List<Integer>> placement,
       Map<String, Long> copies,
+      int moveCount,
       List<Integer> shardsWithoutQuorum) {}
 
   public static ClusterStatus create(ClusterReport report) {
@@ -92,6 +97,7 @@ public record ClusterStatus(
               member.id(),
               member.host(),
               member.zone(),
+              member.state(),
               node == null ? null : Totals.create(node)));
     }
     List<Database> databases = new ArrayList<>();
@@ -100,7 +106,9 @@ public record ClusterStatus(
         .groupShards()
         .forEach(
             (name, shards) -> {
-              databases.add(describeDatabase(name, shards));
+              databases.add(
+                  describeDatabase(
+                      Objects.requireNonNull(report.metadata().databases().get(name)), shards));
               shards.forEach(shard -> copies.addAll(shard.copies()));
             });
     Convergence convergence =
@@ -110,6 +118,7 @@ public record ClusterStatus(
         report.metadata().version() > 0
             && report.getUnreachableNodeIds().isEmpty()
             && convergence.elapsedSeconds() == null
+            && databases.stream().allMatch(each -> each.moveCount() == 0)
             && databases.stream().allMatch(each -> each.copies().keySet().equals(Set.of("serving")))
             && copies.stream().allMatch(CopyReport::hasReadyIndexes),
         report.hasMetadataMajority(List.of()),
@@ -120,7 +129,8 @@ public record ClusterStatus(
         copies);
   }
 
-  private static Database describeDatabase(String name, List<ClusterReport.Shard> shards) {
+  private static Database describeDatabase(
+      DatabaseInfo database, List<ClusterReport.Shard> shards) {
     Map<String, Long> stateCounts =
         countStates(
             shards.stream().flatMap(shard -> shard.copies().stream()).map(CopyReport::state));
@@ -130,9 +140,10 @@ public record ClusterStatus(
       stateCounts.put("unreachable", missingCount);
     }
     return new Database(
-        name,
+        database.name(),
         shards.stream().map(ClusterReport.Shard::nodeIds).toList(),
         stateCounts,
+        database.moves().size(),
         shards.stream()
             .filter(shard -> !shard.hasQuorum())
             .map(ClusterReport.Shard::index)

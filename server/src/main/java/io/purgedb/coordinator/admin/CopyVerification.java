@@ -4,15 +4,19 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.coordinator.admin.VerifyResult.Difference;
 import io.purgedb.coordinator.admin.VerifyResult.Kind;
+import io.purgedb.index.IndexAudit;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.ShardId;
 import io.purgedb.replication.CopyStatus;
+import io.purgedb.runtime.Futures;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.transport.Method;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -29,7 +33,7 @@ final class CopyVerification {
       AdminJson.createMethod(69, Step.class, VerifyResult.class);
 
   /** Each step reads the copy's index files once, and keeps 8 bytes per key and index. */
-  private static final int MAX_STEP_KEY_COUNT = 1 << 19;
+  private static final int MAX_STEP_KEY_COUNT = 1 << 21;
 
   private static final long MAX_STEP_NANOS = TimeUnit.SECONDS.toNanos(60);
   private static final int PAGE_KEY_COUNT = 2048;
@@ -38,18 +42,21 @@ final class CopyVerification {
 
   private final WorkerParts parts;
   private final ShardStore copy;
+  private final Map<Long, String> indexNames;
   private final long integrityId;
   private final long deadlineNanos;
   private final int firstOrdinal;
   private final int endOrdinal;
   private final RecordReader reader;
   private final PeerComparison peer;
+  private final Map<String, IndexAudit> audits = new TreeMap<>();
   private int nextOrdinal;
   private long inconsistentRecordCount;
 
   private CopyVerification(WorkerParts parts, LocalCopy local, int cursor) {
     this.parts = parts;
     copy = local.store();
+    indexNames = local.getIndexNames();
     integrityId = copy.getIntegrityId();
     deadlineNanos = parts.loop().getNanos() + MAX_STEP_NANOS;
     firstOrdinal = Math.min(cursor, copy.getOrdinalCount());
@@ -100,7 +107,18 @@ final class CopyVerification {
   }
 
   private CompletableFuture<VerifyResult> runStep() {
-    return verifyPages().thenCompose(_ -> peer.recheckMismatches()).thenApply(_ -> createResult());
+    List<CompletableFuture<Void>> reads = new ArrayList<>();
+    indexNames.forEach(
+        (indexId, name) ->
+            reads.add(
+                parts
+                    .indexes()
+                    .startAudit(copy, indexId, firstOrdinal, endOrdinal)
+                    .thenAccept(audit -> audits.put(name, audit))));
+    return Futures.collectAll(reads)
+        .thenCompose(_ -> verifyPages())
+        .thenCompose(_ -> peer.recheckMismatches())
+        .thenApply(_ -> createResult());
   }
 
   private CompletableFuture<Void> verifyPages() {
@@ -122,7 +140,10 @@ final class CopyVerification {
                 fingerprints[index] = reader.computeFingerprint(document);
                 checkDigest(pageOrdinal + index, sequences[index], document);
               }
-              return completedFuture(true);
+              return Futures.collectAll(
+                  audits.values().stream()
+                      .map(audit -> audit.checkDocuments(pageOrdinal + firstIndex, documents))
+                      .toList());
             });
     return peer.compareKeys(keys, localRead.thenApply(_ -> fingerprints))
         .thenCompose(_ -> isStepComplete() ? completedFuture(null) : verifyPages());
@@ -154,14 +175,17 @@ final class CopyVerification {
     differences.add(peer.countDifferences(Kind.DOCUMENTS));
     differences.add(peer.countDifferences(Kind.COVERS));
     differences.add(new Difference(Kind.RECORDS, "digests", inconsistentRecordCount));
-
+    audits.forEach(
+        (name, audit) ->
+            differences.add(new Difference(Kind.INDEX, name, audit.getDifferenceCount())));
     differences.removeIf(difference -> difference.count() == 0);
     // Keys that were created during the last step would extend the verification without end.
     boolean isLast = nextOrdinal == endOrdinal && endOrdinal - firstOrdinal < MAX_STEP_KEY_COUNT;
     return new VerifyResult(
         nextOrdinal - firstOrdinal,
         copy.getOrdinalCount(),
-        peer.countChanging(),
+        peer.countChanging()
+            + audits.values().stream().mapToLong(IndexAudit::getChangedCount).sum(),
         differences,
         isLast ? null : nextOrdinal);
   }

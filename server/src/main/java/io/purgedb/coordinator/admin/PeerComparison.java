@@ -44,7 +44,12 @@ final class PeerComparison {
           new Codec<>(Encoding::writeLongs, Encoding::readLongs));
 
   private static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
-  private static final long RECHECK_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /**
+   * The delays grow by this, to 21 seconds in total, which outlasts a lost anti-entropy request.
+   */
+  private static final long DELAY_INCREMENT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   private static final int RECHECK_COUNT = 20;
 
   private final WorkerParts parts;
@@ -110,7 +115,7 @@ final class PeerComparison {
     List<DocumentKey> keys = mismatches.stream().map(Mismatch::key).toList();
     return parts
         .loop()
-        .delay(RECHECK_PERIOD_NANOS)
+        .delay((RECHECK_COUNT + 1 - remainingCount) * DELAY_INCREMENT_NANOS)
         .thenCompose(
             _ ->
                 readRemote(keys).thenAcceptBoth(reader.readFingerprints(keys), this::retainUnequal))

@@ -51,6 +51,7 @@ final class WorkerMonitor {
         disk.logBytes(),
         parts.store().hasSpaceForWrites(),
         parts.replication().countShardsWithoutQuorum(),
+        TimeUnit.NANOSECONDS.toSeconds(parts.indexes().getErasureOverdueNanos()),
         convergence.getConvergence(parts.replication().getCatchUpRate()),
         copies.stream().map(this::describeCopy).toList(),
         copies.stream().flatMap(copy -> describeCheckpoints(copy).stream()).toList(),

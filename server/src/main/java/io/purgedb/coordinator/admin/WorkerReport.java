@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param logBytes the size of the log files, without indexes and snapshots
  * @param acceptsWrites false while the free space is below the reserve
  * @param shardsWithoutQuorum the shards of which this node reaches no majority of the copies
+ * @param erasureOverdueSeconds how long an index has exceeded the erasure deadline, or 0
  */
 public record WorkerReport(
     int node,
@@ -19,6 +20,7 @@ public record WorkerReport(
     long logBytes,
     boolean acceptsWrites,
     int shardsWithoutQuorum,
+    long erasureOverdueSeconds,
     Convergence convergence,
     List<CopyReport> copies,
     List<CheckpointReport> checkpoints,
@@ -58,6 +60,7 @@ public record WorkerReport(
         parts.stream().mapToLong(WorkerReport::logBytes).sum(),
         parts.stream().allMatch(WorkerReport::acceptsWrites),
         parts.stream().mapToInt(WorkerReport::shardsWithoutQuorum).sum(),
+        parts.stream().mapToLong(WorkerReport::erasureOverdueSeconds).max().orElseThrow(),
         Convergence.combine(parts.stream().map(WorkerReport::convergence).toList()),
         parts.stream().flatMap(part -> part.copies().stream()).toList(),
         parts.stream().flatMap(part -> part.checkpoints().stream()).toList(),

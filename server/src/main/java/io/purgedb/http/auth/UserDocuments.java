@@ -74,8 +74,8 @@ public final class UserDocuments {
     JsonNode roles = body.path("roles");
     require(
         roles.isArray()
-            && roles.valueStream().allMatch(role -> !role.stringValue("_").startsWith("_")),
-        "`roles` must be an array of strings without a leading underscore.");
+            && roles.valueStream().allMatch(role -> isAssignableRole(role.stringValue("_"))),
+        "`roles` must be an array of strings without a leading underscore, except _metrics.");
     if (body.has(PASSWORD_MEMBER)) {
       int sizeBytes = body.get(PASSWORD_MEMBER).stringValue("").getBytes(UTF_8).length;
       require(
@@ -113,7 +113,7 @@ public final class UserDocuments {
         body.path("roles")
             .valueStream()
             .map(role -> role.stringValue("_"))
-            .filter(role -> !role.startsWith("_"))
+            .filter(UserDocuments::isAssignableRole)
             .toList();
     return Optional.ofNullable(findPasswordHash(body)).map(hash -> new Account(name, roles, hash));
   }
@@ -139,5 +139,9 @@ public final class UserDocuments {
     if (!isValid) {
       throw DatabaseException.createForbidden(reason);
     }
+  }
+
+  private static boolean isAssignableRole(String role) {
+    return !role.startsWith("_") || role.equals(Account.METRICS_ROLE);
   }
 }

@@ -7,6 +7,7 @@ import io.purgedb.cluster.InMemoryMetadataService;
 import io.purgedb.coordinator.DocumentCoordinator;
 import io.purgedb.coordinator.DocumentService;
 import io.purgedb.coordinator.WriteRouting;
+import io.purgedb.coordinator.admin.AdminService;
 import io.purgedb.model.Content;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
@@ -14,6 +15,7 @@ import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
 import io.purgedb.model.Revision;
 import io.purgedb.node.Worker;
+import io.purgedb.runtime.Futures;
 import io.purgedb.testing.Scheduler;
 import io.purgedb.testing.SimulatedEventLoop;
 import io.purgedb.testing.SimulatedFileSystem;
@@ -36,7 +38,8 @@ public final class QueryCluster {
       SimulatedProcess process,
       SimulatedFileSystem fileSystem,
       DocumentService documents,
-      QueryService queries) {}
+      QueryService queries,
+      List<Worker> workers) {}
 
   private static final int WORKER_COUNT = 2;
 
@@ -79,7 +82,7 @@ public final class QueryCluster {
     QueryService queries =
         new QueryService(
             workers.stream().map(Worker::getQueryWorker).toList(), documents, metadata);
-    nodes.put(nodeId, new Node(process, fileSystem, documents, queries));
+    nodes.put(nodeId, new Node(process, fileSystem, documents, queries, workers));
   }
 
   private Worker openWorker(
@@ -101,6 +104,19 @@ public final class QueryCluster {
 
   Node getNode(int nodeId) {
     return nodes.get(nodeId);
+  }
+
+  public List<Worker> getWorkers(int nodeId) {
+    return getNode(nodeId).workers();
+  }
+
+  public SimulatedFileSystem getFileSystem(int nodeId) {
+    return getNode(nodeId).fileSystem();
+  }
+
+  public AdminService createAdminService(int nodeId) {
+    return new AdminService(
+        getWorkers(nodeId).stream().map(Worker::getAdminWorker).toList(), metadata);
   }
 
   public QueryService getQueries(int nodeId) {
@@ -144,7 +160,7 @@ public final class QueryCluster {
     return scheduler.await(future);
   }
 
-  DatabaseException awaitFailure(CompletableFuture<?> future) {
+  public DatabaseException awaitFailure(CompletableFuture<?> future) {
     scheduler.runUntil(future::isDone);
     return (DatabaseException) future.exceptionNow();
   }

@@ -14,8 +14,8 @@ import java.util.regex.Pattern;
 
 /** Runs {@code bin/purgedb} with credentials that are generated for this test run. */
 public final class Launcher {
-  static final String USER = "admin";
-  static final String PASSWORD = UUID.randomUUID().toString();
+  public static final String USER = "admin";
+  public static final String PASSWORD = UUID.randomUUID().toString();
 
   static {
     // An interrupted test run must not leave nodes running.

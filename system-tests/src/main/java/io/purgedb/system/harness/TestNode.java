@@ -6,7 +6,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -70,6 +72,20 @@ public final class TestNode {
     List<String> arguments =
         List.of("server", "--config", directory.resolve("node.yaml").toString());
     process = Launcher.startCommand(getLogFile(), arguments).toHandle();
+  }
+
+  /** Runs a command of {@code bin/purgedb} against this node, and returns its output. */
+  public String runCommand(int expectedExitCode, String... arguments) {
+    Path outputFile = directory.resolveSibling("command-" + UUID.randomUUID() + ".log");
+    List<String> command = new ArrayList<>(List.of(arguments));
+    command.add("--url=" + getUrl());
+    Process child = Launcher.startCommand(outputFile, command);
+    Polling.waitUntil("the exit of " + command, child::isAlive, isAlive -> !isAlive);
+    String output = Launcher.readFile(outputFile);
+    assertThat(child.exitValue())
+        .as("%s printed:%n%s", command, output)
+        .isEqualTo(expectedExitCode);
+    return output;
   }
 
   public void pauseProcess() {

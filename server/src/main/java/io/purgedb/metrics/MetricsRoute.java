@@ -1,0 +1,55 @@
+package io.purgedb.metrics;
+
+import io.netty.handler.codec.http.HttpMethod;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
+import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
+import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import io.purgedb.coordinator.admin.AdminService;
+import io.purgedb.coordinator.admin.WorkerReport;
+import io.purgedb.http.Access;
+import io.purgedb.http.Response;
+import io.purgedb.http.RouteTable;
+import io.purgedb.runtime.EventLoop;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+
+/** Serves this node's metrics in Prometheus's text format, at the path that CouchDB uses. */
+public final class MetricsRoute {
+  private final PrometheusRegistry registry = new PrometheusRegistry();
+  private final AdminService admin;
+  private final EventLoop loop;
+
+  /** Each scrape is rendered on one of the background threads of {@code loop}. */
+  public MetricsRoute(AdminService admin, EventLoop loop) {
+    this.admin = admin;
+    this.loop = loop;
+    JvmGarbageCollectorMetrics.builder().register(registry);
+    JvmMemoryMetrics.builder().register(registry);
+    ProcessMetrics.builder().register(registry);
+  }
+
+  /** Adds the route, and starts to measure all of {@code routes}. Call it after all others. */
+  public void addTo(RouteTable routes) {
+    routes.add(
+        HttpMethod.GET,
+        "/_node/_local/_prometheus",
+        Access.METRICS,
+        _ ->
+            admin
+                .collectLocalReport()
+                .thenComposeAsync(report -> loop.offload(() -> renderMetrics(report)), loop));
+    routes.setObserver(new RequestMetrics(registry, routes.getRoutes()));
+  }
+
+  private Response renderMetrics(WorkerReport report) throws IOException {
+    MetricSnapshots.Builder snapshots = MetricSnapshots.builder();
+    registry.scrape().forEach(snapshots::metricSnapshot);
+    NodeGauges.createGauges(report).forEach(snapshots::metricSnapshot);
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    PrometheusTextFormatWriter.create().write(output, snapshots.build());
+    return Response.create(200, PrometheusTextFormatWriter.CONTENT_TYPE, output.toByteArray());
+  }
+}

@@ -1,0 +1,220 @@
+// @ts-check
+// Polls the node's API and renders each section. docs/administration.md describes the responses.
+import {
+  createBadge, createCountBadges, createElement, createTable, formatBytes, formatCount, formatSeconds,
+} from './elements.js';
+import {resetLatencies, updateLatencies} from './latency.js';
+
+/**
+ * @typedef {{elapsed_seconds: number | null, pending_count: number, rate: number,
+ *   estimated_seconds: number | null, last_duration_seconds: number | null}} Convergence
+ * @typedef {{voter_state: string, copies: Record<string, number>, indexes: Record<string, number>,
+ *   convergence: Convergence, document_count: number, registry_count: number,
+ *   purge_log_bytes: number, log_bytes: number, index_bytes: number, free_bytes: number,
+ *   accepts_writes: boolean}} Totals
+ * @typedef {{id: number, host: string, zone: string, totals: Totals | null}} Member
+ * @typedef {{name: string, placement: number[][], copies: Record<string, number>,
+ *   shards_without_quorum: number[]}} Database
+ * @typedef {{database: string, shard: number, node: number, state: string,
+ *   reason: string | null}} Copy
+ * @typedef {{is_converged: boolean, has_metadata_majority: boolean, unreachable_nodes: number[],
+ *   nodes: Member[], databases: Database[], copies: Copy[]}} Status
+ * @typedef {{consumer: string, node: number, lagging_count: number, expired_count: number,
+ *   lag: number, pinned_bytes: number, max_stalled_seconds: number}} Consumer
+ * @typedef {{id: string, reference: string, state: string}} Receipt
+ */
+
+const POLL_PERIOD_MILLIS = 2000;
+const RECEIPT_POLL_PERIOD_MILLIS = 5000;
+const REQUEST_TIMEOUT_MILLIS = 15_000;
+const MAX_CONSUMER_COUNT = 8;
+
+/** @type {string[]} */
+let databaseNames = [];
+
+/** @type {(path: string) => Promise<Response>} */
+async function fetchResponse(path) {
+  // The origin omits the credentials of the page's URL, which fetch refuses.
+  const response = await fetch(location.origin + path,
+    {cache: 'no-store', signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS)});
+  if (!response.ok) {
+    throw new Error(`${path} answered ${response.status}`);
+  }
+  return response;
+}
+
+/** @type {(elementId: string, ...children: (Node | string)[]) => void} */
+function setContent(elementId, ...children) {
+  document.getElementById(elementId)?.replaceChildren(...children);
+}
+
+/** @type {(status: Status) => HTMLElement} */
+function renderSummary(status) {
+  const shardCount = status.databases.flatMap((each) => each.shards_without_quorum).length;
+  const problems = [
+    shardCount > 0 && `${shardCount} shards have no quorum`,
+    !status.has_metadata_majority && 'No metadata majority',
+    status.unreachable_nodes.length > 0 && `Unreachable nodes: ${status.unreachable_nodes.join(', ')}`,
+    status.nodes.some((node) => node.totals?.accepts_writes === false) && 'A disk is full',
+  ].filter(Boolean);
+  if (problems.length > 0) {
+    return createBadge('unreachable', problems.join('. '));
+  }
+  return status.is_converged
+    ? createBadge('serving', 'All copies are serving')
+    : createBadge('catching_up', 'Converging');
+}
+
+/** Renders one column per shard, with its copies in node order. @type {(database: Database, copies: Copy[]) => HTMLElement} */
+function renderDatabase(database, copies) {
+  const copiesByKey = new Map(copies.map((copy) => [`${copy.shard}/${copy.node}`, copy]));
+  const shards = database.placement.map((nodeIds, shard) => createElement('div',
+    database.shards_without_quorum.includes(shard) ? 'shard no-quorum' : 'shard',
+    ...[...nodeIds].sort((first, second) => first - second).map((nodeId) => {
+      const copy = copiesByKey.get(`${shard}/${nodeId}`);
+      const cell = createElement('span', 'copy');
+      cell.dataset.state = copy?.state ?? 'unreachable';
+      cell.title = `Shard ${shard} on node ${nodeId}: ${copy?.reason ?? cell.dataset.state}`;
+      return cell;
+    })));
+  const reasons = new Set(copies.filter((copy) => copy.reason)
+    .map((copy) => `Node ${copy.node}, ${copy.state.replace('_', ' ')}: ${copy.reason}.`));
+  return createElement('div', 'database',
+    createElement('div', 'legend', createElement('h3', '', database.name),
+      createElement('span', 'note', `${shards.length} shards`), ...createCountBadges(database.copies)),
+    createElement('div', 'map', ...shards),
+    ...[...reasons].map((reason) => createElement('p', 'note', reason)));
+}
+
+/** @type {(nodes: Member[]) => HTMLElement} */
+function renderNodes(nodes) {
+  return createTable(
+    ['Node', 'Host', 'Zone', 'State', 'Metadata', 'Copies', 'Indexes', '#Documents', '#Registry',
+      '#Purge log', '#Files', '#Disk free'],
+    nodes.map(({id, host, zone, totals}) => [String(id), host, zone || '–', ...totals === null
+      ? [createBadge('unreachable')]
+      : [
+        createBadge(totals.accepts_writes ? 'up' : 'disk_full'),
+        totals.voter_state.replace('_', '-'),
+        createElement('span', '', ...createCountBadges(totals.copies)),
+        createElement('span', '', ...createCountBadges(totals.indexes)),
+        formatCount(totals.document_count),
+        formatCount(totals.registry_count),
+        formatBytes(totals.purge_log_bytes),
+        formatBytes(totals.log_bytes + totals.index_bytes),
+        formatBytes(totals.free_bytes),
+      ]]),
+    'No nodes.');
+}
+
+/** @type {(convergence: Convergence) => HTMLElement | string} */
+function renderProgress({elapsed_seconds: elapsedSeconds, estimated_seconds: remainingSeconds}) {
+  if (elapsedSeconds === null) {
+    return 'complete';
+  }
+  const progress = document.createElement('progress');
+  if (remainingSeconds !== null) {
+    progress.value = elapsedSeconds / (elapsedSeconds + remainingSeconds);
+  }
+  return progress;
+}
+
+/** @type {(nodes: Member[]) => HTMLElement} */
+function renderCatchUp(nodes) {
+  const rows = nodes.flatMap(({id, totals}) => {
+    const convergence = totals?.convergence;
+    const seconds = convergence?.elapsed_seconds ?? convergence?.last_duration_seconds ?? null;
+    return convergence === undefined || seconds === null ? [] : [[
+      String(id), renderProgress(convergence), formatCount(convergence.pending_count),
+      formatCount(convergence.rate), formatSeconds(seconds), formatSeconds(convergence.estimated_seconds),
+    ]];
+  });
+  return createTable(['Node', 'Progress', '#Pending', '#Per second', '#Duration', '#Remaining'], rows,
+    'No node has had to catch up since it started.');
+}
+
+/** @type {() => Promise<void>} */
+async function updateStatus() {
+  /** @type {Status} */
+  const status = await (await fetchResponse('/_cluster/status')).json();
+  databaseNames = status.databases.map((database) => database.name);
+  setContent('summary', renderSummary(status));
+  setContent('updated', `Updated ${new Date().toLocaleTimeString()}`);
+  setContent('shards', ...status.databases.length === 0
+    ? [createElement('p', 'note', 'No databases.')]
+    : status.databases.map((database) =>
+      renderDatabase(database, status.copies.filter((copy) => copy.database === database.name))));
+  setContent('nodes', renderNodes(status.nodes));
+  setContent('catch-up', renderCatchUp(status.nodes));
+}
+
+/** @type {() => Promise<void>} */
+async function updateCheckpoints() {
+  /** @type {{summary: Consumer[]}} */
+  const {summary} = await (await fetchResponse('/_cluster/checkpoints?summary_only=true')).json();
+  const consumers = summary.filter((each) => each.lag > 0 || each.expired_count > 0)
+    .sort((first, second) => second.expired_count - first.expired_count || second.lag - first.lag);
+  const omittedCount = consumers.length - MAX_CONSUMER_COUNT;
+  setContent('checkpoints',
+    createTable(['Consumer', 'Node', '#Records', '#Pinned', '#Stalled', '#Expired'],
+      consumers.slice(0, MAX_CONSUMER_COUNT).map((each) => [
+        createElement('span', 'text', each.consumer), String(each.node), formatCount(each.lag),
+        formatBytes(each.pinned_bytes), formatSeconds(each.max_stalled_seconds),
+        formatCount(each.expired_count)]),
+      'Every consumer is current.'),
+    createElement('p', 'note', omittedCount > 0 ? `${omittedCount} more with less lag.` : ''));
+}
+
+/** @type {() => Promise<void>} */
+async function updateLatency() {
+  const metricsText = await fetchResponse('/_node/_local/_prometheus').then(
+    (response) => response.text(),
+    (error) => {
+      resetLatencies();
+      throw error;
+    });
+  setContent('latency', createTable(['Operation', '#Per second', '#p50', '#p99'],
+    updateLatencies(metricsText).map(({operation, rate, p50, p99}) =>
+      [operation, rate < 10 ? rate.toFixed(1) : formatCount(rate), p50, p99]),
+    'No requests since this page was opened.'));
+}
+
+/** @type {() => Promise<void>} */
+async function updateReceipts() {
+  const rows = [];
+  const errors = [];
+  for (const name of databaseNames) {
+    try {
+      /** @type {{erasures: Receipt[]}} */
+      const {erasures} = await (await fetchResponse(`/${encodeURIComponent(name)}/_erasures`)).json();
+      rows.push(...erasures.map((receipt) =>
+        [name, createElement('span', 'text', receipt.reference), createBadge(receipt.state)]));
+    } catch (error) {
+      errors.push(createElement('p', 'error', String(error)));
+    }
+  }
+  setContent('receipts', ...errors, createTable(['Database', 'Reference', 'State'], rows,
+    errors.length > 0 ? '' : 'No erasure orders.'));
+}
+
+/**
+ * Runs `update` now, and again after each period while the page is visible. A failure replaces the
+ * content of `elementId`.
+ *
+ * @type {(update: () => Promise<void>, elementId: string, periodMillis?: number) => Promise<void>}
+ */
+async function startPolling(update, elementId, periodMillis = POLL_PERIOD_MILLIS) {
+  try {
+    if (!document.hidden) {
+      await update();
+    }
+  } catch (error) {
+    setContent(elementId, createElement('span', 'error', `No current data. ${error}`));
+  }
+  setTimeout(() => startPolling(update, elementId, periodMillis), periodMillis);
+}
+
+startPolling(updateCheckpoints, 'checkpoints');
+startPolling(updateLatency, 'latency');
+await startPolling(updateStatus, 'summary');
+startPolling(updateReceipts, 'receipts', RECEIPT_POLL_PERIOD_MILLIS);

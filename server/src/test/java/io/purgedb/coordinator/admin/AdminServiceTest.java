@@ -1,0 +1,131 @@
+package io.purgedb.coordinator.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.purgedb.coordinator.query.QueryCluster;
+import io.purgedb.testing.SimulatedFileSystem;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class AdminServiceTest {
+  private final QueryCluster cluster = new QueryCluster(3, 4);
+  private final List<AdminService> services =
+      IntStream.range(0, 3).mapToObj(cluster::createAdminService).toList();
+  private final AdminService admin = services.getFirst();
+
+  private static CheckpointFilter selectPeer(int nodeId) {
+    return new CheckpointFilter(null, null, null, null, nodeId);
+  }
+
+  private ClusterStatus getStatus() {
+    return ClusterStatus.create(cluster.await(admin.collectReport()));
+  }
+
+  @Test
+  void reportsWhatAnIsolatedNodePinsAndReleasesItOnExpiry() {
+    List<String> ids = QueryCluster.createIds("p", 40);
+    cluster.write(ids, "{}");
+    cluster.network.isolate(2);
+    cluster.purge(ids);
+    cluster.scheduler.runFor(Duration.ofSeconds(30));
+
+    CheckpointListing listing = cluster.await(admin.listCheckpoints(selectPeer(2)));
+    assertThat(listing.unreachableNodes()).containsExactly(2);
+    CheckpointListing.Summary summary = listing.summary().getFirst();
+    assertThat(List.of(summary.checkpointCount(), (int) summary.lag())).containsExactly(8, 80);
+    assertThat(summary.maxStalledSeconds()).isBetween(29L, 35L);
+    assertThat(getStatus().nodes().getFirst().totals().purgeLogBytes() * 2)
+        .isEqualTo(summary.pinnedBytes());
+
+    assertThat(cluster.await(admin.expireCheckpoints(selectPeer(2))))
+        .isEqualTo(new ExpiryResult(8, 0, List.of(), List.of()));
+    assertThat(cluster.await(admin.expireCheckpoints(selectPeer(2))).alreadyExpiredCount())
+        .isEqualTo(8);
+    cluster.scheduler.runFor(Duration.ofSeconds(10));
+    assertThat(getStatus().nodes().getFirst().totals().purgeLogCount()).isZero();
+
+    cluster.network.heal();
+    cluster.scheduler.runFor(Duration.ofSeconds(30));
+    assertThat(getStatus().isConverged()).isTrue();
+    assertThat(getStatus().nodes().get(2).totals().registryCount()).isEqualTo(40);
+  }
+
+  @Test
+  void keepsTheCheckpointsOfTheEraserAndOfTheSecondPeer() {
+    cluster.network.isolate(2);
+    cluster.await(admin.expireCheckpoints(selectPeer(2)));
+    for (CheckpointFilter filter :
+        List.of(
+            new CheckpointFilter("patients", null, 0, null, 1),
+            new CheckpointFilter(null, null, 0, "eraser", null))) {
+      ExpiryResult result = cluster.await(admin.expireCheckpoints(filter));
+      assertThat(result.expiredCount()).isZero();
+      assertThat(result.refusals()).hasSize(4);
+    }
+  }
+
+  @Test
+  void refusesAnExpiryThatNamesNoExistingConsumer() {
+    assertThatThrownBy(
+            () -> admin.expireCheckpoints(new CheckpointFilter("patients", null, 0, null, null)))
+        .hasMessageContaining("is required");
+    assertThatThrownBy(() -> admin.expireCheckpoints(selectPeer(9))).hasMessageContaining("Node 9");
+    CheckpointFilter unknown = new CheckpointFilter(null, null, null, "external/none", null);
+    assertThat(cluster.awaitFailure(admin.expireCheckpoints(unknown)).getStatus()).isEqualTo(404);
+  }
+
+  @Test
+  void permitsAStopOnlyWhileTheOtherCopiesServe() {
+    assertThat(cluster.await(admin.assessStop(List.of(1))).isSafe()).isTrue();
+    assertThat(cluster.await(admin.assessStop(List.of(1, 2))).isSafe()).isFalse();
+    cluster.network.isolate(2);
+    assertThat(cluster.await(admin.assessStop(List.of(2))).isSafe()).isTrue();
+    assertThat(cluster.await(admin.assessStop(List.of(1))).reasons())
+        .containsExactly(
+            "The metadata voters [0, 1, 2] would have no majority.",
+            "4 shard(s) of patients would have no quorum of serving copies, namely [0, 1, 2, 3].");
+  }
+
+  @Test
+  void refusesToDeclareANodeLostThatAnotherNodeReaches() {
+    cluster.network.block(0, 2);
+    assertThat(cluster.awaitFailure(admin.declareLost(2)).getStatus()).isEqualTo(409);
+    cluster.network.isolate(2);
+    assertThat(cluster.await(admin.declareLost(2)))
+        .isEqualTo(new LossResult(0, List.of(), List.of()));
+  }
+
+  @Test
+  void estimatesAndMeasuresTheTimeToConverge() {
+    ConvergenceTracker tracker = new ConvergenceTracker();
+    long second = Duration.ofSeconds(1).toNanos();
+    tracker.addSample(0, true, 70);
+    assertThat(tracker.getConvergence(5)).isEqualTo(new Convergence(null, 0, 0, 5, null, null));
+    tracker.addSample(second, false, 0);
+    tracker.addSample(2 * second, false, 1000);
+    assertThat(tracker.getConvergence(5)).isEqualTo(new Convergence(1.0, 1000, 0, 5, null, null));
+    tracker.addSample(4 * second, true, 800);
+    assertThat(tracker.getConvergence(5)).isEqualTo(new Convergence(3.0, 800, 100, 5, 8.0, null));
+    tracker.addSample(10 * second, true, 0);
+    assertThat(tracker.getConvergence(5)).isEqualTo(new Convergence(null, 0, 0, 5, null, 9.0));
+  }
+
+  @Test
+  void reportsAnErasureThatAFullDiskDelays() {
+    List<String> ids = QueryCluster.createIds("p", 40);
+    cluster.write(ids, "{}");
+    cluster.await(admin.verifyCopy(cluster.getDatabase(), 0, 0, 0));
+    cluster.scheduler.runFor(Duration.ofSeconds(10));
+    assertThat(cluster.await(admin.collectLocalReport()).erasureOverdueSeconds()).isZero();
+    cluster.getFileSystem(0).setCapacityBytes(1);
+    cluster.purge(ids);
+    cluster.scheduler.runFor(Duration.ofMinutes(70));
+    assertThat(cluster.await(admin.collectLocalReport()).erasureOverdueSeconds()).isPositive();
+    cluster.getFileSystem(0).setCapacityBytes(SimulatedFileSystem.UNLIMITED_CAPACITY_BYTES);
+    cluster.scheduler.runFor(Duration.ofMinutes(45));
+    assertThat(cluster.await(admin.collectLocalReport()).erasureOverdueSeconds()).isZero();
+  }
+}
