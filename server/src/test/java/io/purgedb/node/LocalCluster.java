@@ -1,0 +1,237 @@
+package io.purgedb.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.pkitesting.CertificateBuilder;
+import io.netty.pkitesting.X509Bundle;
+import io.purgedb.http.Json;
+import io.purgedb.http.auth.PasswordHash;
+import io.purgedb.runtime.linux.SharedMemoryMarker;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
+import tools.jackson.databind.JsonNode;
+
+/** Nodes in this process, configured by {@code node.yaml}, with TLS on both of their listeners. */
+final class LocalCluster implements AutoCloseable {
+  static final String ALLOWED_ORIGIN = "https://app.example";
+  static final Map<String, String> ADMIN = createBasicHeader("admin", "secret");
+  static final Map<String, String> ANONYMOUS = Map.of();
+
+  private static final String ADMIN_HASH = PasswordHash.create("secret", 1).format();
+
+  final X509Bundle authority = createAuthority();
+  final HttpClient client;
+
+  private final Path directory;
+  private final int nodeCount;
+  private final List<Integer> ports = new ArrayList<>();
+  private final List<Node> nodes = new ArrayList<>();
+  private final List<Throwable> haltCauses = new CopyOnWriteArrayList<>();
+
+  record Reply(HttpResponse<String> response) {
+    int getStatus() {
+      return response.statusCode();
+    }
+
+    JsonNode expectStatus(int expectedStatus) {
+      assertThat(getStatus()).as("%s: %s", response, response.body()).isEqualTo(expectedStatus);
+      return Json.parse(response.body().getBytes(UTF_8));
+    }
+
+    String findHeader(String name) {
+      return response.headers().firstValue(name).orElse(null);
+    }
+  }
+
+  /** Writes the files of each node, and starts none. */
+  LocalCluster(Path directory, int nodeCount) throws Exception {
+    this.directory = directory;
+    this.nodeCount = nodeCount;
+    while (ports.size() < 2 * nodeCount) {
+      // Below the ephemeral range, so that no outgoing connection takes the port.
+      int port = ThreadLocalRandom.current().nextInt(10_600, 11_000);
+      if (!ports.contains(port) && isPortFree(port)) {
+        ports.add(port);
+      }
+    }
+    for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
+      writeConfig(nodeId);
+      writeCertificate(nodeId, authority, NodeConfig.LOOPBACK_HOST);
+    }
+    SSLContext context = SSLContext.getInstance("TLS");
+    context.init(null, new TrustManager[] {authority.toTrustManager()}, null);
+    client =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .proxy(HttpClient.Builder.NO_PROXY)
+            .sslContext(context)
+            .build();
+  }
+
+  static X509Bundle createAuthority() throws Exception {
+    return new CertificateBuilder()
+        .subject("CN=authority")
+        .setIsCertificateAuthority(true)
+        .buildSelfSigned();
+  }
+
+  static Map<String, String> createBasicHeader(String name, String password) {
+    byte[] pair = (name + ":" + password).getBytes(UTF_8);
+    return Map.of("Authorization", "Basic " + Base64.getEncoder().encodeToString(pair));
+  }
+
+  Path getConfigFile(int nodeId) {
+    return directory.resolve("node" + nodeId).resolve("node.yaml");
+  }
+
+  int getHttpPort(int nodeId) {
+    return ports.get(nodeId);
+  }
+
+  int getClusterPort(int nodeId) {
+    return ports.get(nodeCount + nodeId);
+  }
+
+  Node getNode(int index) {
+    return nodes.get(index);
+  }
+
+  void writeCertificate(int nodeId, X509Bundle issuer, String address) throws Exception {
+    X509Bundle bundle =
+        new CertificateBuilder()
+            .subject("CN=node" + nodeId)
+            .addSanIpAddress(address)
+            .buildIssuedBy(issuer);
+    Path configFile = getConfigFile(nodeId);
+    Files.writeString(configFile.resolveSibling("node.pem"), bundle.getCertificatePEM());
+    Files.writeString(configFile.resolveSibling("node.key"), bundle.getPrivateKeyPEM());
+    Files.writeString(configFile.resolveSibling("ca.pem"), authority.getCertificatePEM());
+  }
+
+  void startNode(int nodeId) throws IOException {
+    Path configFile = getConfigFile(nodeId);
+    nodes.add(Node.start(NodeConfigFile.read(configFile), configFile.getParent(), haltCauses::add));
+  }
+
+  LocalCluster startNodes() throws Exception {
+    for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
+      startNode(nodeId);
+    }
+    for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
+      waitUntilAvailable(nodeId, "/_up");
+    }
+    return this;
+  }
+
+  /** Creates a database, and waits until its copies serve. */
+  void createDatabase(String name) throws Exception {
+    send(0, ADMIN, "PUT", "/" + name + "?q=1", "").expectStatus(201);
+    for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
+      waitUntilAvailable(nodeId, "/" + name);
+    }
+  }
+
+  /** Stores a user whose password is its name, with a hash that is quick to verify. */
+  Map<String, String> createUser(String name, String... roles) throws Exception {
+    PasswordHash hash = PasswordHash.create(name, 1);
+    String salt = new String(HexFormat.of().parseHex(hash.salt()), UTF_8);
+    String body =
+        """
+        {"type":"user","name":"%s","roles":%s,"password_scheme":"pbkdf2","pbkdf2_prf":"sha256",
+         "iterations":1,"salt":"%s","derived_key":"%s"}
+        """
+            .formatted(name, new String(Json.serialize(roles), UTF_8), salt, hash.derivedKey());
+    send(0, ADMIN, "PUT", "/_users/org.couchdb.user:" + name, body).expectStatus(201);
+    return createBasicHeader(name, name);
+  }
+
+  HttpRequest createRequest(
+      int nodeId, Map<String, String> headers, String method, String path, String body) {
+    HttpRequest.Builder builder =
+        HttpRequest.newBuilder(URI.create("https://127.0.0.1:" + getHttpPort(nodeId) + path))
+            .header("Content-Type", "application/json")
+            .method(method, BodyPublishers.ofString(body));
+    headers.forEach(builder::setHeader);
+    return builder.build();
+  }
+
+  Reply send(int nodeId, Map<String, String> headers, String method, String path, String body)
+      throws Exception {
+    return new Reply(
+        client.send(createRequest(nodeId, headers, method, path, body), BodyHandlers.ofString()));
+  }
+
+  Reply sendGet(int nodeId, Map<String, String> headers, String path) throws Exception {
+    return send(nodeId, headers, "GET", path, "");
+  }
+
+  @Override
+  public void close() throws IOException {
+    client.shutdownNow();
+    nodes.forEach(Node::close);
+    try (Stream<Path> paths = Files.walk(directory)) {
+      for (Path subdirectory : paths.filter(Files::isDirectory).toList()) {
+        Files.deleteIfExists(SharedMemoryMarker.getPath(subdirectory));
+      }
+    }
+    assertThat(haltCauses).isEmpty();
+  }
+
+  private void waitUntilAvailable(int nodeId, String path) throws Exception {
+    while (sendGet(nodeId, ADMIN, path).getStatus() == 503) {
+      Thread.sleep(20);
+    }
+  }
+
+  private void writeConfig(int nodeId) throws IOException {
+    StringBuilder yaml =
+        new StringBuilder(
+            """
+            node_id: %d
+            http: {port: %d}
+            admin: {user: admin, password_hash: "%s"}
+            security:
+              http_tls: {certificate_file: node.pem, key_file: node.key}
+              cluster_tls: {certificate_file: node.pem, key_file: node.key, ca_file: ca.pem}
+              cors_origins: ["%s"]
+            cluster:
+              secret: a-secret-of-at-least-32-characters
+              worker_count: 1
+              nodes:
+            """
+                .formatted(nodeId, getHttpPort(nodeId), ADMIN_HASH, ALLOWED_ORIGIN));
+    for (int memberId = 0; memberId < nodeCount; memberId++) {
+      yaml.append("    - {id: %d, port: %d}\n".formatted(memberId, getClusterPort(memberId)));
+    }
+    Files.createDirectories(getConfigFile(nodeId).getParent());
+    Files.writeString(getConfigFile(nodeId), yaml);
+  }
+
+  private static boolean isPortFree(int port) {
+    try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,181 @@
+package io.purgedb.node;
+
+import static io.purgedb.node.LocalCluster.ADMIN;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.buffer.ByteBuf;
+import io.purgedb.runtime.linux.EpollEventLoop;
+import io.purgedb.transport.Network;
+import io.purgedb.transport.tcp.TcpTransport;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+final class TlsTest {
+  private static final String HTTP_TLS_LINE = "  http_tls:.*\n";
+  private static final String CLUSTER_TLS_LINE = "  cluster_tls:.*\n";
+
+  private LocalCluster cluster;
+
+  @BeforeEach
+  void writeFiles(@TempDir Path directory) throws Exception {
+    cluster = new LocalCluster(directory, 3);
+  }
+
+  @AfterEach
+  void stopCluster() throws Exception {
+    cluster.close();
+  }
+
+  @Test
+  void servesLargeDocumentsAndAnswersNoPlaintextRequest() throws Exception {
+    cluster.startNodes().createDatabase("db");
+    String text = "x".repeat(4 << 20);
+    cluster.send(0, ADMIN, "PUT", "/db/a", "{\"text\":\"" + text + "\"}").expectStatus(201);
+    assertThat(cluster.sendGet(1, ADMIN, "/db/a").expectStatus(200).path("text").stringValue())
+        .hasSameSizeAs(text);
+
+    InetAddress host = InetAddress.getLoopbackAddress();
+    int port = cluster.getHttpPort(0);
+    try (Socket socket = cluster.client.sslContext().getSocketFactory().createSocket(host, port)) {
+      assertThat(sendHttp10Request(socket))
+          .startsWith("HTTP/1.1 200")
+          .endsWith("{\"status\":\"ok\"}\n");
+    }
+    try (Socket socket = new Socket(host, port)) {
+      assertThat(sendHttp10Request(socket)).doesNotContain("HTTP");
+    }
+  }
+
+  @Test
+  void nodesOfOneAuthorityConnect() throws Exception {
+    assertThat(isMessageDelivered(0, 1)).isTrue();
+  }
+
+  @Test
+  void nodeOfAnotherAuthorityIsRefusedInBothDirections() throws Exception {
+    cluster.writeCertificate(0, LocalCluster.createAuthority(), NodeConfig.LOOPBACK_HOST);
+
+    assertThat(isMessageDelivered(0, 1)).isFalse();
+    assertThat(isMessageDelivered(1, 0)).isFalse();
+  }
+
+  @Test
+  void nodeWithoutTlsIsRefusedInBothDirections() throws Exception {
+    editConfig(CLUSTER_TLS_LINE, "");
+
+    assertThat(isMessageDelivered(0, 1)).isFalse();
+    assertThat(isMessageDelivered(1, 0)).isFalse();
+  }
+
+  @Test
+  void certificateMustNameTheHostThatIsContacted() throws Exception {
+    cluster.writeCertificate(0, cluster.authority, "127.0.0.2");
+
+    assertThat(isMessageDelivered(1, 0)).isFalse();
+  }
+
+  @Test
+  void plaintextBeyondLoopbackNeedsAnExplicitSetting() throws Exception {
+    editConfig("http: \\{", "http: {host: 0.0.0.0, ");
+    editConfig("  worker_count", "  listen: {host: 0.0.0.0}\n$0");
+    assertThat(loadContexts(0).http()).isNotNull();
+
+    editConfig(CLUSTER_TLS_LINE, "");
+    assertRefused("cluster.listen.host is 0.0.0.0");
+    editConfig(HTTP_TLS_LINE, "");
+    assertRefused("http.host is 0.0.0.0");
+
+    editConfig("security:\n", "$0  allow_plaintext: true\n");
+    assertThat(loadContexts(0)).isEqualTo(new TlsContexts(null, null));
+  }
+
+  @Test
+  void namesUnusableFilesAndSettings() throws Exception {
+    Path key = cluster.getConfigFile(0).resolveSibling("node.key");
+    Files.copy(
+        cluster.getConfigFile(1).resolveSibling("node.key"),
+        key,
+        StandardCopyOption.REPLACE_EXISTING);
+    assertRefused("security.http_tls");
+    Files.writeString(key, "no key");
+    assertRefused("security.http_tls");
+    Files.delete(key);
+    assertRefused("node.key does not exist");
+    editConfig("https://app.example", "*");
+    assertRefused("security.cors_origins has '*'");
+    editConfig(", ca_file: ca.pem", "");
+    assertRefused("security.cluster_tls.certificate_file, key_file and ca_file");
+  }
+
+  private static String sendHttp10Request(Socket socket) throws Exception {
+    socket.getOutputStream().write("GET /_up HTTP/1.0\r\n\r\n".getBytes(UTF_8));
+    return new String(socket.getInputStream().readAllBytes(), UTF_8);
+  }
+
+  private void editConfig(String regex, String replacement) throws Exception {
+    Path file = cluster.getConfigFile(0);
+    Files.writeString(file, Files.readString(file).replaceFirst(regex, replacement));
+  }
+
+  private void assertRefused(String expectedMessage) {
+    assertThatThrownBy(() -> loadContexts(0))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContaining(expectedMessage);
+  }
+
+  private TlsContexts loadContexts(int nodeId) throws Exception {
+    Path file = cluster.getConfigFile(nodeId);
+    return TlsContexts.load(NodeConfigFile.read(file), file.getParent());
+  }
+
+  /** Returns whether a message arrives before its sender reports a failed connection. */
+  private boolean isMessageDelivered(int sourceNodeId, int targetNodeId) throws Exception {
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    Network.Listener listener =
+        new Network.Listener() {
+          @Override
+          public void onMessage(int nodeId, ByteBuf message) {
+            result.complete(true);
+          }
+
+          @Override
+          public void onDisconnect(int nodeId) {
+            result.complete(false);
+          }
+        };
+    try (EpollEventLoop loop = new EpollEventLoop("test", result::completeExceptionally)) {
+      TcpTransport source = createTransport(sourceNodeId, loop);
+      TcpTransport target = createTransport(targetNodeId, loop);
+      InetSocketAddress address =
+          new InetSocketAddress(
+              InetAddress.getLoopbackAddress(), cluster.getClusterPort(targetNodeId));
+      source.setAddresses(Map.of(targetNodeId, target.listen(address)));
+      loop.execute(
+          () -> {
+            source.getWorkerNetwork(0).setListener(listener);
+            target.getWorkerNetwork(0).setListener(listener);
+            source.getWorkerNetwork(0).send(targetNodeId, buffer -> buffer.writeByte(1));
+          });
+      return result.join();
+    }
+  }
+
+  private TcpTransport createTransport(int nodeId, EpollEventLoop loop) throws Exception {
+    return new TcpTransport(nodeId, "secret", loadContexts(nodeId).cluster(), List.of(loop), loop);
+  }
+}
