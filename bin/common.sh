@@ -7,13 +7,18 @@ exit_with_error() {
   exit 1
 }
 
-# Prints the first JDK 25 in JAVA_HOME, on PATH or in the usual install directories.
-find_jdk() {
-  local directory path_javac
-  path_javac=$(readlink -f "$(command -v javac)" || true)
-  for directory in "${JAVA_HOME:-}" "${path_javac%/bin/javac}" /usr/lib/jvm/* /usr/java/* /opt/java/* \
-    /opt/*jdk* "${HOME:-}"/.sdkman/candidates/java/* "${HOME:-}"/.jdks/*; do
-    if [[ -x $directory/bin/javac ]] && grep -qs '^JAVA_VERSION="25[."]' "$directory/release"; then
+# A release archive has its jars in lib/, so it needs no compiler.
+is_release() {
+  [[ -f $PURGEDB_HOME/lib/purgedb-server.jar ]]
+}
+
+# Prints the first Java 25 with the program $1, in JAVA_HOME, on PATH or in the usual install directories.
+find_java_home() {
+  local directory path_program
+  path_program=$(readlink -f "$(command -v "$1")" || true)
+  for directory in "${JAVA_HOME:-}" "${path_program%/bin/"$1"}" /usr/lib/jvm/* /usr/java/* /opt/java/* \
+    /opt/*jdk* /opt/*jre* "${HOME:-}"/.sdkman/candidates/java/* "${HOME:-}"/.jdks/*; do
+    if [[ -x $directory/bin/$1 ]] && grep -qs '^JAVA_VERSION="25[."]' "$directory/release"; then
       echo "$directory"
       return
     fi
@@ -47,7 +52,12 @@ build_jar() (
   fi
 )
 
-[[ $(uname -s) == Linux ]] || exit_with_error "missing prerequisite: Linux (this system is $(uname -s))."
-JAVA_HOME=$(find_jdk) ||
-  exit_with_error "missing prerequisite: JDK 25. Install it (for example Temurin 25), or set JAVA_HOME to its directory."
+[[ $(uname -sm) == "Linux x86_64" ]] ||
+  exit_with_error "missing prerequisite: Linux on x86_64 (this system is $(uname -sm))."
+java_hint="Install it (for example Temurin 25), or set JAVA_HOME to its directory."
+if is_release; then
+  JAVA_HOME=$(find_java_home java) || exit_with_error "missing prerequisite: a Java 25 runtime. $java_hint"
+else
+  JAVA_HOME=$(find_java_home javac) || exit_with_error "missing prerequisite: JDK 25. $java_hint"
+fi
 export JAVA_HOME

@@ -1,7 +1,13 @@
 package io.purgedb.cli;
 
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import io.purgedb.node.ConfigException;
+import java.io.File;
 import java.net.URI;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -28,6 +34,13 @@ final class ConnectionOptions {
           "Default: " + USER_VARIABLE + ", or admin. The password is " + PASSWORD_VARIABLE + ".")
   String user = "";
 
+  @Option(
+      names = "--ca-file",
+      paramLabel = "FILE",
+      defaultValue = "${env:PURGEDB_CA_FILE}",
+      description = "PEM certificates to trust for https. Default: PURGEDB_CA_FILE, or Java's.")
+  @Nullable File caFile;
+
   /** Returns a client for the node, or throws a {@link ConfigException} that names the option. */
   ApiClient createClient() {
     URI baseUri = parseUrl(url);
@@ -35,7 +48,17 @@ final class ConnectionOptions {
     if (password == null) {
       throw new ConfigException("set " + PASSWORD_VARIABLE + " to the password of user " + user);
     }
-    return new ApiClient(baseUri, user, password);
+    return new ApiClient(baseUri, user, password, createTlsContext());
+  }
+
+  private SSLContext createTlsContext() {
+    try {
+      SslContextBuilder builder = SslContextBuilder.forClient().sslProvider(SslProvider.JDK);
+      return ((JdkSslContext) builder.trustManager(caFile).build()).context();
+    } catch (SSLException | IllegalArgumentException failure) {
+      throw new ConfigException(
+          "--ca-file is " + caFile + ", which is not a readable PEM file of certificates");
+    }
   }
 
   /** Returns the value of an environment variable, or null if it is unset or empty. */

@@ -1,10 +1,14 @@
 package io.purgedb.node;
 
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProtocols;
 import io.netty.handler.ssl.SslProvider;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import io.purgedb.node.NodeConfig.Listen;
 import io.purgedb.transport.tcp.MutualTls;
 import java.io.File;
@@ -59,6 +63,7 @@ record TlsContexts(@Nullable SslContext http, @Nullable MutualTls cluster) {
   private static SslContext loadHttpContext(SecurityConfig.HttpTls files, Path baseDirectory) {
     File certificate = resolveFile(baseDirectory, files.certificateFile());
     File key = resolveFile(baseDirectory, files.keyFile());
+    checkKeyPair("http_tls", certificate, key);
     return buildContext(
         "http_tls",
         () ->
@@ -71,6 +76,7 @@ record TlsContexts(@Nullable SslContext http, @Nullable MutualTls cluster) {
     File certificate = resolveFile(baseDirectory, files.certificateFile());
     File key = resolveFile(baseDirectory, files.keyFile());
     File authority = resolveFile(baseDirectory, files.caFile());
+    checkKeyPair("cluster_tls", certificate, key);
     return new MutualTls(
         buildContext(
             "cluster_tls",
@@ -87,6 +93,42 @@ record TlsContexts(@Nullable SslContext http, @Nullable MutualTls cluster) {
                     .trustManager(authority)
                     .endpointIdentificationAlgorithm("HTTPS")
                     .protocols(SslProtocols.TLS_v1_3)));
+  }
+
+  /** Runs a handshake in memory. A context accepts any key, and would fail each connection. */
+  private static void checkKeyPair(String setting, File certificate, File key) {
+    EmbeddedChannel client =
+        new EmbeddedChannel(
+            buildContext(
+                    setting,
+                    () ->
+                        SslContextBuilder.forClient()
+                            .trustManager(InsecureTrustManagerFactory.INSTANCE))
+                .newHandler(ByteBufAllocator.DEFAULT));
+    EmbeddedChannel server =
+        new EmbeddedChannel(
+            buildContext(setting, () -> SslContextBuilder.forServer(certificate, key))
+                .newHandler(ByteBufAllocator.DEFAULT));
+    try {
+      while (!client.outboundMessages().isEmpty() || !server.outboundMessages().isEmpty()) {
+        transferOutput(client, server);
+        transferOutput(server, client);
+      }
+    } catch (DecoderException failure) {
+      throw new ConfigException(
+          "security." + setting + ".key_file is not the key of certificate_file");
+    } finally {
+      client.close();
+      server.close();
+      client.releaseOutbound();
+      server.releaseOutbound();
+    }
+  }
+
+  private static void transferOutput(EmbeddedChannel source, EmbeddedChannel target) {
+    while (!source.outboundMessages().isEmpty()) {
+      target.writeInbound(source.outboundMessages().remove());
+    }
   }
 
   private static File resolveFile(Path baseDirectory, String name) {

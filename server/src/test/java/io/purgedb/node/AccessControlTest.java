@@ -115,9 +115,9 @@ final class AccessControlTest {
         .allMatch(
             route ->
                 route.matches(
-                    "(PUT|DELETE) /\\{db}/(\\{id}|_local)(/.*)?|POST /\\{db}(/_(all_docs|bulk_docs"
-                        + "|bulk_get|changes|design_docs|ensure_full_commit|explain|find|revs_diff"
-                        + "|design/\\{name}/_(nouveau|view)/.*))?"));
+                    "(PUT|DELETE) /\\{db}/(\\{id}|_local)(/.*)?|(POST|PUT) /\\{db}/_design/\\{name}/_.*"
+                        + "|POST /\\{db}(/_(all_docs|bulk_docs|bulk_get|changes|design_docs|local_docs"
+                        + "|ensure_full_commit|explain|find|missing_revs|revs_diff))?"));
   }
 
   @Test

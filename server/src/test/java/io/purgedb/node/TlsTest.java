@@ -111,7 +111,7 @@ final class TlsTest {
         cluster.getConfigFile(1).resolveSibling("node.key"),
         key,
         StandardCopyOption.REPLACE_EXISTING);
-    assertRefused("security.http_tls");
+    assertRefused("security.http_tls.key_file is not the key of certificate_file");
     Files.writeString(key, "no key");
     assertRefused("security.http_tls");
     Files.delete(key);

@@ -9,12 +9,15 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpResponseDecoder;
+import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import io.purgedb.bench.data.DocumentGenerator;
 import io.purgedb.bench.data.KeySpace;
 import io.purgedb.bench.driver.Connection;
 import io.purgedb.bench.driver.Driver;
+import java.io.File;
 import java.io.IOException;
 import java.net.URI;
 import java.util.List;
@@ -48,7 +51,12 @@ public final class CouchDbDriver implements Driver {
             .map(endpoint -> new RequestEncoder(endpoint, keySpace, generator))
             .toList();
     decoder = new ResponseDecoder(keySpace);
-    tlsContext = SslContextBuilder.forClient().build();
+    String caFile = System.getenv("PURGEDB_CA_FILE");
+    tlsContext =
+        SslContextBuilder.forClient()
+            .sslProvider(SslProvider.JDK)
+            .trustManager(caFile == null ? null : new File(caFile))
+            .build();
   }
 
   @Override
@@ -59,7 +67,8 @@ public final class CouchDbDriver implements Driver {
   @Override
   public void prepareDatabase(int shardCount, boolean withTextIndex)
       throws IOException, InterruptedException {
-    DatabaseSetup.prepareDatabase(endpoints, shardCount, withTextIndex);
+    DatabaseSetup.prepareDatabase(
+        endpoints, ((JdkSslContext) tlsContext).context(), shardCount, withTextIndex);
   }
 
   @Override

@@ -8,6 +8,7 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import javax.net.ssl.SSLContext;
 
 /** Creates the database and its text index, and waits until the endpoints serve them. */
 final class DatabaseSetup {
@@ -22,11 +23,13 @@ final class DatabaseSetup {
     this.client = client;
   }
 
-  static void prepareDatabase(List<Endpoint> endpoints, int shardCount, boolean withTextIndex)
+  static void prepareDatabase(
+      List<Endpoint> endpoints, SSLContext tlsContext, int shardCount, boolean withTextIndex)
       throws IOException, InterruptedException {
     try (HttpClient client =
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
+            .sslContext(tlsContext)
             .connectTimeout(Duration.ofSeconds(5))
             .build()) {
       DatabaseSetup setup = new DatabaseSetup(client);

@@ -46,7 +46,7 @@ public final class TestCluster implements AutoCloseable {
     this.directory = directory;
     this.capacity = capacity;
     this.clusterPortOffset = clusterPortOffset;
-    this.basePort = reserveBasePort();
+    this.basePort = reserveBasePort(capacity, clusterPortOffset);
     IntStream.range(0, nodeCount).forEach(_ -> addSpareNode());
   }
 
@@ -167,26 +167,27 @@ public final class TestCluster implements AutoCloseable {
     }
     // Markers are in shared memory, so deleting the cluster's directory would leave them behind.
     nodes.forEach(node -> node.getFiles().deleteMarkers());
-    listPorts(basePort).forEach(RESERVED_PORTS::remove);
+    listPorts(basePort, capacity, clusterPortOffset).forEach(RESERVED_PORTS::remove);
   }
 
-  private int reserveBasePort() {
+  /** Reserves {@code capacity} ports from the result, and as many at {@code clusterPortOffset}. */
+  public static int reserveBasePort(int capacity, int clusterPortOffset) {
     synchronized (RESERVED_PORTS) {
       int freeBasePort =
           ThreadLocalRandom.current()
               .ints(1_000, MIN_PORT, MIN_PORT + CLUSTER_PORT_OFFSET - 2 * capacity)
               .filter(
                   first ->
-                      listPorts(first)
+                      listPorts(first, capacity, clusterPortOffset)
                           .allMatch(port -> !RESERVED_PORTS.contains(port) && isPortFree(port)))
               .findFirst()
               .orElseThrow(() -> new AssertionError("no free ports for " + capacity + " nodes"));
-      listPorts(freeBasePort).forEach(RESERVED_PORTS::add);
+      listPorts(freeBasePort, capacity, clusterPortOffset).forEach(RESERVED_PORTS::add);
       return freeBasePort;
     }
   }
 
-  private IntStream listPorts(int firstPort) {
+  private static IntStream listPorts(int firstPort, int capacity, int clusterPortOffset) {
     return IntStream.range(firstPort, firstPort + capacity)
         .flatMap(port -> IntStream.of(port, port + clusterPortOffset));
   }

@@ -1,0 +1,21 @@
+# The template of /etc/purgedb/node.yaml. Only node_id differs between the nodes.
+node_id: 0
+data_directory: /var/lib/purgedb
+pid_file: /run/purgedb/pid
+http:
+  host: 0.0.0.0
+admin:
+  user: admin
+  password_hash: "<purgedb hash-password>"
+security:
+  http_tls: {certificate_file: node.pem, key_file: node.key}
+  cluster_tls: {certificate_file: node.pem, key_file: node.key, ca_file: ca.pem}
+cluster:
+  secret: "<openssl rand -hex 32>"
+  worker_count: 4
+  nodes:
+    - {id: 0, host: db0.example.org, zone: a}
+    - {id: 1, host: db1.example.org, zone: b}
+    - {id: 2, host: db2.example.org, zone: c}
+  listen:
+    host: 0.0.0.0
