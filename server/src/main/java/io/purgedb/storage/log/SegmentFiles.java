@@ -22,6 +22,9 @@ public final class SegmentFiles {
   private static final int SEGMENTS_PER_LOG = 32;
   private static final int RESERVE_SEGMENT_COUNT = 3;
 
+  /** A wiped segment is reused while fewer than this many are ready beyond the reserve. */
+  private static final int SURPLUS_SEGMENT_COUNT = 2;
+
   /** Blocking work on the segments. */
   @FunctionalInterface
   public interface Task<T extends @Nullable Object> {
@@ -129,6 +132,15 @@ public final class SegmentFiles {
 
   public long getFreeBytes() {
     return freeBytes;
+  }
+
+  /**
+   * Returns the size that the ready segments may reach beyond a log that ends at {@code
+   * endPosition}, not counting their minimum size.
+   */
+  public long estimateReadyBytes(long endPosition) {
+    return (RESERVE_SEGMENT_COUNT + SURPLUS_SEGMENT_COUNT + 1)
+        * (computeCapacity(endPosition) - config.minSegmentBytes());
   }
 
   public boolean hasFreeSpace() {
@@ -239,11 +251,7 @@ public final class SegmentFiles {
     if (isAllocating || isClosed) {
       return null;
     }
-    long capacityBytes =
-        Math.clamp(
-            Long.highestOneBit((endPosition - startPosition) / SEGMENTS_PER_LOG),
-            config.minSegmentBytes(),
-            config.maxSegmentBytes());
+    long capacityBytes = computeCapacity(endPosition);
     long basePosition = getAllocatedPosition();
     long surplusBytes =
         basePosition
@@ -254,7 +262,7 @@ public final class SegmentFiles {
     if (wiped != null) {
       boolean isReusable =
           wiped.capacityBytes() == capacityBytes
-              ? surplusBytes < 2 * capacityBytes
+              ? surplusBytes < SURPLUS_SEGMENT_COUNT * capacityBytes
               : surplusBytes < 0 && isDiskFull;
       step =
           isReusable
@@ -298,6 +306,13 @@ public final class SegmentFiles {
 
   public static DatabaseException createClosedFailure() {
     return DatabaseException.createUnavailable("The store is closed.");
+  }
+
+  private long computeCapacity(long endPosition) {
+    return Math.clamp(
+        Long.highestOneBit((endPosition - startPosition) / SEGMENTS_PER_LOG),
+        config.minSegmentBytes(),
+        config.maxSegmentBytes());
   }
 
   private CompletableFuture<Void> recordDiskFull(Throwable failure) {

@@ -35,10 +35,12 @@ final class Compactor {
   private static final int WINDOW_BYTES = 256 << 10;
   private static final int STEP_OVERREAD_BYTES = 8 << 10;
 
-  /** Ratios of the log's size to its live bytes. */
-  private static final double START_RATIO = 1.6;
+  /** Ratios of the size of all segment files to the live bytes. */
+  private static final double START_RATIO = 1.8;
 
-  private static final double UNTHROTTLED_RATIO = 1.75;
+  private static final double UNTHROTTLED_RATIO = 1.85;
+
+  /** A ratio of the size of the log alone to the live bytes. */
   private static final double FULL_DISK_RATIO = 1.05;
 
   private interface TableUpdate {
@@ -104,13 +106,16 @@ final class Compactor {
       liveBytes += shard.getStatistics().liveBytes();
     }
     long sizeBytes = log.getEndPosition() - startPosition - 2L * config.minSegmentBytes();
+    long diskBytes = sizeBytes + files.estimateReadyBytes(log.getEndPosition());
     boolean isOversized =
-        sizeBytes > liveBytes * (files.hasFreeSpace() ? START_RATIO : FULL_DISK_RATIO);
+        files.hasFreeSpace()
+            ? diskBytes > liveBytes * START_RATIO
+            : sizeBytes > liveBytes * FULL_DISK_RATIO;
     if (!isOversized && store.state.compactionTarget <= startPosition) {
       return;
     }
     isRunning = true;
-    isThrottled = sizeBytes < liveBytes * UNTHROTTLED_RATIO;
+    isThrottled = diskBytes < liveBytes * UNTHROTTLED_RATIO;
     long endPosition =
         Math.min(
             Math.max(startPosition + 1, files.getFirstSegmentEnd()),

@@ -14,8 +14,8 @@ import java.util.concurrent.CompletableFuture;
  * (<em>scrubbing</em>). Progress is saved only after the zeros are synced, so a crash repeats work.
  */
 final class Eraser {
-  private static final int MAX_PURGES_PER_ROUND = 1 << 14;
-  private static final int MIN_PURGES_PER_SHARD = 256;
+  private static final int MAX_PURGES_PER_ROUND = 1 << 13;
+  private static final int MIN_PURGES_PER_SHARD = 64;
 
   private final SegmentStore store;
   private final Log log;
