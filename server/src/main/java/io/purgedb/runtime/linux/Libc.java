@@ -1,6 +1,7 @@
 package io.purgedb.runtime.linux;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
@@ -86,10 +87,19 @@ final class Libc {
       linkFunction("madvise", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT));
   private static final MethodHandle MUNMAP =
       linkFunction("munmap", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG));
+  private static final MethodHandle MINCORE =
+      linkFunction("mincore", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, ADDRESS));
+  private static final MethodHandle GETPAGESIZE =
+      linkFunction("getpagesize", FunctionDescriptor.of(JAVA_INT));
   private static final MethodHandle GETRUSAGE =
       linkFunction("getrusage", FunctionDescriptor.of(JAVA_INT, JAVA_INT, ADDRESS));
   private static final MethodHandle STRERROR =
       linkFunction("strerror", FunctionDescriptor.of(ADDRESS, JAVA_INT));
+
+  private static final long PAGE_BYTES = callOnce(_ -> (int) GETPAGESIZE.invokeExact());
+  private static final int MAX_RESIDENCY_PAGE_COUNT = 256;
+  private static final ThreadLocal<MemorySegment> RESIDENCY_VECTOR =
+      ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(MAX_RESIDENCY_PAGE_COUNT));
 
   /** One invocation of a function that returns -1 and sets {@code errno} when it fails. */
   private interface NativeCall {
@@ -168,6 +178,24 @@ final class Libc {
     MemorySegment mapping = MemorySegment.ofAddress(address).reinterpret(sizeBytes);
     callOnce(_ -> (int) MADVISE.invokeExact(mapping, sizeBytes, MADV_RANDOM));
     return mapping;
+  }
+
+  /** Returns whether the page cache holds the mapped {@code range}; false above 256 pages. */
+  static boolean isResident(MemorySegment range) {
+    long address = range.address() & -PAGE_BYTES;
+    long length = range.address() + range.byteSize() - address;
+    long pageCount = Math.ceilDiv(length, PAGE_BYTES);
+    MemorySegment vector = RESIDENCY_VECTOR.get();
+    if (pageCount > MAX_RESIDENCY_PAGE_COUNT
+        || callOnce(_ -> (int) MINCORE.invokeExact(address, length, vector)) < 0) {
+      return false;
+    }
+    for (long index = 0; index < pageCount; index++) {
+      if ((vector.get(JAVA_BYTE, index) & 1) == 0) {
+        return false;
+      }
+    }
+    return true;
   }
 
   static void unmap(MemorySegment mapping) {

@@ -31,8 +31,13 @@ final class MappedFileHandle extends LinuxFileHandle {
   public boolean tryReadCached(ByteBuffer target, long offset) {
     long startNanos = System.nanoTime();
     int length = target.remaining();
-    if (offset + length > mapping.byteSize() || guard.isSuspended(startNanos)) {
+    if (offset + length > mapping.byteSize()) {
       return super.tryReadCached(target, offset);
+    }
+    if (guard.isSuspended(startNanos)) {
+      // On a miss, preadv2 would reclaim memory and submit the disk read on the calling thread.
+      return Libc.isResident(mapping.asSlice(offset, length))
+          && super.tryReadCached(target, offset);
     }
     MemorySegment.copy(mapping, offset, MemorySegment.ofBuffer(target), 0, length);
     guard.recordRead(startNanos, System.nanoTime());

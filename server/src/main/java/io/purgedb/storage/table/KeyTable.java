@@ -27,7 +27,7 @@ public final class KeyTable {
   private static final float MAX_LOAD_FACTOR = 0.7f;
 
   /** A smaller table has one partition, which saves a cache miss in each lookup. */
-  private static final int MIN_PARTITIONED_ORDINAL_COUNT = 1 << 15;
+  private static final int MIN_PARTITIONED_ORDINAL_COUNT = 1 << 14;
 
   private static final int MIN_SLOT_COUNT = 16;
 

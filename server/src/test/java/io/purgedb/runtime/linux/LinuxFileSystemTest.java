@@ -54,6 +54,25 @@ class LinuxFileSystemTest extends FileSystemContract {
   }
 
   @Test
+  void suspendedMappedReadSucceedsOnlyForResidentPages() throws IOException {
+    PageFaultGuard guard = new PageFaultGuard(() -> 1, 0);
+    guard.recordRead(System.nanoTime() - 1_000_000_000, System.nanoTime());
+    int sizeBytes = 256 << 20;
+    try (FileHandle file = MappedFileHandle.open(directory.resolve("file"), sizeBytes, guard)) {
+      file.truncate(sizeBytes);
+      file.write(ByteBuffer.wrap(new byte[] {1, 2, 3, 4}), 4094);
+      file.read(ByteBuffer.allocate(4), 4094);
+      ByteBuffer target = ByteBuffer.allocateDirect(4);
+      assertThat(file.tryReadCached(target, sizeBytes - 4)).isFalse();
+      if (file.tryReadCached(target, 4094)) {
+        assertThat(target.flip().getInt()).isEqualTo(0x01020304);
+      } else {
+        assertThat(Files.getFileStore(directory).type()).isNotIn("ext4", "xfs");
+      }
+    }
+  }
+
+  @Test
   void markerBelongsToOneDirectoryAndSurvivesReopening() throws IOException {
     Path other = directory.resolve("other");
     try {
