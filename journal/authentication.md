@@ -1,0 +1,52 @@
+# Users, revocation and password hashing
+
+A password hash costs 160 ms of CPU, and a request about 0.1 ms. So credentials are cached, and each cache delays a
+revocation or helps someone who guesses passwords.
+
+## Where users live
+
+| Option | Verdict |
+|---|---|
+| In the metadata group, as first designed | Each change rewrites and sends the whole metadata, which holds 8 MiB. A purged user would stay in the Raft log, and `_users` could not be replicated from CouchDB |
+| An ordinary database | Chosen. Purge, erasure, `_changes` and replication apply unchanged |
+
+`UserWriter` sits beneath every route, so that a new route cannot store a plaintext password. A replicated revision
+with `password` is refused, since hashing it would give one revision id different bodies. A user who is no
+administrator never reaches the general document handlers in `_users`: admission sends it to two small handlers.
+
+## Revocation
+
+Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| Read the user for each request | One more quorum read per request |
+| A long-lived cache, invalidated through the metadata | Needs a Raft majority, and a crash between the edit and the invalidation leaves the old password valid |
+| A lease of 1 s from the start of the read; a change is acknowledged 1 s after it is saved | Chosen. It holds across crashes and partitions, with no new message |
+
+The price is a second for each change of a user, and a read for a user who sends a node less than one request per
+second. Creation does not wait, because absence is not cached.
+
+`_security` is in the metadata. A node that reaches a shard's quorum but no voter keeps the old object, because document
+requests never wait for the metadata group.
+
+## Guessing and floods
+
+The first version had one queue of 16 hashes, which any client could fill, and cached verified headers for all clients.
+That cache answered guesses at once: with the queue full, a wrong password got 503 and the right one 200. Now the cache
+is keyed by client address, and the queue is fair by address and then by name. Behind a proxy the addresses are equal,
+so the cache still answers guesses there. A request takes its slot in the in-flight budget only after admission, or
+waiting logins could use up that budget.
+
+| Cached path, one thread, after warm-up | ns |
+|---|---|
+| Administrator, Basic | 36 to 53 |
+| User, Basic | 101 to 120 |
+| Cookie, with its HMAC computed each time | 587 to 739 |
+
+So cookies have no cache.
+
+## Empty `members`
+
+In CouchDB, a security object with only `admins` makes a database public. Here that admits nobody, and the role
+`_public` is the explicit form.
