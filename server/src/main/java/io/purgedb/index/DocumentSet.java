@@ -1,6 +1,7 @@
 package io.purgedb.index;
 
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,21 @@ final class DocumentSet {
   /** Returns true only for an empty array, which is how a term without postings is represented. */
   boolean isKnownEmpty() {
     return words == null && size == 0;
+  }
+
+  boolean isArrayOfAtMost(int maxSize) {
+    return words == null && size <= maxSize;
+  }
+
+  /** Tests the members of an array in ascending order. It does not consume this set. */
+  DocumentSet selectMembers(IntPredicate isSelected) {
+    int[] selected = new int[size];
+    int count = 0;
+    for (int index = 0; index < size; index++) {
+      selected[count] = numbers[index];
+      count += isSelected.test(numbers[index]) ? 1 : 0;
+    }
+    return wrapSorted(selected, count);
   }
 
   DocumentSet unionWith(DocumentSet other, int documentCount) {

@@ -29,8 +29,14 @@ import org.slf4j.LoggerFactory;
  * invalid index is closed, and its replacement starts as {@code REBUILDING}.
  */
 final class IndexFeeder {
+  /** Receives null when the index is current, or else the refusal. It must not throw. */
+  @FunctionalInterface
+  interface WaitListener {
+    void finishWait(@Nullable DatabaseException refusal);
+  }
+
   private record Waiter(
-      long updateSequence, boolean isQuery, long startNanos, CompletableFuture<Void> future) {}
+      long updateSequence, boolean isQuery, long startNanos, WaitListener listener) {}
 
   private static final Logger LOGGER = LoggerFactory.getLogger(IndexFeeder.class);
   private static final int MAX_WAITER_COUNT = 10_000;
@@ -115,21 +121,32 @@ final class IndexFeeder {
    * @param isQuery whether to fail with 503 instead of waiting long
    */
   CompletableFuture<Void> awaitCurrent(boolean isQuery) {
-    if (!checkValidity() || (isQuery && !acceptsQueries())) {
-      return CompletableFuture.failedFuture(createRefusal());
-    }
-    long updateSequence = copy.getUpdateSequence();
-    if (updateSequence <= completeSequence) {
-      return CompletableFuture.completedFuture(null);
-    }
-    if (waiters.size() >= MAX_WAITER_COUNT) {
-      return CompletableFuture.failedFuture(
-          createUnavailable("has " + MAX_WAITER_COUNT + " waiting requests"));
-    }
     CompletableFuture<Void> future = new CompletableFuture<>();
-    waiters.add(new Waiter(updateSequence, isQuery, resources.loop.getNanos(), future));
-    requestBatch();
+    awaitCurrent(
+        isQuery,
+        resources.loop.getNanos(),
+        refusal -> {
+          if (refusal == null) {
+            future.complete(null);
+          } else {
+            future.completeExceptionally(refusal);
+          }
+        });
     return future;
+  }
+
+  /** Does the same without a future, for a search that waits for many copies. */
+  void awaitCurrent(boolean isQuery, long nowNanos, WaitListener listener) {
+    if (!checkValidity() || (isQuery && !acceptsQueries())) {
+      listener.finishWait(createRefusal());
+    } else if (copy.getUpdateSequence() <= completeSequence) {
+      listener.finishWait(null);
+    } else if (waiters.size() >= MAX_WAITER_COUNT) {
+      listener.finishWait(createUnavailable("has " + MAX_WAITER_COUNT + " waiting requests"));
+    } else {
+      waiters.add(new Waiter(copy.getUpdateSequence(), isQuery, nowNanos, listener));
+      requestBatch();
+    }
   }
 
   /** Starts the background work that is due. */
@@ -263,7 +280,7 @@ final class IndexFeeder {
                 completeSequence = position.updateSequence();
                 while (!waiters.isEmpty()
                     && waiters.element().updateSequence() <= completeSequence) {
-                  waiters.remove().future().complete(null);
+                  waiters.remove().listener().finishWait(null);
                 }
               }
             });
@@ -338,7 +355,7 @@ final class IndexFeeder {
   private void failWaiters(DatabaseException error) {
     List<Waiter> failed = List.copyOf(waiters);
     waiters.clear();
-    failed.forEach(waiter -> waiter.future().completeExceptionally(error));
+    failed.forEach(waiter -> waiter.listener().finishWait(error));
   }
 
   private void failQueries(long minAgeNanos, DatabaseException error) {
@@ -349,7 +366,7 @@ final class IndexFeeder {
             waiter.isQuery()
                 && nowNanos - waiter.startNanos() >= minAgeNanos
                 && failed.add(waiter));
-    failed.forEach(waiter -> waiter.future().completeExceptionally(error));
+    failed.forEach(waiter -> waiter.listener().finishWait(error));
   }
 
   DatabaseException createRefusal() {

@@ -9,7 +9,6 @@ import io.purgedb.runtime.FileSystem;
 import io.purgedb.storage.ShardStore;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -116,6 +115,7 @@ public final class IndexManager {
       index.copies.clear();
     } else if (index.copies.remove(fed)) {
       fed.feeder().close();
+      index.scheduleEarlyErasure();
     }
   }
 
@@ -145,56 +145,10 @@ public final class IndexManager {
   public CompletableFuture<List<@Nullable SearchResult>> search(
       List<ShardStore> copies, SearchRequest request) {
     List<@Nullable FedCopy> searched = new ArrayList<>(copies.size());
-    List<CompletableFuture<Void>> waits = new ArrayList<>();
     for (ShardStore copy : copies) {
-      int position = searched.size();
-      FedCopy fed = findCopy(copy, request.indexId());
-      searched.add(fed);
-      CompletableFuture<Void> wait = fed == null ? null : fed.feeder().awaitCurrent(true);
-      if (wait != null && (!wait.isDone() || wait.isCompletedExceptionally())) {
-        waits.add(
-            wait.exceptionally(
-                _ -> {
-                  searched.set(position, null);
-                  return null;
-                }));
-      }
+      searched.add(findCopy(copy, request.indexId()));
     }
-    return CompletableFuture.allOf(waits.toArray(CompletableFuture<?>[]::new))
-        .thenCompose(_ -> searchCurrent(searched, request));
-  }
-
-  private static CompletableFuture<List<@Nullable SearchResult>> searchCurrent(
-      List<@Nullable FedCopy> copies, SearchRequest request) {
-    List<IndexMember> members = new ArrayList<>(copies.size());
-    ManagedIndex openIndex = null;
-    for (FedCopy fed : copies) {
-      if (fed != null && fed.feeder().checkIntegrity()) {
-        members.add(fed.member());
-        openIndex = fed.index();
-      }
-    }
-    if (openIndex == null) {
-      return CompletableFuture.completedFuture(Collections.nCopies(copies.size(), null));
-    }
-    ManagedIndex index = openIndex;
-    TextSearch search = new TextSearch(request, members);
-    return search
-        .searchParts(index.segments)
-        .handle(
-            (segmentHits, failure) -> {
-              if (failure != null) {
-                index.handleFailure(failure);
-                return Collections.nCopies(copies.size(), null);
-              }
-              copies.replaceAll(fed -> fed != null && fed.feeder().checkIntegrity() ? fed : null);
-              search.addSegmentHits(segmentHits);
-              List<@Nullable SearchResult> results = new ArrayList<>(copies.size());
-              for (FedCopy fed : copies) {
-                results.add(fed == null ? null : search.createResult(fed.member().shard));
-              }
-              return results;
-            });
+    return new GroupSearch(searched, request).start(resources.loop.getNanos());
   }
 
   /** Does {@link #awaitCurrent}, then returns the first {@code limit} ids of {@code range}. */
@@ -257,7 +211,7 @@ public final class IndexManager {
       return false;
     }
     QueryEvaluator.TermLookup<RuntimeException> lookup =
-        term -> {
+        (term, _) -> {
           for (int index = 0; index < terms.count; index++) {
             if (term.matchesTerm(
                 terms.content.bytes, terms.offsets[index], terms.getLength(index))) {
@@ -266,7 +220,7 @@ public final class IndexManager {
           }
           return DocumentSet.EMPTY;
         };
-    return QueryEvaluator.evaluateQuery(query, 1, lookup).countRange(0, 1) == 1;
+    return new QueryEvaluator<>(1, _ -> true, lookup).evaluateQuery(query).countRange(0, 1) == 1;
   }
 
   /**

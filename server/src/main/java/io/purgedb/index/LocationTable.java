@@ -14,6 +14,8 @@ final class LocationTable {
   /** The number of ordinals that have a location. */
   private int count;
 
+  private int usedPageCount;
+
   boolean containsOrdinal(int ordinal) {
     return getLocation(ordinal) != 0;
   }
@@ -35,6 +37,7 @@ final class LocationTable {
     }
     if (pages[pageIndex].length == 0) {
       pages[pageIndex] = new int[PAGE_MASK + 1];
+      usedPageCount++;
     }
     int[] page = pages[pageIndex];
     count += (location == 0 ? 0 : 1) - (page[ordinal & PAGE_MASK] == 0 ? 0 : 1);
@@ -46,6 +49,7 @@ final class LocationTable {
     Arrays.stream(pages).flatMapToInt(Arrays::stream).filter(next -> next != 0).forEach(visitor);
     pages = new int[0][];
     count = 0;
+    usedPageCount = 0;
   }
 
   int getCount() {
@@ -53,6 +57,6 @@ final class LocationTable {
   }
 
   long getHeapSizeBytes() {
-    return Arrays.stream(pages).mapToLong(page -> 4L * page.length).sum();
+    return 4L * (PAGE_MASK + 1) * usedPageCount;
   }
 }

@@ -83,6 +83,12 @@ final class ManagedIndex {
         copies.stream().filter(next -> next.member.copy.equals(copy)).toList(), reason);
   }
 
+  /** Brings the next erasure pass forward, since the files hold the terms of a removed copy. */
+  void scheduleEarlyErasure() {
+    long latestNanos = resources.loop.getNanos() + resources.config.erasureDeadlineNanos() / 60;
+    nextErasureNanos = nextErasureNanos - latestNanos < 0 ? nextErasureNanos : latestNanos;
+  }
+
   /** Starts the background work that is due. */
   void pollWork(long nowNanos) {
     List.copyOf(copies).forEach(copy -> copy.feeder.pollWork(nowNanos));

@@ -1,6 +1,8 @@
 package io.purgedb.index;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 
 /**
  * The full blocks of postings of a {@link WordBuffer}. The blocks of a term are in a backward
@@ -12,11 +14,13 @@ final class PostingBlocks {
 
   private static final int BLOCK_LENGTH = 4;
   private static final int MAX_CHUNK_BLOCK_COUNT = 32;
-  private static final int PAGE_BITS = 11;
+  private static final int PAGE_BITS = 14;
   private static final int PAGE_LENGTH = 1 << PAGE_BITS;
 
-  private long[][] pages = new long[0][];
-  private int pageCount;
+  /** The first page grows up to the length of the others. */
+  private long[][] pages = {new long[0]};
+
+  private int pageCount = 1;
   private int nextAddress;
 
   /**
@@ -53,14 +57,49 @@ final class PostingBlocks {
     }
   }
 
+  /** Returns a test of whether the {@code blockCount} blocks of a term hold a document number. */
+  IntPredicate createProbe(int address, int blockCount) {
+    IntArrayList chunks = new IntArrayList();
+    IntArrayList counts = new IntArrayList();
+    int chunk = address;
+    for (int endIndex = blockCount; endIndex > 0; endIndex = getFirstBlockIndex(endIndex - 1)) {
+      chunks.add(chunk);
+      counts.add((endIndex - getFirstBlockIndex(endIndex - 1)) * POSTINGS_PER_BLOCK);
+      chunk = (int) pages[chunk >>> PAGE_BITS][chunk % PAGE_LENGTH];
+    }
+    return number -> {
+      for (int index = 0; index < chunks.size(); index++) {
+        long[] page = pages[chunks.getInt(index) >>> PAGE_BITS];
+        int offset = chunks.getInt(index) % PAGE_LENGTH + 1;
+        if (getPosting(page, offset, 0) <= number) {
+          return containsPosting(page, offset, counts.getInt(index), number);
+        }
+      }
+      return false;
+    };
+  }
+
+  /** Searches the {@code count} ascending postings that are packed from {@code offset} on. */
+  static boolean containsPosting(long[] source, int offset, int count, int number) {
+    int low = 0;
+    for (int rest = count; rest > 1; rest -= rest / 2) {
+      low += getPosting(source, offset, low + rest / 2) <= number ? rest / 2 : 0;
+    }
+    return count > 0 && getPosting(source, offset, low) == number;
+  }
+
+  private static int getPosting(long[] source, int offset, int index) {
+    return (char) (source[offset + (index >>> 2)] >>> (index << 4));
+  }
+
   static void unpackPostings(long[] source, int offset, int count, int[] target, int start) {
     for (int index = 0; index < count; index++) {
-      target[start + index] = (char) (source[offset + (index >>> 2)] >>> (index << 4));
+      target[start + index] = getPosting(source, offset, index);
     }
   }
 
   long getHeapSizeBytes() {
-    return 8L * PAGE_LENGTH * pageCount;
+    return 8L * (pages[0].length + PAGE_LENGTH * (pageCount - 1L));
   }
 
   /** Returns the first block of the chunk that holds block {@code blockIndex}. */
@@ -76,6 +115,9 @@ final class PostingBlocks {
       }
       nextAddress = pageCount * PAGE_LENGTH;
       pages[pageCount++] = new long[PAGE_LENGTH];
+    }
+    if (pageCount == 1 && nextAddress + length > pages[0].length) {
+      pages[0] = Arrays.copyOf(pages[0], Math.min(PAGE_LENGTH, 2 * (nextAddress + length)));
     }
     int address = nextAddress;
     nextAddress += length;

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable file of sorted terms and their postings, with its metadata in memory.
@@ -166,14 +167,15 @@ final class Segment extends IndexPart {
     return low;
   }
 
-  DocumentSet findDocuments(TermQuery query, RegionReader reader) throws IOException {
+  DocumentSet findDocuments(TermQuery query, @Nullable DocumentSet candidates, RegionReader reader)
+      throws IOException {
     DocumentSet result = DocumentSet.EMPTY;
     if (query.isPrefix || BloomFilter.mightContain(bloomWords, query.stemHash)) {
       SegmentCursor cursor = new SegmentCursor(this, reader);
       boolean hasTerm = cursor.seekTerm(query.bytes, query.length);
       while (hasTerm && query.matchesWord(cursor.term, 0, cursor.termLength)) {
         if (query.matchesField(cursor.term, 0, cursor.termLength)) {
-          result = result.unionWith(cursor.readPostings(), documentCount);
+          result = result.unionWith(cursor.readPostings(candidates), documentCount);
         }
         hasTerm = cursor.advanceTerm();
       }
@@ -185,6 +187,11 @@ final class Segment extends IndexPart {
   long[] readKeys() throws IOException {
     byte[] bytes = RegionReader.BLOCKING.read(this, keysOffset, documentCount * 2 * Long.BYTES);
     return readLongs(ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN), documentCount * 2);
+  }
+
+  int getShard(int number) {
+    int index = Arrays.binarySearch(sectionStarts, number);
+    return sectionShards[index >= 0 ? index : -index - 2];
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.purgedb.index;
 
 import java.io.IOException;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Decodes the term blocks of a {@link Segment}. */
 final class SegmentCursor extends TermIterator {
@@ -89,13 +90,18 @@ final class SegmentCursor extends TermIterator {
     return true;
   }
 
-  DocumentSet readPostings() throws IOException {
+  /** The result may be limited to {@code candidates}. */
+  DocumentSet readPostings(@Nullable DocumentSet candidates) throws IOException {
     if (postingCount == 1) {
       return DocumentSet.wrapSorted(new int[] {(int) postingsValue}, 1);
     }
     byte[] bytes = readPostingBytes();
     int offset = getPostingsOffset();
     if (PostingList.isBitmap(postingCount, segment.documentCount)) {
+      if (candidates != null) {
+        return candidates.selectMembers(
+            number -> (bytes[offset + (number >>> 3)] >>> (number & 7) & 1) != 0);
+      }
       long[] words = new long[Bitmaps.getWordCount(segment.documentCount)];
       for (int index = 0; index < words.length; index++) {
         words[index] = Bytes.getLong(bytes, offset + index * Long.BYTES);
@@ -104,7 +110,9 @@ final class SegmentCursor extends TermIterator {
     }
     int[] numbers = new int[postingCount];
     PostingList.decodeDifferences(bytes, offset, postingCount, numbers, 0);
-    return DocumentSet.wrapSorted(numbers, postingCount);
+    return candidates == null
+        ? DocumentSet.wrapSorted(numbers, postingCount)
+        : candidates.selectMembers(number -> Arrays.binarySearch(numbers, number) >= 0);
   }
 
   @Override

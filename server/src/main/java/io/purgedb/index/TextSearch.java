@@ -114,14 +114,18 @@ final class TextSearch {
   }
 
   private void searchBuffer(WordBuffer buffer) {
+    char[] shards = buffer.listShards();
     DocumentSet matches =
-        QueryEvaluator.evaluateQuery(request.query(), buffer.documentCount, buffer::findDocuments)
+        new QueryEvaluator<>(
+                buffer.documentCount,
+                number -> Bitmaps.isSet(buffer.liveBits, number) && isSearched(shards[number]),
+                buffer::findDocuments)
+            .evaluateQuery(request.query())
             .retainLive(buffer.liveBits);
     if (matches.isKnownEmpty()) {
       return;
     }
     int[] numbers = matches.listRange(0, buffer.documentCount, Integer.MAX_VALUE);
-    char[] shards = buffer.listShards();
     int[] counts = new int[members.length + 1];
     for (int number : numbers) {
       counts[Math.min(shards[number], members.length)]++;
@@ -155,8 +159,11 @@ final class TextSearch {
       Segment segment, long[] liveBits, int[] firstNumbers, RegionReader reader)
       throws IOException {
     DocumentSet matches =
-        QueryEvaluator.evaluateQuery(
-                request.query(), segment.documentCount, term -> segment.findDocuments(term, reader))
+        new QueryEvaluator<>(
+                segment.documentCount,
+                number -> isSearched(segment.getShard(number)) && Bitmaps.isSet(liveBits, number),
+                (term, candidates) -> segment.findDocuments(term, candidates, reader))
+            .evaluateQuery(request.query())
             .retainLive(liveBits);
     if (matches.isKnownEmpty()) {
       return List.of();

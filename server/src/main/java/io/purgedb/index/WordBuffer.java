@@ -2,7 +2,9 @@ package io.purgedb.index;
 
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The buffer of a text index: a hash table whose slot is one cache line, so that adding a posting
@@ -35,6 +37,9 @@ final class WordBuffer extends PostingBuffer {
 
   /** A lookup in one field costs as much as scanning this many slots. */
   private static final int SLOTS_PER_LOOKUP = 16;
+
+  /** A probe for one document costs as much as reading this many postings. */
+  private static final int POSTINGS_PER_PROBE = 64;
 
   private final long[] seeds;
   private final PostingBlocks blocks = new PostingBlocks();
@@ -242,24 +247,39 @@ final class WordBuffer extends PostingBuffer {
     }
   }
 
-  DocumentSet findDocuments(TermQuery query) {
+  /** The result may be limited to {@code candidates}. */
+  DocumentSet findDocuments(TermQuery query, @Nullable DocumentSet candidates) {
     if (query.isPrefix || (!query.hasField && fieldHashes.size() > slotCount / SLOTS_PER_LOOKUP)) {
       return scanSlots(query);
     }
     if (query.hasField) {
-      return findInField(query, fieldNumbers.get(query.fieldHash));
+      return findInField(query, fieldNumbers.get(query.fieldHash), candidates);
     }
     DocumentSet result = DocumentSet.EMPTY;
     for (int fieldNumber = 1; fieldNumber <= fieldHashes.size(); fieldNumber++) {
-      result = result.unionWith(findInField(query, fieldNumber), documentCount);
+      result = result.unionWith(findInField(query, fieldNumber, candidates), documentCount);
     }
     return result;
   }
 
-  private DocumentSet findInField(TermQuery query, int fieldNumber) {
+  private DocumentSet findInField(
+      TermQuery query, int fieldNumber, @Nullable DocumentSet candidates) {
     computeKey(0, query.bytes, 0, query.length - 1, fieldNumber);
     int slot = findSlot(0, query.bytes, 0, query.length - 1);
-    return table[slot + TAG] == 0 ? DocumentSet.EMPTY : readDocuments(slot);
+    if (table[slot + TAG] == 0) {
+      return DocumentSet.EMPTY;
+    }
+    int count = getPostingCount(slot);
+    if (candidates == null || !candidates.isArrayOfAtMost(count / POSTINGS_PER_PROBE)) {
+      return readDocuments(slot);
+    }
+    int blockCount = count / PostingBlocks.POSTINGS_PER_BLOCK;
+    IntPredicate isInBlocks = blocks.createProbe((int) (table[slot + STATE] >>> 32), blockCount);
+    int restCount = count % PostingBlocks.POSTINGS_PER_BLOCK;
+    return candidates.selectMembers(
+        number ->
+            isInBlocks.test(number)
+                || PostingBlocks.containsPosting(table, slot + POSTINGS, restCount, number));
   }
 
   private DocumentSet scanSlots(TermQuery query) {

@@ -82,10 +82,17 @@ class WordBufferTest {
     TreeSet<Integer> expected = new TreeSet<>();
     expectedPostings.forEach(
         (term, numbers) -> expected.addAll(isMatch.test(term) ? numbers : List.of()));
-    DocumentSet actual = buffer.findDocuments((TermQuery) Query.parse(text));
+    DocumentSet actual = buffer.findDocuments((TermQuery) Query.parse(text), null);
     assertThat(actual.listRange(0, DOCUMENT_COUNT, DOCUMENT_COUNT))
         .as(text)
         .isEqualTo(toArray(expected));
+    int[] numbers =
+        random.ints(1 + random.nextInt(20), 0, DOCUMENT_COUNT).distinct().sorted().toArray();
+    DocumentSet candidates = DocumentSet.wrapSorted(numbers.clone(), numbers.length);
+    DocumentSet limited = buffer.findDocuments((TermQuery) Query.parse(text), candidates);
+    assertThat(candidates.intersectWith(limited).listRange(0, DOCUMENT_COUNT, DOCUMENT_COUNT))
+        .as(text)
+        .isEqualTo(Arrays.stream(numbers).filter(expected::contains).toArray());
   }
 
   private static int[] toArray(Set<Integer> numbers) {
