@@ -87,7 +87,7 @@ final class BatchWriter {
         buffer.addTerms(analyzed.terms, termIndex, endIndex);
         termIndex = endIndex;
         if (termIndex < analyzed.endIndexes[documentIndex]) {
-          resources.loop.execute(() -> writeSlice(analyzed, written));
+          BatchPacer.runAfterPoll(resources.loop, () -> writeSlice(analyzed, written));
           return;
         }
       }

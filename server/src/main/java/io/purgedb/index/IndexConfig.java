@@ -7,8 +7,8 @@ import java.util.concurrent.TimeUnit;
  *
  * @param erasureDeadlineNanos the time from a purge until no index file holds its terms or id
  * @param pollIntervalNanos how often due work and retries are started
- * @param commitIntervalNanos how often an index without queries reads its copies' changes, and how
- *     often a changed index commits and advances its purge checkpoints
+ * @param commitIntervalNanos how often a changed index commits and advances its purge checkpoints
+ * @param batchIntervalNanos how often an index reads its copy's changes while no query waits
  * @param bufferBudgetBytes the total size of the memory buffers above which the largest is flushed
  * @param maxBufferDocumentCount the number of documents at which one buffer is flushed
  * @param maxBatchDocumentCount the number of documents that one event loop task loads
@@ -21,6 +21,7 @@ public record IndexConfig(
     long erasureDeadlineNanos,
     long pollIntervalNanos,
     long commitIntervalNanos,
+    long batchIntervalNanos,
     long bufferBudgetBytes,
     int maxBufferDocumentCount,
     int maxBatchDocumentCount,
@@ -33,9 +34,10 @@ public record IndexConfig(
           TimeUnit.HOURS.toNanos(1),
           TimeUnit.SECONDS.toNanos(1),
           TimeUnit.SECONDS.toNanos(5),
+          TimeUnit.SECONDS.toNanos(15),
           64L << 20,
           60_000,
-          128,
+          64,
           256 << 10,
           4,
           512,
@@ -45,6 +47,7 @@ public record IndexConfig(
     checkRange("erasureDeadlineNanos", erasureDeadlineNanos, 1_000_000, Long.MAX_VALUE / 4);
     checkRange("pollIntervalNanos", pollIntervalNanos, 1, erasureDeadlineNanos);
     checkRange("commitIntervalNanos", commitIntervalNanos, 1, Long.MAX_VALUE / 4);
+    checkRange("batchIntervalNanos", batchIntervalNanos, 1, Long.MAX_VALUE / 4);
     checkRange("bufferBudgetBytes", bufferBudgetBytes, 1, Long.MAX_VALUE / 4);
     checkRange(
         "maxBufferDocumentCount",
@@ -58,12 +61,16 @@ public record IndexConfig(
     checkRange("maxAwaitedBuildCount", maxAwaitedBuildCount, 0, Integer.MAX_VALUE);
   }
 
-  /** Returns these limits with another deadline, and a poll interval of at most a tenth of it. */
+  /**
+   * Returns these limits with another deadline, and poll and batch intervals of at most a tenth of
+   * it.
+   */
   public IndexConfig withErasureDeadlineNanos(long deadlineNanos) {
     return new IndexConfig(
         deadlineNanos,
         Math.min(pollIntervalNanos, deadlineNanos / 10),
         commitIntervalNanos,
+        Math.min(batchIntervalNanos, deadlineNanos / 10),
         bufferBudgetBytes,
         maxBufferDocumentCount,
         maxBatchDocumentCount,

@@ -124,6 +124,15 @@ record IndexDirectory(FileSystem fileSystem, Path path) {
     return fileSystem.open(file);
   }
 
+  /** Opens a finished segment for queries. */
+  FileHandle openSegment(Path file) throws IOException {
+    long sizeBytes;
+    try (FileHandle unmapped = createFile(file)) {
+      sizeBytes = unmapped.getSize();
+    }
+    return fileSystem.openMapped(file, sizeBytes);
+  }
+
   /** Overwrites a file durably and deletes it, if it exists. */
   void eraseFile(Path filePath) throws IOException {
     if (fileSystem.exists(filePath)) {

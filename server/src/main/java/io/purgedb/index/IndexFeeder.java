@@ -43,7 +43,7 @@ final class IndexFeeder {
   private static final int MAX_COLD_LOAD_COUNT = 32;
 
   /** A poll feeds an index with more pending changes, which bounds the wait of a first query. */
-  private static final int MAX_DEFERRED_COUNT = 1024;
+  private static final int MAX_DEFERRED_COUNT = 2048;
 
   private static final long QUERY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long STALL_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
@@ -108,7 +108,7 @@ final class IndexFeeder {
       consumer.startBuild(buildId, position);
     }
     isOpen = true;
-    nextBatchNanos = resources.drawTime(0, resources.config.commitIntervalNanos());
+    nextBatchNanos = resources.drawTime(0, resources.config.batchIntervalNanos());
     if (!acceptsQueries()) {
       failQueries(0, createRefusal());
     }
@@ -159,7 +159,7 @@ final class IndexFeeder {
     }
     boolean isDue = nowNanos - nextBatchNanos >= 0;
     if (isDue) {
-      nextBatchNanos = nowNanos + resources.config.commitIntervalNanos();
+      nextBatchNanos = nowNanos + resources.config.batchIntervalNanos();
     }
     if (isDue
         || state != State.READY
@@ -221,12 +221,14 @@ final class IndexFeeder {
     return isOpen && !isClosed && !isFeeding && copy.getUpdateSequence() > completeSequence;
   }
 
-  /** Feeds one batch, starting in a task of its own. The future never fails. */
+  /** Feeds one batch, starting in a later task. The future never fails. */
   private CompletableFuture<Void> startBatch() {
     isFeeding = true;
     return handleOutcome(
-        CompletableFuture.completedFuture(true)
-            .thenComposeAsync(ignored -> feedBatch(), resources.loop)
+        resources
+            .pacer
+            .awaitTurn(!waiters.isEmpty())
+            .thenCompose(_ -> feedBatch())
             .whenComplete(
                 (ignored, failure) -> {
                   isFeeding = false;
@@ -249,9 +251,9 @@ final class IndexFeeder {
       return resources.loop.delay(STALL_RETRY_NANOS);
     }
     BatchReader reader = new BatchReader(copy, consumer, resources.config.maxBatchDocumentCount());
-    return reader
-        .readBatch(position, maxColdLoadCount)
-        .thenCompose(batch -> awaitSync().thenCompose(ignored -> applyBatch(batch, reader)));
+    CompletableFuture<Batch> read = reader.readBatch(position, maxColdLoadCount);
+    resources.pacer.countDocuments(reader.getCost());
+    return read.thenCompose(batch -> awaitSync().thenCompose(ignored -> applyBatch(batch, reader)));
   }
 
   /** One sync completes the futures of many indexes, so each continues in a task of its own. */

@@ -13,6 +13,7 @@ final class IndexResources {
   final FileSystem fileSystem;
   final IndexConfig config;
   final CachedRegionReader cachedReader;
+  final BatchPacer pacer;
 
   /** Scratch space for the event loop. */
   final TermList terms = new TermList();
@@ -38,6 +39,7 @@ final class IndexResources {
     this.fileSystem = fileSystem;
     this.config = config;
     this.cachedReader = new CachedRegionReader(loop);
+    this.pacer = new BatchPacer(loop, config.maxBatchDocumentCount());
   }
 
   /** Flushes the largest buffers until the others fit the budget. */

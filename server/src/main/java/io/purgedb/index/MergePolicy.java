@@ -21,7 +21,8 @@ final class MergePolicy {
     List<Segment> sorted = new ArrayList<>(segments);
     sorted.sort(Comparator.comparingInt(segment -> segment.liveCount));
     List<Segment> inputs = limitInputs(sorted.stream().filter(next -> next.needsErasure).toList());
-    for (int end = mergeFactor; inputs.isEmpty() && end <= sorted.size(); end++) {
+    int mergeableCount = countMergeable(segments);
+    for (int end = mergeFactor; inputs.isEmpty() && end <= mergeableCount; end++) {
       int smallestCount = Math.max(1, sorted.get(end - mergeFactor).liveCount);
       if (sorted.get(end - 1).liveCount <= smallestCount * MAX_SIZE_RATIO) {
         List<Segment> candidates = limitInputs(sorted.subList(0, end));
@@ -31,6 +32,18 @@ final class MergePolicy {
     return inputs.isEmpty()
         ? limitInputs(sorted.stream().filter(MergePolicy::isMostlyDead).toList())
         : inputs;
+  }
+
+  /**
+   * Counts the segments of at most half the maximum size. Only dead documents start a merge of
+   * others.
+   */
+  static int countMergeable(List<Segment> segments) {
+    int count = 0;
+    for (Segment segment : segments) {
+      count += segment.liveCount <= PartSet.MAX_PART_DOCUMENT_COUNT / 2 ? 1 : 0;
+    }
+    return count;
   }
 
   private static boolean isMostlyDead(Segment segment) {

@@ -4,6 +4,7 @@ import io.purgedb.index.Segment.Section;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectRBTreeMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -14,10 +15,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class PartSet {
   private static final int NUMBER_BITS = 22;
-  private static final int SLOT_COUNT = 1 << 8;
+  private static final int SLOT_COUNT = 1 << (Integer.SIZE - NUMBER_BITS);
 
   /** Bounds the memory and the duration of one merge. */
   static final int MAX_PART_DOCUMENT_COUNT = 1 << NUMBER_BITS;
+
+  /** Leaves slots for the buffers and for the outputs of a flush and a merge. */
+  static final int MAX_SEGMENT_COUNT = SLOT_COUNT - 256;
 
   /** By shard index. */
   final Int2ObjectMap<IndexMember> members = new Int2ObjectRBTreeMap<>();
@@ -27,13 +31,16 @@ final class PartSet {
 
   final List<Segment> segments = new ArrayList<>();
 
-  private final @Nullable IndexPart[] partsBySlot = new IndexPart[SLOT_COUNT];
+  private @Nullable IndexPart[] partsBySlot = new IndexPart[8];
 
   /** Gives {@code part} a slot. It becomes searchable when it is added to one of the lists. */
   void assignSlot(IndexPart part) {
     int slot = 1;
-    while (partsBySlot[slot] != null) {
+    while (slot < partsBySlot.length && partsBySlot[slot] != null) {
       slot++;
+    }
+    if (slot == partsBySlot.length) {
+      partsBySlot = Arrays.copyOf(partsBySlot, Math.min(SLOT_COUNT, 2 * slot));
     }
     partsBySlot[slot] = part;
     part.slot = slot;

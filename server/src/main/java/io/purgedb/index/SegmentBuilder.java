@@ -4,7 +4,6 @@ import io.purgedb.index.Segment.Section;
 import io.purgedb.runtime.FileHandle;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -42,8 +41,8 @@ final class SegmentBuilder {
     inputCount = inputs.stream().mapToInt(input -> input.documentCount).sum();
   }
 
-  Segment build(Path path, FileHandle file, int blockSizeBytes, AtomicBoolean isCancelled)
-      throws IOException {
+  /** Returns the metadata of the new segment. */
+  byte[] build(FileHandle file, int blockSizeBytes, AtomicBoolean isCancelled) throws IOException {
     // The live documents in input order: ordinals, shards, and keys with the sign bits flipped.
     int[] liveOrdinals = new int[outputCount];
     char[] liveShards = new char[outputCount];
@@ -78,7 +77,7 @@ final class SegmentBuilder {
     }
     long[] bloomWords = BloomFilter.createWords(stemCount, outputCount);
     SegmentWriter writer =
-        new SegmentWriter(path, file, blockSizeBytes, analyzer.getSuffixLength(), bloomWords);
+        new SegmentWriter(file, blockSizeBytes, analyzer.getSuffixLength(), bloomWords);
     mergeTerms(newNumbers, order, writer, isCancelled);
     int[] ordinals = new int[outputCount];
     ByteBuilder keys = new ByteBuilder(outputCount * 2 * Long.BYTES);

@@ -80,7 +80,7 @@ final class SegmentFiles {
       Manifest manifest = directory.readManifest();
       List<Segment> segments = new ArrayList<>();
       for (Path path : manifest == null ? List.<Path>of() : manifest.segmentPaths()) {
-        files.add(directory.createFile(path));
+        files.add(directory.openSegment(path));
         segments.add(Segment.readFrom(path, files.getLast()));
       }
       return new Snapshot(manifest == null ? Map.of() : manifest.commits(), segments, allPaths);
@@ -105,12 +105,17 @@ final class SegmentFiles {
   }
 
   private Segment writeSegment(SegmentBuilder builder, Path path) throws IOException {
-    FileHandle file = directory.createFile(path);
     try {
-      return builder.build(path, file, resources.config.blockSizeBytes(), isClosed);
+      byte[] metadata;
+      long sizeBytes;
+      try (FileHandle file = directory.createFile(path)) {
+        metadata = builder.build(file, resources.config.blockSizeBytes(), isClosed);
+        sizeBytes = file.getSize();
+      }
+      return new Segment(
+          path, resources.fileSystem.openMapped(path, sizeBytes), sizeBytes, metadata);
     } catch (IOException exception) {
       // Free the space at once: on a full disk, no commit would succeed to release the file.
-      file.close();
       directory.eraseFile(path);
       throw exception;
     }

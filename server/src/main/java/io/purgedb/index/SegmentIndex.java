@@ -34,7 +34,7 @@ final class SegmentIndex {
   private static final int MAX_ORDERED_BUFFER_COUNT = 4096;
 
   private static final int MAX_FROZEN_COUNT = 2;
-  private static final int MAX_SEGMENT_COUNT = 64;
+  private static final int MAX_MERGEABLE_COUNT = 64;
 
   final PartSet parts = new PartSet();
 
@@ -110,7 +110,10 @@ final class SegmentIndex {
   }
 
   boolean isStalled() {
-    if (parts.segments.size() >= MAX_SEGMENT_COUNT) {
+    int segmentCount = parts.segments.size();
+    if (segmentCount >= MAX_MERGEABLE_COUNT
+        && (segmentCount >= PartSet.MAX_SEGMENT_COUNT
+            || MergePolicy.countMergeable(parts.segments) >= MAX_MERGEABLE_COUNT)) {
       maintenance.startWork();
       return true;
     }

@@ -6,14 +6,12 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Path;
 import java.util.List;
 
 /** Writes a {@link Segment} file from terms in ascending order. Blocks. */
 final class SegmentWriter {
   private static final int WRITE_SIZE_BYTES = 128 << 10;
 
-  private final Path path;
   private final FileHandle file;
   private final int blockSizeBytes;
   private final int suffixLength;
@@ -31,9 +29,7 @@ final class SegmentWriter {
   private int termCount;
   private int stemCount;
 
-  SegmentWriter(
-      Path path, FileHandle file, int blockSizeBytes, int suffixLength, long[] bloomWords) {
-    this.path = path;
+  SegmentWriter(FileHandle file, int blockSizeBytes, int suffixLength, long[] bloomWords) {
     this.file = file;
     this.blockSizeBytes = blockSizeBytes;
     this.suffixLength = suffixLength;
@@ -86,8 +82,8 @@ final class SegmentWriter {
     }
   }
 
-  /** Writes the remaining regions and syncs the file. No document of the result is live yet. */
-  Segment finishSegment(int[] ordinals, ByteBuilder keys, List<Section> sections)
+  /** Writes the remaining regions, syncs the file and returns the metadata. */
+  byte[] finishSegment(int[] ordinals, ByteBuilder keys, List<Section> sections)
       throws IOException {
     if (block.size > 0) {
       finishBlock();
@@ -115,7 +111,7 @@ final class SegmentWriter {
     writeRegion(footer);
     writeOutput();
     file.sync();
-    return new Segment(path, file, writtenBytes, metadata.bytes);
+    return metadata.bytes;
   }
 
   private void finishBlock() throws IOException {

@@ -4,10 +4,10 @@ import java.util.Arrays;
 
 /** The terms of one document, back to back and possibly repeated. Reused for each document. */
 final class TermList {
-  final ByteBuilder content = new ByteBuilder(4096);
+  final ByteBuilder content = new ByteBuilder(0);
 
   /** Term {@code i} occupies {@code offsets[i]} to {@code offsets[i + 1]} of the content. */
-  int[] offsets = new int[256];
+  int[] offsets = new int[1];
 
   int count;
 

@@ -64,6 +64,9 @@ final class WordTokenizer {
    * and returns the offset after them. No branch depends on the length of a word.
    */
   private static int tokenizeAsciiWords(byte[] json, int offset, long fieldHash, TermList terms) {
+    if (offset >= json.length - MAX_ASCII_WORD_BYTES) {
+      return offset;
+    }
     byte[] output =
         terms.content.reserve(MAX_ASCII_WORD_COUNT * (MAX_ASCII_WORD_BYTES + 1 + FIELD_HASH_BYTES));
     int[] offsets = terms.reserveOffsets(MAX_ASCII_WORD_COUNT);

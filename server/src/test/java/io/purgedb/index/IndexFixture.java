@@ -67,6 +67,7 @@ final class IndexFixture {
         ERASURE_DEADLINE.toNanos(),
         20_000_000,
         COMMIT_INTERVAL.toNanos(),
+        20_000_000,
         1 << 20,
         bufferCount,
         4,

@@ -80,6 +80,7 @@ class IndexModelTest {
             defaults.erasureDeadlineNanos(),
             defaults.pollIntervalNanos(),
             defaults.commitIntervalNanos(),
+            defaults.batchIntervalNanos(),
             defaults.bufferBudgetBytes(),
             bufferDocumentCount,
             defaults.maxBatchDocumentCount(),
@@ -108,6 +109,7 @@ class IndexModelTest {
     return new IndexConfig(
         Duration.ofSeconds(1).toNanos(),
         10_000_000,
+        random.nextLong(1, 100_000_000),
         random.nextLong(1, 100_000_000),
         1 << random.nextInt(10, 18),
         1 << random.nextInt(8),

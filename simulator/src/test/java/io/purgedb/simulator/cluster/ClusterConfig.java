@@ -84,6 +84,7 @@ public record ClusterConfig(
             ERASURE_DEADLINE.toNanos(),
             toNanos(random.nextInt(100, 1000)),
             toNanos(random.nextInt(100, 2000)),
+            toNanos(random.nextInt(100, 3000)),
             1024L << random.nextInt(10),
             1 << random.nextInt(5),
             1 << random.nextInt(4),
