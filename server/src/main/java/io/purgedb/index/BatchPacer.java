@@ -7,8 +7,13 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Limits the documents that a worker's indexes read between two polls of its sockets. An event loop
  * runs all queued tasks before it polls, so many copies that catch up together would delay reads.
+ * Indexes that are far behind also get as much time as the loop spent on other work, or a bulk load
+ * would outrun them.
  */
 final class BatchPacer {
+  private static final long DOCUMENT_COST_NANOS = 10_000;
+  private static final int MAX_BACKLOG_ALLOWANCE = 2048;
+
   private final EventLoop loop;
   private final int maxDocumentCount;
 
@@ -17,6 +22,7 @@ final class BatchPacer {
 
   private final ArrayDeque<CompletableFuture<Void>> backgroundTurns = new ArrayDeque<>();
   private int documentCount;
+  private int backlogAllowance;
   private boolean isDrainPending;
   private boolean prefersBackground;
 
@@ -41,8 +47,10 @@ final class BatchPacer {
     return turn;
   }
 
-  void countDocuments(int count) {
-    documentCount += count;
+  void countDocuments(int count, boolean isBacklog) {
+    int allowedCount = isBacklog ? Math.min(count, backlogAllowance) : 0;
+    backlogAllowance -= allowedCount;
+    documentCount += count - allowedCount;
   }
 
   private void drainTurns() {
@@ -58,10 +66,13 @@ final class BatchPacer {
       documentCount++;
       turn.complete(null);
     }
+    long pauseStartNanos = loop.getNanos();
     runAfterPoll(
         loop,
         () -> {
           documentCount = 0;
+          long pauseNanos = loop.getNanos() - pauseStartNanos;
+          backlogAllowance = Math.clamp(pauseNanos / DOCUMENT_COST_NANOS, 0, MAX_BACKLOG_ALLOWANCE);
           prefersBackground = !prefersBackground;
           drainTurns();
         });

@@ -33,6 +33,8 @@ final class BatchReader {
   private final List<CompletableFuture<Document>> loads = new ArrayList<>();
   private long scannedSequence;
   private int scannedCount;
+  private int scannedOrdinal;
+  private int coldCount;
   private boolean isComplete;
 
   BatchReader(ShardStore copy, IndexConsumer consumer, int maxDocumentCount) {
@@ -51,8 +53,8 @@ final class BatchReader {
   }
 
   /**
-   * Scans and loads the changes after {@code start}. The caller must await a sync of the copy
-   * before it applies the result.
+   * Scans and loads the changes after {@code start}. The caller must use {@link #awaitSync} before
+   * it applies the result.
    *
    * @param maxColdLoadCount the limit for documents that are not cached, whose size is unknown
    */
@@ -63,7 +65,6 @@ final class BatchReader {
             ? new Position(copy.getUpdateSequence(), copy.getPurgeLog().getSequence())
             : new Position(scannedSequence, start.purgeSequence());
     long cachedBytes = 0;
-    int coldCount = 0;
     while (loads.size() < reindexedOrdinals.size()
         && cachedBytes < MAX_BATCH_BYTES
         && coldCount < maxColdLoadCount) {
@@ -91,12 +92,24 @@ final class BatchReader {
             .thenApply(ignored -> createBatch(end));
   }
 
+  /**
+   * Completes when the input of the batch is durable. An incomplete batch of cached documents needs
+   * only its last change, which a backlog has long synced. An unsynced change may then hide an
+   * earlier one, but no query or commit depends on that without a sync of the whole copy.
+   */
+  CompletableFuture<Void> awaitSync() {
+    return isComplete || coldCount > 0
+        ? copy.awaitSync()
+        : copy.awaitSync(copy.getKey(scannedOrdinal));
+  }
+
   private boolean visitChange(long updateSequence, int ordinal) {
     if (reindexedOrdinals.size() == maxDocumentCount
         || scannedCount++ == maxDocumentCount * SCANS_PER_LOAD) {
       return false;
     }
     scannedSequence = updateSequence;
+    scannedOrdinal = ordinal;
     switch (consumer.classifyChange(ordinal, copy.getFlags(ordinal))) {
       case REMOVE -> removedOrdinals.add(ordinal);
       case REINDEX -> {

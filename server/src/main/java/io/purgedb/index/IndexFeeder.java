@@ -252,14 +252,16 @@ final class IndexFeeder {
     }
     BatchReader reader = new BatchReader(copy, consumer, resources.config.maxBatchDocumentCount());
     CompletableFuture<Batch> read = reader.readBatch(position, maxColdLoadCount);
-    resources.pacer.countDocuments(reader.getCost());
-    return read.thenCompose(batch -> awaitSync().thenCompose(ignored -> applyBatch(batch, reader)));
+    resources.pacer.countDocuments(
+        reader.getCost(), !reader.isComplete() && estimatePendingCount() > 2 * MAX_DEFERRED_COUNT);
+    return read.thenCompose(
+        batch -> awaitSync(reader).thenCompose(ignored -> applyBatch(batch, reader)));
   }
 
   /** One sync completes the futures of many indexes, so each continues in a task of its own. */
-  private CompletableFuture<Void> awaitSync() {
+  private CompletableFuture<Void> awaitSync(BatchReader reader) {
     CompletableFuture<Void> sync =
-        checkValidity() ? copy.awaitSync() : CompletableFuture.completedFuture(null);
+        checkValidity() ? reader.awaitSync() : CompletableFuture.completedFuture(null);
     return sync.isDone() ? sync : sync.thenRunAsync(() -> {}, resources.loop);
   }
 

@@ -16,7 +16,8 @@ class MergePolicyTest {
     for (int flush = 0; flush < 2000; flush++) {
       segments.add(createSegment(45_000));
       flushedCount += 45_000;
-      for (List<Segment> inputs; !(inputs = MergePolicy.selectInputs(segments, 4)).isEmpty(); ) {
+      while (!MergePolicy.selectInputs(segments, 4).isEmpty()) {
+        List<Segment> inputs = MergePolicy.selectInputs(segments, 4);
         int liveCount = inputs.stream().mapToInt(input -> input.liveCount).sum();
         assertThat(liveCount).isLessThanOrEqualTo(PartSet.MAX_PART_DOCUMENT_COUNT);
         segments.removeAll(inputs);
