@@ -30,7 +30,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShardCopy {
   private static final String ATTRIBUTE = "replication";
-  private static final int MAX_LINEAGE_LENGTH = 32;
 
   final ShardStore store;
   final List<PeerLink> links = new ArrayList<>();
@@ -49,7 +48,7 @@ final class ShardCopy {
   private boolean needsIncarnation;
   private Incarnation incarnation = Incarnation.FIRST;
 
-  /** The latest incarnations that this disk has had, oldest first. */
+  /** The current incarnation and those that issued a sequence on this disk, oldest first. */
   private List<Long> lineage = new ArrayList<>();
 
   private Vote vote = new Vote(0, new int[0]);
@@ -172,10 +171,8 @@ final class ShardCopy {
     incarnation =
         new Incarnation(number, store.getUpdateSequence(), store.getPurgeLog().getSequence());
     store.startIncarnation(number);
+    lineage.removeIf(earlier -> earlier > Sequences.getIncarnation(store.getUpdateSequence()));
     lineage.add((long) number);
-    if (lineage.size() > MAX_LINEAGE_LENGTH) {
-      lineage.removeFirst();
-    }
     needsIncarnation = false;
     updateVote();
     finishSync();

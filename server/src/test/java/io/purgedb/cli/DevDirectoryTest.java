@@ -1,8 +1,7 @@
 package io.purgedb.cli;
-
+import picocli.CommandLine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
 import io.purgedb.cli.DevDirectory.Options;
 import io.purgedb.http.auth.PasswordHash;
 import io.purgedb.node.NodeConfig;
@@ -78,7 +77,19 @@ class DevDirectoryTest {
   }
 
   @Test
-  void dividesTheMachineAmongTheNodes() {
+  void includesANodeThatWasConfiguredLater() throws IOException {
+    configureCluster(new Options(3, 10_000, null, null));
+    String[] arguments = {root + "/node5/node.yaml", "--from=" + root + "/node1/node.yaml", "--id=5", "--zone=b"};
+    assertThat(new CommandLine(new NodeConfigureCommand()).execute(arguments)).isZero();
+
+    List<NodeConfig> configs = configureCluster(NO_OPTIONS);
+
+    assertThat(configs).extracting(config -> config.http().port()).containsExactly(10_000, 10_001, 10_002, 10_005);
+    assertThat(configs.getLast().findLocalMember()).isEqualTo(new NodeConfig.Member(5, "127.0.0.1", 10_505, "b"));
+    assertThat(configs.getLast().cluster().secret()).isEqualTo(configs.getFirst().cluster().secret());
+  }
+
+  @Test void dividesTheMachineAmongTheNodes() {
     assertThat(MachineShare.compute(32, 128_000, 3)).isEqualTo(new MachineShare(4, 10, 8192));
     assertThat(MachineShare.compute(32, 128_000, 60)).isEqualTo(new MachineShare(1, 2, 711));
     assertThat(MachineShare.compute(2, 2_000, 3)).isEqualTo(new MachineShare(1, 2, 256));

@@ -35,6 +35,28 @@ class DiskFaultTest {
   }
 
   @SeededTest
+  void changeFeedResumesAtAnOldSequenceAfterManyReboots(long seed) {
+    Scenario scenario = new Scenario(seed);
+    scenario.saveUpdate(scenario.first, null);
+    scenario.awaitEqualCopies();
+    long sequence = getCopy(scenario.first).store().getUpdateSequence();
+    for (int count = 0; count < 40; count++) {
+      scenario.saveEdit(scenario.first, scenario.createUpdate("other" + count + "zq", null));
+      scenario.first.cutPower();
+      scenario.startNode(scenario.first);
+      scenario.awaitEqualCopies();
+    }
+
+    // A restart at 0 would return the same page forever.
+    assertThat(
+            getCopy(scenario.first)
+                .worker()
+                .getReplication()
+                .clampSequence(getCopy(scenario.first).getShard(), sequence))
+        .isEqualTo(sequence);
+  }
+
+  @SeededTest
   void restartedProcessServesAtOnceWhileAPeerIsDown(long seed) {
     Scenario scenario = new Scenario(seed);
     scenario.third.crashProcess();
