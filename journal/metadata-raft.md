@@ -72,9 +72,6 @@ On 3 nodes, a command submitted as the leader stopped took 3.8 s.
 
 ## Open
 
-- Membership changes need a command that edits the nodes, a log entry type for MicroRaft's
-  `UpdateRaftGroupMembersOp` (entries have a type byte for it), a recovery that reads the voters
-  from such entries, and a way to start a promoted node. Declaring a voter lost needs the same.
 - Every change sends the whole state to every node. At 600 nodes and several megabytes, send deltas.
 - If all voters are restored to an old state of the same cluster, other nodes keep their newer
   caches and versions are reused. A restore must assign a new cluster id.

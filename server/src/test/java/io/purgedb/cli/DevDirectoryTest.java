@@ -1,7 +1,8 @@
 package io.purgedb.cli;
-import picocli.CommandLine;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.purgedb.cli.DevDirectory.Options;
 import io.purgedb.http.auth.PasswordHash;
 import io.purgedb.node.NodeConfig;
@@ -13,6 +14,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
 
 class DevDirectoryTest {
   private static final Options NO_OPTIONS = new Options(null, null, null, null);
@@ -79,17 +81,24 @@ class DevDirectoryTest {
   @Test
   void includesANodeThatWasConfiguredLater() throws IOException {
     configureCluster(new Options(3, 10_000, null, null));
-    String[] arguments = {root + "/node5/node.yaml", "--from=" + root + "/node1/node.yaml", "--id=5", "--zone=b"};
+    String[] arguments = {
+      root + "/node5/node.yaml", "--from=" + root + "/node1/node.yaml", "--id=5", "--zone=b"
+    };
     assertThat(new CommandLine(new NodeConfigureCommand()).execute(arguments)).isZero();
 
     List<NodeConfig> configs = configureCluster(NO_OPTIONS);
 
-    assertThat(configs).extracting(config -> config.http().port()).containsExactly(10_000, 10_001, 10_002, 10_005);
-    assertThat(configs.getLast().findLocalMember()).isEqualTo(new NodeConfig.Member(5, "127.0.0.1", 10_505, "b"));
-    assertThat(configs.getLast().cluster().secret()).isEqualTo(configs.getFirst().cluster().secret());
+    assertThat(configs)
+        .extracting(config -> config.http().port())
+        .containsExactly(10_000, 10_001, 10_002, 10_005);
+    assertThat(configs.getLast().findLocalMember())
+        .isEqualTo(new NodeConfig.Member(5, "127.0.0.1", 10_505, "b"));
+    assertThat(configs.getLast().cluster().secret())
+        .isEqualTo(configs.getFirst().cluster().secret());
   }
 
-  @Test void dividesTheMachineAmongTheNodes() {
+  @Test
+  void dividesTheMachineAmongTheNodes() {
     assertThat(MachineShare.compute(32, 128_000, 3)).isEqualTo(new MachineShare(4, 10, 8192));
     assertThat(MachineShare.compute(32, 128_000, 60)).isEqualTo(new MachineShare(1, 2, 711));
     assertThat(MachineShare.compute(2, 2_000, 3)).isEqualTo(new MachineShare(1, 2, 256));
