@@ -17,6 +17,7 @@ import picocli.CommandLine.ScopeType;
       ServerCommand.class,
       NodeCommand.class,
       HashPasswordCommand.class,
+      EraseCommand.class,
       StatusCommand.class,
       CheckpointsCommand.class,
       VerifyCommand.class,

@@ -1,5 +1,6 @@
 package io.purgedb.cluster;
 
+import io.purgedb.model.DatabaseException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -32,6 +33,15 @@ public record ClusterMetadata(
   /** Returns the member {@code nodeId}, which must exist. */
   public NodeInfo getNode(int nodeId) {
     return Objects.requireNonNull(nodes.get(nodeId));
+  }
+
+  /** Returns this version of {@code database}, or throws status 404 if it was deleted. */
+  public DatabaseInfo getCurrentState(DatabaseInfo database) {
+    DatabaseInfo current = databases.get(database.name());
+    if (current == null || current.id() != database.id()) {
+      throw DatabaseException.createNotFound("Database does not exist.");
+    }
+    return current;
   }
 
   public List<NodeInfo> getActiveNodes() {

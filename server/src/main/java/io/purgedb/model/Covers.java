@@ -40,7 +40,7 @@ public record Covers(long watermark, List<Revision> revisions) {
   }
 
   /** Returns the epoch that a new root takes. */
-  int getRootEpoch() {
+  public int getRootEpoch() {
     return watermark == 0 ? 0 : Math.addExact((int) (watermark >>> 32), 1);
   }
 

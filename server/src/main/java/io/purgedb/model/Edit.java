@@ -17,6 +17,18 @@ public sealed interface Edit {
   /** A purge of the named revisions. */
   record Purge(byte[] id, List<Revision> revisions) implements Edit {}
 
-  /** A purge of every revision of the id, including those that no reachable copy holds. */
-  record PurgeAll(byte[] id) implements Edit {}
+  /**
+   * A purge of every revision of the id, including those that no reachable copy holds.
+   *
+   * @param epoch the last epoch to cover, from {@link Covers#getRootEpoch}, which makes the purge
+   *     idempotent; or {@link #CURRENT_EPOCH}
+   */
+  record PurgeAll(byte[] id, int epoch) implements Edit {
+    /** Stands for the root epoch at the time of the purge. */
+    public static final int CURRENT_EPOCH = -1;
+
+    public PurgeAll(byte[] id) {
+      this(id, CURRENT_EPOCH);
+    }
+  }
 }

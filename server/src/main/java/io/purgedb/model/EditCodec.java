@@ -43,7 +43,7 @@ public final class EditCodec {
         writeContent(buffer, replicate.content());
       }
       case Edit.Purge purge -> writeRevisions(buffer.writeByte(PURGE), purge.revisions());
-      case Edit.PurgeAll _ -> buffer.writeByte(PURGE_ALL);
+      case Edit.PurgeAll purge -> buffer.writeByte(PURGE_ALL).writeInt(purge.epoch());
     }
   }
 
@@ -55,7 +55,7 @@ public final class EditCodec {
       case UPDATE -> new Edit.Update(id, readRevision(buffer), readContent(buffer));
       case REPLICATE -> new Edit.Replicate(id, readRevisions(buffer), readContent(buffer));
       case PURGE -> new Edit.Purge(id, readRevisions(buffer));
-      case PURGE_ALL -> new Edit.PurgeAll(id);
+      case PURGE_ALL -> new Edit.PurgeAll(id, buffer.readInt());
       default -> throw new IllegalArgumentException("unknown edit tag " + tag);
     };
   }

@@ -31,7 +31,11 @@ public final class EditRules {
       case Edit.Replicate replicate -> evaluateReplicate(document, replicate, revsLimit);
       case Edit.Purge purge -> evaluatePurge(document, purge, computeCovers(document, purge));
       case Edit.PurgeAll purge -> {
-        long watermark = Covers.toPosition(document.covers().getRootEpoch(), Integer.MAX_VALUE);
+        int epoch =
+            purge.epoch() == Edit.PurgeAll.CURRENT_EPOCH
+                ? document.covers().getRootEpoch()
+                : purge.epoch();
+        long watermark = Covers.toPosition(epoch, Integer.MAX_VALUE);
         yield evaluatePurge(document, purge, new Covers(watermark, List.of()));
       }
     };

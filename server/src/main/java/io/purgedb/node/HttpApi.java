@@ -5,6 +5,8 @@ import io.purgedb.cluster.MetadataService;
 import io.purgedb.coordinator.DocumentCoordinator;
 import io.purgedb.coordinator.DocumentService;
 import io.purgedb.coordinator.admin.AdminService;
+import io.purgedb.coordinator.erasure.ErasureService;
+import io.purgedb.coordinator.feed.PurgeFeed;
 import io.purgedb.coordinator.query.QueryService;
 import io.purgedb.http.Admission;
 import io.purgedb.http.HttpLimits;
@@ -21,6 +23,8 @@ import io.purgedb.http.auth.SessionCookies;
 import io.purgedb.http.auth.UserDirectory;
 import io.purgedb.http.auth.UserWriter;
 import io.purgedb.http.document.DocumentRoutes;
+import io.purgedb.http.erasure.ErasureRoutes;
+import io.purgedb.http.erasure.PurgeFeedRoutes;
 import io.purgedb.http.query.CompatibilityRoutes;
 import io.purgedb.http.query.QueryRoutes;
 import io.purgedb.http.security.SecurityRoutes;
@@ -48,13 +52,11 @@ final class HttpApi {
       List<EpollEventLoop> loops,
       List<Worker> workers)
       throws IOException {
+    DocumentService coordinator =
+        new DocumentCoordinator(
+            workers.stream().map(Worker::getReplication).toList(), config.tuning().writeRouting());
     DocumentService documents =
-        new UserWriter(
-            new DocumentCoordinator(
-                workers.stream().map(Worker::getReplication).toList(),
-                config.tuning().writeRouting()),
-            PasswordHash.DEFAULT_ITERATION_COUNT,
-            UserDirectory.LEASE);
+        new UserWriter(coordinator, PasswordHash.DEFAULT_ITERATION_COUNT, UserDirectory.LEASE);
     Authenticator authenticator = createAuthenticator(config, metadata, documents);
     QueryService queries =
         new QueryService(
@@ -64,6 +66,12 @@ final class HttpApi {
     new DocumentRoutes(queries.getDocumentService()).addTo(routes);
     new CompatibilityRoutes(metadata, queries).addTo(routes);
     new QueryRoutes(queries).addTo(routes);
+    new ErasureRoutes(
+            new ErasureService(
+                workers.stream().map(Worker::getErasureWorker).toList(), coordinator, queries))
+        .addTo(routes);
+    new PurgeFeedRoutes(new PurgeFeed(workers.stream().map(Worker::getParts).toList()))
+        .addTo(routes);
     new TopologyRoutes(metadata).addTo(routes);
     AdminService admin =
         new AdminService(workers.stream().map(Worker::getAdminWorker).toList(), metadata);

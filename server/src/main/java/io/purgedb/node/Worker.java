@@ -6,6 +6,9 @@ import io.purgedb.cluster.IndexDefinition;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.coordinator.admin.AdminWorker;
 import io.purgedb.coordinator.admin.WorkerParts;
+import io.purgedb.coordinator.erasure.ErasureWorker;
+import io.purgedb.coordinator.feed.ConsumerCheckpoints;
+import io.purgedb.coordinator.feed.FeedSource;
 import io.purgedb.coordinator.query.QueryWorker;
 import io.purgedb.index.IndexConfig;
 import io.purgedb.index.IndexManager;
@@ -52,6 +55,8 @@ public final class Worker {
   private final IndexManager indexManager;
   private final QueryWorker queryWorker;
   private final AdminWorker adminWorker;
+  private final WorkerParts parts;
+  private final ErasureWorker erasureWorker;
 
   /** Opens the worker's files in {@code directory} and starts it. Blocks; call it on the loop. */
   public Worker(
@@ -77,10 +82,15 @@ public final class Worker {
     queryWorker =
         new QueryWorker(
             loop, rpc, store, replication.getBarrier(), replication, indexManager, metadataService);
-    adminWorker =
-        new AdminWorker(
-            new WorkerParts(loop, rpc, store, replication, indexManager, metadataService));
-    replication.start(this::updateIndexes);
+    parts = new WorkerParts(loop, rpc, store, replication, indexManager, metadataService);
+    adminWorker = new AdminWorker(parts);
+    erasureWorker = new ErasureWorker(parts);
+    new FeedSource(parts).registerMethods();
+    replication.start(
+        metadata -> {
+          ConsumerCheckpoints.applyMetadata(store, metadata);
+          updateIndexes(metadata);
+        });
   }
 
   public EventLoop getLoop() {
@@ -101,6 +111,14 @@ public final class Worker {
 
   public IndexManager getIndexManager() {
     return indexManager;
+  }
+
+  public WorkerParts getParts() {
+    return parts;
+  }
+
+  public ErasureWorker getErasureWorker() {
+    return erasureWorker;
   }
 
   public AdminWorker getAdminWorker() {

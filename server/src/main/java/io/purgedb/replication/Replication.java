@@ -7,6 +7,7 @@ import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.ShardId;
 import io.purgedb.runtime.EventLoop;
+import io.purgedb.storage.PurgeCheckpoint;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.storage.Store;
 import io.purgedb.transport.Rpc;
@@ -180,6 +181,32 @@ public final class Replication implements ChangeCursors {
     cursors[copy.getCopyIndex()] = copy.store.getUpdateSequence();
     copy.links.forEach(link -> cursors[link.peerIndex] = link.updateCursor);
     return cursors;
+  }
+
+  /**
+   * Returns, for each copy index, the purge sequence of that copy through which the local copy has
+   * applied its purges. The local copy's own element is its purge sequence.
+   */
+  public long[] getPeerPurgeCursors(ShardId shard) {
+    ShardCopy copy = getCopy(shard);
+    long[] cursors = new long[copy.links.size() + 1];
+    cursors[copy.getCopyIndex()] = copy.store.getPurgeLog().getSequence();
+    copy.links.forEach(link -> cursors[link.peerIndex] = link.isReseeding() ? 0 : link.purgeCursor);
+    return cursors;
+  }
+
+  /**
+   * Returns whether a peer has durably applied the local purge records through {@code sequence}.
+   */
+  public boolean isPurgeReplicated(ShardId shard, long sequence) {
+    ShardCopy copy = getCopy(shard);
+    for (PeerLink link : copy.links) {
+      PurgeCheckpoint checkpoint = copy.store.getPurgeLog().findCheckpoint(link.consumer);
+      if (checkpoint != null && checkpoint.sequence() >= sequence) {
+        return true;
+      }
+    }
+    return copy.links.isEmpty();
   }
 
   @Override

@@ -29,6 +29,9 @@ public interface PurgeLog {
   /** Returns the bytes of the retained records after {@code afterSequence}. */
   long getSizeBytes(long afterSequence);
 
+  /** Returns whether a file may still hold the id of a record at or below {@code sequence}. */
+  boolean holdsIdsThrough(long sequence);
+
   /** Returns all checkpoints, ordered by consumer. */
   List<PurgeCheckpoint> getCheckpoints();
 

@@ -59,6 +59,9 @@ public interface Store {
 
   boolean isCompacting();
 
+  /** Returns whether a rewrite for {@link #compact}, a dropped copy or damage is unfinished. */
+  boolean isRewriting();
+
   /** Syncs, saves what speeds up the next start, and closes the files. */
   CompletableFuture<Void> close();
 }

@@ -26,7 +26,8 @@ public final class AdminJson {
     return constant.name().toLowerCase(Locale.ROOT);
   }
 
-  static <Q, R> Method<Q, R> createMethod(int id, Class<Q> requestType, Class<R> responseType) {
+  public static <Q, R> Method<Q, R> createMethod(
+      int id, Class<Q> requestType, Class<R> responseType) {
     return new Method<>(id, createCodec(requestType), createCodec(responseType));
   }
 

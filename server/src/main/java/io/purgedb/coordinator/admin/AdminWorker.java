@@ -63,9 +63,7 @@ public final class AdminWorker {
 
   /** Calls the same worker of {@code nodeId}. Thread-safe. */
   <Q, R> CompletableFuture<R> call(int nodeId, Method<Q, R> method, Q request, long timeoutNanos) {
-    return completedFuture(request)
-        .thenComposeAsync(
-            _ -> parts.rpc().call(nodeId, method, request, timeoutNanos), parts.loop());
+    return parts.call(nodeId, method, request, timeoutNanos);
   }
 
   private CompletableFuture<ExpiryResult> expireCheckpoints(CheckpointFilter filter) {

@@ -1,5 +1,7 @@
 package io.purgedb.coordinator.admin;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.index.IndexManager;
@@ -9,11 +11,13 @@ import io.purgedb.replication.Replication;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.storage.Store;
+import io.purgedb.transport.Method;
 import io.purgedb.transport.Rpc;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The parts of one worker that operators inspect. Use them on {@code loop}. */
@@ -24,6 +28,13 @@ public record WorkerParts(
     Replication replication,
     IndexManager indexes,
     MetadataService metadata) {
+
+  /** Calls the same worker of {@code nodeId}. Thread-safe. */
+  public <Q, R> CompletableFuture<R> call(
+      int nodeId, Method<Q, R> method, Q request, long timeoutNanos) {
+    return completedFuture(request)
+        .thenComposeAsync(_ -> rpc.call(nodeId, method, request, timeoutNanos), loop);
+  }
 
   /** Returns the copies of the databases that exist in the cached metadata. */
   List<LocalCopy> listCopies() {

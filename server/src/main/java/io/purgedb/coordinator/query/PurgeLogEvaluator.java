@@ -3,6 +3,7 @@ package io.purgedb.coordinator.query;
 import io.netty.buffer.ByteBuf;
 import io.purgedb.model.DocumentCodec;
 import io.purgedb.model.Encoding;
+import io.purgedb.model.HiddenIds;
 import io.purgedb.storage.PurgeLog;
 import io.purgedb.storage.PurgeRecord;
 import io.purgedb.storage.ShardStore;
@@ -37,6 +38,7 @@ final class PurgeLogEvaluator implements ShardEvaluator<Integer, List<PurgeInfo>
         .thenApply(
             records ->
                 records.stream()
+                    .filter(next -> !HiddenIds.isHidden(next.id()))
                     .map(next -> new PurgeInfo(next.id(), next.state().covers().revisions()))
                     .toList());
   }

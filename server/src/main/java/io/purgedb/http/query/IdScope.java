@@ -7,6 +7,7 @@ import io.purgedb.coordinator.query.QueryService;
 import io.purgedb.coordinator.query.RangeReader;
 import io.purgedb.index.IdRange;
 import io.purgedb.model.Document;
+import io.purgedb.model.HiddenIds;
 import io.purgedb.model.Leaf;
 import java.util.Arrays;
 import java.util.Objects;
@@ -31,18 +32,16 @@ enum IdScope {
 
   /** Returns the part of {@code range} that is in this scope. */
   IdRange restrict(IdRange range) {
-    if (this != DESIGN) {
-      return new IdRange(
-          range.startId(),
-          range.isStartInclusive(),
-          range.endId(),
-          range.isEndInclusive(),
-          range.isDescending(),
-          this == LOCAL);
+    if (this == ALL) {
+      return range;
     }
     // No document has the id of either bound, so it does not matter whether they are inclusive.
-    byte[] lowest = Objects.requireNonNull(DesignDocuments.RANGE.startId());
-    byte[] highest = Objects.requireNonNull(DesignDocuments.RANGE.endId());
+    byte[] lowest =
+        this == LOCAL ? new byte[] {0} : Objects.requireNonNull(DesignDocuments.RANGE.startId());
+    byte[] highest =
+        this == LOCAL
+            ? HiddenIds.createId("")
+            : Objects.requireNonNull(DesignDocuments.RANGE.endId());
     boolean isDescending = range.isDescending();
     return new IdRange(
         clampId(
@@ -56,7 +55,7 @@ enum IdScope {
             highest),
         range.isEndInclusive(),
         isDescending,
-        false);
+        this == LOCAL);
   }
 
   CompletableFuture<Long> countDocuments(QueryService queries, DatabaseInfo database) {

@@ -67,7 +67,11 @@ final class Compactor {
   }
 
   boolean isRunning() {
-    return isRunning || store.state.compactionTarget > wipedPosition;
+    return isRunning || isRewriting();
+  }
+
+  boolean isRewriting() {
+    return store.state.compactionTarget > wipedPosition;
   }
 
   /** Completes when no file holds a byte of the log before {@code position}. */

@@ -67,6 +67,11 @@ final class SegmentPurgeLog implements PurgeLog {
   }
 
   @Override
+  public boolean holdsIdsThrough(long sequence) {
+    return state.purges.findLastSequence(sequence) > state.scrubbedSequence;
+  }
+
+  @Override
   public List<PurgeCheckpoint> getCheckpoints() {
     return state.checkpoints.values().stream()
         .sorted(Comparator.comparing(PurgeCheckpoint::consumer))

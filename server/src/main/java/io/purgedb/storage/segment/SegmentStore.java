@@ -176,6 +176,11 @@ public final class SegmentStore implements Store {
   }
 
   @Override
+  public boolean isRewriting() {
+    return compactor.isRewriting();
+  }
+
+  @Override
   public boolean isCompacting() {
     return compactor.isRunning();
   }

@@ -131,6 +131,10 @@ public final class SimulatedNode {
     return queries.getDocumentService();
   }
 
+  public List<Worker> getWorkers() {
+    return List.copyOf(workers);
+  }
+
   public QueryService getQueries() {
     return queries;
   }

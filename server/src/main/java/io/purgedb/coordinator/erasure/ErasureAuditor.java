@@ -1,0 +1,202 @@
+package io.purgedb.coordinator.erasure;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.purgedb.coordinator.admin.AdminJson;
+import io.purgedb.coordinator.admin.WorkerParts;
+import io.purgedb.model.ShardId;
+import io.purgedb.storage.PurgeCheckpoint;
+import io.purgedb.storage.PurgeLog;
+import io.purgedb.storage.ShardStore;
+import io.purgedb.transport.Method;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells what one worker owes to a saved order, and starts the work that would otherwise wait.
+ *
+ * <p>It needs no ids. After a barrier a copy holds every saved purge, so the order's records are at
+ * or below its purge sequence of that moment. An audit lives in memory and starts again after a
+ * restart, which also covers a restored disk.
+ */
+final class ErasureAuditor {
+  /**
+   * The part of an order that concerns one worker of one node.
+   *
+   * @param heldShards the affected shards that the placement assigns to the node
+   * @param otherShards the affected shards that the node may have held earlier
+   * @param generationSum changes with the placement, and thereby starts a new audit
+   */
+  record Request(
+      String orderId,
+      long databaseId,
+      List<Integer> heldShards,
+      List<Integer> otherShards,
+      long generationSum) {}
+
+  record Report(List<Obligation> owed) {}
+
+  /** A copy that has applied the order's purges, through at most {@code purgeSequence}. */
+  private record AppliedCopy(ShardStore store, long integrityId, long purgeSequence) {}
+
+  private static final class Audit {
+    final Map<Integer, AppliedCopy> appliedCopies = new TreeMap<>();
+    boolean areIndexesErased;
+    boolean isAdvancing;
+    long lastRequestNanos;
+  }
+
+  /** The running erasure pass over the indexes of a database, and the one that follows it. */
+  private static final class IndexPasses {
+    CompletableFuture<Void> last = completedFuture(null);
+    boolean hasLastStarted = true;
+  }
+
+  static final Method<Request, Report> AUDIT =
+      AdminJson.createMethod(104, Request.class, Report.class);
+
+  private static final long IDLE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(1);
+  private static final String INDEX_PREFIX = "index/";
+
+  private final WorkerParts parts;
+  private final Map<Request, Audit> audits = new HashMap<>();
+  private final Map<Long, IndexPasses> passesByDatabase = new HashMap<>();
+
+  ErasureAuditor(WorkerParts parts) {
+    this.parts = parts;
+  }
+
+  Report auditOrder(Request request) {
+    long nowNanos = parts.loop().getNanos();
+    audits
+        .values()
+        .removeIf(each -> nowNanos - each.lastRequestNanos > IDLE_TIMEOUT_NANOS || !isValid(each));
+    Audit audit = audits.computeIfAbsent(request, _ -> new Audit());
+    audit.lastRequestNanos = nowNanos;
+    if (!audit.isAdvancing && !audit.areIndexesErased) {
+      audit.isAdvancing = true;
+      applyPurges(request, audit)
+          .thenCompose(_ -> eraseIndexes(request, audit))
+          .whenComplete((_, _) -> audit.isAdvancing = false);
+    }
+    List<Obligation> owed = new ArrayList<>();
+    for (int shard : request.heldShards()) {
+      AppliedCopy copy = audit.appliedCopies.get(shard);
+      if (copy == null) {
+        owed.add(createObligation(Obligation.Task.APPLY_PURGES, null, shard));
+      } else {
+        owed.addAll(listObligations(copy, audit.areIndexesErased));
+      }
+    }
+    boolean isRewriting = parts.store().isRewriting();
+    for (int shard : request.otherShards()) {
+      if (isRewriting || !audit.areIndexesErased) {
+        owed.add(createObligation(Obligation.Task.ERASE_FORMER_COPY, null, shard));
+      }
+    }
+    return new Report(Obligation.mergeShards(owed));
+  }
+
+  private boolean isValid(Audit audit) {
+    return audit.appliedCopies.values().stream()
+        .allMatch(
+            copy ->
+                copy.store.equals(parts.store().findShard(copy.store.getShard()))
+                    && copy.store.getIntegrityId() == copy.integrityId);
+  }
+
+  private CompletableFuture<Void> applyPurges(Request request, Audit audit) {
+    List<ShardId> shards =
+        request.heldShards().stream()
+            .filter(shard -> !audit.appliedCopies.containsKey(shard))
+            .map(shard -> new ShardId(request.databaseId(), shard))
+            .toList();
+    return parts
+        .replication()
+        .getBarrier()
+        .await(shards)
+        .thenAccept(
+            passedShards -> {
+              for (ShardId shard : passedShards) {
+                ShardStore copy = parts.store().findShard(shard);
+                if (copy != null) {
+                  audit.appliedCopies.put(
+                      shard.index(),
+                      new AppliedCopy(
+                          copy, copy.getIntegrityId(), copy.getPurgeLog().getSequence()));
+                }
+              }
+            });
+  }
+
+  private CompletableFuture<Void> eraseIndexes(Request request, Audit audit) {
+    boolean hasFormerCopy =
+        request.otherShards().stream()
+            .anyMatch(
+                shard -> parts.store().findShard(new ShardId(request.databaseId(), shard)) != null);
+    if (hasFormerCopy || audit.appliedCopies.size() < request.heldShards().size()) {
+      return completedFuture(null);
+    }
+    return requestIndexPass(request.databaseId()).thenRun(() -> audit.areIndexesErased = true);
+  }
+
+  /** Returns a pass that starts after the call. All orders that wait for the next pass share it. */
+  private CompletableFuture<Void> requestIndexPass(long databaseId) {
+    passesByDatabase.values().removeIf(each -> each.last.isDone());
+    IndexPasses passes = passesByDatabase.computeIfAbsent(databaseId, _ -> new IndexPasses());
+    if (passes.hasLastStarted) {
+      passes.hasLastStarted = false;
+      passes.last =
+          passes
+              .last
+              .exceptionally(_ -> null)
+              .thenCompose(
+                  _ -> {
+                    passes.hasLastStarted = true;
+                    return parts.indexes().compact(databaseId);
+                  });
+    }
+    return passes.last;
+  }
+
+  private List<Obligation> listObligations(AppliedCopy copy, boolean areIndexesErased) {
+    int shard = copy.store.getShard().index();
+    PurgeLog log = copy.store.getPurgeLog();
+    long laterRecordCount = log.getRecordCount(copy.purgeSequence);
+    List<Obligation> owed = new ArrayList<>();
+    for (PurgeCheckpoint checkpoint : log.getCheckpoints()) {
+      String consumer = checkpoint.consumer();
+      if (!areIndexesErased && consumer.startsWith(INDEX_PREFIX)) {
+        owed.add(createObligation(Obligation.Task.ERASE_INDEX, consumer, shard));
+      } else if (!checkpoint.isExpired()
+          && log.getRecordCount(checkpoint.sequence()) > laterRecordCount) {
+        owed.add(
+            consumer.equals(PurgeCheckpoint.ERASER)
+                ? createObligation(Obligation.Task.ERASE_BODIES, null, shard)
+                : createObligation(Obligation.Task.AWAIT_CONSUMER, consumer, shard));
+      }
+    }
+    if (owed.isEmpty() && !areIndexesErased) {
+      owed.add(createObligation(Obligation.Task.ERASE_INDEX, null, shard));
+    }
+    if (owed.isEmpty() && log.holdsIdsThrough(copy.purgeSequence)) {
+      owed.add(createObligation(Obligation.Task.ERASE_PURGE_RECORDS, null, shard));
+    }
+    // A rewrite removes what the eraser cannot reach: an earlier copy of the shard, or damaged
+    // records.
+    if (owed.isEmpty() && parts.store().isRewriting()) {
+      owed.add(createObligation(Obligation.Task.ERASE_BODIES, null, shard));
+    }
+    return owed;
+  }
+
+  private Obligation createObligation(Obligation.Task task, @Nullable String consumer, int shard) {
+    return new Obligation(parts.rpc().getLocalNodeId(), task, consumer, List.of(shard));
+  }
+}

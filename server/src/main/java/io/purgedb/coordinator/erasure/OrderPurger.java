@@ -1,0 +1,127 @@
+package io.purgedb.coordinator.erasure;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.purgedb.coordinator.DocumentService;
+import io.purgedb.coordinator.query.ChangeFeed;
+import io.purgedb.coordinator.query.Futures;
+import io.purgedb.runtime.EventLoop;
+import io.purgedb.selector.Selector;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes one running order to the state saved. Every step is idempotent or conditional, so several
+ * nodes may run it at once, and a failed run may be repeated from the start.
+ */
+final class OrderPurger {
+  /** The receipt is updated after this many purges. */
+  private static final int PROGRESS_INTERVAL_COUNT = 4096;
+
+  private final EventLoop loop;
+  private final OrderRecords records;
+  private final TargetFinder finder;
+  private final String orderId;
+
+  OrderPurger(EventLoop loop, OrderRecords records, String orderId) {
+    this.loop = loop;
+    this.records = records;
+    this.finder = new TargetFinder(records.database(), records.queries());
+    this.orderId = orderId;
+  }
+
+  /** Returns the receipt once it is past the state running. {@code receipt} is its stored state. */
+  CompletableFuture<Receipt> purgeTargets(Receipt receipt) {
+    return records
+        .readOrder(orderId)
+        .thenCompose(
+            stored -> {
+              Order order = stored.order();
+              String selectorText = order.selector();
+              if (selectorText == null) {
+                return purgeBatch(order, Math.toIntExact(receipt.purgedCount()))
+                    .thenCompose(_ -> markSaved(order));
+              }
+              Selector selector = Selector.parse(selectorText.getBytes(UTF_8));
+              return purgeBatch(order, 0)
+                  .thenCompose(_ -> finder.openScan(selector, order.since()))
+                  .thenCompose(scan -> continueScan(stored, scan, selector));
+            });
+  }
+
+  private CompletableFuture<Receipt> continueScan(
+      OrderRecords.StoredOrder stored, ChangeFeed scan, Selector selector) {
+    if (scan.isFinished()) {
+      return finishScan(stored, null);
+    }
+    return finder
+        .readMatches(scan, selector)
+        .handle(
+            (targets, failure) -> {
+              if (failure == null) {
+                return purgeMatches(stored, targets, scan)
+                    .thenCompose(next -> continueScan(next, scan, selector));
+              }
+              // A retry cannot help. The reason of the failure may quote the selector, so it is not
+              // stored.
+              return Futures.hasStatus(failure, 400)
+                  ? finishScan(
+                      stored,
+                      "The selector exceeds a cost limit on some document, so the scan is incomplete.")
+                  : CompletableFuture.<Receipt>failedFuture(failure);
+            })
+        .thenCompose(Function.identity());
+  }
+
+  private CompletableFuture<OrderRecords.StoredOrder> purgeMatches(
+      OrderRecords.StoredOrder stored, List<Target> targets, ChangeFeed scan) {
+    if (targets.isEmpty()) {
+      return completedFuture(stored);
+    }
+    Order next = stored.order().withNextBatch(targets, new String(scan.formatToken(), UTF_8));
+    return records
+        .replaceOrder(stored, next)
+        .thenCompose(replaced -> purgeBatch(next, 0).thenApply(_ -> replaced));
+  }
+
+  /** Purges the targets of {@code order} from index {@code start} on. */
+  private CompletableFuture<?> purgeBatch(Order order, int start) {
+    if (start >= order.targets().size()) {
+      return completedFuture(null);
+    }
+    int end = Math.min(order.targets().size(), start + PROGRESS_INTERVAL_COUNT);
+    Receipt planned = order.receipt();
+    DocumentService documents = records.queries().getDocumentService();
+    return TargetFinder.mapInBatches(
+            order.targets().subList(start, end),
+            target -> documents.edit(records.database(), target.createPurge()))
+        .thenCompose(
+            _ ->
+                records.updateReceipt(
+                    orderId,
+                    Receipt.State.RUNNING,
+                    receipt ->
+                        receipt.withCounts(
+                            planned.targetCount(),
+                            planned.matchedCount(),
+                            planned.purgedCount() + end)))
+        .thenCompose(_ -> purgeBatch(order, end));
+  }
+
+  /** Once this is stored, no other coordinator can add a target that the receipt would miss. */
+  private CompletableFuture<Receipt> finishScan(
+      OrderRecords.StoredOrder stored, @Nullable String error) {
+    Order last = stored.order().withFinishedScan(error);
+    return records.replaceOrder(stored, last).thenCompose(_ -> markSaved(last));
+  }
+
+  private CompletableFuture<Receipt> markSaved(Order order) {
+    return records.updateReceipt(
+        orderId,
+        Receipt.State.RUNNING,
+        _ -> order.receipt().withSavedState(Receipt.formatTime(loop), order.error()));
+  }
+}

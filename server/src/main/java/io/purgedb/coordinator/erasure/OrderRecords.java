@@ -1,0 +1,231 @@
+package io.purgedb.coordinator.erasure;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.coordinator.DocumentService;
+import io.purgedb.coordinator.admin.AdminJson;
+import io.purgedb.coordinator.query.QueryService;
+import io.purgedb.coordinator.query.RangeReader;
+import io.purgedb.index.IdRange;
+import io.purgedb.model.Content;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Document;
+import io.purgedb.model.Edit;
+import io.purgedb.model.EditResult;
+import io.purgedb.model.HiddenIds;
+import io.purgedb.model.Leaf;
+import io.purgedb.model.Revision;
+import io.purgedb.runtime.Futures;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stores the orders of one database in its hidden documents, so they are as durable as any write.
+ * Thread-safe. Each body is the JSON form of a record of this package.
+ *
+ * <ul>
+ *   <li>{@code erasure/open/<id>/order}: the {@link Order}, until it is saved.
+ *   <li>{@code erasure/open/<id>/marker}: no content; keeps a saved order open until it is erased.
+ *   <li>{@code erasure/receipt/<id>}: the {@link Receipt}, for as long as the database exists.
+ * </ul>
+ *
+ * <p>A document is created with a fixed revision and updated by naming its parent. A purge refuses
+ * both forever, so a delayed coordinator cannot write an order back.
+ */
+record OrderRecords(DatabaseInfo database, DocumentService documents, QueryService queries) {
+  /** An order, and the revision that its next version must name. */
+  record StoredOrder(Order order, Revision revision) {}
+
+  private static final String OPEN_PREFIX = "erasure/open/";
+  private static final String RECEIPT_PREFIX = "erasure/receipt/";
+  private static final Revision FIRST_REVISION = new Revision(1, 0, 1);
+
+  /** Returns the index of the shard that holds the order's ids or selector. */
+  int getOrderShard(String orderId) {
+    return database.computeKey(createOrderId(orderId)).getShardIndex(database.getShardCount());
+  }
+
+  CompletableFuture<Receipt> createOrder(Order order) {
+    return createDocument(createOrderId(order.receipt().id()), order)
+        .thenCompose(_ -> createReceipt(order.receipt()));
+  }
+
+  CompletableFuture<Receipt> createReceipt(Receipt receipt) {
+    return createDocument(createReceiptId(receipt.id()), receipt).thenApply(_ -> receipt);
+  }
+
+  /** Fails with status 404 if the order is absent or purged. */
+  CompletableFuture<StoredOrder> readOrder(String orderId) {
+    return documents
+        .read(database, createOrderId(orderId), false)
+        .thenApply(
+            document -> {
+              Leaf winner = requireWinner(document);
+              return new StoredOrder(parseBody(winner, Order.class), winner.revision());
+            });
+  }
+
+  /** Fails with status 409 if another coordinator has replaced or purged {@code previous}. */
+  CompletableFuture<StoredOrder> replaceOrder(StoredOrder previous, Order next) {
+    return documents
+        .edit(
+            database,
+            new Edit.Update(
+                createOrderId(next.receipt().id()), previous.revision(), createContent(next)))
+        .thenApply(result -> new StoredOrder(next, result.revisions().getFirst()));
+  }
+
+  /** Purges the ids and the selector of a saved order, which stays open. */
+  CompletableFuture<?> purgeOrder(String orderId) {
+    return createDocument(createMarkerId(orderId), Map.of())
+        .thenCompose(_ -> purgeDocument(createOrderId(orderId)));
+  }
+
+  CompletableFuture<?> closeOrder(String orderId) {
+    return purgeDocument(createMarkerId(orderId));
+  }
+
+  /** Fails with status 404 if there is no receipt. */
+  CompletableFuture<Receipt> readReceipt(String orderId) {
+    return documents
+        .read(database, createReceiptId(orderId), false)
+        .thenApply(OrderRecords::parseReceipt);
+  }
+
+  /**
+   * Applies {@code change} if the receipt has {@code expectedState}, and returns the stored
+   * receipt.
+   */
+  CompletableFuture<Receipt> updateReceipt(
+      String orderId, Receipt.State expectedState, UnaryOperator<Receipt> change) {
+    byte[] id = createReceiptId(orderId);
+    return documents
+        .read(database, id, false)
+        .thenCompose(
+            document -> {
+              Receipt current = parseReceipt(document);
+              Receipt next = current.state() == expectedState ? change.apply(current) : current;
+              if (next.equals(current) || Receipt.PROGRESS_ORDER.compare(next, current) < 0) {
+                return completedFuture(current);
+              }
+              return documents
+                  .edit(
+                      database,
+                      new Edit.Update(id, requireWinner(document).revision(), createContent(next)))
+                  .thenApply(_ -> next);
+            });
+  }
+
+  /** Returns up to {@code limit} receipts with an id below {@code beforeId}, newest first. */
+  CompletableFuture<List<Receipt>> listReceipts(@Nullable String beforeId, int limit) {
+    IdRange range =
+        new IdRange(
+            createReceiptId(beforeId != null ? beforeId : "~"),
+            false,
+            createReceiptId(""),
+            false,
+            true,
+            true);
+    return readRows(queries.openRange(database, range, 0, limit, true), new ArrayList<>())
+        .thenCompose(rows -> Futures.collectAll(rows.stream().map(this::resolveReceipt).toList()));
+  }
+
+  /**
+   * Returns the ids of the unfinished orders, oldest first, from at most {@code limit} documents.
+   */
+  CompletableFuture<List<String>> listOpenOrders(int limit) {
+    IdRange range =
+        new IdRange(
+            HiddenIds.createId(OPEN_PREFIX),
+            false,
+            HiddenIds.createId(OPEN_PREFIX + "~"),
+            false,
+            false,
+            true);
+    return readRows(queries.openRange(database, range, 0, limit, false), new ArrayList<>())
+        .thenApply(
+            rows ->
+                rows.stream()
+                    .map(row -> HiddenIds.getName(row.id()))
+                    .map(name -> name.substring(OPEN_PREFIX.length(), name.lastIndexOf('/')))
+                    .distinct()
+                    .toList());
+  }
+
+  /** A row has the body of its winner only. */
+  private CompletableFuture<Receipt> resolveReceipt(Document row) {
+    return (row.leaves().size() == 1
+            ? completedFuture(row)
+            : documents.read(database, row.id(), false))
+        .thenApply(OrderRecords::parseReceipt);
+  }
+
+  private static CompletableFuture<List<Document>> readRows(
+      RangeReader reader, List<Document> rows) {
+    if (reader.isFinished()) {
+      return completedFuture(rows);
+    }
+    return reader
+        .readBatch()
+        .thenCompose(
+            batch -> {
+              rows.addAll(batch);
+              return readRows(reader, rows);
+            });
+  }
+
+  private CompletableFuture<EditResult> createDocument(byte[] id, Object body) {
+    return documents.edit(
+        database, new Edit.Replicate(id, List.of(FIRST_REVISION), createContent(body)));
+  }
+
+  private CompletableFuture<EditResult> purgeDocument(byte[] id) {
+    return documents.edit(database, new Edit.PurgeAll(id, 0));
+  }
+
+  /** A write with an unknown outcome may remain as a conflict, so the most advanced leaf counts. */
+  private static Receipt parseReceipt(Document document) {
+    requireWinner(document);
+    return Collections.max(
+        document.leaves().stream().map(leaf -> parseBody(leaf, Receipt.class)).toList(),
+        Receipt.PROGRESS_ORDER);
+  }
+
+  private static Leaf requireWinner(Document document) {
+    Leaf winner = document.getWinner();
+    if (winner == null) {
+      throw createNoOrderError();
+    }
+    return winner;
+  }
+
+  static DatabaseException createNoOrderError() {
+    return DatabaseException.createNotFound("The erasure order does not exist.");
+  }
+
+  private static <T> T parseBody(Leaf leaf, Class<T> type) {
+    return AdminJson.MAPPER.readValue(leaf.content().body(), type);
+  }
+
+  private static Content createContent(Object body) {
+    return new Content(false, AdminJson.MAPPER.writeValueAsBytes(body), new byte[0]);
+  }
+
+  private static byte[] createOrderId(String orderId) {
+    return HiddenIds.createId(OPEN_PREFIX + orderId + "/order");
+  }
+
+  private static byte[] createMarkerId(String orderId) {
+    return HiddenIds.createId(OPEN_PREFIX + orderId + "/marker");
+  }
+
+  private static byte[] createReceiptId(String orderId) {
+    return HiddenIds.createId(RECEIPT_PREFIX + orderId);
+  }
+}

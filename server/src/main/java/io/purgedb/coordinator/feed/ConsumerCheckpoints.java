@@ -1,0 +1,99 @@
+package io.purgedb.coordinator.feed;
+
+import io.purgedb.cluster.ClusterMetadata;
+import io.purgedb.storage.PurgeCheckpoint;
+import io.purgedb.storage.PurgeLog;
+import io.purgedb.storage.ShardStore;
+import io.purgedb.storage.Store;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps one checkpoint on every copy for each registered consumer. An attribute of the same name
+ * holds three big-endian numbers of eight bytes: the registration's token, the copy's integrity id,
+ * and the purge sequence after which the log has lost no record.
+ */
+public final class ConsumerCheckpoints {
+  private static final int ATTRIBUTE_BYTES = 3 * Long.BYTES;
+
+  private ConsumerCheckpoints() {}
+
+  /**
+   * Creates and removes checkpoints. Call it on the store's loop, once its copies match {@code
+   * metadata}.
+   */
+  public static void applyMetadata(Store store, ClusterMetadata metadata) {
+    Map<Long, List<Registration>> registrationsByDatabase = new HashMap<>();
+    metadata
+        .databases()
+        .values()
+        .forEach(
+            database -> registrationsByDatabase.put(database.id(), Registration.listAll(database)));
+    for (ShardStore copy : store.getShards()) {
+      List<Registration> registrations = registrationsByDatabase.get(copy.getShard().databaseId());
+      if (registrations != null) {
+        updateCopy(copy, registrations);
+      }
+    }
+  }
+
+  private static void updateCopy(ShardStore copy, List<Registration> registrations) {
+    PurgeLog log = copy.getPurgeLog();
+    List<String> names = registrations.stream().map(Registration::formatCheckpointName).toList();
+    for (PurgeCheckpoint checkpoint : log.getCheckpoints()) {
+      if (checkpoint.consumer().startsWith(Registration.CHECKPOINT_PREFIX)
+          && !names.contains(checkpoint.consumer())) {
+        log.removeCheckpoint(checkpoint.consumer());
+        copy.setAttribute(checkpoint.consumer(), new byte[0]);
+      }
+    }
+    for (Registration registration : registrations) {
+      if (findCheckpoint(copy, registration) == null) {
+        writeAttribute(copy, registration, 0);
+        log.registerCheckpoint(registration.formatCheckpointName(), log.getFloor());
+      }
+    }
+  }
+
+  /** Returns null unless the copy has the checkpoint of exactly this registration. */
+  static @Nullable PurgeCheckpoint findCheckpoint(ShardStore copy, Registration registration) {
+    byte[] attribute = copy.getAttribute(registration.formatCheckpointName());
+    boolean isRegistered =
+        attribute != null
+            && attribute.length == ATTRIBUTE_BYTES
+            && ByteBuffer.wrap(attribute).getLong() == registration.token();
+    return isRegistered
+        ? copy.getPurgeLog().findCheckpoint(registration.formatCheckpointName())
+        : null;
+  }
+
+  /**
+   * Returns the lowest sequence after which the copy has every record. The checkpoint must exist.
+   */
+  static long computeMinSequence(ShardStore copy, Registration registration) {
+    ByteBuffer attribute =
+        ByteBuffer.wrap(
+            Objects.requireNonNull(copy.getAttribute(registration.formatCheckpointName())));
+    long intactSequence = attribute.getLong(2 * Long.BYTES);
+    if (attribute.getLong(Long.BYTES) != copy.getIntegrityId()) {
+      intactSequence = copy.getPurgeLog().getSequence();
+      writeAttribute(copy, registration, intactSequence);
+    }
+    return Math.max(intactSequence, copy.getPurgeLog().getFloor());
+  }
+
+  private static void writeAttribute(
+      ShardStore copy, Registration registration, long intactSequence) {
+    copy.setAttribute(
+        registration.formatCheckpointName(),
+        ByteBuffer.allocate(ATTRIBUTE_BYTES)
+            .putLong(registration.token())
+            .putLong(copy.getIntegrityId())
+            .putLong(intactSequence)
+            .array());
+  }
+}

@@ -1,0 +1,61 @@
+package io.purgedb.coordinator.feed;
+
+import io.purgedb.coordinator.admin.AdminJson;
+import io.purgedb.transport.Method;
+import java.util.List;
+
+/** The messages between the coordinator of a feed request and the workers that hold its copies. */
+final class FeedProtocol {
+  /** The copy with {@code copyIndex} of a shard, and a purge sequence of that copy. */
+  record Position(int shard, int copyIndex, long sequence) {}
+
+  /** {@code maxCount} bounds the records that a read examines in each shard. */
+  record Request(
+      long databaseId, Registration registration, List<Position> positions, int maxCount) {}
+
+  enum Status {
+    OK,
+    /** The copy cannot answer now. */
+    UNAVAILABLE,
+    /** The checkpoint expired, or the copy lacks records after the position. */
+    GONE
+  }
+
+  /**
+   * The answer of one copy.
+   *
+   * @param sequence the position after {@code ids}; for a commit, the lowest readable position
+   * @param lacksIds whether a record had no id
+   * @param peerCursors if {@code isAtHead}, how far the copy had applied the log of each copy index
+   */
+  record Page(
+      Status status,
+      List<String> ids,
+      long sequence,
+      boolean lacksIds,
+      boolean isAtHead,
+      List<Long> peerCursors) {
+    static final Page UNAVAILABLE = createEmpty(Status.UNAVAILABLE, 0);
+    static final Page GONE = createEmpty(Status.GONE, 0);
+
+    static Page createEmpty(Status status, long sequence) {
+      return new Page(status, List.of(), sequence, false, false, List.of());
+    }
+  }
+
+  /** One page for each position of the request. */
+  record Response(List<Page> pages) {}
+
+  static final Method<Request, Response> READ =
+      AdminJson.createMethod(106, Request.class, Response.class);
+
+  /** Advances live checkpoints durably. */
+  static final Method<Request, Response> COMMIT =
+      AdminJson.createMethod(107, Request.class, Response.class);
+
+  /** Makes expired checkpoints live again, for a consumer that is live on the other copies. */
+  static final Method<Request, Response> RENEW =
+      AdminJson.createMethod(108, Request.class, Response.class);
+
+  private FeedProtocol() {}
+}

@@ -1,0 +1,177 @@
+package io.purgedb.coordinator.feed;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.purgedb.coordinator.admin.WorkerParts;
+import io.purgedb.coordinator.feed.FeedProtocol.Page;
+import io.purgedb.coordinator.feed.FeedProtocol.Position;
+import io.purgedb.coordinator.feed.FeedProtocol.Request;
+import io.purgedb.coordinator.feed.FeedProtocol.Response;
+import io.purgedb.coordinator.feed.FeedProtocol.Status;
+import io.purgedb.model.Document;
+import io.purgedb.model.ShardId;
+import io.purgedb.replication.CopyStatus;
+import io.purgedb.runtime.Futures;
+import io.purgedb.storage.PurgeCheckpoint;
+import io.purgedb.storage.PurgeLog;
+import io.purgedb.storage.PurgeRecord;
+import io.purgedb.storage.ShardStore;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+
+/** Serves the {@link FeedProtocol} from the copies of one worker. */
+public final class FeedSource {
+  private static final long REPLICATION_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final int MAX_REPLICATION_POLL_COUNT = 150;
+
+  private final WorkerParts parts;
+
+  public FeedSource(WorkerParts parts) {
+    this.parts = parts;
+  }
+
+  /** Call it on the worker's loop. */
+  public void registerMethods() {
+    parts.rpc().register(FeedProtocol.READ, this::readPages);
+    parts
+        .rpc()
+        .register(
+            FeedProtocol.COMMIT,
+            request ->
+                respond(
+                    request,
+                    (copy, position) ->
+                        completedFuture(commitCheckpoint(request, copy, position, false))));
+    parts
+        .rpc()
+        .register(
+            FeedProtocol.RENEW,
+            request ->
+                respond(
+                    request,
+                    (copy, position) ->
+                        completedFuture(commitCheckpoint(request, copy, position, true))));
+  }
+
+  private CompletableFuture<Response> readPages(Request request) {
+    List<ShardId> shards =
+        request.positions().stream()
+            .map(position -> new ShardId(request.databaseId(), position.shard()))
+            .toList();
+    return parts
+        .replication()
+        .getBarrier()
+        .await(shards)
+        .thenCompose(
+            passedShards -> {
+              Set<ShardId> passed = Set.copyOf(passedShards);
+              return respond(
+                  request,
+                  (copy, position) ->
+                      passed.contains(copy.getShard())
+                          ? readPage(request, copy, position)
+                          : completedFuture(Page.UNAVAILABLE));
+            });
+  }
+
+  /** Applies {@code action} to each requested copy that has the checkpoint, and syncs. */
+  private CompletableFuture<Response> respond(
+      Request request, BiFunction<ShardStore, Position, CompletableFuture<Page>> action) {
+    List<CompletableFuture<Page>> pages = new ArrayList<>();
+    for (Position position : request.positions()) {
+      ShardId shard = new ShardId(request.databaseId(), position.shard());
+      ShardStore copy = parts.store().findShard(shard);
+      CopyStatus status = parts.replication().findCopyStatus(shard);
+      if (copy == null
+          || status == null
+          || status.copyIndex() != position.copyIndex()
+          || ConsumerCheckpoints.findCheckpoint(copy, request.registration()) == null) {
+        pages.add(completedFuture(Page.UNAVAILABLE));
+      } else {
+        pages.add(action.apply(copy, position).exceptionally(_ -> Page.UNAVAILABLE));
+      }
+    }
+    return Futures.collectAll(pages)
+        .thenCompose(results -> parts.store().awaitSync().thenApply(_ -> new Response(results)));
+  }
+
+  private CompletableFuture<Page> readPage(Request request, ShardStore copy, Position position) {
+    long start = position.sequence();
+    if (getCheckpoint(request, copy).isExpired()
+        || start < ConsumerCheckpoints.computeMinSequence(copy, request.registration())
+        || !isOfThisDisk(copy, start)) {
+      return completedFuture(Page.GONE);
+    }
+    PurgeLog log = copy.getPurgeLog();
+    // Both values describe the records that exist at the start of the read.
+    List<Long> peerCursors =
+        Arrays.stream(parts.replication().getPeerPurgeCursors(copy.getShard())).boxed().toList();
+    boolean reachesHead = log.getRecordCount(start) <= request.maxCount();
+    return log.read(start, request.maxCount())
+        .thenCompose(
+            records -> {
+              long end = records.isEmpty() ? start : records.getLast().sequence();
+              List<String> ids =
+                  records.stream()
+                      .map(PurgeRecord::id)
+                      .filter(id -> id.length > 0 && !Document.isLocalId(id))
+                      .map(id -> new String(id, UTF_8))
+                      .toList();
+              boolean lacksIds = records.stream().anyMatch(record -> record.id().length == 0);
+              Page page = new Page(Status.OK, ids, end, lacksIds, reachesHead, peerCursors);
+              return records.isEmpty()
+                  ? completedFuture(page)
+                  : awaitReplication(copy.getShard(), page, MAX_REPLICATION_POLL_COUNT);
+            });
+  }
+
+  /**
+   * A purge that only this copy holds is not delivered yet: the consumer could read the document
+   * from the other two copies afterwards, and would not get the purge again.
+   */
+  private CompletableFuture<Page> awaitReplication(
+      ShardId shard, Page page, int remainingPollCount) {
+    if (parts.replication().isPurgeReplicated(shard, page.sequence())) {
+      return completedFuture(page);
+    }
+    return remainingPollCount == 0
+        ? completedFuture(Page.UNAVAILABLE)
+        : parts
+            .loop()
+            .delay(REPLICATION_POLL_NANOS)
+            .thenCompose(_ -> awaitReplication(shard, page, remainingPollCount - 1));
+  }
+
+  private Page commitCheckpoint(
+      Request request, ShardStore copy, Position position, boolean renews) {
+    PurgeCheckpoint checkpoint = getCheckpoint(request, copy);
+    if (checkpoint.isExpired() && !renews) {
+      return Page.GONE;
+    }
+    PurgeLog log = copy.getPurgeLog();
+    long sequence =
+        Math.max(checkpoint.sequence(), Math.min(position.sequence(), log.getSequence()));
+    if (!log.advanceCheckpoint(checkpoint.consumer(), sequence)) {
+      log.registerCheckpoint(checkpoint.consumer(), sequence);
+    }
+    return Page.createEmpty(
+        Status.OK, ConsumerCheckpoints.computeMinSequence(copy, request.registration()));
+  }
+
+  /** Returns false for a sequence of an earlier holder of this copy index, or of a lost disk. */
+  private boolean isOfThisDisk(ShardStore copy, long sequence) {
+    return sequence == copy.getPurgeLog().getFloor()
+        || parts.replication().clampSequence(copy.getShard(), sequence) == sequence;
+  }
+
+  private static PurgeCheckpoint getCheckpoint(Request request, ShardStore copy) {
+    return Objects.requireNonNull(ConsumerCheckpoints.findCheckpoint(copy, request.registration()));
+  }
+}

@@ -1,0 +1,354 @@
+package io.purgedb.coordinator.feed;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.purgedb.cluster.ClusterMetadata;
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.MetadataCommand;
+import io.purgedb.cluster.MetadataService;
+import io.purgedb.coordinator.admin.WorkerParts;
+import io.purgedb.coordinator.feed.FeedProtocol.Page;
+import io.purgedb.coordinator.feed.FeedProtocol.Position;
+import io.purgedb.coordinator.feed.FeedProtocol.Status;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.ShardId;
+import io.purgedb.runtime.EventLoop;
+import io.purgedb.runtime.Futures;
+import io.purgedb.transport.Method;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Delivers the id of every purge that is saved after a consumer's registration, at least once. A
+ * request fails with status 404 for an unknown consumer, and with 410 instead of skipping a purge.
+ */
+public final class PurgeFeed {
+  /** Purged ids, and the cursor after them. There may be no id although {@code hasMore} is true. */
+  public record Batch(List<String> ids, String cursor, boolean hasMore) {}
+
+  /** One message's destination. */
+  private record Destination(int nodeId, int workerIndex) {}
+
+  private static final Pattern CONSUMER_NAME = Pattern.compile("[a-z0-9][a-z0-9_-]{0,63}");
+  private static final int MAX_CONSUMER_COUNT = 32;
+  private static final long READ_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long COMMIT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private final List<WorkerParts> workers;
+  private final MetadataService metadata;
+
+  /** {@code workers} are all those of this node, in order. */
+  public PurgeFeed(List<WorkerParts> workers) {
+    this.workers = workers;
+    this.metadata = workers.getFirst().metadata();
+  }
+
+  public List<String> listConsumers(DatabaseInfo database) {
+    return Registration.listAll(database).stream().map(Registration::name).toList();
+  }
+
+  /**
+   * Returns the first cursor once the checkpoints are durable. Fails with status 412 if {@code
+   * name} is in use.
+   */
+  public CompletableFuture<String> registerConsumer(DatabaseInfo database, String name) {
+    if (!CONSUMER_NAME.matcher(name).matches()) {
+      throw DatabaseException.createBadRequest("A consumer name must match " + CONSUMER_NAME + ".");
+    }
+    EventLoop loop = workers.getFirst().loop();
+    return metadata
+        .readLatest()
+        .thenComposeAsync(
+            latest -> {
+              List<String> names = listConsumers(latest.getCurrentState(database));
+              if (names.contains(name)) {
+                throw new DatabaseException(
+                    412, "file_exists", "The consumer is already registered.");
+              }
+              if (names.size() >= MAX_CONSUMER_COUNT) {
+                throw DatabaseException.createBadRequest(
+                    "A database has at most " + MAX_CONSUMER_COUNT + " purge consumers.");
+              }
+              Registration registration = new Registration(name, loop.getRandom().nextLong());
+              return setProperty(database, name, Long.toString(registration.token()))
+                  .thenCompose(
+                      next -> createFirstCursor(next.getCurrentState(database), registration));
+            },
+            loop);
+  }
+
+  /** Removes the consumer's checkpoints, which releases the purge records that they retain. */
+  public CompletableFuture<?> unregisterConsumer(DatabaseInfo database, String name) {
+    return resolveRegistration(database, name).thenCompose(_ -> setProperty(database, name, null));
+  }
+
+  /** Returns at most {@code limit} ids, or one for each shard if that is more. */
+  public CompletableFuture<Batch> readBatch(
+      DatabaseInfo database, String name, String cursorText, int limit) {
+    return resolveCursor(database, name, cursorText)
+        .thenCompose(
+            cursor ->
+                new BatchRead(database, cursor, Math.max(1, limit / database.getShardCount()))
+                    .start());
+  }
+
+  /** Completes once the checkpoint of each shard is durable on a majority of its copies. */
+  public CompletableFuture<?> commitCheckpoint(
+      DatabaseInfo database, String name, String cursorText) {
+    return resolveCursor(database, name, cursorText)
+        .thenCompose(cursor -> commitCursor(database, cursor));
+  }
+
+  static DatabaseException createGoneError(String reason) {
+    return new DatabaseException(
+        410,
+        "gone",
+        reason + " Reseed: delete the consumer, register it again, and rebuild from _changes.");
+  }
+
+  /** Starts at the oldest retained records, because a later one may not be saved yet. */
+  private CompletableFuture<String> createFirstCursor(
+      DatabaseInfo database, Registration registration) {
+    FeedCursor origin =
+        new FeedCursor(
+            registration,
+            database.placement().stream()
+                .map(nodeIds -> new ShardCursor(0, 0, Collections.nCopies(nodeIds.size(), 0L)))
+                .toList());
+    return commitCursor(database, origin)
+        .thenApply(
+            pages -> {
+              Map<Integer, List<Long>> sequencesByShard = new TreeMap<>();
+              pages.forEach(
+                  (position, page) ->
+                      sequencesByShard
+                          .computeIfAbsent(position.shard(), _ -> new ArrayList<>())
+                          .add(page.sequence()));
+              return new FeedCursor(
+                      registration,
+                      sequencesByShard.values().stream()
+                          .map(sequences -> new ShardCursor(0, 0, sequences))
+                          .toList())
+                  .formatText();
+            });
+  }
+
+  private CompletableFuture<Map<Position, Page>> commitCursor(
+      DatabaseInfo database, FeedCursor cursor) {
+    List<Position> positions = new ArrayList<>();
+    for (int shard = 0; shard < cursor.shards().size(); shard++) {
+      List<Long> sequences = cursor.shards().get(shard).sequences();
+      for (int copyIndex = 0; copyIndex < sequences.size(); copyIndex++) {
+        positions.add(new Position(shard, copyIndex, sequences.get(copyIndex)));
+      }
+    }
+    return callCopies(database, cursor.registration(), FeedProtocol.COMMIT, positions, 0)
+        .thenCompose(
+            pages -> {
+              pages.keySet().stream()
+                  .collect(
+                      Collectors.groupingBy(
+                          Position::shard,
+                          TreeMap::new,
+                          Collectors.mapping(
+                              position -> Objects.requireNonNull(pages.get(position)).status(),
+                              Collectors.toList())))
+                  .forEach(PurgeFeed::requireMajority);
+              // A copy that was cut off expires a consumer that it could not hear from.
+              List<Position> expired =
+                  positions.stream()
+                      .filter(
+                          position ->
+                              Objects.requireNonNull(pages.get(position)).status() == Status.GONE)
+                      .toList();
+              return callCopies(database, cursor.registration(), FeedProtocol.RENEW, expired, 0)
+                  .thenApply(_ -> pages);
+            });
+  }
+
+  private static void requireMajority(int shard, List<Status> statuses) {
+    if (2 * Collections.frequency(statuses, Status.GONE) > statuses.size()) {
+      throw createGoneError("The checkpoint of shard " + shard + " expired.");
+    }
+    if (2 * Collections.frequency(statuses, Status.OK) <= statuses.size()) {
+      throw createUnavailableError(shard);
+    }
+  }
+
+  private static DatabaseException createUnavailableError(int shard) {
+    return DatabaseException.createUnavailable("Too few copies of shard " + shard + " can answer.");
+  }
+
+  private CompletableFuture<ClusterMetadata> setProperty(
+      DatabaseInfo database, String name, @Nullable String value) {
+    return metadata.submit(
+        new MetadataCommand.SetDatabaseProperty(
+            database.id(), Registration.formatPropertyName(name), value));
+  }
+
+  private CompletableFuture<FeedCursor> resolveCursor(
+      DatabaseInfo database, String name, String text) {
+    return resolveRegistration(database, name)
+        .thenApply(registration -> FeedCursor.parse(database, registration, text));
+  }
+
+  private CompletableFuture<Registration> resolveRegistration(DatabaseInfo database, String name) {
+    Registration cached = Registration.findByName(database, name);
+    return cached != null
+        ? completedFuture(cached)
+        : metadata
+            .readLatest()
+            .thenApply(
+                latest -> {
+                  Registration registration =
+                      Registration.findByName(latest.getCurrentState(database), name);
+                  if (registration == null) {
+                    throw DatabaseException.createNotFound("The consumer is not registered.");
+                  }
+                  return registration;
+                });
+  }
+
+  /** Returns a page for each of {@code positions}, in their order. Never fails. */
+  private CompletableFuture<Map<Position, Page>> callCopies(
+      DatabaseInfo database,
+      Registration registration,
+      Method<FeedProtocol.Request, FeedProtocol.Response> method,
+      List<Position> positions,
+      int maxCount) {
+    Map<Position, Page> pages = new LinkedHashMap<>();
+    Map<Destination, List<Position>> messages = new LinkedHashMap<>();
+    for (Position position : positions) {
+      pages.put(position, Page.UNAVAILABLE);
+      Destination destination =
+          new Destination(
+              database.placement().get(position.shard()).get(position.copyIndex()),
+              new ShardId(database.id(), position.shard()).getWorkerIndex(workers.size()));
+      messages.computeIfAbsent(destination, _ -> new ArrayList<>()).add(position);
+    }
+    long timeoutNanos =
+        method.equals(FeedProtocol.READ) ? READ_TIMEOUT_NANOS : COMMIT_TIMEOUT_NANOS;
+    List<CompletableFuture<List<Page>>> calls = new ArrayList<>();
+    messages.forEach(
+        (destination, part) ->
+            calls.add(
+                workers
+                    .get(destination.workerIndex)
+                    .call(
+                        destination.nodeId,
+                        method,
+                        new FeedProtocol.Request(database.id(), registration, part, maxCount),
+                        timeoutNanos)
+                    .thenApply(FeedProtocol.Response::pages)
+                    .exceptionally(_ -> Collections.nCopies(part.size(), Page.UNAVAILABLE))));
+    return Futures.collectAll(calls)
+        .thenApply(
+            results -> {
+              Iterator<Page> answers = results.stream().flatMap(List::stream).iterator();
+              messages
+                  .values()
+                  .forEach(part -> part.forEach(position -> pages.put(position, answers.next())));
+              return pages;
+            });
+  }
+
+  /** One read. Each round asks the next candidate copy of the shards that have no answer yet. */
+  private final class BatchRead {
+    private final DatabaseInfo database;
+    private final FeedCursor start;
+    private final int maxCount;
+    private final List<ShardCursor> ends;
+    private final int[] goneCounts;
+    private final Set<String> ids = new LinkedHashSet<>();
+    private boolean hasMore;
+
+    BatchRead(DatabaseInfo database, FeedCursor start, int maxCount) {
+      this.database = database;
+      this.start = start;
+      this.maxCount = maxCount;
+      this.ends = new ArrayList<>(start.shards());
+      this.goneCounts = new int[ends.size()];
+    }
+
+    CompletableFuture<Batch> start() {
+      return runRound(IntStream.range(0, ends.size()).boxed().toList(), 0);
+    }
+
+    private CompletableFuture<Batch> runRound(List<Integer> shards, int roundIndex) {
+      if (shards.isEmpty()) {
+        return completedFuture(
+            new Batch(
+                List.copyOf(ids),
+                new FeedCursor(start.registration(), ends).formatText(),
+                hasMore));
+      }
+      List<Position> positions = new ArrayList<>();
+      for (int shard : shards) {
+        ShardCursor cursor = ends.get(shard);
+        int copyCount = cursor.sequences().size();
+        if (roundIndex == copyCount) {
+          throw 2 * goneCounts[shard] > copyCount
+              ? createTruncatedError(shard)
+              : createUnavailableError(shard);
+        }
+        int copyIndex = cursor.listCandidates().get(roundIndex);
+        positions.add(new Position(shard, copyIndex, cursor.sequences().get(copyIndex)));
+      }
+      return callCopies(database, start.registration(), FeedProtocol.READ, positions, maxCount)
+          .thenCompose(
+              pages -> {
+                List<Integer> openShards = new ArrayList<>();
+                pages.forEach(
+                    (position, page) -> {
+                      if (!acceptPage(position, page)) {
+                        openShards.add(position.shard());
+                      }
+                    });
+                return runRound(openShards, roundIndex + 1);
+              });
+    }
+
+    /** Returns whether the shard has its answer. */
+    private boolean acceptPage(Position position, Page page) {
+      int shard = position.shard();
+      ShardCursor cursor = ends.get(shard);
+      if (page.status() == Status.GONE) {
+        if (cursor.isRequired(position.copyIndex())) {
+          throw createTruncatedError(shard);
+        }
+        goneCounts[shard]++;
+      }
+      if (page.status() != Status.OK) {
+        return false;
+      }
+      ShardCursor next = cursor.advancePast(position.copyIndex(), page);
+      ends.set(shard, next);
+      ids.addAll(page.ids());
+      hasMore |=
+          !page.isAtHead()
+              || (next.requiredCopies() != 0 && next.requiredCopies() != cursor.requiredCopies());
+      return true;
+    }
+
+    private static DatabaseException createTruncatedError(int shard) {
+      return createGoneError(
+          "The checkpoint of shard "
+              + shard
+              + " expired, or records after the cursor were discarded.");
+    }
+  }
+}

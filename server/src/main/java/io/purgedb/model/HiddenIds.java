@@ -1,0 +1,36 @@
+package io.purgedb.model;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/**
+ * The ids of the server's own documents: {@code _local/}, the byte 0xFF, and a name. They are not
+ * UTF-8, so no request can name one, and they sort after every other local id.
+ */
+public final class HiddenIds {
+  private static final byte[] PREFIX = "_local/\377".getBytes(StandardCharsets.ISO_8859_1);
+
+  private HiddenIds() {}
+
+  /**
+   * Returns the id for the ASCII {@code name}. The empty name yields a bound below all hidden ids.
+   */
+  public static byte[] createId(String name) {
+    return ByteBuffer.allocate(PREFIX.length + name.length())
+        .put(PREFIX)
+        .put(name.getBytes(UTF_8))
+        .array();
+  }
+
+  public static String getName(byte[] hiddenId) {
+    return new String(hiddenId, PREFIX.length, hiddenId.length - PREFIX.length, UTF_8);
+  }
+
+  public static boolean isHidden(byte[] id) {
+    return id.length >= PREFIX.length
+        && Arrays.equals(id, 0, PREFIX.length, PREFIX, 0, PREFIX.length);
+  }
+}

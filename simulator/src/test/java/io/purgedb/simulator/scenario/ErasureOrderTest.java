@@ -1,0 +1,199 @@
+package io.purgedb.simulator.scenario;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.purgedb.cluster.Move;
+import io.purgedb.coordinator.erasure.ErasureService;
+import io.purgedb.coordinator.erasure.Obligation;
+import io.purgedb.coordinator.erasure.Obligation.Task;
+import io.purgedb.coordinator.erasure.Receipt;
+import io.purgedb.coordinator.erasure.Receipt.State;
+import io.purgedb.model.Content;
+import io.purgedb.model.Edit;
+import io.purgedb.model.EditResult;
+import io.purgedb.model.Revision;
+import io.purgedb.selector.Selector;
+import io.purgedb.simulator.cluster.SimulatedNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Erasure orders under faults. The markers occur in ids, in bodies and terms, and in a selector.
+ */
+class ErasureOrderTest {
+  private static final String ID_MARKER = "qzpatient";
+  private static final String BODY_MARKER = "qzasthma";
+  private static final String SELECTOR_MARKER = "qzselector";
+  private static final String BODY = "{\"notes\":\"" + BODY_MARKER + "\"}";
+
+  private ErasureFixture fixture;
+  private List<String> ids;
+  private String orderId;
+
+  @SeededTest
+  void cutOffNodeKeepsTheOrderSavedAndIsNamed(long seed) {
+    startCluster(seed);
+    fixture.network.isolate(2);
+    submitOrder(
+        new ErasureService.IdScope(
+            Stream.concat(ids.stream(), Stream.of(ID_MARKER + "-absent")).toList()));
+    waitForState(State.SAVED);
+    fixture.runForSeconds(60);
+    Receipt receipt = readReceipt();
+    assertThat(receipt.state()).isEqualTo(State.SAVED);
+    assertThat(List.of(receipt.targetCount(), receipt.matchedCount(), receipt.purgedCount()))
+        .containsExactly(41L, 40L, 41L);
+    assertThat(receipt.owed()).contains(new Obligation(2, Task.RESPOND, null, receipt.shards()));
+    assertThat(receipt.owed())
+        .anyMatch(
+            each -> each.task() == Task.AWAIT_CONSUMER && each.consumer().startsWith("peer/"));
+    assertThat(fixture.findNodesWithMarker(BODY_MARKER)).containsExactly(2);
+
+    fixture.network.heal();
+    assertErased();
+  }
+
+  @SeededTest
+  void selectorOrderSurvivesTheLossOfItsCoordinator(long seed) {
+    startCluster(seed);
+    Revision revision = fixture.readDocument(ids.getFirst()).getWinner().revision();
+    fixture.saveEdit(
+        1,
+        new Edit.Update(
+            ids.getFirst().getBytes(UTF_8),
+            revision,
+            new Content(true, BODY.getBytes(UTF_8), new byte[0])));
+    String selector =
+        "{\"notes\":{\"$in\":[\"%s\",\"%s\"]}}".formatted(BODY_MARKER, SELECTOR_MARKER);
+    ErasureService.Scope scope =
+        new ErasureService.SelectorScope(Selector.parse(selector.getBytes(UTF_8)));
+    ErasureService.DryRun dryRun =
+        fixture.callErasures(0, service -> service.runDry(fixture.getDatabase(), scope));
+    assertThat(dryRun.sampleIds()).containsExactlyInAnyOrderElementsOf(ids);
+    assertThat(fixture.findNodesWithMarker(SELECTOR_MARKER)).isEmpty();
+
+    submitOrder(scope);
+    assertThat(fixture.findNodesWithMarker(SELECTOR_MARKER)).hasSizeGreaterThanOrEqualTo(2);
+    fixture.scheduler.runFor(Duration.ofMillis(fixture.scheduler.createRandom().nextInt(30)));
+    fixture.getNode(0).crashProcess();
+    assertThat(waitForState(State.SAVED).purgedCount()).isEqualTo(ids.size());
+    fixture.restartNode(0);
+    assertErased();
+  }
+
+  @SeededTest
+  void delayedCoordinatorSparesDocumentsThatWereCreatedAnew(long seed) {
+    startCluster(seed);
+    submitOrder(new ErasureService.IdScope(ids));
+    fixture.scheduler.runFor(Duration.ofMillis(fixture.scheduler.createRandom().nextInt(4)));
+    fixture.getNode(0).getProcess().pause();
+    waitForState(State.SAVED);
+    ids.forEach(id -> fixture.saveDocument(id, "{}"));
+    fixture.getNode(0).getProcess().resume();
+    waitForState(State.ERASED);
+    assertThat(fixture.findNodesWithMarker(BODY_MARKER)).isEmpty();
+    fixture.runForSeconds(30);
+    assertThat(ids).allMatch(id -> fixture.readDocument(id).leaves().size() == 1);
+  }
+
+  @SeededTest
+  void repeatedPurgeOfATargetSparesTheNextEpoch(long seed) {
+    fixture = new ErasureFixture(seed, 1);
+    Edit purge = new Edit.PurgeAll(ID_MARKER.getBytes(UTF_8), 0);
+    fixture.saveDocument(ID_MARKER, BODY);
+    assertThat(fixture.saveEdit(0, purge).revisions()).hasSize(1);
+    List<Revision> recreated = fixture.saveDocument(ID_MARKER, BODY).revisions();
+    assertThat(fixture.saveEdit(2, purge)).isEqualTo(new EditResult(List.of(), recreated));
+  }
+
+  @SeededTest
+  void orderSurvivesAPowerLossOfAllNodes(long seed) {
+    startCluster(seed);
+    submitOrder(new ErasureService.IdScope(ids));
+    fixture.scheduler.runFor(Duration.ofMillis(1L << fixture.scheduler.createRandom().nextInt(11)));
+    fixture.cluster.nodes.forEach(SimulatedNode::cutPower);
+    fixture.cluster.nodes.forEach(node -> fixture.restartNode(node.id));
+    assertErased();
+  }
+
+  @SeededTest
+  void blockingConsumerIsNamedUntilItExpires(long seed) {
+    startCluster(seed);
+    fixture.callFeed(0, feed -> feed.registerConsumer(fixture.getDatabase(), "warehouse"));
+    submitOrder(new ErasureService.IdScope(ids));
+    fixture.runForSeconds(60);
+    assertThat(readReceipt().owed())
+        .hasSize(3)
+        .allMatch(
+            each ->
+                each.task() == Task.AWAIT_CONSUMER && each.consumer().equals("external/warehouse"));
+    assertThat(fixture.findNodesWithMarker(BODY_MARKER)).isEmpty();
+    assertThat(fixture.findNodesWithMarker(ID_MARKER)).containsExactly(0, 1, 2);
+
+    IntStream.range(0, 3)
+        .forEach(nodeId -> fixture.expireCheckpoints(nodeId, "external/warehouse"));
+    assertErased();
+  }
+
+  @SeededTest
+  void orderWaitsForTheFormerHolderOfAMovedCopy(long seed) {
+    startCluster(seed);
+    fixture.replaceNode(2);
+    fixture.scheduler.runUntil(
+        () -> fixture.getDatabase().moves().values().stream().anyMatch(Move::isCutOver));
+    fixture.getNode(2).crashProcess();
+    submitOrder(new ErasureService.IdScope(ids));
+    fixture.runForSeconds(60);
+    assertThat(readReceipt().owed())
+        .anyMatch(each -> each.node() == 2 && each.task() == Task.RESPOND);
+    fixture.restartNode(2);
+    assertErased();
+  }
+
+  private void startCluster(long seed) {
+    fixture = new ErasureFixture(seed, 3);
+    ids = fixture.saveDocuments(ID_MARKER, 40, BODY);
+    fixture.saveDocument("retained", "{\"notes\":\"healthy\"}");
+    fixture.runForSeconds(5);
+    assertThat(fixture.findNodesWithMarker(BODY_MARKER)).containsExactly(0, 1, 2);
+  }
+
+  private void submitOrder(ErasureService.Scope scope) {
+    orderId =
+        fixture
+            .callErasures(
+                0, service -> service.submitOrder(fixture.getDatabase(), scope, "case 17"))
+            .id();
+  }
+
+  private Receipt readReceipt() {
+    return fixture.callErasures(1, service -> service.readReceipt(fixture.getDatabase(), orderId));
+  }
+
+  private Receipt waitForState(State state) {
+    Receipt receipt = readReceipt();
+    for (int pollCount = 0; receipt.state() != state && pollCount < 6000; pollCount++) {
+      fixture.scheduler.runFor(Duration.ofMillis(20));
+      receipt = readReceipt();
+    }
+    assertThat(receipt.state()).as("%s", receipt).isEqualTo(state);
+    return receipt;
+  }
+
+  /** Searches the files as soon as the receipt says erased. */
+  private void assertErased() {
+    Receipt receipt = waitForState(State.ERASED);
+    for (String marker : List.of(ID_MARKER, BODY_MARKER, SELECTOR_MARKER)) {
+      assertThat(fixture.findNodesWithMarker(marker)).as("nodes with %s", marker).isEmpty();
+    }
+    assertThat(receipt.owed()).isEmpty();
+    assertThat(ids).allMatch(id -> fixture.readDocument(id).leaves().isEmpty());
+    assertThat(fixture.readDocument("retained").leaves()).hasSize(1);
+    List<Receipt> listed =
+        fixture.callErasures(1, service -> service.listReceipts(fixture.getDatabase(), null, 10));
+    assertThat(listed).containsExactly(receipt);
+  }
+}

@@ -1,0 +1,188 @@
+package io.purgedb.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.purgedb.coordinator.feed.PurgeFeed;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** The purge feed under faults. */
+class PurgeFeedTest {
+  private static final String NAME = "warehouse";
+  private static final String CHECKPOINT = "external/" + NAME;
+
+  private final List<String> deliveredIds = new ArrayList<>();
+  private ErasureFixture fixture;
+  private String cursor;
+
+  @SeededTest
+  void checkpointRetainsRecordsOnEveryCopyUntilTheCommit(long seed) {
+    startCluster(seed, 3);
+    assertThat(fixture.cluster.getCopies())
+        .hasSize(9)
+        .allMatch(copy -> copy.store().getPurgeLog().findCheckpoint(CHECKPOINT) != null);
+    List<String> ids = purgeNewDocuments(0, "qzfirst");
+    fixture.runForSeconds(10);
+    assertThat(countRetainedRecords()).isEqualTo(3L * ids.size());
+    consumeFeed(1);
+    assertThat(deliveredIds).containsExactlyInAnyOrderElementsOf(ids);
+    fixture.runForSeconds(10);
+    assertThat(countRetainedRecords()).isZero();
+
+    purgeNewDocuments(0, "qzsecond");
+    fixture.callFeed(0, feed -> feed.unregisterConsumer(fixture.getDatabase(), NAME));
+    fixture.runForSeconds(10);
+    assertThat(countRetainedRecords()).isZero();
+    assertReadFails(404);
+  }
+
+  @SeededTest
+  void cursorSurvivesTheLossOfEachCopy(long seed) {
+    startCluster(seed, 3);
+    List<String> ids = new ArrayList<>();
+    for (int nodeId = 0; nodeId < 3; nodeId++) {
+      int survivorId = (nodeId + 1) % 3;
+      ids.addAll(purgeNewDocuments(nodeId, "before" + nodeId + "-"));
+      readAndCommit(survivorId);
+      fixture.getNode(nodeId).eraseDisk();
+      readAndCommit(survivorId);
+      fixture.restartNode(nodeId);
+      fixture.waitForEqualCopies();
+      ids.addAll(purgeNewDocuments(nodeId, "after" + nodeId + "-"));
+      fixture.runForSeconds(1);
+      consumeFeed(nodeId);
+      assertThat(deliveredIds).containsAll(ids);
+    }
+    fixture.runForSeconds(10);
+    assertThat(countRetainedRecords()).isZero();
+  }
+
+  @SeededTest
+  void cursorSurvivesAMove(long seed) {
+    startCluster(seed, 3);
+    List<String> ids = purgeNewDocuments(0, "moved");
+    fixture.replaceNode(0);
+    fixture.waitForEqualCopies();
+    consumeFeed(3);
+    assertThat(deliveredIds).containsAll(ids);
+    fixture.runForSeconds(10);
+    assertThat(countRetainedRecords()).isZero();
+  }
+
+  @SeededTest
+  void recordWithoutAnIdIsReadFromAPeer(long seed) {
+    startCluster(seed, 1);
+    List<Integer> nodeIds = fixture.getDatabase().placement().getFirst();
+    int issuerId = nodeIds.getFirst();
+    fixture.network.isolate(issuerId);
+    List<String> ids = IntStream.range(0, 20).mapToObj(index -> "qzunseen" + index).toList();
+    fixture.purgeDocuments(nodeIds.getLast(), ids);
+    nodeIds.subList(1, 3).forEach(nodeId -> fixture.expireCheckpoints(nodeId, "peer/0"));
+    fixture.network.heal();
+    fixture.waitForEqualCopies();
+    fixture.runForSeconds(2);
+    assertThat(fixture.findNodesWithMarker("qzunseen"))
+        .containsExactlyInAnyOrderElementsOf(nodeIds.subList(1, 3));
+
+    readAndCommit(issuerId);
+    assertThat(deliveredIds).isEmpty();
+    fixture.runForSeconds(10);
+    consumeFeed(issuerId);
+    assertThat(deliveredIds).containsAll(ids);
+    fixture.runForSeconds(10);
+    assertThat(countRetainedRecords()).isZero();
+  }
+
+  @SeededTest
+  void expiredConsumerMustReseed(long seed) {
+    startCluster(seed, 3);
+    purgeNewDocuments(0, "missed");
+    IntStream.range(0, 3).forEach(nodeId -> fixture.expireCheckpoints(nodeId, CHECKPOINT));
+    assertReadFails(410);
+    assertThatThrownBy(() -> commitCursor(0)).hasFieldOrPropertyWithValue("status", 410);
+
+    fixture.callFeed(0, feed -> feed.unregisterConsumer(fixture.getDatabase(), NAME));
+    String reseededCursor =
+        fixture.callFeed(0, feed -> feed.registerConsumer(fixture.getDatabase(), NAME));
+    assertReadFails(410);
+    cursor = reseededCursor;
+    List<String> ids = purgeNewDocuments(0, "later");
+    consumeFeed(0);
+    assertThat(deliveredIds).containsAll(ids);
+  }
+
+  @SeededTest
+  void consumerThatOneCopyExpiredContinues(long seed) {
+    startCluster(seed, 3);
+    List<String> ids = purgeNewDocuments(0, "qzfirst");
+    fixture.expireCheckpoints(0, CHECKPOINT);
+    fixture.runForSeconds(10);
+    consumeFeed(0);
+    assertThat(deliveredIds).containsAll(ids);
+    assertThat(fixture.cluster.getCopies())
+        .noneMatch(copy -> copy.store().getPurgeLog().findCheckpoint(CHECKPOINT).isExpired());
+  }
+
+  @SeededTest
+  void truncatedOrMalformedCursorIsRefused(long seed) {
+    startCluster(seed, 3);
+    String firstCursor = cursor;
+    purgeNewDocuments(0, "qzfirst");
+    fixture.runForSeconds(2);
+    consumeFeed(0);
+    fixture.runForSeconds(10);
+    cursor = firstCursor;
+    assertReadFails(410);
+    cursor = firstCursor.substring(4);
+    assertReadFails(400);
+  }
+
+  private void startCluster(long seed, int shardCount) {
+    fixture = new ErasureFixture(seed, shardCount);
+    cursor = fixture.callFeed(0, feed -> feed.registerConsumer(fixture.getDatabase(), NAME));
+  }
+
+  private List<String> purgeNewDocuments(int nodeId, String idPrefix) {
+    List<String> ids = fixture.saveDocuments(idPrefix, 30, "{}");
+    fixture.purgeDocuments(nodeId, ids);
+    return ids;
+  }
+
+  private void consumeFeed(int nodeId) {
+    boolean hasMore = true;
+    while (hasMore) {
+      hasMore = readAndCommit(nodeId);
+    }
+  }
+
+  private boolean readAndCommit(int nodeId) {
+    PurgeFeed.Batch batch =
+        fixture.callFeed(nodeId, feed -> feed.readBatch(fixture.getDatabase(), NAME, cursor, 6));
+    assertThat(batch.ids()).hasSizeLessThanOrEqualTo(6);
+    deliveredIds.addAll(batch.ids());
+    cursor = batch.cursor();
+    commitCursor(nodeId);
+    return batch.hasMore();
+  }
+
+  private void commitCursor(int nodeId) {
+    fixture.callFeed(
+        nodeId,
+        feed -> feed.commitCheckpoint(fixture.getDatabase(), NAME, cursor).thenApply(_ -> true));
+  }
+
+  private void assertReadFails(int status) {
+    assertThatThrownBy(
+            () ->
+                fixture.callFeed(1, feed -> feed.readBatch(fixture.getDatabase(), NAME, cursor, 6)))
+        .hasFieldOrPropertyWithValue("status", status);
+  }
+
+  private long countRetainedRecords() {
+    return fixture.cluster.getCopies().stream()
+        .mapToLong(copy -> copy.store().getPurgeLog().getRecordCount(0))
+        .sum();
+  }
+}
