@@ -123,10 +123,12 @@ final class FaultInjector {
     cluster.getNetwork().isolateNodes(List.of(nodeIndex, peerIndex));
     cluster.getNetwork().healPair(nodeIndex, peerIndex);
     node.startProcess();
+    // The fault lasts until the node answers clients, so that it can give a wrong answer.
     Polling.waitUntil(
-        node + " to listen",
-        () -> node.sendRequest("GET", "/_up", null),
+        node + " to answer",
+        () -> node.sendRequest("GET", "/", null),
         reply -> reply.status() <= 503);
+    waitRandomly();
   }
 
   private void forEachPeer(int nodeIndex, IntConsumer action) {
