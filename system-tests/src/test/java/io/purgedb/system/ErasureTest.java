@@ -2,7 +2,10 @@ package io.purgedb.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.purgedb.index.IndexConfig;
 import io.purgedb.system.harness.ClusterOptions;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import io.purgedb.system.harness.Polling;
 import io.purgedb.system.harness.TestCluster;
 import io.purgedb.system.harness.TestDatabase;
@@ -30,14 +33,16 @@ import org.junit.jupiter.api.io.TempDir;
  * The search looks for two fragments of a marker, each sufficient: neither includes the first
  * characters, which prefix compression may omit, and the end of a file cannot split both.
  */
+@Execution(ExecutionMode.CONCURRENT)
 class ErasureTest {
   private static final int SKIPPED_PREFIX_LENGTH = 6;
   private static final int FRAGMENT_LENGTH = 12;
   private static final int DOCUMENT_COUNT = 12;
-  private static final int SHARD_COUNT = 2;
 
-  /** A copy's index flushes its buffer at 4,096 documents. */
-  private static final int FLUSH_DOCUMENT_COUNT = SHARD_COUNT * 5_000;
+  /** With one shard, all documents share the buffers that {@link #flushIndexes} fills. */
+  private static final int SHARD_COUNT = 1;
+
+  private static final int BULK_DOCUMENT_COUNT = 5_000;
 
   /** {@code bodyMarkers} has one entry for each revision. */
   private record MarkedDocument(String idMarker, List<String> bodyMarkers, List<String> revisions) {
@@ -178,12 +183,10 @@ class ErasureTest {
             node ->
                 node.sendUntilDefinite("GET", database.getQueryPath("*:*"), null)
                     .expectStatus(200));
-    Object body =
-        Map.of("docs", Collections.nCopies(FLUSH_DOCUMENT_COUNT, Map.of("notes", "other")));
-    cluster
-        .getNode(0)
-        .sendUntilDefinite("POST", database.getPath("_bulk_docs"), body)
-        .expectStatus(201);
+    Object body = Map.of("docs", Collections.nCopies(BULK_DOCUMENT_COUNT, Map.of("notes", "other")));
+    for (int count = 0; count < IndexConfig.DEFAULT.maxBufferDocumentCount(); count += BULK_DOCUMENT_COUNT) {
+      cluster.getNode(0).sendUntilDefinite("POST", database.getPath("_bulk_docs"), body).expectStatus(201);
+    }
     waitUntilFound(cluster.getNodes(), listAllMarkers(documents));
     for (TestNode node : cluster.getNodes()) {
       Polling.waitUntil(

@@ -3,10 +3,13 @@ package io.purgedb.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.system.scenario.ScenarioCommand;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs each command of {@code bin/scenario} at a small size. */
+@Execution(ExecutionMode.CONCURRENT)
 class ScenarioTest {
   @ParameterizedTest
   @ValueSource(
@@ -14,7 +17,7 @@ class ScenarioTest {
         "faults --rounds=1 --seed=1",
         "long-split --purges=30000 --documents=5000 --shards=8 --set=checkpoint_expiry.max_silence=8s"
             + " --set=checkpoint_expiry.check_period=500ms --set=catch_up.max_rate=2000",
-        "index-crashes --kills=5 --documents=20000 --shards=2 --purge-rate=1000",
+        "index-crashes --kills=5 --documents=70000 --shards=1 --purge-rate=1000",
         "heal --documents=5000 --rate=1000 --warmup-seconds=2 --split-seconds=5 --heal-seconds=5 --report-only",
         "topology --documents=5000 --shards=16 --rate=1000 --warmup-seconds=4 --report-only",
         "hot-document --updates=1200"

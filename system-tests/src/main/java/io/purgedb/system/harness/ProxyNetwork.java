@@ -1,6 +1,9 @@
 package io.purgedb.system.harness;
 
+import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
+import java.io.EOFException;
+import java.net.SocketTimeoutException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -19,6 +22,7 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 public final class ProxyNetwork implements AutoCloseable {
   private static final int BUFFER_BYTES = 64 * 1024;
+  private static final int BLOCKED_POLL_MILLIS = 50;
 
   private record Link(int senderIndex, int receiverIndex) {}
 
@@ -118,9 +122,15 @@ public final class ProxyNetwork implements AutoCloseable {
         new Link(/* senderIndex= */ link.receiverIndex(), /* receiverIndex= */ link.senderIndex());
     Socket target = new Socket();
     openSockets.add(target);
-    waitUntilUnblocked(link);
     try {
+      byte[] earlyBytes = readWhileBlocked(source, link);
       target.connect(listenAddresses.get(link.receiverIndex()));
+      target.getOutputStream().write(earlyBytes);
+    } catch (EOFException _) {
+      // A connection attempt that ended while its link was blocked never reaches the target.
+      closeSocket(source);
+      closeSocket(target);
+      return;
     } catch (IOException _) {
       // The target is down. The source learns that over the reverse link.
       waitUntilUnblocked(reverseLink);
@@ -130,6 +140,22 @@ public final class ProxyNetwork implements AutoCloseable {
     }
     Thread.ofPlatform().daemon().start(() -> copyBytes(target, source, reverseLink));
     copyBytes(source, target, link);
+  }
+
+  /** Returns what a new connection sends until its link is unblocked. */
+  private byte[] readWhileBlocked(Socket source, Link link) throws IOException {
+    ByteArrayOutputStream received = new ByteArrayOutputStream();
+    source.setSoTimeout(BLOCKED_POLL_MILLIS);
+    while (blockedLinks.contains(link)) {
+      try {
+        source.getInputStream().transferTo(received);
+        throw new EOFException("the source closed its connection on " + link);
+      } catch (SocketTimeoutException _) {
+        // The source is still waiting.
+      }
+    }
+    source.setSoTimeout(0);
+    return received.toByteArray();
   }
 
   private void copyBytes(Socket sender, Socket receiver, Link link) {

@@ -29,7 +29,6 @@ import tools.jackson.databind.JsonNode;
 final class LongSplitScenario extends ClusterScenario {
   private static final int PURGES_PER_BATCH = 1_000;
   private static final int CUT_OFF_INDEX = 2;
-  private static final Duration RESEED_TIMEOUT = Duration.ofHours(1);
 
   @Option(names = "--purges", description = "Documents that are purged during the split.")
   private int purgeCount = 20_000_000;
@@ -168,7 +167,7 @@ final class LongSplitScenario extends ClusterScenario {
                 .isIn(404, 503);
             readCount.incrementAndGet();
           });
-      double healSeconds = getElapsedSeconds();
+      long healMillis = System.currentTimeMillis();
       cluster.getNetwork().healLinks();
       Reply refusal =
           Polling.waitUntil(
@@ -178,14 +177,11 @@ final class LongSplitScenario extends ClusterScenario {
                   reply.status() == 503
                       && reply.body().path("reason").asString().contains("reseeding"));
       printProgress(node + " refuses service: " + refusal.body().path("reason").asString());
-      Polling.waitUntil(
-          "the reseed",
-          RESEED_TIMEOUT,
-          () -> node.sendRequest("GET", "/_up", null),
-          reply -> reply.status() == 200);
+      // /_up may answer 200 briefly, while the node has heard of only one peer's expiry.
+      long convergedMillis = new ClusterAdmin(cluster).waitUntilCaughtUp();
       printProgress(
           "Reseed time: %.1f s, with %,d reads of purged ids through %s"
-              .formatted(getElapsedSeconds() - healSeconds, readCount.get(), node));
+              .formatted((convergedMillis - healMillis) / 1e3, readCount.get(), node));
     }
   }
 

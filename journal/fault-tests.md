@@ -1,0 +1,26 @@
+# Fault tests on real processes
+
+**Problem.** A history checker that passes proves little until it has been seen to fail on a real server.
+
+**Removed rules**, each patched into a copy of the jar and run with `bin/scenario faults --rounds 1`:
+
+| Removed | Result |
+|---|---|
+| The barrier before queries | 1,471 violations in 4 checkers |
+| Only the second peer's round in a recovery | **Not caught.** The copy still needs an incarnation from both peers, and the fault keeps the second peer unreachable. The simulator catches this one |
+| The second peer's round and its incarnation | 809 violations in 7 checkers |
+
+Between the second and third run, the disk faults were extended to last until the node answers an
+authenticated request; a cold JVM spends about a second on the password hash.
+
+**Wrong guesses.**
+
+- `_compact` does not flush an index's buffer, so the first erasure test found no term in any file before
+  the purge. It now adds documents until the buffer is flushed. The same precondition failed again when
+  that limit rose from 4,096 to 60,000 documents, so the test reads it from `IndexConfig`.
+- The first 200 from `/_up` after a heal is not the end of a reseed. A copy that has heard of one peer's
+  expiry serves again if its other peer times out, and refuses once that peer answers. With 20M purges this
+  gave a reseed time of 7 s where the reseed took minutes. The scenario now waits for `is_converged`.
+- The proxy first kept every connection attempt of a split and delivered it at the heal. After 19 minutes
+  the nodes needed up to 12 s to reconnect, probably for that reason. An attempt that ends while its
+  link is blocked is now dropped, as a lost SYN would be.
