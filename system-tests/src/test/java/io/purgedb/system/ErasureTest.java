@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.index.IndexConfig;
 import io.purgedb.system.harness.ClusterOptions;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 import io.purgedb.system.harness.Polling;
 import io.purgedb.system.harness.TestCluster;
 import io.purgedb.system.harness.TestDatabase;
@@ -24,6 +22,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /**
  * Searches every file of every node for the markers of purged documents, after it has found each of
@@ -183,9 +183,15 @@ class ErasureTest {
             node ->
                 node.sendUntilDefinite("GET", database.getQueryPath("*:*"), null)
                     .expectStatus(200));
-    Object body = Map.of("docs", Collections.nCopies(BULK_DOCUMENT_COUNT, Map.of("notes", "other")));
-    for (int count = 0; count < IndexConfig.DEFAULT.maxBufferDocumentCount(); count += BULK_DOCUMENT_COUNT) {
-      cluster.getNode(0).sendUntilDefinite("POST", database.getPath("_bulk_docs"), body).expectStatus(201);
+    Object body =
+        Map.of("docs", Collections.nCopies(BULK_DOCUMENT_COUNT, Map.of("notes", "other")));
+    for (int count = 0;
+        count < IndexConfig.DEFAULT.maxBufferDocumentCount();
+        count += BULK_DOCUMENT_COUNT) {
+      cluster
+          .getNode(0)
+          .sendUntilDefinite("POST", database.getPath("_bulk_docs"), body)
+          .expectStatus(201);
     }
     waitUntilFound(cluster.getNodes(), listAllMarkers(documents));
     for (TestNode node : cluster.getNodes()) {
