@@ -16,7 +16,7 @@ public interface FileSystem {
   /**
    * Like {@link #open}, for a file that has {@code sizeBytes} from its first {@link
    * FileHandle#tryReadCached} until it is closed. Those reads are then cheaper, but may wait for
-   * the disk for about 0.1% of the time, and may return wrong bytes after an I/O error.
+   * the disk for about 0.5% of the time, and may return wrong bytes after an I/O error.
    */
   default FileHandle openMapped(Path path, long sizeBytes) throws IOException {
     return open(path);

@@ -5,23 +5,25 @@ import java.util.function.LongSupplier;
 
 /**
  * Suspends reads from memory mappings after one of them waited for the disk. The suspension is
- * proportional to that wait, so major page faults block an event loop for about 0.1% of the time.
+ * proportional to that wait, so major page faults block an event loop for about 0.5% of the time.
  * Thread-safe.
  */
 final class PageFaultGuard {
   /** A faster read cannot have included a disk access that matters. */
   private static final long SLOW_READ_NANOS = TimeUnit.MICROSECONDS.toNanos(40);
 
-  private static final long SUSPENSION_FACTOR = 1000;
+  private static final long SUSPENSION_FACTOR = 200;
   private static final long MAX_SUSPENSION_NANOS = TimeUnit.MINUTES.toNanos(10);
 
   private final LongSupplier majorFaultCounter;
-  private final ThreadLocal<Long> lastFaultCount = ThreadLocal.withInitial(() -> 0L);
+  private final ThreadLocal<Long> lastFaultCount;
   private volatile long suspendedUntilNanos;
 
   /** {@code majorFaultCounter} returns the number of major page faults of the calling thread. */
   PageFaultGuard(LongSupplier majorFaultCounter, long nowNanos) {
     this.majorFaultCounter = majorFaultCounter;
+    // Faults before the first slow read of a thread belong to its start-up.
+    this.lastFaultCount = ThreadLocal.withInitial(majorFaultCounter::getAsLong);
     this.suspendedUntilNanos = nowNanos;
   }
 

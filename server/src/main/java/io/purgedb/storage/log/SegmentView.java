@@ -60,6 +60,11 @@ public final class SegmentView {
           });
     }
 
+    private boolean hasWritten(Segment segment) {
+      int index = Arrays.binarySearch(basePositions, segment.basePosition());
+      return index >= 0 && dirtyIndexes.get(index);
+    }
+
     public void sync() throws IOException {
       for (int index = dirtyIndexes.nextSetBit(0);
           index >= 0;
@@ -82,6 +87,18 @@ public final class SegmentView {
 
   public Writer createWriter() {
     return new Writer();
+  }
+
+  /**
+   * Makes the writes of {@code writers}, which belong to this or earlier views, durable. A segment
+   * that has left the view was wiped and synced as a whole.
+   */
+  public void syncWrites(List<Writer> writers) throws IOException {
+    for (Segment segment : segments) {
+      if (writers.stream().anyMatch(writer -> writer.hasWritten(segment))) {
+        segment.file().sync();
+      }
+    }
   }
 
   /** Returns the position after the last segment, or 0 if there is none. */

@@ -1,12 +1,16 @@
 package io.purgedb.storage.segment;
 
+import io.purgedb.runtime.Futures;
 import io.purgedb.storage.log.Log;
 import io.purgedb.storage.log.LogRecord;
 import io.purgedb.storage.log.LogScanner;
 import io.purgedb.storage.log.SegmentView;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -26,29 +30,34 @@ final class ChainEraser {
   private static final int LONG_CHAIN_RECORDS_PER_TASK = 4096;
   private static final int HEADER_READ_BYTES = 128;
 
-  /** The records that remain to be zeroed. Only the task that holds the chain changes it. */
-  static final class Chain {
-    /** Completes when the zeros of the whole chain are synced. */
+  /** Chains that complete together. */
+  static final class ChainGroup {
+    /** Completes when the zeros of all chains are synced. */
     final CompletableFuture<Void> completion = new CompletableFuture<>();
 
-    private long position;
-    private boolean startsAfterPurge;
+    final LongArrayList purgePositions = new LongArrayList();
+    private final boolean startsAfterPurge;
 
-    private Chain(long position, boolean startsAfterPurge) {
-      this.position = position;
+    /** The first pass, and the long chains that are not finished. */
+    private int pendingCount = 1;
+
+    /**
+     * @param startsAfterPurge whether each chain holds the records that its purge record
+     *     supersedes, or else the purge record and its earlier copies
+     */
+    ChainGroup(boolean startsAfterPurge) {
       this.startsAfterPurge = startsAfterPurge;
     }
 
-    /** Returns the chain that the purge record at {@code position} supersedes. */
-    static Chain createSuperseded(long position) {
-      return new Chain(position, true);
-    }
-
-    /** Returns the record at {@code position} and the earlier copies of it. */
-    static Chain createInclusive(long position) {
-      return new Chain(position, false);
+    private void finishPart() {
+      if (--pendingCount == 0) {
+        completion.complete(null);
+      }
     }
   }
+
+  /** The unfinished rest of a chain, from the record at {@code position}. */
+  private record Chain(ChainGroup group, long position) {}
 
   private final SegmentStore store;
   private final Log log;
@@ -60,17 +69,21 @@ final class ChainEraser {
     this.log = store.log;
   }
 
-  /** Completes when each of the sealed {@code chains} is zeroed, or is queued as a long chain. */
-  CompletableFuture<Void> runFirstPass(List<Chain> chains) {
-    int taskCount = Math.clamp(chains.size() / MIN_CHAINS_PER_TASK, 1, MAX_TASK_COUNT);
-    CompletableFuture<?>[] tasks = new CompletableFuture<?>[taskCount];
+  /** Completes when each chain of the sealed {@code groups} is zeroed, or queued as a long one. */
+  CompletableFuture<Void> runFirstPass(List<ChainGroup> groups) {
+    int chainCount = groups.stream().mapToInt(group -> group.purgePositions.size()).sum();
+    int taskCount = Math.clamp(chainCount / MIN_CHAINS_PER_TASK, 1, MAX_TASK_COUNT);
+    List<CompletableFuture<Task>> tasks = new ArrayList<>();
     for (int index = 0; index < taskCount; index++) {
-      List<Chain> part =
-          chains.subList(
-              chains.size() * index / taskCount, chains.size() * (index + 1) / taskCount);
-      tasks[index] = runTask(part, MAX_FIRST_PASS_RECORD_COUNT);
+      int partIndex = index;
+      tasks.add(startTask(task -> task.zeroGroups(groups, partIndex, taskCount)));
     }
-    return CompletableFuture.allOf(tasks).thenRun(this::continueLongChains);
+    return finishTasks(tasks)
+        .thenRun(
+            () -> {
+              groups.forEach(ChainGroup::finishPart);
+              continueLongChains();
+            });
   }
 
   private void continueLongChains() {
@@ -84,40 +97,61 @@ final class ChainEraser {
       chains.add(longChains.remove());
     }
     log.haltOnFailure(
-        runTask(chains, LONG_CHAIN_RECORDS_PER_TASK / chains.size())
+        finishTasks(List.of(startTask(task -> task.zeroLongChains(chains))))
             .thenRun(
                 () -> {
+                  chains.forEach(chain -> chain.group.finishPart());
                   isErasingLongChains = false;
                   continueLongChains();
                 }));
   }
 
-  private CompletableFuture<Void> runTask(List<Chain> chains, int maxRecordsPerChain) {
+  private CompletableFuture<Task> startTask(TaskAction action) {
     long startPosition = log.getFiles().getStartPosition();
     long limitPosition = log.getSyncedPosition();
     return log.getFiles()
-        .call(view -> new Task(view, startPosition, limitPosition).run(chains, maxRecordsPerChain))
-        .thenAccept(
-            brokenPosition -> {
-              if (brokenPosition >= log.getFiles().getStartPosition()) {
-                store.reportDamage(brokenPosition + 1);
-              }
-              for (Chain chain : chains) {
-                if (chain.position == LogRecord.NO_POSITION) {
-                  chain.completion.complete(null);
-                } else {
-                  longChains.add(chain);
-                }
-              }
+        .call(
+            view -> {
+              Task task = new Task(view, startPosition, limitPosition);
+              action.run(task);
+              return task;
             });
+  }
+
+  /** Syncs each file once, so that adjacent pages share a disk write, and queues long chains. */
+  private CompletableFuture<Void> finishTasks(List<CompletableFuture<Task>> futures) {
+    return Futures.collectAll(futures)
+        .thenCompose(
+            tasks ->
+                log.getFiles()
+                    .run(view -> view.syncWrites(tasks.stream().map(task -> task.writer).toList()))
+                    .thenRun(() -> tasks.forEach(this::applyResult)));
+  }
+
+  private void applyResult(Task task) {
+    if (task.brokenPosition >= log.getFiles().getStartPosition()) {
+      store.reportDamage(task.brokenPosition + 1);
+    }
+    for (Chain chain : task.unfinishedChains) {
+      chain.group.pendingCount++;
+      longChains.add(chain);
+    }
+  }
+
+  private interface TaskAction {
+    void run(Task task) throws IOException;
   }
 
   /** Follows chains of records on an offload thread. */
   private static final class Task {
+    final SegmentView.Writer writer;
+    final List<Chain> unfinishedChains = new ArrayList<>();
+
+    /** The highest position at which a chain had no valid header, or 0. */
+    long brokenPosition = LogRecord.NO_POSITION;
+
     private final LogScanner scanner;
-    private final SegmentView.Writer writer;
     private final long startPosition;
-    private long brokenPosition = LogRecord.NO_POSITION;
 
     Task(SegmentView view, long startPosition, long limitPosition) {
       this.scanner = new LogScanner(view, limitPosition, HEADER_READ_BYTES);
@@ -125,30 +159,44 @@ final class ChainEraser {
       this.startPosition = startPosition;
     }
 
-    /** Returns the highest position at which a chain had no valid header, or 0. */
-    long run(List<Chain> chains, int maxRecordsPerChain) throws IOException {
-      for (Chain chain : chains) {
-        for (int count = 0;
-            count < maxRecordsPerChain && chain.position != LogRecord.NO_POSITION;
-            count++) {
-          advanceChain(chain);
+    /** Zeroes one of {@code partCount} parts of each group, in log order for cache locality. */
+    void zeroGroups(List<ChainGroup> groups, int partIndex, int partCount) throws IOException {
+      List<Chain> chains = new ArrayList<>();
+      for (ChainGroup group : groups) {
+        for (int index = partIndex; index < group.purgePositions.size(); index += partCount) {
+          long position = group.purgePositions.getLong(index);
+          if (!group.startsAfterPurge) {
+            chains.add(new Chain(group, position));
+          } else if (findHeader(position) instanceof LogRecord purge) {
+            chains.add(new Chain(group, DataRecords.readSupersededPosition(purge)));
+          }
         }
       }
-      writer.sync();
-      return brokenPosition;
+      chains.sort(Comparator.comparingLong(Chain::position));
+      // Parallel tasks start in different files, because writes to one file exclude each other.
+      Collections.rotate(chains, chains.size() / partCount * partIndex);
+      for (Chain chain : chains) {
+        zeroChain(chain, MAX_FIRST_PASS_RECORD_COUNT);
+      }
     }
 
-    private void advanceChain(Chain chain) throws IOException {
-      LogRecord record = findHeader(chain.position);
-      if (record == null) {
-        chain.position = LogRecord.NO_POSITION;
-      } else if (chain.startsAfterPurge) {
-        chain.startsAfterPurge = false;
-        chain.position = DataRecords.readSupersededPosition(record);
-      } else {
-        writer.writeZeros(record.getPayloadPosition(), record.endPosition());
-        chain.position = record.previousPosition();
+    void zeroLongChains(List<Chain> chains) throws IOException {
+      for (Chain chain : chains) {
+        zeroChain(chain, LONG_CHAIN_RECORDS_PER_TASK / chains.size());
       }
+    }
+
+    private void zeroChain(Chain chain, int maxRecordCount) throws IOException {
+      long position = chain.position;
+      for (int count = 0; count < maxRecordCount; count++) {
+        LogRecord record = findHeader(position);
+        if (record == null) {
+          return;
+        }
+        writer.writeZeros(record.getPayloadPosition(), record.endPosition());
+        position = record.previousPosition();
+      }
+      unfinishedChains.add(new Chain(chain.group, position));
     }
 
     private @Nullable LogRecord findHeader(long position) throws IOException {

@@ -2,9 +2,8 @@ package io.purgedb.storage.segment;
 
 import io.purgedb.storage.PurgeCheckpoint;
 import io.purgedb.storage.log.Log;
-import io.purgedb.storage.segment.ChainEraser.Chain;
+import io.purgedb.storage.segment.ChainEraser.ChainGroup;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -14,8 +13,8 @@ import java.util.concurrent.CompletableFuture;
  * (<em>scrubbing</em>). Progress is saved only after the zeros are synced, so a crash repeats work.
  */
 final class Eraser {
-  private static final int MAX_PURGES_PER_ROUND = 1 << 13;
-  private static final int MIN_PURGES_PER_SHARD = 64;
+  private static final int MAX_PURGES_PER_ROUND = 1 << 16;
+  private static final int MIN_PURGES_PER_SHARD = 256;
 
   private final SegmentStore store;
   private final Log log;
@@ -62,60 +61,53 @@ final class Eraser {
     List<SegmentShard> shards = store.getSegmentShards();
     int maxCount =
         Math.max(MIN_PURGES_PER_SHARD, MAX_PURGES_PER_ROUND / Math.max(1, shards.size()));
-    List<Chain> chains = new ArrayList<>();
+    List<ChainGroup> groups = new ArrayList<>();
     boolean hasBacklog = false;
     for (SegmentShard shard : shards) {
       ShardState state = shard.state;
       SegmentPurgeLog purgeLog = shard.getPurgeLog();
       if (purgeLog.erasureCursor < state.purgeSequence) {
-        int firstIndex = chains.size();
+        ChainGroup group = new ChainGroup(true);
+        groups.add(group);
         long sequence =
             state.purges.scan(
                 purgeLog.erasureCursor,
                 state.purgeSequence,
                 maxCount,
-                (_, position, _) -> chains.add(Chain.createSuperseded(position)));
+                (_, position, _) -> group.purgePositions.add(position));
         purgeLog.erasureCursor = sequence;
         saveProgressAfter(
-            chains.subList(firstIndex, chains.size()),
-            purgeLog,
-            () -> purgeLog.saveLiveCheckpoint(PurgeCheckpoint.ERASER, sequence));
+            group, purgeLog, () -> purgeLog.saveLiveCheckpoint(PurgeCheckpoint.ERASER, sequence));
         hasBacklog |= sequence < state.purgeSequence;
       }
       if (purgeLog.scrubCursor < state.purgeFloor) {
-        int firstIndex = chains.size();
+        ChainGroup group = new ChainGroup(false);
+        groups.add(group);
         long sequence =
             state.purges.scan(
                 purgeLog.scrubCursor,
                 state.purgeFloor,
                 maxCount,
-                (_, position, _) -> chains.add(Chain.createInclusive(position)));
+                (_, position, _) -> group.purgePositions.add(position));
         purgeLog.scrubCursor = sequence;
-        saveProgressAfter(
-            chains.subList(firstIndex, chains.size()),
-            purgeLog,
-            () -> purgeLog.finishScrub(sequence));
+        saveProgressAfter(group, purgeLog, () -> purgeLog.finishScrub(sequence));
         hasBacklog |= sequence < state.purgeFloor;
       }
     }
-    if (chains.isEmpty()) {
+    if (groups.isEmpty()) {
       return CompletableFuture.completedFuture(false);
     }
     boolean result = hasBacklog;
     return log.awaitSeal(log.getEndPosition())
-        .thenCompose(_ -> chainEraser.runFirstPass(chains))
+        .thenCompose(_ -> chainEraser.runFirstPass(groups))
         .thenApply(_ -> result);
   }
 
-  /** Runs {@code saver} once {@code chains} are zeroed and all earlier progress is saved. */
-  private void saveProgressAfter(List<Chain> chains, SegmentPurgeLog purgeLog, Runnable saver) {
-    CompletableFuture<?>[] conditions = new CompletableFuture<?>[chains.size() + 1];
-    Arrays.setAll(
-        conditions,
-        index -> index < chains.size() ? chains.get(index).completion : purgeLog.lastProgress);
+  /** Runs {@code saver} once {@code group} is zeroed and all earlier progress is saved. */
+  private void saveProgressAfter(ChainGroup group, SegmentPurgeLog purgeLog, Runnable saver) {
     purgeLog.lastProgress =
         log.haltOnFailure(
-            CompletableFuture.allOf(conditions)
+            CompletableFuture.allOf(group.completion, purgeLog.lastProgress)
                 // Records before the start or behind damage were skipped; compaction wipes them.
                 .thenCompose(
                     _ ->

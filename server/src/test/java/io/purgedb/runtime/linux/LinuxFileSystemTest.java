@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class LinuxFileSystemTest extends FileSystemContract {
@@ -55,7 +56,7 @@ class LinuxFileSystemTest extends FileSystemContract {
 
   @Test
   void suspendedMappedReadSucceedsOnlyForResidentPages() throws IOException {
-    PageFaultGuard guard = new PageFaultGuard(() -> 1, 0);
+    PageFaultGuard guard = new PageFaultGuard(new AtomicLong()::incrementAndGet, 0);
     guard.recordRead(System.nanoTime() - 1_000_000_000, System.nanoTime());
     int sizeBytes = 256 << 20;
     try (FileHandle file = MappedFileHandle.open(directory.resolve("file"), sizeBytes, guard)) {

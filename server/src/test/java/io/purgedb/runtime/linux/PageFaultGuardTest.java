@@ -11,15 +11,17 @@ class PageFaultGuardTest {
 
   @Test
   void suspendsInProportionToTheDurationOfAMajorFault() {
-    assertThat(guard.isSuspended(0)).isFalse();
+    guard.recordRead(0, 200_000);
+    assertThat(guard.isSuspended(200_000)).isFalse();
     faultCount.incrementAndGet();
     guard.recordRead(0, 200_000);
-    assertThat(guard.isSuspended(200_000_000)).isTrue();
-    assertThat(guard.isSuspended(200_200_000)).isFalse();
+    assertThat(guard.isSuspended(40_000_000)).isTrue();
+    assertThat(guard.isSuspended(40_200_000)).isFalse();
   }
 
   @Test
   void ignoresSlowReadWithoutNewMajorFault() {
+    guard.recordRead(0, 200_000);
     faultCount.incrementAndGet();
     guard.recordRead(0, 200_000);
     guard.recordRead(300_000_000, 305_000_000);
