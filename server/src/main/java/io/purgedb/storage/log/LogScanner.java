@@ -1,6 +1,7 @@
 package io.purgedb.storage.log;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads records whose sizes are not known in advance. Blocking. Returned records stay valid. */
@@ -8,9 +9,12 @@ public final class LogScanner {
   /** Bounds the work for each candidate position in a gap. A larger header extends the gap. */
   private static final int MAX_RESYNC_HEADER_BYTES = 64 << 10;
 
+  private static final int HEADER_WINDOW_BYTES = 128;
+
   private final SegmentView view;
   private final long limitPosition;
   private final int windowBytes;
+  private @Nullable ByteBuffer cachedReadBuffer;
   private byte[] window = {};
   private long windowPosition;
 
@@ -19,6 +23,16 @@ public final class LogScanner {
     this.view = view;
     this.limitPosition = limitPosition;
     this.windowBytes = windowBytes;
+  }
+
+  /**
+   * Creates a scanner for {@link #findHeader} at scattered positions. It prefers cached reads, so
+   * an I/O error may appear as an invalid header.
+   */
+  public static LogScanner createForHeaders(SegmentView view, long limitPosition) {
+    LogScanner scanner = new LogScanner(view, limitPosition, HEADER_WINDOW_BYTES);
+    scanner.cachedReadBuffer = ByteBuffer.allocateDirect(HEADER_WINDOW_BYTES);
+    return scanner;
   }
 
   /**
@@ -82,10 +96,21 @@ public final class LogScanner {
   private int loadWindow(long position, int length) throws IOException {
     if (position < windowPosition || position + length > windowPosition + window.length) {
       window =
-          view.read(
+          readWindow(
               position, (int) Math.max(length, Math.min(windowBytes, limitPosition - position)));
       windowPosition = position;
     }
     return (int) (position - windowPosition);
+  }
+
+  private byte[] readWindow(long position, int length) throws IOException {
+    if (cachedReadBuffer == null
+        || length > cachedReadBuffer.capacity()
+        || !view.tryReadCached(position, cachedReadBuffer.clear().limit(length))) {
+      return view.read(position, length);
+    }
+    byte[] bytes = new byte[length];
+    cachedReadBuffer.get(0, bytes);
+    return bytes;
   }
 }

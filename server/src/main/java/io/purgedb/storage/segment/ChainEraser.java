@@ -28,7 +28,6 @@ final class ChainEraser {
   private static final int MAX_TASK_COUNT = 4;
 
   private static final int LONG_CHAIN_RECORDS_PER_TASK = 4096;
-  private static final int HEADER_READ_BYTES = 128;
 
   /** Chains that complete together. */
   static final class ChainGroup {
@@ -154,7 +153,7 @@ final class ChainEraser {
     private final long startPosition;
 
     Task(SegmentView view, long startPosition, long limitPosition) {
-      this.scanner = new LogScanner(view, limitPosition, HEADER_READ_BYTES);
+      this.scanner = LogScanner.createForHeaders(view, limitPosition);
       this.writer = view.createWriter();
       this.startPosition = startPosition;
     }
@@ -165,11 +164,12 @@ final class ChainEraser {
       for (ChainGroup group : groups) {
         for (int index = partIndex; index < group.purgePositions.size(); index += partCount) {
           long position = group.purgePositions.getLong(index);
-          if (!group.startsAfterPurge) {
-            chains.add(new Chain(group, position));
-          } else if (findHeader(position) instanceof LogRecord purge) {
-            chains.add(new Chain(group, DataRecords.readSupersededPosition(purge)));
+          if (group.startsAfterPurge) {
+            LogRecord purge = findHeader(position);
+            position =
+                purge == null ? LogRecord.NO_POSITION : DataRecords.readSupersededPosition(purge);
           }
+          chains.add(new Chain(group, position));
         }
       }
       chains.sort(Comparator.comparingLong(Chain::position));
