@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -55,6 +56,7 @@ final class VerifyCommand implements Callable<Integer> {
       description = "The copies that each node verifies at a time, 1 to 16. Default: 2.")
   int concurrency = 2;
 
+  private final int runId = ThreadLocalRandom.current().nextInt(1, Integer.MAX_VALUE);
   private final AtomicLong checkedCount = new AtomicLong();
   private final AtomicLong changingCount = new AtomicLong();
   private final AtomicLong differenceCount = new AtomicLong();
@@ -134,8 +136,9 @@ final class VerifyCommand implements Callable<Integer> {
 
   private void verifyCopy(ApiClient client, Copy copy) {
     String path =
-        "/%s/_verify?shard=%d&node=%d&cursor="
-            .formatted(ApiClient.encodeComponent(copy.database()), copy.shard(), copy.node());
+        "/%s/_verify?shard=%d&node=%d&run=%d&cursor="
+            .formatted(
+                ApiClient.encodeComponent(copy.database()), copy.shard(), copy.node(), runId);
     try {
       Integer cursor = 0;
       while (cursor != null) {

@@ -2,12 +2,14 @@ package io.purgedb.index;
 
 import io.purgedb.model.Document;
 import io.purgedb.runtime.EventLoop;
-import io.purgedb.storage.ShardStore;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares the postings of one index, for a range of one copy's ordinals, with the terms of the
@@ -15,26 +17,27 @@ import java.util.concurrent.CompletableFuture;
  * its distinct terms, or 0 if the index lacks it. Use it on the event loop.
  */
 public final class IndexAudit {
+  /** The most ordinals that one read of an index covers, at 8 bytes each. */
+  public static final int MAX_ORDINAL_COUNT = 1 << 21;
+
   private static final long HASH_SEED = 0x2545F4914F6CDD1DL;
 
   private final EventLoop loop;
-  private final ShardStore copy;
-  private final int shard;
+  private final IndexMember member;
   private final Analyzer analyzer;
-  private final long updateSequence;
+
   private final int firstOrdinal;
   private final long[] fingerprints;
+  private long updateSequence;
   private long differenceCount;
   private long changedCount;
 
-  /** Audits the state that {@code member} has now. */
   IndexAudit(
       EventLoop loop, IndexMember member, Analyzer analyzer, int firstOrdinal, int endOrdinal) {
     this.loop = loop;
-    this.copy = member.copy;
-    this.shard = member.shard;
+    this.member = member;
     this.analyzer = analyzer;
-    this.updateSequence = member.position.updateSequence();
+
     this.firstOrdinal = firstOrdinal;
     this.fingerprints = new long[endOrdinal - firstOrdinal];
   }
@@ -45,10 +48,11 @@ public final class IndexAudit {
         .thenAccept(
             expected -> {
               for (int index = 0; index < expected.length; index++) {
-                if (expected[index] == fingerprints[ordinal + index - firstOrdinal]) {
+                if (expected[index] == getFingerprint(ordinal + index)) {
                   continue;
                 }
-                if (copy.getUpdateSequence(ordinal + index) > updateSequence) {
+                if (!coversOrdinal(ordinal + index)
+                    || member.copy.getUpdateSequence(ordinal + index) > updateSequence) {
                   changedCount++;
                 } else {
                   differenceCount++;
@@ -67,37 +71,69 @@ public final class IndexAudit {
     return changedCount;
   }
 
-  /** Adds the live postings of an immutable {@code part}. Blocks; call it before any check. */
-  void readPart(IndexPart part, long[] liveBits) throws IOException {
-    long[] keys = part.readKeys();
+  IndexMember getMember() {
+    return member;
+  }
+
+  /** Records the state of the copy that the index reflects now, when its parts are listed. */
+  void recordPosition() {
+    updateSequence = member.position.updateSequence();
+  }
+
+  /** Adds the live postings of an immutable {@code part} to {@code audits}. Blocks. */
+  static void readPart(IndexPart part, long[] liveBits, List<IndexAudit> audits)
+      throws IOException {
+    Map<Integer, IndexAudit> auditsByShard = new HashMap<>();
+    audits.forEach(audit -> auditsByShard.put(audit.member.shard, audit));
     char[] shards = part.listShards();
-    int[] offsets = new int[part.documentCount];
-    for (int number = 0; number < offsets.length; number++) {
-      int offset = part.ordinals[number] - firstOrdinal;
-      offsets[number] =
-          shards[number] == shard && Bitmaps.isSet(liveBits, number) && offset < fingerprints.length
-              ? offset
-              : -1;
-      if (offsets[number] >= 0) {
-        fingerprints[offset] += keys[2 * number] ^ keys[2 * number + 1];
-      }
+    @Nullable IndexAudit[] owners = new IndexAudit[part.documentCount];
+    int[] numbers = new int[part.documentCount];
+    for (int number = 0; number < numbers.length; number++) {
+      IndexAudit audit = auditsByShard.get((int) shards[number]);
+      boolean isAudited =
+          audit != null
+              && Bitmaps.isSet(liveBits, number)
+              && audit.coversOrdinal(part.ordinals[number]);
+      owners[number] = isAudited ? audit : null;
+      numbers[number] = isAudited ? number : -1;
     }
-    if (Arrays.stream(offsets).allMatch(offset -> offset < 0)) {
+    if (Arrays.stream(numbers).allMatch(number -> number < 0)) {
       return;
     }
-    PostingList postings = new PostingList(0, part.documentCount);
+    long[] keys = part.readKeys();
+    long[] sums = sumTermHashes(part, numbers);
+    for (int number = 0; number < numbers.length; number++) {
+      IndexAudit owner = owners[number];
+      if (owner != null) {
+        owner.fingerprints[part.ordinals[number] - owner.firstOrdinal] +=
+            (keys[2 * number] ^ keys[2 * number + 1]) + sums[number];
+      }
+    }
+  }
+
+  /** Returns a sum for each document number that is not negative in {@code numbers}. */
+  private static long[] sumTermHashes(IndexPart part, int[] numbers) throws IOException {
+    long[] sums = new long[numbers.length];
+    PostingList postings = new PostingList(0, numbers.length);
     TermIterator terms = part.iterateTerms();
     while (terms.advanceTerm()) {
       postings.count = 0;
-      terms.collectPostings(offsets, postings);
-      long hash =
-          postings.count == 0
-              ? 0
-              : Bytes.computeHash(terms.term, terms.termOffset, terms.termLength, HASH_SEED);
+      terms.collectPostings(numbers, postings);
+      long hash = Bytes.computeHash(terms.term, terms.termOffset, terms.termLength, HASH_SEED);
       for (int index = 0; index < postings.count; index++) {
-        fingerprints[postings.numbers[index]] += hash;
+        sums[postings.numbers[index]] += hash;
       }
     }
+    return sums;
+  }
+
+  private boolean coversOrdinal(int ordinal) {
+    return ordinal >= firstOrdinal && ordinal - firstOrdinal < fingerprints.length;
+  }
+
+  /** An ordinal beyond the range is newer than the audit. */
+  private long getFingerprint(int ordinal) {
+    return coversOrdinal(ordinal) ? fingerprints[ordinal - firstOrdinal] : 0;
   }
 
   private long[] computeFingerprints(List<Document> documents) {

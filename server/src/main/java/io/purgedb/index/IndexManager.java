@@ -165,21 +165,23 @@ public final class IndexManager {
 
   /**
    * Does {@link #awaitCurrent}, then reads all postings of the ordinals below {@code endOrdinal}.
+   *
+   * @param runId if not 0, the postings may come from an earlier call with the same value
    */
   public CompletableFuture<IndexAudit> startAudit(
-      ShardStore copy, long indexId, int firstOrdinal, int endOrdinal) {
+      ShardStore copy, long indexId, int firstOrdinal, int endOrdinal, int runId) {
     FedCopy fed = findCopy(copy, indexId);
     if (fed == null) {
       return refuseMissingIndex(copy, indexId);
     }
-    SegmentIndex segments = fed.index().segments;
+    AuditReader auditReader = fed.index().auditReader;
     return fed.feeder()
         .awaitCurrent(true)
         .thenCompose(
             _ ->
                 finishScan(
                     fed,
-                    segments.readForAudit(fed.member(), firstOrdinal, endOrdinal),
+                    auditReader.startAudit(fed, firstOrdinal, endOrdinal, runId),
                     Function.identity()));
   }
 

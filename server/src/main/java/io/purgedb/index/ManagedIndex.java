@@ -30,6 +30,7 @@ final class ManagedIndex {
   final long indexId;
   final Analyzer analyzer;
   final SegmentIndex segments;
+  final AuditReader auditReader;
   final List<FedCopy> copies = new ArrayList<>();
 
   /** The start of the last complete erasure pass, or else the time of opening. */
@@ -57,6 +58,7 @@ final class ManagedIndex {
     this.analyzer = analyzer;
     this.invalidationListener = invalidationListener;
     this.segments = new SegmentIndex(resources, analyzer, path, this::handleFailure);
+    auditReader = new AuditReader(resources, this);
     erasedAtNanos = resources.loop.getNanos();
     // The age of the purges in the files is unknown, so the first erasure is early.
     nextErasureNanos = resources.drawTime(0, resources.config.erasureDeadlineNanos() / 10);

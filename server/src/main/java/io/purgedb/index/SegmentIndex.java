@@ -227,25 +227,26 @@ final class SegmentIndex {
     }
   }
 
-  /** Reads every part on another thread, for the ordinals of {@code member} in the given range. */
-  CompletableFuture<IndexAudit> readForAudit(IndexMember member, int firstOrdinal, int endOrdinal) {
-    Supplier<CompletableFuture<IndexAudit>> startRead =
+  /** Adds the postings of every part to {@code audits}, on another thread. */
+  CompletableFuture<List<IndexAudit>> readForAudits(List<IndexAudit> audits) {
+    Supplier<CompletableFuture<List<IndexAudit>>> startRead =
         () -> {
-          if (activeBuffer != null && activeBuffer.findSequenceRange(member) != null) {
-            freezeBuffer();
+          for (IndexAudit audit : audits) {
+            audit.recordPosition();
+            if (activeBuffer != null && activeBuffer.findSequenceRange(audit.getMember()) != null) {
+              freezeBuffer();
+            }
           }
           List<IndexPart> snapshot = new ArrayList<>(parts.buffers);
           snapshot.remove(activeBuffer);
           snapshot.addAll(parts.segments);
           List<long[]> liveBits = snapshot.stream().map(part -> part.liveBits.clone()).toList();
-          IndexAudit audit =
-              new IndexAudit(resources.loop, member, analyzer, firstOrdinal, endOrdinal);
           return files.offloadRead(
               () -> {
                 for (int index = 0; index < snapshot.size(); index++) {
-                  audit.readPart(snapshot.get(index), liveBits.get(index));
+                  IndexAudit.readPart(snapshot.get(index), liveBits.get(index), audits);
                 }
-                return audit;
+                return audits;
               });
         };
     // The lock covers the snapshot, but not the read.

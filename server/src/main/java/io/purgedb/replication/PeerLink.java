@@ -98,6 +98,7 @@ final class PeerLink {
     isExpiryUnconfirmed = false;
     isPeerServing = false;
     isBehind = false;
+    pendingCount = 0;
   }
 
   SyncProtocol.Position getPosition() {

@@ -167,6 +167,7 @@ final class SyncTarget {
       if (!isCatchUp && missingKeys.size() > getMaxRegularFetchCount()) {
         link.isLagging = true;
         link.isBehind = true;
+        link.pendingCount = page.pendingCount() + changes.length / SyncProtocol.WORDS_PER_CHANGE;
         finishLink(link);
         return;
       }

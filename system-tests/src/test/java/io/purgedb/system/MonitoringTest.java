@@ -92,6 +92,15 @@ class MonitoringTest extends ThreeNodeTestBase {
       waitForText(browser, "checkpoints", "peer 2 10");
       waitForText(browser, "latency", "POST /{db}/_purge");
 
+      String reference = "<img src=x onerror=alert(1)> & Zoë";
+      node.sendUntilDefinite(
+              "POST",
+              database.getPath("_erasures"),
+              Map.of("ids", List.of("secret0"), "reference", reference))
+          .expectStatus(202);
+      waitForText(browser, "receipts", reference + " saved 1 / 1");
+      assertThat(browser.findElements(By.tagName("img"))).isEmpty();
+
       cluster.getNode(2).getFiles().deleteData();
       cluster.restoreNodes();
       waitForText(browser, "catch-up", "2 complete");

@@ -131,9 +131,12 @@ public final class AdminService {
                     survivorIds.stream().filter(id -> !answers.byNode().containsKey(id)).toList()));
   }
 
-  /** Runs one step of the verification of the copy on {@code nodeId}; see {@link VerifyResult}. */
+  /**
+   * Runs one step of the verification of the copy on {@code nodeId}; see {@link VerifyResult}.
+   * Steps with the same {@code runId}, other than 0, share reads of index files.
+   */
   public CompletableFuture<VerifyResult> verifyCopy(
-      DatabaseInfo database, int shardIndex, int nodeId, int cursor) {
+      DatabaseInfo database, int shardIndex, int nodeId, int cursor, int runId) {
     if (!database.placement().get(shardIndex).contains(nodeId)) {
       throw DatabaseException.createNotFound(
           "Node %d has no copy of shard %d.".formatted(nodeId, shardIndex));
@@ -144,7 +147,7 @@ public final class AdminService {
         .call(
             nodeId,
             CopyVerification.VERIFY,
-            new CopyVerification.Step(shard, cursor),
+            new CopyVerification.Step(shard, cursor, runId),
             VERIFY_TIMEOUT_NANOS);
   }
 

@@ -27,13 +27,12 @@ import java.util.stream.IntStream;
  * which a key keeps when it changes, so the steps visit each key once.
  */
 final class CopyVerification {
-  record Step(ShardId shard, int cursor) {}
+  record Step(ShardId shard, int cursor, int runId) {}
 
   static final Method<Step, VerifyResult> VERIFY =
       AdminJson.createMethod(69, Step.class, VerifyResult.class);
 
-  /** Each step reads the copy's index files once, and keeps 8 bytes per key and index. */
-  private static final int MAX_STEP_KEY_COUNT = 1 << 21;
+  private static final int MAX_STEP_KEY_COUNT = IndexAudit.MAX_ORDINAL_COUNT;
 
   private static final long MAX_STEP_NANOS = TimeUnit.SECONDS.toNanos(60);
   private static final int PAGE_KEY_COUNT = 2048;
@@ -81,7 +80,7 @@ final class CopyVerification {
               }
               runningCount.incrementAndGet();
               return new CopyVerification(parts, copy, step.cursor())
-                  .runStep()
+                  .runStep(step.runId())
                   .whenComplete((_, _) -> runningCount.decrementAndGet());
             });
     parts
@@ -106,14 +105,14 @@ final class CopyVerification {
     return copy;
   }
 
-  private CompletableFuture<VerifyResult> runStep() {
+  private CompletableFuture<VerifyResult> runStep(int runId) {
     List<CompletableFuture<Void>> reads = new ArrayList<>();
     indexNames.forEach(
         (indexId, name) ->
             reads.add(
                 parts
                     .indexes()
-                    .startAudit(copy, indexId, firstOrdinal, endOrdinal)
+                    .startAudit(copy, indexId, firstOrdinal, endOrdinal, runId)
                     .thenAccept(audit -> audits.put(name, audit))));
     return Futures.collectAll(reads)
         .thenCompose(_ -> verifyPages())

@@ -126,7 +126,8 @@ public final class AdminRoutes {
         database,
         getInteger(parameters, "shard", database.getShardCount() - 1),
         getInteger(parameters, "node", Integer.MAX_VALUE),
-        parameters.getInt("cursor", 0, 0, Integer.MAX_VALUE));
+        parameters.getInt("cursor", 0, 0, Integer.MAX_VALUE),
+        parameters.getInt("run", 0, 0, Integer.MAX_VALUE));
   }
 
   private static CheckpointFilter parseFilter(Parameters parameters) {

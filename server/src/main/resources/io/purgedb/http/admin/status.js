@@ -21,13 +21,15 @@ import {resetLatencies, updateLatencies} from './latency.js';
  *   nodes: Member[], databases: Database[], copies: Copy[]}} Status
  * @typedef {{consumer: string, node: number, lagging_count: number, expired_count: number,
  *   lag: number, pinned_bytes: number, max_stalled_seconds: number}} Consumer
- * @typedef {{id: string, reference: string, state: string}} Receipt
+ * @typedef {{reference: string, state: string, target_count: number, purged_count: number,
+ *   owed: {node: number, task: string, consumer: string | null}[]}} Receipt
  */
 
 const POLL_PERIOD_MILLIS = 2000;
 const RECEIPT_POLL_PERIOD_MILLIS = 5000;
 const REQUEST_TIMEOUT_MILLIS = 15_000;
 const MAX_CONSUMER_COUNT = 8;
+const RECEIPT_COUNT_PER_DATABASE = 5;
 
 /** @type {string[]} */
 let databaseNames = [];
@@ -179,21 +181,37 @@ async function updateLatency() {
     'No requests since this page was opened.'));
 }
 
+/** @type {(receipt: Receipt) => (HTMLElement | string)[]} */
+function renderReceipt(receipt) {
+  const nodeIds = [...new Set(receipt.owed.map((obligation) => obligation.node))].sort((a, b) => a - b);
+  const waits = createElement('span', 'text',
+    nodeIds.length === 0 ? '–' : `${nodeIds.length === 1 ? 'node' : 'nodes'} ${nodeIds.join(', ')}`);
+  waits.title = receipt.owed
+    .map(({node, task, consumer}) => `Node ${node}: ${task} ${consumer ?? ''}`).join('\n');
+  return [
+    createElement('span', 'text', receipt.reference),
+    createBadge(receipt.state),
+    `${formatCount(receipt.purged_count)} / ${formatCount(receipt.target_count)}`,
+    waits,
+  ];
+}
+
 /** @type {() => Promise<void>} */
 async function updateReceipts() {
   const rows = [];
   const errors = [];
   for (const name of databaseNames) {
     try {
+      const path = `/${encodeURIComponent(name)}/_erasures?limit=${RECEIPT_COUNT_PER_DATABASE}`;
       /** @type {{erasures: Receipt[]}} */
-      const {erasures} = await (await fetchResponse(`/${encodeURIComponent(name)}/_erasures`)).json();
-      rows.push(...erasures.map((receipt) =>
-        [name, createElement('span', 'text', receipt.reference), createBadge(receipt.state)]));
+      const {erasures} = await (await fetchResponse(path)).json();
+      rows.push(...erasures.map((receipt) => [name, ...renderReceipt(receipt)]));
     } catch (error) {
       errors.push(createElement('p', 'error', String(error)));
     }
   }
-  setContent('receipts', ...errors, createTable(['Database', 'Reference', 'State'], rows,
+  setContent('receipts', ...errors, createTable(
+    ['Database', 'Reference', 'State', '#Purged', 'Waits for'], rows,
     errors.length > 0 ? '' : 'No erasure orders.'));
 }
 

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.purgedb.coordinator.query.QueryCluster;
+import io.purgedb.replication.CopyStatus;
 import io.purgedb.testing.SimulatedFileSystem;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -114,10 +116,28 @@ class AdminServiceTest {
   }
 
   @Test
+  void reportsABacklogForAsLongAsCopiesCatchUp() {
+    cluster.network.isolate(2);
+    cluster.write(QueryCluster.createIds("p", 3000), "{}");
+    cluster.scheduler.runFor(Duration.ofSeconds(6));
+    cluster.network.heal();
+    List<CopyReport> lagging = new ArrayList<>();
+    for (int sampleIndex = 0; sampleIndex < 1000; sampleIndex++) {
+      cluster.scheduler.runFor(Duration.ofMillis(10));
+      cluster.await(services.get(2).collectLocalReport()).copies().stream()
+          .filter(copy -> copy.state() == CopyStatus.State.CATCHING_UP)
+          .forEach(lagging::add);
+    }
+    assertThat(lagging).isNotEmpty().allMatch(copy -> copy.pendingCount() > 0);
+    assertThat(getStatus().isConverged()).isTrue();
+    assertThat(getStatus().convergence().lastDurationSeconds()).isNotNull();
+  }
+
+  @Test
   void reportsAnErasureThatAFullDiskDelays() {
     List<String> ids = QueryCluster.createIds("p", 40);
     cluster.write(ids, "{}");
-    cluster.await(admin.verifyCopy(cluster.getDatabase(), 0, 0, 0));
+    cluster.await(admin.verifyCopy(cluster.getDatabase(), 0, 0, 0, 0));
     cluster.scheduler.runFor(Duration.ofSeconds(10));
     assertThat(cluster.await(admin.collectLocalReport()).erasureOverdueSeconds()).isZero();
     cluster.getFileSystem(0).setCapacityBytes(1);

@@ -34,6 +34,8 @@ class VerificationTest {
   private final AdminService admin = cluster.createAdminService(0);
   private final List<String> ids = QueryCluster.createIds("p", 300);
 
+  private int runId;
+
   @BeforeEach
   void writeDocuments() {
     cluster.write("_design/search", "{\"nouveau\":{\"text\":{\"fields\":[\"*\"]}}}");
@@ -101,6 +103,24 @@ class VerificationTest {
   }
 
   @Test
+  void sharesAReadOfTheIndexOnlyWithinOneRun() {
+    assertThat(countOmissionsAfterAnEarlierStep(1, 1)).isPositive();
+    assertThat(countOmissionsAfterAnEarlierStep(2, 3)).isZero();
+    assertThat(countOmissionsAfterAnEarlierStep(0, 0)).isZero();
+  }
+
+  /** Shards 0 and 2 belong to one worker. */
+  private long countOmissionsAfterAnEarlierStep(int earlierRunId, int laterRunId) {
+    cluster.await(admin.verifyCopy(cluster.getDatabase(), 0, 0, 0, earlierRunId));
+    cluster.write(QueryCluster.createIds("new" + laterRunId, 40), "{}");
+    cluster.scheduler.runFor(Duration.ofSeconds(1));
+    VerifyResult result =
+        cluster.await(admin.verifyCopy(cluster.getDatabase(), 2, 0, 0, laterRunId));
+    assertThat(result.differences()).isEmpty();
+    return result.changingCount();
+  }
+
+  @Test
   void findsWrongMissingAndSurplusPostings() {
     String id = ids.get(100);
     assertThat(countIndexDifferences(id, document -> document)).isZero();
@@ -142,7 +162,8 @@ class VerificationTest {
   void failsWhileTheNextCopyIsUnreachable() {
     List<Integer> nodeIds = cluster.getDatabase().placement().getFirst();
     cluster.network.isolate(nodeIds.get((nodeIds.indexOf(0) + 1) % 3));
-    assertThat(cluster.awaitFailure(admin.verifyCopy(cluster.getDatabase(), 0, 0, 0)).getStatus())
+    assertThat(
+            cluster.awaitFailure(admin.verifyCopy(cluster.getDatabase(), 0, 0, 0, 0)).getStatus())
         .isEqualTo(503);
   }
 
@@ -152,9 +173,10 @@ class VerificationTest {
 
   private List<CompletableFuture<VerifyResult>> startAllCopies() {
     List<CompletableFuture<VerifyResult>> steps = new ArrayList<>();
+    runId++;
     for (int shard = 0; shard < SHARD_COUNT; shard++) {
       for (int nodeId = 0; nodeId < 3; nodeId++) {
-        steps.add(admin.verifyCopy(cluster.getDatabase(), shard, nodeId, 0));
+        steps.add(admin.verifyCopy(cluster.getDatabase(), shard, nodeId, 0, runId));
       }
     }
     return steps;
@@ -215,7 +237,7 @@ class VerificationTest {
           int ordinal = copy.findOrdinal(document.key());
           return worker
               .getIndexManager()
-              .startAudit(copy, indexId, ordinal, ordinal + 1)
+              .startAudit(copy, indexId, ordinal, ordinal + 1, 0)
               .thenCompose(
                   audit ->
                       audit
