@@ -3,6 +3,7 @@
 // Compares PurgeDB with the real CouchDB at REFERENCE_COUCHDB_URL, and runs CouchDB's replicator.
 
 const assert = require('node:assert/strict');
+const crypto = require('node:crypto');
 const { test } = require('node:test');
 const { setTimeout: sleep } = require('node:timers/promises');
 const { Database, createDatabase, createLeaf, createRevision, getSortedIds } = require('./client');
@@ -46,8 +47,25 @@ async function writeMigrationSource(database) {
       createLeaf('conflict', 'eda', { _deleted: true }), createLeaf('roots', 'a'), createLeaf('roots', 'b'),
       createLeaf('history', '0123456789abcdef'.repeat(20)), createLeaf('_design/app', 'a', { language: 'javascript' }),
       createLeaf('large', 'a', { text: 'x'.repeat(2e6) }),
+      createLeaf('scans', 'a', { _attachments: createAttachments() }),
+      createLeaf('branches', 'ba', { _attachments: createAttachments() }), createLeaf('branches', 'ca', { _attachments: createAttachments() }),
+      createLeaf('thumbnail', 'a', { _attachments: { small: createAttachment('image/png', crypto.randomBytes(10)) } }),
     ],
   });
+}
+
+function createAttachment(contentType, bytes) {
+  return { content_type: contentType, revpos: 1, data: bytes.toString('base64') };
+}
+
+/** CouchDB stores text compressed, and its replicator sends it in that form. */
+function createAttachments() {
+  return {
+    'pages/1 é.png': createAttachment('image/png', crypto.randomBytes(1500000)),
+    'notes.txt': createAttachment('text/plain', Buffer.from(crypto.randomBytes(400000).toString('hex'))),
+    'empty': createAttachment('image/png', Buffer.alloc(0)),
+    'line end': createAttachment('image/png', Buffer.from('\r\n--\r\n')),
+  };
 }
 
 for (const usesBulkGet of [true, false]) {
@@ -58,7 +76,7 @@ for (const usesBulkGet of [true, false]) {
     await runReplicator(couch, purge, options);
     await runReplicator(purge, returned, options);
     const expected = await readContents(couch);
-    assert.equal(Object.keys(expected).length, 705);
+    assert.equal(Object.keys(expected).length, 708);
     assert.deepEqual(await readContents(purge), expected);
     assert.deepEqual(await readContents(returned), expected);
 
@@ -67,6 +85,16 @@ for (const usesBulkGet of [true, false]) {
     const [resumed, first] = (await runReplicator(purge, returned, options)).history;
     assert.equal(resumed.start_last_seq, first.recorded_seq);
     assert.deepEqual([resumed.missing_checked, resumed.docs_written], [first.missing_checked + 1, first.docs_written + 1]);
+
+    // The replicator sends the attachments that the target has as stubs.
+    const scans = await couch.fetchJson('GET', '/scans');
+    scans._attachments.added = createAttachment('image/png', crypto.randomBytes(100000));
+    await couch.fetchJson('PUT', '/scans', scans);
+    await runReplicator(couch, purge, options);
+    await runReplicator(purge, returned, options);
+    const updated = (await readContents(couch)).scans;
+    assert.deepEqual((await readContents(purge)).scans, updated);
+    assert.deepEqual((await readContents(returned)).scans, updated);
   });
 }
 

@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 
 /** Runs each document request on the worker that owns its shard. */
-public final class DocumentCoordinator implements DocumentService {
+public final class DocumentCoordinator implements DocumentService, ChunkService {
   private final List<Replication> workers;
   private final WriteRouting routing;
 
@@ -41,6 +41,23 @@ public final class DocumentCoordinator implements DocumentService {
         database.getShard(key),
         (worker, replicaSet) ->
             new EditForwarding(worker.getContext(), replicaSet, routing, key, edit).start());
+  }
+
+  @Override
+  public CompletableFuture<Void> storeChunk(
+      DatabaseInfo database, Document owner, long chunkId, byte[] bytes) {
+    return runOnWorker(
+        database.getShard(owner.key()),
+        (worker, replicaSet) ->
+            worker.getChunkClient().storeChunk(replicaSet, owner, chunkId, bytes));
+  }
+
+  @Override
+  public CompletableFuture<byte[]> readChunk(
+      DatabaseInfo database, DocumentKey owner, long chunkId) {
+    return runOnWorker(
+        database.getShard(owner),
+        (worker, replicaSet) -> worker.getChunkClient().readChunk(replicaSet, owner, chunkId));
   }
 
   private <T> CompletableFuture<T> runOnWorker(

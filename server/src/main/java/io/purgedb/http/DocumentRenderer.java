@@ -1,5 +1,6 @@
 package io.purgedb.http;
 
+import io.purgedb.model.Attachment;
 import io.purgedb.model.Document;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.Revision;
@@ -16,6 +17,19 @@ public record DocumentRenderer(
     boolean includesConflicts,
     boolean includesDeletedConflicts,
     int maxHistoryLength) {
+  /** Writes the members of an attachment that depend on how its bytes are sent. */
+  @FunctionalInterface
+  public interface AttachmentFormat {
+    AttachmentFormat STUBS =
+        (writer, attachment) -> {
+          writer.writeName("digest").writeString(attachment.digest());
+          writer.writeName("length").writeNumber(attachment.length());
+          writer.writeName("stub").writeBoolean(true);
+        };
+
+    void writeMembers(JsonWriter writer, Attachment attachment);
+  }
+
   /** Renders no optional member. */
   public static final DocumentRenderer PLAIN = new DocumentRenderer(false, false, false, false, 0);
 
@@ -46,6 +60,10 @@ public record DocumentRenderer(
 
   /** Writes {@code leaf}, which belongs to {@code document}, as one JSON object. */
   public void render(JsonWriter writer, Document document, Leaf leaf) {
+    render(writer, document, leaf, AttachmentFormat.STUBS);
+  }
+
+  public void render(JsonWriter writer, Document document, Leaf leaf, AttachmentFormat format) {
     writer.beginObject().writeName("_id").writeString(document.id());
     writeRevision(writer.writeName("_rev"), document.id(), leaf.revision());
     writer.writeMembers(leaf.content().body());
@@ -63,6 +81,17 @@ public record DocumentRenderer(
     }
     if (includesDeletedConflicts) {
       writeOtherLeaves(writer, "_deleted_conflicts", document, leaf, true);
+    }
+    if (leaf.content().hasAttachments()) {
+      writer.writeName("_attachments").beginObject();
+      for (Attachment attachment : Attachment.decodeAll(leaf.content())) {
+        writer.writeName(attachment.name()).beginObject();
+        writer.writeName("content_type").writeString(attachment.contentType());
+        writer.writeName("revpos").writeNumber(attachment.getRevisionPosition(leaf));
+        format.writeMembers(writer, attachment);
+        writer.endObject();
+      }
+      writer.endObject();
     }
     writer.endObject();
   }

@@ -224,9 +224,12 @@ final class Exchange {
   }
 
   private void startBody(Route route, Request request) {
-    BodyReceiver.checkSize(contentLength, route.maxBodyBytes());
-    if (route.streamsBody()) {
-      StreamedBody body = new StreamedBody(route.maxBodyBytes(), connection);
+    int maxStreamedBytes =
+        route.streamsBody() ? route.maxBodyBytes() : route.handler().getMaxStreamedBytes(request);
+    BodyReceiver.checkSize(contentLength, Math.max(route.maxBodyBytes(), maxStreamedBytes));
+    request.reservation = reservation;
+    if (maxStreamedBytes > 0) {
+      StreamedBody body = new StreamedBody(maxStreamedBytes, connection);
       request.bodySource = body;
       receiver = body;
     } else {
@@ -240,7 +243,7 @@ final class Exchange {
     if (!canDiscardBody && HttpUtil.is100ContinueExpected(head)) {
       connection.write(Unpooled.wrappedBuffer(ResponseEncoder.CONTINUE), () -> {});
     }
-    if (route.streamsBody()) {
+    if (maxStreamedBytes > 0) {
       isHandlerRunning = true;
       runHandler(null);
     }

@@ -10,4 +10,12 @@ public interface Handler {
    * error response. Any other exception is logged and answered with status 500.
    */
   CompletableFuture<Response> handle(Request request);
+
+  /**
+   * Returns a limit if this handler streams the body of {@code request} although its route does not
+   * have {@link Route#streamsBody}, or else 0.
+   */
+  default int getMaxStreamedBytes(Request request) {
+    return 0;
+  }
 }

@@ -129,6 +129,11 @@ public final class JsonWriter {
   /** Writes a line feed after a top-level value; no comma precedes the next value. */
   public JsonWriter endLine() {
     append('\n');
+    return endValue();
+  }
+
+  /** Ends a top-level value; no comma precedes the next value. */
+  public JsonWriter endValue() {
     needsComma = false;
     return this;
   }

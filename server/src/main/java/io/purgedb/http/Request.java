@@ -33,6 +33,7 @@ public final class Request {
   // The connection sets these before it calls the handler.
   @Nullable DatabaseInfo database;
   @Nullable BodySource bodySource;
+  InFlightBudget.@Nullable Reservation reservation;
   byte[] body = NO_BYTES;
   @Nullable InetAddress clientAddress;
   Caller caller = Caller.ANONYMOUS;
@@ -86,6 +87,14 @@ public final class Request {
   /** Returns the event loop of the connection, for timers. */
   public ScheduledExecutorService getLoop() {
     return loop;
+  }
+
+  /**
+   * Counts buffers of the handler or its response as bytes in flight, or throws status 503. One
+   * thread at a time may call it, before the handler's future completes.
+   */
+  public void reserveBytes(int sizeBytes) {
+    Objects.requireNonNull(reservation).reserveBytes(sizeBytes);
   }
 
   /** Returns the decompressed body, which is empty if the request has none. */

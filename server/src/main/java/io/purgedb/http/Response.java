@@ -18,6 +18,9 @@ public final class Response {
   final int bodySizeBytes;
   final @Nullable BodySource source;
 
+  /** The length of a stream, or -1 if it is unknown. */
+  long streamSizeBytes = -1;
+
   /** Alternating names and values. */
   final List<String> headers = new ArrayList<>(2);
 
@@ -62,6 +65,14 @@ public final class Response {
    */
   public static Response createStream(int status, String contentType, BodySource source) {
     return new Response(status, checkHeaderValue(contentType), NO_BYTES, 0, source);
+  }
+
+  /** As {@link #createStream}, with {@code Content-Length} instead of chunks. */
+  public static Response createSizedStream(
+      int status, String contentType, BodySource source, long sizeBytes) {
+    Response response = createStream(status, contentType, source);
+    response.streamSizeBytes = sizeBytes;
+    return response;
   }
 
   /** Adds a header whose {@code value} has only printable ASCII characters. */

@@ -71,6 +71,8 @@ final class ResponseEncoder {
       head.append("Content-Type: ").append(response.contentType).append("\r\n");
       if (response.source == null) {
         head.append("Content-Length: ").append(response.bodySizeBytes).append("\r\n");
+      } else if (response.streamSizeBytes >= 0) {
+        head.append("Content-Length: ").append(response.streamSizeBytes).append("\r\n");
       } else if (!isHttp10) {
         head.append("Transfer-Encoding: chunked\r\n");
       }
@@ -94,7 +96,7 @@ final class ResponseEncoder {
   /** Returns one chunk of a stream; an empty {@code chunk} is the terminator. */
   ByteBuf encodeChunk(byte[] chunk) {
     ByteBuf buffer = allocator.ioBuffer(chunk.length + MAX_CHUNK_FRAMING_BYTES);
-    if (isHttp10) {
+    if (isHttp10 || response.streamSizeBytes >= 0) {
       return buffer.writeBytes(chunk);
     }
     buffer.writeBytes(toBytes(Integer.toHexString(chunk.length))).writeBytes(LINE_END);

@@ -6,8 +6,9 @@ import io.netty.handler.codec.http.HttpMethod;
  * One method on one path pattern.
  *
  * @param pattern segments that are literals or {@code {name}} variables, such as {@code
- *     /{db}/_design/{name}}. If the first is {@code {db}}, the database must exist, and {@link
- *     Request#getDatabase} returns it
+ *     /{db}/_design/{name}}. A last {@code {name...}} matches one or more segments, of which the
+ *     first has no leading underscore. If the first is {@code {db}}, the database must exist, and
+ *     {@link Request#getDatabase} returns it
  * @param maxBodyBytes the limit of the request body, both before and after decompression
  * @param streamsBody whether the handler starts before the body arrives, and reads it from {@link
  *     Request#getBodySource}, without decompression

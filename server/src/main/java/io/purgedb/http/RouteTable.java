@@ -25,9 +25,18 @@ public final class RouteTable {
     final Map<HttpMethod, Route> routes = new HashMap<>();
     @Nullable PathNode variableChild;
 
+    /** Matches all remaining segments. */
+    @Nullable PathNode tailChild;
+
     PathNode getOrCreateChild(String segment) {
       if (!segment.startsWith("{")) {
         return literalChildren.computeIfAbsent(segment, _ -> new PathNode());
+      }
+      if (segment.endsWith("...}")) {
+        if (tailChild == null) {
+          tailChild = new PathNode();
+        }
+        return tailChild;
       }
       if (variableChild == null) {
         variableChild = new PathNode();
@@ -94,8 +103,13 @@ public final class RouteTable {
     }
     PathNode literalChild = node.literalChildren.get(segments.get(index));
     PathNode match = literalChild != null ? findNode(literalChild, segments, index + 1) : null;
-    return match != null || node.variableChild == null
-        ? match
-        : findNode(node.variableChild, segments, index + 1);
+    if (match == null && node.variableChild != null) {
+      match = findNode(node.variableChild, segments, index + 1);
+      // A reserved segment with a literal route, such as _design, is not the id of a document.
+      if (literalChild != null && match == node.variableChild.tailChild) {
+        return null;
+      }
+    }
+    return match != null || segments.get(index).startsWith("_") ? match : node.tailChild;
   }
 }

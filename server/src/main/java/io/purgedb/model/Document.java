@@ -140,7 +140,7 @@ public record Document(
   /**
    * Returns whether the content of {@code previous}, the state that this one replaces, may be
    * purged. That is so if the covers grew, or if a leaf left that an exact cover cannot name
-   * because it was stemmed from the purged leaf's history.
+   * because it was stemmed from the purged leaf's history. The removal of a chunk always counts.
    */
   public boolean requiresErasureOf(Document previous) {
     if (!covers.revisions().isEmpty()) {
@@ -150,7 +150,7 @@ public record Document(
         }
       }
     }
-    return !covers.equals(previous.covers);
+    return !covers.equals(previous.covers) || Chunks.isChunkDocumentId(previous.id);
   }
 
   /** Adds {@code newCovers} and removes the leaves that they cover. Needs full history. */

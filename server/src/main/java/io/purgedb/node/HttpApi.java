@@ -7,6 +7,7 @@ import io.purgedb.coordinator.DocumentService;
 import io.purgedb.coordinator.admin.AdminService;
 import io.purgedb.coordinator.erasure.ErasureService;
 import io.purgedb.coordinator.feed.PurgeFeed;
+import io.purgedb.coordinator.attachment.AttachmentService;
 import io.purgedb.coordinator.query.QueryService;
 import io.purgedb.http.Admission;
 import io.purgedb.http.HttpLimits;
@@ -52,18 +53,20 @@ final class HttpApi {
       List<EpollEventLoop> loops,
       List<Worker> workers)
       throws IOException {
-    DocumentService coordinator =
+    DocumentCoordinator coordinator =
         new DocumentCoordinator(
             workers.stream().map(Worker::getReplication).toList(), config.tuning().writeRouting());
+    AttachmentService attachments =
+        new AttachmentService(coordinator, coordinator, AttachmentService.Sizes.DEFAULT);
     DocumentService documents =
-        new UserWriter(coordinator, PasswordHash.DEFAULT_ITERATION_COUNT, UserDirectory.LEASE);
+        new UserWriter(attachments, PasswordHash.DEFAULT_ITERATION_COUNT, UserDirectory.LEASE);
     Authenticator authenticator = createAuthenticator(config, metadata, documents);
     QueryService queries =
         new QueryService(
             workers.stream().map(Worker::getQueryWorker).toList(), documents, metadata);
     RouteTable routes = new RouteTable();
     new ServerRoutes(metadata, () -> findUnavailabilityReason(workers)).addTo(routes);
-    new DocumentRoutes(queries.getDocumentService()).addTo(routes);
+    new DocumentRoutes(queries.getDocumentService(), attachments).addTo(routes);
     new CompatibilityRoutes(metadata, queries).addTo(routes);
     new QueryRoutes(queries).addTo(routes);
     new ErasureRoutes(

@@ -5,8 +5,12 @@ import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.Mutation;
 import io.purgedb.storage.Store;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** The only path by which documents enter the local copies. */
 final class CopyWriter {
@@ -14,13 +18,21 @@ final class CopyWriter {
 
   private final Store store;
   private final int localNodeId;
+  private final LongSupplier clock;
+  private final ChunkFetcher chunkFetcher;
 
   /** A direct-mapped cache of recently replaced states, which anti-entropy need not fetch. */
   private final long[] formerDigests = new long[FORMER_DIGEST_COUNT];
 
-  CopyWriter(Store store, int localNodeId) {
+  CopyWriter(Store store, QuorumContext context) {
     this.store = store;
-    this.localNodeId = localNodeId;
+    localNodeId = context.rpc().getLocalNodeId();
+    clock = context.loop()::getNanos;
+    chunkFetcher = new ChunkFetcher(context.rpc(), this);
+  }
+
+  ChunkFetcher getChunkFetcher() {
+    return chunkFetcher;
   }
 
   /** Returns whether {@code copy} is known to include the state that has {@code digest}. */
@@ -38,6 +50,10 @@ final class CopyWriter {
     if (mutation instanceof Mutation.AddLeaf) {
       checkSpace();
     }
+    checkBacklog();
+  }
+
+  private void checkBacklog() {
     if (store.isOverloaded()) {
       throw Refusals.createCopyUnavailable("The disk of node " + localNodeId + " is overloaded.");
     }
@@ -63,39 +79,105 @@ final class CopyWriter {
                                 : loadSynced(copy, key, needsFullHistory)));
   }
 
-  /** Replaces {@code previous}, the current state, by {@code next}. */
+  /** Returns null if {@code copy} has the chunks of {@code mutation}, or else their fetch. */
+  @Nullable CompletableFuture<Void> fetchMissingChunks(
+      ShardCopy copy, Document document, Mutation mutation) {
+    LongList missingIds = copy.chunks.findMissingIds(document, mutation);
+    return missingIds.isEmpty()
+        ? null
+        : chunkFetcher
+            .fetchChunks(copy, document, missingIds)
+            .thenAccept(
+                isComplete -> {
+                  if (!isComplete) {
+                    throw ChunkFetcher.createMissingError();
+                  }
+                });
+  }
+
+  /**
+   * Stores and syncs a chunk, unless a purge followed the state {@code owner}: no later purge might
+   * erase such a chunk.
+   *
+   * @return whether the chunk was stored
+   */
+  CompletableFuture<Boolean> storeChunk(
+      ShardCopy copy, Document owner, long chunkId, byte[] bytes) {
+    CompletableFuture<Void> capacity =
+        store.isOverloaded() ? store.awaitSync() : CompletableFuture.completedFuture(null);
+    return capacity
+        .thenCompose(_ -> copy.store.load(owner.key(), false))
+        .thenCompose(
+            current -> {
+              checkActive(copy);
+              if (!current.covers().equals(owner.covers())) {
+                return CompletableFuture.completedFuture(false);
+              }
+              checkSpace();
+              checkBacklog();
+              copy.chunks.putChunk(owner.key(), chunkId, bytes, clock.getAsLong());
+              return copy.store.awaitSync().thenApply(_ -> true);
+            });
+  }
+
+  /** Replaces {@code previous}, the current state, by {@code next}, whose chunks the copy holds. */
   void put(ShardCopy copy, Document previous, Document next, byte[] id) {
     long previousDigest = previous.computeDigest();
     formerDigests[getSlot(previousDigest)] = previousDigest;
-    copy.store.put(previous, next, id.length > 0 ? id : previous.id());
+    // Chunks go first, so that an eraser that has passed the purge record has erased them too.
+copy.chunks.handleOwnerChange(previous, next, clock);
+copy.store.put(previous, next, id.length > 0 ? id : previous.id());
+    
   }
 
   /**
    * Merges {@code incoming}, which has its full history, into {@code copy}. The registry check is
-   * part of the merge, so a purged revision is never stored.
+   * part of the merge, so a purged revision is never stored. The chunks of new leaves are fetched
+   * first.
    *
    * @param id the document id, or no bytes if it is unknown
    * @return the state before the merge
    */
   CompletableFuture<Document> merge(ShardCopy copy, Document incoming, byte[] id) {
+    return merge(copy, incoming, id.length > 0 ? id : incoming.id(), true);
+  }
+
+  /** A chunk that every copy has lost must not stop anti-entropy, so it is then not required. */
+  private CompletableFuture<Document> merge(
+      ShardCopy copy, Document incoming, byte[] id, boolean requiresChunks) {
     return copy.store
         .load(incoming.key(), true)
-        .thenApply(
+        .thenCompose(
             previous -> {
-              if (!copy.isActive()) {
-                throw Refusals.createCopyUnavailable("The copy left service during a merge.");
-              }
+              checkActive(copy);
               Document merged = previous.merge(incoming);
               if (merged.computeDigest() != previous.computeDigest()) {
+                LongList missingIds = new LongArrayList();
                 for (Leaf leaf : merged.leaves()) {
                   if (previous.findLeaf(leaf.revision()) == null) {
                     checkSpace();
+                    missingIds.addAll(copy.chunks.findMissingIds(previous, leaf.content()));
                   }
                 }
-                put(copy, previous, merged, id.length > 0 ? id : incoming.id());
+                if (requiresChunks && !missingIds.isEmpty()) {
+                  // A purge does not wait for the chunks of another leaf.
+                  return previous.covers().merge(incoming.covers()).equals(previous.covers())
+                      ? chunkFetcher
+                          .fetchChunks(copy, previous, missingIds)
+                          .thenCompose(isComplete -> merge(copy, incoming, id, isComplete))
+                      : merge(copy, incoming.toRegistryEntry(), id)
+                          .thenCompose(_ -> merge(copy, incoming, id));
+                }
+                put(copy, previous, merged, id);
               }
-              return previous;
+              return CompletableFuture.completedFuture(previous);
             });
+  }
+
+  private static void checkActive(ShardCopy copy) {
+    if (!copy.isActive()) {
+      throw Refusals.createCopyUnavailable("The copy left service during a write.");
+    }
   }
 
   private void checkSpace() {

@@ -85,7 +85,11 @@ final class EditAdmission {
       fail(refusal);
       return;
     }
-    if (services.locks().tryLock(request.key(), this::restart)) {
+    CompletableFuture<Void> fetch =
+        services.writer().fetchMissingChunks(copy, document, admitted.mutation());
+    if (fetch != null) {
+      context.handleOutcome(fetch, _ -> restart(), this::fail);
+    } else if (services.locks().tryLock(request.key(), this::restart)) {
       new Proposal(services, replicaSet, copy, document, admitted.mutation())
           .start(outcome -> handleOutcome(admitted, outcome));
     }

@@ -154,7 +154,8 @@ final class Proposal implements HedgeTimer.Operation {
     }
     Document next = mutation.applyTo(previous);
     long currentDigest = copy.store.getDigest(key);
-    if (currentDigest == previousDigest) {
+    if (currentDigest == previousDigest
+        && copy.chunks.findMissingIds(previous, mutation).isEmpty()) {
       services.writer().put(copy, previous, next, mutation.id());
     } else if (currentDigest != next.computeDigest()) {
       return;

@@ -75,6 +75,10 @@ final class QuorumReplica {
               if (!document.hasFullHistory() && mutation.needsFullHistory(document)) {
                 return propose(request, true, sendInterim);
               }
+              CompletableFuture<Void> fetch = writer.fetchMissingChunks(copy, document, mutation);
+              if (fetch != null) {
+                return fetch.thenCompose(_ -> propose(request, needsFullHistory, sendInterim));
+              }
               writer.put(copy, document, mutation.applyTo(document), mutation.id());
               StoreResponse response = createResponse(copy, true);
               sendInterim.accept(response);

@@ -32,6 +32,7 @@ public final class Replication implements ChangeCursors {
   private final MetadataService metadataService;
   private final LocalCopies copies;
   private final CopyWriter writer;
+  private final ChunkClient chunkClient;
   private final CatchUpBudget budget;
   private final AntiEntropy antiEntropy;
   private final Recovery recovery;
@@ -57,7 +58,8 @@ public final class Replication implements ChangeCursors {
     this.metadataService = metadataService;
     context = new QuorumContext(loop, rpc, new HedgeTimer(loop), new RetryPolicy(loop, config));
     copies = new LocalCopies(loop, rpc, store, workerIndex, workerCount);
-    writer = new CopyWriter(store, rpc.getLocalNodeId());
+    writer = new CopyWriter(store, context);
+    chunkClient = new ChunkClient(context);
     budget = new CatchUpBudget(loop, config.catchUp());
     SyncTarget target = new SyncTarget(context, writer, budget, config.syncBatchCount());
     antiEntropy = new AntiEntropy(context, copies, target, budget, periodNanos);
@@ -70,6 +72,10 @@ public final class Replication implements ChangeCursors {
     admissionServices = new EditAdmission.Services(context, writer, locks);
     new QuorumReplica(copies, writer, locks).registerMethods(rpc);
     new SyncSource(copies, writer, budget).registerMethods(rpc);
+    new ChunkReplica(copies, writer).registerMethods(rpc);
+    loop.scheduleRepeatedly(
+        ChunkMaintenance.PERIOD_NANOS,
+        new ChunkMaintenance(context, copies, writer.getChunkFetcher())::checkCopies);
     rpc.register(EditProtocol.EDIT, this::admitEdit);
     store.setDamageListener(this::handleDamage);
     loop.scheduleRepeatedly(periodNanos, this::readHorizon);
@@ -85,6 +91,10 @@ public final class Replication implements ChangeCursors {
 
   public QuorumContext getContext() {
     return context;
+  }
+
+  public ChunkClient getChunkClient() {
+    return chunkClient;
   }
 
   public Barrier getBarrier() {

@@ -34,6 +34,7 @@ final class ShardCopy {
   final ShardStore store;
   final List<PeerLink> links = new ArrayList<>();
   final CopyRole role;
+  final ChunkTable chunks;
 
   /** The database's setting. */
   int revsLimit;
@@ -69,6 +70,7 @@ final class ShardCopy {
       }
     }
     role = new CopyRole(this, copyIndex, nowNanos);
+    chunks = new ChunkTable(store, nowNanos);
     byte[] saved = store.getAttribute(ATTRIBUTE);
     if (saved != null) {
       read(Unpooled.wrappedBuffer(saved));

@@ -144,6 +144,9 @@ final class SyncSource {
               store,
               position.updateCursor(),
               ordinal -> {
+                if (ChunkTable.isChunk(store, ordinal)) {
+                  return true;
+                }
                 DocumentKey key = store.getKey(ordinal);
                 words.add(key.high());
                 words.add(key.low());

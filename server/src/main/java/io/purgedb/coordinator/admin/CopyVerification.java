@@ -9,6 +9,7 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.ShardId;
+import io.purgedb.replication.ChunkTable;
 import io.purgedb.replication.CopyStatus;
 import io.purgedb.runtime.Futures;
 import io.purgedb.storage.ShardStore;
@@ -150,7 +151,8 @@ final class CopyVerification {
 
   private void checkDigest(int ordinal, long sequenceBeforeLoad, Document document) {
     if (copy.getUpdateSequence(ordinal) == sequenceBeforeLoad
-        && copy.getDigest(ordinal) != document.computeDigest()) {
+        && (copy.getDigest(ordinal) != document.computeDigest()
+            || ChunkTable.lacksChunk(copy, document))) {
       inconsistentRecordCount++;
     }
   }

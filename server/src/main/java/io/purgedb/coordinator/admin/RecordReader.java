@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.purgedb.model.Chunks;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentCodec;
 import io.purgedb.model.DocumentKey;
@@ -59,6 +60,10 @@ final class RecordReader {
 
   /** Returns the checksum of the covers above that of the whole state, including every body. */
   long computeFingerprint(Document document) {
+    // Copies may differ in chunks that no leaf uses.
+    if (Chunks.isChunkDocumentId(document.id())) {
+      return computeFingerprint(Document.createAbsent(document.key()));
+    }
     DocumentCodec.writeCovers(buffer.clear(), document.covers());
     long coversChecksum = computeBufferChecksum();
     DocumentCodec.writeDocument(buffer.clear(), document);

@@ -1,6 +1,7 @@
 package io.purgedb.http.document;
 
 import io.purgedb.coordinator.DocumentService;
+import io.purgedb.coordinator.attachment.AttachmentService;
 import io.purgedb.http.DocumentRenderer;
 import io.purgedb.http.Handler;
 import io.purgedb.http.Json;
@@ -24,14 +25,21 @@ final class BulkGetHandler implements Handler {
    * One element of {@code docs}.
    *
    * @param revision null selects every leaf
+   * @param knownRevisions its {@code atts_since}; null selects stubs
    * @param error why the element is malformed, or null
    */
   private record Item(
-      JsonNode source, byte[] id, @Nullable Revision revision, @Nullable DatabaseException error) {}
+      JsonNode source,
+      byte[] id,
+      @Nullable Revision revision,
+      @Nullable List<Revision> knownRevisions,
+      @Nullable DatabaseException error) {}
 
   private final DocumentService documents;
+  private final AttachmentService attachments;
 
-  BulkGetHandler(DocumentService documents) {
+  BulkGetHandler(DocumentService documents, AttachmentService attachments) {
+    this.attachments = attachments;
     this.documents = documents;
   }
 
@@ -41,19 +49,33 @@ final class BulkGetHandler implements Handler {
     if (!elements.isArray()) {
       throw DatabaseException.createBadRequest("Missing JSON list of 'docs'.");
     }
-    List<Item> items = elements.valueStream().map(BulkGetHandler::parseItem).toList();
+    List<Revision> knownRevisions = LeafWriter.findKnownRevisions(request.getParameters());
+    List<Item> items =
+        elements.valueStream().map(element -> parseItem(element, knownRevisions)).toList();
     DocumentRenderer renderer = DocumentRenderer.create(request);
     boolean followsDescendants = request.getParameters().getBoolean("latest", false);
-    return RowStream.createResponse(
+    LeafWriter output = new LeafWriter(attachments, request, renderer);
+    ReadBatch rows =
         new ReadBatch(
             documents,
             request.getDatabase(),
             items.stream().map(Item::id).toList(),
-            followsDescendants || renderer.needsFullHistory(),
-            new ResultFormat(items, renderer, followsDescendants)));
+            followsDescendants
+                || renderer.needsFullHistory()
+                || items.stream()
+                    .anyMatch(item -> LeafWriter.needsFullHistory(item.knownRevisions())),
+            new ResultFormat(items, renderer, output, followsDescendants));
+    if (items.stream().allMatch(item -> item.knownRevisions() == null)) {
+      return RowStream.createResponse(rows);
+    }
+    output.reserveBuffer();
+    CompositeBody body = output.flushJson();
+    body.setProducer(
+        () -> rows.renderBatch(output.getJson()).whenComplete((_, _) -> output.flushJson()));
+    return CompletableFuture.completedFuture(body.toResponse(Response.JSON_CONTENT_TYPE));
   }
 
-  private static Item parseItem(JsonNode source) {
+  private static Item parseItem(JsonNode source, @Nullable List<Revision> knownRevisions) {
     try {
       if (!source.path("id").isString()) {
         throw DocumentIds.createError("Document id must be a string");
@@ -62,14 +84,17 @@ final class BulkGetHandler implements Handler {
           source,
           DocumentIds.encode(source.path("id").stringValue()),
           source.hasNonNull("rev") ? Revision.parse(source.path("rev").stringValue("")) : null,
+          source.hasNonNull("atts_since")
+              ? OpenRevisions.parseRevisions(source.path("atts_since"), "`atts_since`")
+              : knownRevisions,
           null);
     } catch (DatabaseException error) {
-      return new Item(source, new byte[0], null, error);
+      return new Item(source, new byte[0], null, null, error);
     }
   }
 
   private record ResultFormat(
-      List<Item> items, DocumentRenderer renderer, boolean followsDescendants)
+      List<Item> items, DocumentRenderer renderer, LeafWriter output, boolean followsDescendants)
       implements ReadBatch.Format {
     @Override
     public void writeHeader(JsonWriter writer) {
@@ -86,7 +111,12 @@ final class BulkGetHandler implements Handler {
               ? document.leaves()
               : OpenRevisions.findLeaves(document, revision, followsDescendants);
       for (Leaf leaf : leaves) {
-        renderer.render(writer.beginObject().writeName("ok"), document, leaf);
+        writer.beginObject().writeName("ok");
+        if (item.knownRevisions() == null) {
+          renderer.render(writer, document, leaf);
+        } else {
+          output.writeJson(document, leaf, item.knownRevisions());
+        }
         writer.endObject();
       }
       if (leaves.isEmpty()

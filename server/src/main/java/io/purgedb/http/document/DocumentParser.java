@@ -1,6 +1,7 @@
 package io.purgedb.http.document;
 
 import io.purgedb.http.JsonScanner;
+import io.purgedb.model.Attachment;
 import io.purgedb.model.Content;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Revision;
@@ -31,6 +32,7 @@ final class DocumentParser {
   private byte @Nullable [] id;
   private @Nullable Revision revision;
   private List<Revision> history = List.of();
+  private byte[] attachments = NO_ATTACHMENTS;
   private boolean isDeleted;
   private boolean hasLocalRevision;
 
@@ -87,7 +89,7 @@ final class DocumentParser {
       throw DatabaseException.createBadRequest("`_rev` differs from the first of `_revisions`.");
     }
     return new ParsedDocument(
-        id, history, hasLocalRevision, new Content(isDeleted, body, NO_ATTACHMENTS));
+        id, history, hasLocalRevision, new Content(isDeleted, body, attachments));
   }
 
   private void parseMember() {
@@ -134,12 +136,7 @@ final class DocumentParser {
       }
       case "_deleted" -> isDeleted = scanner.readBoolean(name);
       case "_revisions" -> history = readHistory();
-      case "_attachments" -> {
-        requireValue(scanner, '{', "`_attachments` must be an object.");
-        if (scanner.beginObject()) {
-          throw DatabaseException.createBadRequest("Attachments are not supported.");
-        }
-      }
+      case "_attachments" -> attachments = Attachment.encodeAll(AttachmentParser.parseAll(scanner));
       // Reads add these members, and clients send them back.
       case "_conflicts", "_deleted_conflicts", "_revs_info", "_local_seq" -> scanner.skipValue();
       default -> throw createValidationError("Bad special document member: " + name);
@@ -176,6 +173,15 @@ final class DocumentParser {
   }
 
   private int readGeneration() {
+    Integer generation = findInteger(scanner);
+    if (generation == null) {
+      throw createValidationError("`_revisions.start` must be an integer.");
+    }
+    return generation;
+  }
+
+  /** Reads the next value, and returns null unless it is an integer of 32 bits. */
+  static @Nullable Integer findInteger(JsonScanner scanner) {
     scanner.peekByte();
     int start = scanner.getOffset();
     scanner.skipValue();
@@ -184,7 +190,7 @@ final class DocumentParser {
           new String(
               scanner.getBytes(), start, scanner.getOffset() - start, StandardCharsets.UTF_8));
     } catch (NumberFormatException exception) {
-      throw createValidationError("`_revisions.start` must be an integer.");
+      return null;
     }
   }
 

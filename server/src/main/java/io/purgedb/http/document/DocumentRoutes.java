@@ -3,6 +3,7 @@ package io.purgedb.http.document;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.coordinator.DocumentService;
+import io.purgedb.coordinator.attachment.AttachmentService;
 import io.purgedb.http.Access;
 import io.purgedb.http.DocumentRenderer;
 import io.purgedb.http.Handler;
@@ -32,8 +33,11 @@ public final class DocumentRoutes {
   private static final int RENDERING_OVERHEAD_BYTES = 96;
 
   private final DocumentService documents;
+  private final AttachmentService attachments;
 
-  public DocumentRoutes(DocumentService documents) {
+  /** The edits of {@code documents} must pass through {@code attachments}. */
+  public DocumentRoutes(DocumentService documents, AttachmentService attachments) {
+    this.attachments = attachments;
     this.documents = new LocalDocuments(documents);
   }
 
@@ -41,7 +45,12 @@ public final class DocumentRoutes {
     addSingleDocumentRoutes(routes, "/{db}/{id}", Access.MEMBER);
     addSingleDocumentRoutes(routes, "/{db}/_design/{name}", Access.DATABASE_ADMIN);
     addSingleDocumentRoutes(routes, "/{db}/_local/{name}", Access.MEMBER);
-    routes.add(HttpMethod.POST, "/{db}/_bulk_get", Access.MEMBER, new BulkGetHandler(documents));
+    new AttachmentRoutes(documents, attachments).addTo(routes);
+    routes.add(
+        HttpMethod.POST,
+        "/{db}/_bulk_get",
+        Access.MEMBER,
+        new BulkGetHandler(documents, attachments));
     routes.add(HttpMethod.POST, "/{db}/_revs_diff", Access.MEMBER, new RevsDiffHandler(documents));
     routes.add(createWriteRoute(HttpMethod.POST, "/{db}", Access.MEMBER, this::postDocument));
     routes.add(
@@ -67,7 +76,7 @@ public final class DocumentRoutes {
 
   private void addSingleDocumentRoutes(RouteTable routes, String pattern, Access writeAccess) {
     routes.add(HttpMethod.GET, pattern, Access.MEMBER, this::getDocument);
-    routes.add(createWriteRoute(HttpMethod.PUT, pattern, writeAccess, this::putDocument));
+    routes.add(createWriteRoute(HttpMethod.PUT, pattern, writeAccess, new PutHandler()));
     routes.add(HttpMethod.DELETE, pattern, writeAccess, this::deleteDocument);
   }
 
@@ -83,12 +92,16 @@ public final class DocumentRoutes {
       return documents.read(request.getDatabase(), id, false).thenApply(LocalDocuments::render);
     }
     if (parameters.findString("open_revs") != null) {
-      return OpenRevisions.respond(documents, request, id);
+      return OpenRevisions.respond(documents, attachments, request, id);
     }
     DocumentRenderer renderer = DocumentRenderer.create(request);
     Revision revision = findRevisionParameter(request);
     boolean followsDescendants = parameters.getBoolean("latest", false) && revision != null;
-    boolean needsFullHistory = followsDescendants || renderer.needsFullHistory();
+    List<Revision> knownRevisions = LeafWriter.findKnownRevisions(parameters);
+    boolean needsFullHistory =
+        followsDescendants
+            || renderer.needsFullHistory()
+            || LeafWriter.needsFullHistory(knownRevisions);
     return documents
         .read(request.getDatabase(), id, needsFullHistory)
         .thenApply(
@@ -101,9 +114,13 @@ public final class DocumentRoutes {
               } else {
                 leaf = document.findLeaf(revision);
               }
-              return leaf == null || (revision == null && leaf.isDeleted())
-                  ? Response.createError(createNotFound(leaf))
-                  : createReadResponse(request, renderer, document, leaf);
+              if (leaf == null || (revision == null && leaf.isDeleted())) {
+                return Response.createError(createNotFound(leaf));
+              }
+              return LeafWriter.selectAttachments(leaf, knownRevisions).isEmpty()
+                  ? createReadResponse(request, renderer, document, leaf)
+                  : new LeafWriter(attachments, request, renderer)
+                      .createResponse(document, leaf, knownRevisions);
             });
   }
 
@@ -124,25 +141,42 @@ public final class DocumentRoutes {
     return entityTag != null ? response.addHeader("ETag", entityTag) : response;
   }
 
-  private CompletableFuture<Response> putDocument(Request request) {
-    byte[] id = getId(request);
-    request.requireUtf8Charset();
-    ParsedDocument document = DocumentParser.parse(request.getBody());
-    return saveDocument(
-        request,
-        document
-            .withId(id)
-            .withRevision(Document.isLocalId(id) ? null : findNamedRevision(request)));
+  /** Serves a {@code PUT} of JSON, which is buffered, or of multipart data, which is streamed. */
+  private final class PutHandler implements Handler {
+    @Override
+    public int getMaxStreamedBytes(Request request) {
+      return MultipartUpload.isMultipart(request) ? MultipartUpload.MAX_BODY_BYTES : 0;
+    }
+
+    @Override
+    public CompletableFuture<Response> handle(Request request) {
+      byte[] id = getId(request);
+      if (MultipartUpload.isMultipart(request)) {
+        return MultipartUpload.readEdit(
+                attachments, request, document -> createEdit(request, id, document))
+            .thenCompose(edit -> saveEdit(request, edit, 201));
+      }
+      request.requireUtf8Charset();
+      return saveEdit(
+          request, createEdit(request, id, DocumentParser.parse(request.getBody())), 201);
+    }
   }
 
   private CompletableFuture<Response> postDocument(Request request) {
     request.requireJsonContentType();
-    return saveDocument(request, DocumentParser.parse(request.getBody()));
+    return saveEdit(
+        request, DocumentParser.parse(request.getBody()).toEdit(isNewEdit(request)), 201);
   }
 
-  private CompletableFuture<Response> saveDocument(Request request, ParsedDocument document) {
-    Edit edit = document.toEdit(request.getParameters().getBoolean("new_edits", true));
-    return saveEdit(request, edit, 201);
+  private static Edit createEdit(Request request, byte[] id, ParsedDocument document) {
+    return document
+        .withId(id)
+        .withRevision(Document.isLocalId(id) ? null : findNamedRevision(request))
+        .toEdit(isNewEdit(request));
+  }
+
+  private static boolean isNewEdit(Request request) {
+    return request.getParameters().getBoolean("new_edits", true);
   }
 
   private CompletableFuture<Response> deleteDocument(Request request) {
@@ -178,6 +212,11 @@ public final class DocumentRoutes {
   }
 
   private CompletableFuture<Response> saveEdit(Request request, Edit edit, int status) {
+    return saveEdit(documents, request, edit, status);
+  }
+
+  static CompletableFuture<Response> saveEdit(
+      DocumentService documents, Request request, Edit edit, int status) {
     return request
         .restrict(documents)
         .edit(request.getDatabase(), edit)
@@ -197,13 +236,13 @@ public final class DocumentRoutes {
         segments.size() == 2 ? segments.get(1) : segments.get(1) + "/" + segments.get(2));
   }
 
-  private static @Nullable Revision findRevisionParameter(Request request) {
+  static @Nullable Revision findRevisionParameter(Request request) {
     String text = request.getParameters().findString("rev");
     return text != null ? Revision.parse(text) : null;
   }
 
   /** Returns the revision in the {@code rev} parameter or the {@code If-Match} header. */
-  private static @Nullable Revision findNamedRevision(Request request) {
+  static @Nullable Revision findNamedRevision(Request request) {
     Revision parameter = findRevisionParameter(request);
     String entityTag = request.findHeader(HttpHeaderNames.IF_MATCH);
     if (entityTag == null) {
@@ -216,7 +255,7 @@ public final class DocumentRoutes {
     return header;
   }
 
-  private static DatabaseException createNotFound(@Nullable Leaf tombstone) {
+  static DatabaseException createNotFound(@Nullable Leaf tombstone) {
     return DatabaseException.createNotFound(tombstone == null ? "missing" : "deleted");
   }
 

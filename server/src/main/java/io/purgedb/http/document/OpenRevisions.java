@@ -1,22 +1,20 @@
 package io.purgedb.http.document;
 
-import io.netty.handler.codec.http.HttpHeaderNames;
 import io.purgedb.coordinator.DocumentService;
+import io.purgedb.coordinator.attachment.AttachmentService;
 import io.purgedb.http.DocumentRenderer;
 import io.purgedb.http.JsonWriter;
 import io.purgedb.http.Parameters;
 import io.purgedb.http.Request;
 import io.purgedb.http.Response;
+import io.purgedb.model.Attachment;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.Revision;
-import java.io.ByteArrayOutputStream;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -25,18 +23,21 @@ import tools.jackson.databind.JsonNode;
 
 /** Serves {@code GET /{db}/{id}?open_revs=...}, as a JSON array or as {@code multipart/mixed}. */
 final class OpenRevisions {
-  private final DocumentRenderer renderer;
+  private final LeafWriter output;
+  private final @Nullable List<Revision> knownRevisions;
   private final Document document;
   private final List<Leaf> leaves = new ArrayList<>();
   private final List<Revision> missingRevisions = new ArrayList<>();
 
-  private OpenRevisions(DocumentRenderer renderer, Document document) {
-    this.renderer = renderer;
+  private OpenRevisions(
+      LeafWriter output, @Nullable List<Revision> knownRevisions, Document document) {
+    this.output = output;
+    this.knownRevisions = knownRevisions;
     this.document = document;
   }
 
   static CompletableFuture<Response> respond(
-      DocumentService documents, Request request, byte[] id) {
+      DocumentService documents, AttachmentService attachments, Request request, byte[] id) {
     Parameters parameters = request.getParameters();
     List<Revision> revisions =
         "all".equals(parameters.findString("open_revs"))
@@ -45,13 +46,20 @@ final class OpenRevisions {
                 Objects.requireNonNull(parameters.findJson("open_revs")), "`open_revs`");
     boolean followsDescendants = parameters.getBoolean("latest", false);
     DocumentRenderer renderer = DocumentRenderer.create(request);
-    String accept = Objects.requireNonNullElse(request.findHeader(HttpHeaderNames.ACCEPT), "");
-    boolean isMultipart = accept.toLowerCase(Locale.ROOT).contains("multipart/mixed");
+    boolean isMultipart = LeafWriter.acceptsType(request, "multipart/mixed");
+    List<Revision> knownRevisions = LeafWriter.findKnownRevisions(parameters);
     return documents
-        .read(request.getDatabase(), id, followsDescendants || renderer.needsFullHistory())
+        .read(
+            request.getDatabase(),
+            id,
+            followsDescendants
+                || renderer.needsFullHistory()
+                || LeafWriter.needsFullHistory(knownRevisions))
         .thenApply(
             document -> {
-              OpenRevisions result = new OpenRevisions(renderer, document);
+              OpenRevisions result =
+                  new OpenRevisions(
+                      new LeafWriter(attachments, request, renderer), knownRevisions, document);
               result.selectLeaves(revisions, followsDescendants);
               return isMultipart ? result.renderMultipart() : result.renderJson();
             });
@@ -101,44 +109,49 @@ final class OpenRevisions {
   }
 
   private Response renderJson() {
-    JsonWriter writer = new JsonWriter().beginArray();
+    JsonWriter writer = output.getJson().beginArray();
     for (Leaf leaf : leaves) {
-      renderer.render(writer.beginObject().writeName("ok"), document, leaf);
+      writer.beginObject().writeName("ok");
+      output.writeJson(document, leaf, knownRevisions);
       writer.endObject();
     }
     missingRevisions.forEach(revision -> writeMissing(writer, revision));
-    return Response.createJson(200, writer.endArray());
+    writer.endArray();
+    return output.createJsonResponse();
   }
 
+  /** As in CouchDB, this form includes attachments without {@code attachments=true}. */
   private Response renderMultipart() {
-    String boundary = new String(DocumentIds.generate(), StandardCharsets.US_ASCII);
-    ByteArrayOutputStream body = new ByteArrayOutputStream();
-    writeText(body, "--" + boundary);
+    String boundary = LeafWriter.createBoundary();
+    CompositeBody body = output.flushJson();
+    body.appendText("--" + boundary);
     for (Leaf leaf : leaves) {
-      JsonWriter writer = new JsonWriter();
-      renderer.render(writer, document, leaf);
-      writePart(body, "application/json", writer, boundary);
+      List<Attachment> selected =
+          LeafWriter.selectAttachments(
+              leaf, Objects.requireNonNullElse(knownRevisions, LeafWriter.NO_KNOWN_REVISIONS));
+      if (selected.isEmpty()) {
+        beginPart(body, Response.JSON_CONTENT_TYPE);
+        output.writeJson(document, leaf, null);
+        output.getJson().endValue();
+      } else {
+        String innerBoundary = LeafWriter.createBoundary();
+        beginPart(
+            body, LeafWriter.formatMultipartType(MultipartUpload.CONTENT_TYPE, innerBoundary));
+        output.writeParts(document, leaf, selected, innerBoundary);
+      }
+      output.flushJson().appendText("\r\n--" + boundary);
     }
     for (Revision revision : missingRevisions) {
-      writePart(
-          body,
-          "application/json; error=\"true\"",
-          writeMissing(new JsonWriter(), revision),
-          boundary);
+      beginPart(body, "application/json; error=\"true\"");
+      body.appendBytes(writeMissing(new JsonWriter(), revision).takeBytes());
+      body.appendText("\r\n--" + boundary);
     }
-    writeText(body, "--");
-    return Response.create(
-        200, "multipart/mixed; boundary=\"" + boundary + "\"", body.toByteArray());
+    body.appendText("--");
+    return AttachmentRoutes.addSandboxHeaders(
+        body.toResponse(LeafWriter.formatMultipartType("multipart/mixed", boundary)));
   }
 
-  private static void writePart(
-      ByteArrayOutputStream body, String contentType, JsonWriter content, String boundary) {
-    writeText(body, "\r\nContent-Type: " + contentType + "\r\n\r\n");
-    body.writeBytes(content.takeBytes());
-    writeText(body, "\r\n--" + boundary);
-  }
-
-  private static void writeText(ByteArrayOutputStream body, String text) {
-    body.writeBytes(text.getBytes(StandardCharsets.US_ASCII));
+  private static void beginPart(CompositeBody body, String contentType) {
+    body.appendText("\r\nContent-Type: " + contentType + "\r\n\r\n");
   }
 }

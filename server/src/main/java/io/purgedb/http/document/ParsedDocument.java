@@ -39,6 +39,9 @@ record ParsedDocument(
   /** {@code isNewEdit} is CouchDB's {@code new_edits}. A new edit without an id gets one. */
   Edit toEdit(boolean isNewEdit) {
     if (id != null && Document.isLocalId(id)) {
+      if (content.hasAttachments()) {
+        throw DatabaseException.createBadRequest("A local document cannot have attachments.");
+      }
       return new Edit.Update(id, null, content);
     }
     if (hasLocalRevision) {
@@ -46,7 +49,10 @@ record ParsedDocument(
     }
     if (isNewEdit) {
       Revision parent = path.isEmpty() ? null : path.getFirst();
-      return new Edit.Update(id != null ? id : DocumentIds.generate(), parent, content);
+      return new Edit.Update(
+          id != null ? id : DocumentIds.generate(),
+          parent,
+          AttachmentParser.clearAssignedMembers(content));
     }
     if (id == null || path.isEmpty()) {
       throw DatabaseException.createBadRequest(

@@ -37,6 +37,11 @@ final class QueryParameters {
   /** Returns the renderer of each row's document, or null unless {@code include_docs} is true. */
   static @Nullable DocumentRenderer findDocumentRenderer(Parameters parameters) {
     boolean includesConflicts = parameters.getBoolean("conflicts", false);
+    if (parameters.getBoolean("attachments", false)
+        && parameters.getBoolean("include_docs", false)) {
+      throw Parameters.createError(
+          "attachments", "false, because only _bulk_get returns the data of many documents");
+    }
     return parameters.getBoolean("include_docs", false)
         ? new DocumentRenderer(false, false, includesConflicts, false, 0)
         : null;

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.cluster.InMemoryMetadataService;
+import io.purgedb.coordinator.attachment.AttachmentService;
 import io.purgedb.http.HttpLimits;
 import io.purgedb.http.RouteTable;
 import io.purgedb.http.TestConnection;
@@ -38,7 +39,9 @@ final class DocumentRoutesTest {
     InMemoryMetadataService metadata = new InMemoryMetadataService(3);
     metadata.createDatabase("db", 8);
     RouteTable routes = new RouteTable();
-    new DocumentRoutes(service).addTo(routes);
+    new DocumentRoutes(
+            service, new AttachmentService(service, null, AttachmentService.Sizes.DEFAULT))
+        .addTo(routes);
     server = new TestServer(routes, metadata, HttpLimits.DEFAULT);
     client = server.connect();
   }

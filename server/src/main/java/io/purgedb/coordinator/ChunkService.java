@@ -1,0 +1,19 @@
+package io.purgedb.coordinator;
+
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
+import java.util.concurrent.CompletableFuture;
+
+/** Stores and reads the {@link io.purgedb.model.Chunks} of large attachments. Thread-safe. */
+public interface ChunkService {
+  /**
+   * Makes a chunk available to a following edit of {@code owner}, which is a state that was read
+   * before the upload. Fails with status 503 if a purge has followed that state.
+   */
+  CompletableFuture<Void> storeChunk(
+      DatabaseInfo database, Document owner, long chunkId, byte[] bytes);
+
+  /** Returns a chunk from a copy that may not know of a purge: check the owner afterwards. */
+  CompletableFuture<byte[]> readChunk(DatabaseInfo database, DocumentKey owner, long chunkId);
+}

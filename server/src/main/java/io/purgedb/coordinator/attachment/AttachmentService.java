@@ -1,0 +1,223 @@
+package io.purgedb.coordinator.attachment;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.coordinator.ChunkService;
+import io.purgedb.coordinator.DocumentService;
+import io.purgedb.model.Attachment;
+import io.purgedb.model.Content;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Document;
+import io.purgedb.model.Edit;
+import io.purgedb.model.EditResult;
+import io.purgedb.model.EditRules;
+import io.purgedb.model.Leaf;
+import io.purgedb.model.Verdict;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives the attachments of each edit their stored form: it replaces a stub by the attachment that
+ * it names, and moves large inline data into chunks. Every other request passes through.
+ */
+public final class AttachmentService implements DocumentService {
+  /** An attachment of up to {@code maxInlineBytes} is stored in its revision. */
+  public record Sizes(int maxInlineBytes, int chunkSizeBytes) {
+    public static final Sizes DEFAULT = new Sizes(4 << 10, 256 << 10);
+  }
+
+  /** The number of chunks that an upload or download has in flight. */
+  static final int WINDOW_CHUNK_COUNT = 4;
+
+  private final DocumentService documents;
+  private final ChunkService chunks;
+  private final Sizes sizes;
+
+  public AttachmentService(DocumentService documents, ChunkService chunks, Sizes sizes) {
+    this.documents = documents;
+    this.chunks = chunks;
+    this.sizes = sizes;
+  }
+
+  public int getChunkSizeBytes() {
+    return sizes.chunkSizeBytes();
+  }
+
+  /** Returns a bound of the memory that one upload or download holds. */
+  public int getBufferSizeBytes() {
+    return 2 * WINDOW_CHUNK_COUNT * sizes.chunkSizeBytes();
+  }
+
+  /** {@code owner} is the result of a {@link #read} that preceded the upload. */
+  public AttachmentUpload startUpload(DatabaseInfo database, Document owner, Attachment declared) {
+    return new AttachmentUpload(chunks, sizes, database, owner, declared);
+  }
+
+  /**
+   * Reads from {@code startOffset} to the exclusive {@code endOffset} of an attachment of {@code
+   * leaf}.
+   */
+  public AttachmentDownload startDownload(
+      DatabaseInfo database,
+      Document owner,
+      Leaf leaf,
+      Attachment attachment,
+      long startOffset,
+      long endOffset) {
+    return new AttachmentDownload(
+        documents,
+        chunks,
+        database,
+        new AttachmentDownload.Origin(owner.id(), owner.key(), owner.covers(), leaf.revision()),
+        attachment.location(),
+        startOffset,
+        endOffset);
+  }
+
+  @Override
+  public CompletableFuture<Document> read(
+      DatabaseInfo database, byte[] id, boolean needsFullHistory) {
+    return documents.read(database, id, needsFullHistory);
+  }
+
+  @Override
+  public CompletableFuture<EditResult> edit(DatabaseInfo database, Edit edit) {
+    Content content = getContent(edit);
+    if (!content.hasAttachments()) {
+      return documents.edit(database, edit);
+    }
+    List<Attachment> declared = Attachment.decodeAll(content);
+    CompletableFuture<Document> owner =
+        declared.stream().anyMatch(this::needsOwner)
+            ? read(database, edit.id(), EditRules.needsFullHistory(edit))
+            : completedFuture(null);
+    return owner.thenCompose(
+        document -> {
+          if (document == null) {
+            return saveEdit(
+                database, Document.createAbsent(database.computeKey(edit.id())), edit, declared);
+          }
+          EditResult stored = checkEdit(database, document, edit);
+          return stored != null
+              ? completedFuture(stored)
+              : saveEdit(
+                  database,
+                  document,
+                  edit,
+                  declared.stream().map(next -> resolveStub(document, edit, next)).toList());
+        });
+  }
+
+  /**
+   * Throws the refusal that {@code edit} gets in the state {@code owner} whatever its attachments
+   * are, so that they need no upload.
+   *
+   * @return the result if {@code owner} already has the revision, or null
+   */
+  public static @Nullable EditResult checkEdit(DatabaseInfo database, Document owner, Edit edit) {
+    return switch (EditRules.evaluate(
+        owner, withAttachments(edit, List.of()), database.revsLimit())) {
+      case Verdict.Refused(DatabaseException error) -> throw error;
+      case Verdict.Unchanged(EditResult result) -> result;
+      case Verdict.Admitted _ -> null;
+    };
+  }
+
+  /** Returns the write {@code edit} with other attachments. */
+  public static Edit withAttachments(Edit edit, List<Attachment> attachments) {
+    Content content = getContent(edit).withAttachments(attachments);
+    return switch (edit) {
+      case Edit.Update update -> new Edit.Update(update.id(), update.parent(), content);
+      case Edit.Replicate replicate ->
+          new Edit.Replicate(replicate.id(), replicate.path(), content);
+      case Edit.Purge _, Edit.PurgeAll _ -> throw new IllegalArgumentException("edit is a purge");
+    };
+  }
+
+  /** A purge has the content of a tombstone. */
+  public static Content getContent(Edit edit) {
+    return switch (edit) {
+      case Edit.Update update -> update.content();
+      case Edit.Replicate replicate -> replicate.content();
+      case Edit.Purge _, Edit.PurgeAll _ -> Content.TOMBSTONE;
+    };
+  }
+
+  private boolean needsOwner(Attachment attachment) {
+    return attachment.location() instanceof Attachment.Stub
+        || (attachment.location() instanceof Attachment.Inline(byte[] bytes)
+            && bytes.length > sizes.maxInlineBytes());
+  }
+
+  private CompletableFuture<EditResult> saveEdit(
+      DatabaseInfo database, Document owner, Edit edit, List<Attachment> attachments) {
+    List<Attachment> stored = new ArrayList<>();
+    CompletableFuture<Void> uploads = completedFuture(null);
+    for (Attachment attachment : attachments) {
+      uploads =
+          uploads
+              .thenCompose(_ -> storeAttachment(database, owner, attachment))
+              .thenAccept(stored::add);
+    }
+    return uploads.thenCompose(_ -> documents.edit(database, withAttachments(edit, stored)));
+  }
+
+  private CompletableFuture<Attachment> storeAttachment(
+      DatabaseInfo database, Document owner, Attachment attachment) {
+    if (attachment.location() instanceof Attachment.Following) {
+      throw DatabaseException.createBadRequest(
+          "An attachment with `follows` needs a multipart/related request.");
+    }
+    if (attachment.length() >= 0
+        || !(attachment.location() instanceof Attachment.Inline(byte[] bytes))) {
+      return completedFuture(attachment);
+    }
+    AttachmentUpload upload = startUpload(database, owner, attachment);
+    CompletableFuture<Void> progress = completedFuture(null);
+    for (int offset = 0; offset < bytes.length; offset += sizes.chunkSizeBytes()) {
+      int start = offset;
+      int end = Math.min(bytes.length, offset + sizes.chunkSizeBytes());
+      progress =
+          progress.thenCompose(_ -> upload.appendChunk(Arrays.copyOfRange(bytes, start, end)));
+    }
+    return progress.thenCompose(_ -> upload.finishUpload());
+  }
+
+  private static Attachment resolveStub(Document owner, Edit edit, Attachment declared) {
+    if (!(declared.location() instanceof Attachment.Stub)) {
+      return declared;
+    }
+    for (Leaf leaf : owner.leaves()) {
+      for (Attachment stored : Attachment.inheritAll(leaf)) {
+        if (stored.name().equals(declared.name()) && isNamedByStub(edit, declared, leaf, stored)) {
+          return edit instanceof Edit.Replicate && declared.revisionPosition() != 0
+              ? stored.withRevisionPosition(declared.revisionPosition())
+              : stored;
+        }
+      }
+    }
+    throw new DatabaseException(
+        412,
+        "missing_stub",
+        "No stored revision has the data of the stub `" + declared.name() + "`.");
+  }
+
+  /** Only leaves have content, so a replicated stub may name that of a conflicting branch. */
+  private static boolean isNamedByStub(Edit edit, Attachment stub, Leaf leaf, Attachment stored) {
+    if (!(edit instanceof Edit.Replicate replicate)) {
+      return edit instanceof Edit.Update update && leaf.revision().equals(update.parent());
+    }
+    if (!stub.digest().isEmpty() && stub.digest().equals(stored.digest())) {
+      return true;
+    }
+    // Each CouchDB has its own digest of a compressed attachment, so ancestry also counts.
+    int position = stored.revisionPosition();
+    return (stub.revisionPosition() == 0 || stub.revisionPosition() == position)
+        && replicate.path().stream()
+            .anyMatch(ancestor -> ancestor.generation() >= position && leaf.contains(ancestor));
+  }
+}

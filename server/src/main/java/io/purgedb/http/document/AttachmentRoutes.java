@@ -1,0 +1,232 @@
+package io.purgedb.http.document;
+
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.coordinator.DocumentService;
+import io.purgedb.coordinator.attachment.AttachmentDownload;
+import io.purgedb.coordinator.attachment.AttachmentService;
+import io.purgedb.http.Access;
+import io.purgedb.http.Request;
+import io.purgedb.http.Response;
+import io.purgedb.http.Route;
+import io.purgedb.http.RouteTable;
+import io.purgedb.http.auth.MemberDocuments;
+import io.purgedb.model.Attachment;
+import io.purgedb.model.Content;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Document;
+import io.purgedb.model.Edit;
+import io.purgedb.model.Leaf;
+import io.purgedb.model.Revision;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Serves the bytes of single attachments. */
+final class AttachmentRoutes {
+  /** One range of bytes. A header with several ranges or another unit is ignored. */
+  private static final Pattern RANGE = Pattern.compile("bytes=([0-9]{0,18})-([0-9]{0,18})");
+
+  private final DocumentService documents;
+  private final AttachmentService attachments;
+
+  AttachmentRoutes(DocumentService documents, AttachmentService attachments) {
+    this.documents = documents;
+    this.attachments = attachments;
+  }
+
+  void addTo(RouteTable routes) {
+    addRoutes(routes, "/{db}/{id}/{attachment...}", Access.MEMBER);
+    addRoutes(routes, "/{db}/_design/{name}/{attachment...}", Access.DATABASE_ADMIN);
+  }
+
+  /** Keeps a browser from running a member's upload with the cookie of whoever opens it. */
+  static Response addSandboxHeaders(Response response) {
+    return response
+        .addHeader("Content-Security-Policy", "sandbox")
+        .addHeader("X-Content-Type-Options", "nosniff");
+  }
+
+  private void addRoutes(RouteTable routes, String pattern, Access writeAccess) {
+    routes.add(HttpMethod.GET, pattern, Access.MEMBER, this::getAttachment);
+    routes.add(
+        new Route(
+            HttpMethod.PUT,
+            pattern,
+            writeAccess,
+            Attachment.MAX_LENGTH,
+            true,
+            this::putAttachment));
+    routes.add(HttpMethod.DELETE, pattern, writeAccess, this::deleteAttachment);
+  }
+
+  private CompletableFuture<Response> getAttachment(Request request) {
+    Revision revision = DocumentRoutes.findRevisionParameter(request);
+    return documents
+        .read(request.getDatabase(), getId(request), false)
+        .thenApply(
+            document -> {
+              Leaf leaf = revision == null ? document.getWinner() : document.findLeaf(revision);
+              if (leaf == null || (revision == null && leaf.isDeleted())) {
+                throw DocumentRoutes.createNotFound(leaf);
+              }
+              String name = getName(request);
+              Attachment attachment =
+                  Attachment.decodeAll(leaf.content()).stream()
+                      .filter(next -> next.name().equals(name))
+                      .findFirst()
+                      .orElseThrow(AttachmentRoutes::createMissingError);
+              // A replicated digest is the client's text, so only a computed one becomes a header.
+              String entityTag =
+                  "\""
+                      + (attachment.hasForeignDigest()
+                          ? leaf.revision()
+                          : attachment.digest().substring("md5-".length()))
+                      + "\"";
+              return addSandboxHeaders(
+                      createDownload(request, document, leaf, attachment, entityTag))
+                  .addHeader("ETag", entityTag)
+                  .addHeader("Accept-Ranges", "bytes");
+            });
+  }
+
+  private Response createDownload(
+      Request request, Document document, Leaf leaf, Attachment attachment, String entityTag) {
+    String cachedTags = request.findHeader(HttpHeaderNames.IF_NONE_MATCH);
+    if (cachedTags != null && cachedTags.contains(entityTag)) {
+      return Response.create(304, attachment.contentType(), new byte[0]);
+    }
+    long length = attachment.length();
+    long startOffset = 0;
+    long endOffset = length;
+    Matcher range =
+        RANGE.matcher(Objects.requireNonNullElse(request.findHeader(HttpHeaderNames.RANGE), ""));
+    boolean isPartial =
+        range.matches()
+            && !(range.group(1) + range.group(2)).isEmpty()
+            && entityTag.equals(
+                Objects.requireNonNullElse(
+                    request.findHeader(HttpHeaderNames.IF_RANGE), entityTag));
+    if (isPartial && range.group(1).isEmpty()) {
+      startOffset = Math.max(0, length - Long.parseLong(range.group(2)));
+    } else if (isPartial) {
+      startOffset = Long.parseLong(range.group(1));
+      endOffset =
+          range.group(2).isEmpty() ? length : Math.min(length, Long.parseLong(range.group(2)) + 1);
+    }
+    if (isPartial && startOffset >= endOffset) {
+      return Response.createError(
+              new DatabaseException(
+                  416,
+                  "requested_range_not_satisfiable",
+                  "The attachment has " + length + " bytes."))
+          .addHeader("Content-Range", "bytes */" + length);
+    }
+    request.reserveBytes((int) Math.min(attachments.getBufferSizeBytes(), 2 * length));
+    AttachmentDownload download =
+        attachments.startDownload(
+            request.getDatabase(), document, leaf, attachment, startOffset, endOffset);
+    Response response =
+        Response.createSizedStream(
+            isPartial ? 206 : 200,
+            attachment.contentType(),
+            download::readBatch,
+            endOffset - startOffset);
+    return isPartial
+        ? response.addHeader(
+            "Content-Range", "bytes " + startOffset + "-" + (endOffset - 1) + "/" + length)
+        : response;
+  }
+
+  private CompletableFuture<Response> putAttachment(Request request) {
+    byte[] id = getId(request);
+    String contentType =
+        Objects.requireNonNullElse(
+            request.findHeader(HttpHeaderNames.CONTENT_TYPE),
+            AttachmentParser.DEFAULT_CONTENT_TYPE);
+    Attachment declared =
+        new Attachment(
+            AttachmentParser.checkName(getName(request)),
+            AttachmentParser.checkContentType(contentType),
+            0,
+            "",
+            false,
+            -1,
+            new Attachment.Following(false));
+    Revision revision = DocumentRoutes.findNamedRevision(request);
+    DatabaseInfo database = request.getDatabase();
+    return UploadStream.readBody(
+            request,
+            attachments,
+            body -> {
+              Document owner = documents.read(database, id, false).join();
+              Leaf parent = revision == null ? null : owner.findLeaf(revision);
+              byte[] json =
+                  (parent == null || parent.isDeleted() ? Content.TOMBSTONE : parent.content())
+                      .body();
+              Edit edit = new Edit.Update(id, revision, new Content(false, json, new byte[0]));
+              AttachmentService.checkEdit(database, owner, edit);
+              List<Attachment> next =
+                  parent == null || parent.isDeleted()
+                      ? new ArrayList<>()
+                      : new ArrayList<>(Attachment.inheritAll(parent));
+              next.removeIf(inherited -> inherited.name().equals(declared.name()));
+              next.add(UploadStream.storeAttachment(attachments, database, owner, declared, body));
+              return AttachmentService.withAttachments(edit, next);
+            })
+        .thenCompose(edit -> DocumentRoutes.saveEdit(documents, request, edit, 201));
+  }
+
+  private CompletableFuture<Response> deleteAttachment(Request request) {
+    byte[] id = getId(request);
+    Revision revision = DocumentRoutes.findNamedRevision(request);
+    return documents
+        .read(request.getDatabase(), id, false)
+        .thenCompose(
+            owner -> {
+              Leaf parent = revision == null ? null : owner.findLeaf(revision);
+              Leaf winner = owner.getWinner();
+              if (parent == null) {
+                throw winner == null || winner.isDeleted()
+                    ? DocumentRoutes.createNotFound(winner)
+                    : DatabaseException.createConflict();
+              }
+              String name = getName(request);
+              List<Attachment> next = new ArrayList<>(Attachment.inheritAll(parent));
+              if (!next.removeIf(inherited -> inherited.name().equals(name))) {
+                throw createMissingError();
+              }
+              return DocumentRoutes.saveEdit(
+                  documents,
+                  request,
+                  new Edit.Update(id, revision, parent.content().withAttachments(next)),
+                  200);
+            });
+  }
+
+  private static byte[] getId(Request request) {
+    List<String> segments = request.getSegments();
+    String id = String.join("/", segments.subList(1, getNameIndex(segments)));
+    if (id.startsWith("_") && !id.startsWith(MemberDocuments.DESIGN_PREFIX)) {
+      throw DatabaseException.createNotFound("No endpoint has this path.");
+    }
+    return DocumentIds.encode(id);
+  }
+
+  private static String getName(Request request) {
+    List<String> segments = request.getSegments();
+    return String.join("/", segments.subList(getNameIndex(segments), segments.size()));
+  }
+
+  private static int getNameIndex(List<String> segments) {
+    return segments.get(1).equals("_design") ? 3 : 2;
+  }
+
+  private static DatabaseException createMissingError() {
+    return DatabaseException.createNotFound("Document is missing attachment");
+  }
+}

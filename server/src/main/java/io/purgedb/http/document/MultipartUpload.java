@@ -1,0 +1,152 @@
+package io.purgedb.http.document;
+
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.coordinator.attachment.AttachmentService;
+import io.purgedb.http.Request;
+import io.purgedb.model.Attachment;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Document;
+import io.purgedb.model.Edit;
+import io.purgedb.model.EditRules;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.apache.james.mime4j.MimeException;
+import org.apache.james.mime4j.stream.EntityState;
+import org.apache.james.mime4j.stream.MimeConfig;
+import org.apache.james.mime4j.stream.MimeTokenStream;
+import org.apache.james.mime4j.stream.RecursionMode;
+
+/**
+ * Reads a {@code multipart/related} request: a document, then one part for each attachment that has
+ * {@code follows}, in their order. As in CouchDB, the headers of the parts are ignored.
+ */
+final class MultipartUpload {
+  static final String CONTENT_TYPE = "multipart/related";
+  static final int MAX_BODY_BYTES = 1 << 30;
+
+  private static final int JSON_READ_BYTES = 64 << 10;
+  private static final MimeConfig CONFIG =
+      MimeConfig.custom()
+          .setStrictParsing(true)
+          .setMaxContentLen(-1)
+          .setMaxLineLen(8 << 10)
+          .setMaxHeaderCount(32)
+          .build();
+
+  private final AttachmentService attachments;
+  private final Request request;
+  private final MimeTokenStream tokens = new MimeTokenStream(CONFIG);
+
+  private MultipartUpload(AttachmentService attachments, Request request) {
+    this.attachments = attachments;
+    this.request = request;
+  }
+
+  static boolean isMultipart(Request request) {
+    String contentType = request.findHeader(HttpHeaderNames.CONTENT_TYPE);
+    return contentType != null
+        && contentType.regionMatches(true, 0, CONTENT_TYPE, 0, CONTENT_TYPE.length());
+  }
+
+  /** Stores the parts, and returns the edit of {@code editFactory} with their attachments. */
+  static CompletableFuture<Edit> readEdit(
+      AttachmentService attachments, Request request, Function<ParsedDocument, Edit> editFactory) {
+    return UploadStream.readBody(
+        request,
+        attachments,
+        body -> new MultipartUpload(attachments, request).readParts(body, editFactory));
+  }
+
+  private Edit readParts(InputStream body, Function<ParsedDocument, Edit> editFactory)
+      throws IOException {
+    tokens.setRecursionMode(RecursionMode.M_NO_RECURSE);
+    tokens.parseHeadless(body, request.findHeader(HttpHeaderNames.CONTENT_TYPE));
+    Edit edit = editFactory.apply(DocumentParser.parse(readJson(getNextPart())));
+    DatabaseInfo database = request.getDatabase();
+    Document owner = attachments.read(database, edit.id(), EditRules.needsFullHistory(edit)).join();
+    AttachmentService.checkEdit(database, owner, edit);
+    List<Attachment> stored = new ArrayList<>();
+    for (Attachment declared : Attachment.decodeAll(AttachmentService.getContent(edit))) {
+      stored.add(
+          declared.location() instanceof Attachment.Following(boolean isCompressed)
+              ? storePart(owner, declared, isCompressed)
+              : declared);
+    }
+    if (advanceToNextPart()) {
+      throw createPartCountError();
+    }
+    return AttachmentService.withAttachments(edit, stored);
+  }
+
+  private Attachment storePart(Document owner, Attachment declared, boolean isCompressed)
+      throws IOException {
+    Attachment stored =
+        UploadStream.storeAttachment(
+            attachments,
+            request.getDatabase(),
+            owner,
+            declared,
+            UploadStream.decompress(getNextPart(), isCompressed));
+    // CouchDB reports the compressed length of an attachment that was uploaded compressed.
+    if (!isCompressed && declared.length() >= 0 && declared.length() != stored.length()) {
+      throw DatabaseException.createBadRequest(
+          "The part of `%s` has %d bytes, but `length` is %d."
+              .formatted(declared.name(), stored.length(), declared.length()));
+    }
+    return stored;
+  }
+
+  private byte[] readJson(InputStream part) throws IOException {
+    ByteArrayOutputStream json = new ByteArrayOutputStream();
+    for (byte[] bytes = part.readNBytes(JSON_READ_BYTES);
+        bytes.length > 0;
+        bytes = part.readNBytes(JSON_READ_BYTES)) {
+      request.reserveBytes(bytes.length);
+      json.writeBytes(bytes);
+      if (json.size() > DocumentRoutes.MAX_REQUEST_BYTES) {
+        throw new DatabaseException(
+            413,
+            "too_large",
+            "The first part exceeds the limit of " + DocumentRoutes.MAX_REQUEST_BYTES + " bytes.");
+      }
+    }
+    return json.toByteArray();
+  }
+
+  private InputStream getNextPart() throws IOException {
+    if (!advanceToNextPart()) {
+      throw createPartCountError();
+    }
+    return tokens.getInputStream();
+  }
+
+  /** Returns false after the last part. */
+  private boolean advanceToNextPart() throws IOException {
+    try {
+      for (EntityState state = tokens.next();
+          state != EntityState.T_END_OF_STREAM;
+          state = tokens.next()) {
+        if (state == EntityState.T_START_BODYPART) {
+          // The content of a part is opaque, even if its own type is multipart.
+          tokens.setRecursionMode(RecursionMode.M_FLAT);
+        } else if (state == EntityState.T_BODY) {
+          return true;
+        }
+      }
+      return false;
+    } catch (MimeException exception) {
+      throw new IOException(exception);
+    }
+  }
+
+  private static DatabaseException createPartCountError() {
+    return DatabaseException.createBadRequest(
+        "The body must have the document, and one part for each attachment with `follows`.");
+  }
+}

@@ -1,0 +1,113 @@
+package io.purgedb.http.document;
+
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.coordinator.attachment.AttachmentService;
+import io.purgedb.coordinator.attachment.AttachmentUpload;
+import io.purgedb.http.BodySource;
+import io.purgedb.http.Request;
+import io.purgedb.model.Attachment;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Document;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadFactory;
+import java.util.zip.GZIPInputStream;
+
+/** A streamed request body as blocking input, for a virtual thread. */
+final class UploadStream extends InputStream {
+  /** Reads a request body, and may block. */
+  @FunctionalInterface
+  interface BodyReader<T> {
+    T readBody(InputStream body) throws IOException;
+  }
+
+  private static final ThreadFactory THREADS = Thread.ofVirtual().name("upload").factory();
+  private static final int INFLATE_BUFFER_BYTES = 16 << 10;
+
+  private final BodySource source;
+  private ByteBuffer buffer = ByteBuffer.allocate(0);
+
+  private UploadStream(BodySource source) {
+    this.source = source;
+  }
+
+  /** Runs {@code reader} on the decompressed body of {@code request}. */
+  static <T> CompletableFuture<T> readBody(
+      Request request, AttachmentService attachments, BodyReader<T> reader) {
+    boolean isCompressed =
+        AttachmentParser.isCompressed(
+            Objects.requireNonNullElse(
+                request.findHeader(HttpHeaderNames.CONTENT_ENCODING), "identity"));
+    String length = request.findHeader(HttpHeaderNames.CONTENT_LENGTH);
+    long bufferSizeBytes = attachments.getBufferSizeBytes();
+    request.reserveBytes(
+        (int)
+            (length == null || isCompressed
+                ? bufferSizeBytes
+                : Math.min(bufferSizeBytes, 2 * Long.parseLong(length))));
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try (InputStream body =
+              decompress(new UploadStream(request.getBodySource()), isCompressed)) {
+            T result = reader.readBody(body);
+            body.transferTo(OutputStream.nullOutputStream());
+            return result;
+          } catch (IOException exception) {
+            throw DatabaseException.createBadRequest(
+                "The request body is not valid gzip or multipart data.");
+          }
+        },
+        task -> THREADS.newThread(task).start());
+  }
+
+  static InputStream decompress(InputStream input, boolean isCompressed) throws IOException {
+    return isCompressed ? new GZIPInputStream(input, INFLATE_BUFFER_BYTES) : input;
+  }
+
+  /** Stores the rest of {@code input} as the bytes of {@code declared}. Blocks. */
+  static Attachment storeAttachment(
+      AttachmentService attachments,
+      DatabaseInfo database,
+      Document owner,
+      Attachment declared,
+      InputStream input)
+      throws IOException {
+    AttachmentUpload upload = attachments.startUpload(database, owner, declared);
+    for (byte[] chunk = input.readNBytes(attachments.getChunkSizeBytes());
+        chunk.length > 0;
+        chunk = input.readNBytes(attachments.getChunkSizeBytes())) {
+      upload.appendChunk(chunk).join();
+    }
+    return upload.finishUpload().join();
+  }
+
+  @Override
+  public int read() {
+    return fillBuffer() ? buffer.get() & 0xFF : -1;
+  }
+
+  @Override
+  public int read(byte[] target, int offset, int length) {
+    if (length == 0) {
+      return 0;
+    }
+    if (!fillBuffer()) {
+      return -1;
+    }
+    int count = Math.min(length, buffer.remaining());
+    buffer.get(target, offset, count);
+    return count;
+  }
+
+  private boolean fillBuffer() {
+    if (!buffer.hasRemaining()) {
+      buffer = ByteBuffer.wrap(source.readChunk().join());
+    }
+    return buffer.hasRemaining();
+  }
+}

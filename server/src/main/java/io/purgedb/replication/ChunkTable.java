@@ -1,0 +1,206 @@
+package io.purgedb.replication;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.purgedb.model.Chunks;
+import io.purgedb.model.Content;
+import io.purgedb.model.Document;
+import io.purgedb.model.DocumentCodec;
+import io.purgedb.model.DocumentKey;
+import io.purgedb.model.Encoding;
+import io.purgedb.model.Mutation;
+import io.purgedb.storage.ShardStore;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@link Chunks} of one copy. They are not replicated by themselves: a copy stores a leaf only
+ * if it holds the leaf's chunks, so it may erase every chunk that none of its own leaves uses. It
+ * does so in the commit that applies a purge of their owner, and otherwise after a delay.
+ *
+ * <p>The durable fields are one attribute of the {@link ShardStore}: the integrity id for which no
+ * leaf lacks a chunk, and the keys of the owners that may have unused chunks.
+ */
+public final class ChunkTable {
+  /** How long unused chunks outlast the last upload to their owner. A later commit gets 503. */
+  private static final long UNUSED_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(10);
+
+  private static final int MAX_PENDING_OWNER_COUNT = 1024;
+  private static final String ATTRIBUTE = "chunks";
+  private static final int CHUNK_FLAGS =
+      ShardStore.HAS_LEAVES | ShardStore.IS_DELETED | ShardStore.IS_LOCAL;
+  private static final byte[] NO_BYTES = {};
+
+  /** The fetches in flight, by the key of their chunk. */
+  final Map<DocumentKey, CompletableFuture<Boolean>> fetches = new HashMap<>();
+
+  boolean isRepairRunning;
+
+  private final ShardStore store;
+
+  /** Includes the chunks that damage has removed from the store. */
+  private final Long2ObjectMap<LongSet> idsByHigh = new Long2ObjectOpenHashMap<>();
+
+  /** The time of each owner's last change, oldest first. */
+  private final LinkedHashMap<DocumentKey, Long> pendingOwners = new LinkedHashMap<>();
+
+  private long completeIntegrityId;
+
+  ChunkTable(ShardStore store, long nowNanos) {
+    this.store = store;
+    for (int ordinal = 0; ordinal < store.getOrdinalCount(); ordinal++) {
+      if (isChunk(store, ordinal)) {
+        addKey(store.getKey(ordinal));
+      }
+    }
+    byte[] saved = store.getAttribute(ATTRIBUTE);
+    if (saved != null) {
+      ByteBuf buffer = Unpooled.wrappedBuffer(saved);
+      completeIntegrityId = buffer.readLong();
+      Encoding.readList(buffer, DocumentCodec::readKey)
+          .forEach(owner -> pendingOwners.put(owner, nowNanos));
+    } else if (store.getOrdinalCount() == 0) {
+      markComplete(store.getIntegrityId());
+    }
+  }
+
+  /** Returns whether {@code ordinal} holds a chunk. Memory only. */
+  public static boolean isChunk(ShardStore store, int ordinal) {
+    return store.getFlags(ordinal) == CHUNK_FLAGS
+        && Chunks.isChunk(store.getKey(ordinal), store.getDigest(ordinal));
+  }
+
+  /** Returns whether a leaf of {@code document}, which may be a chunk itself, lacks a chunk. */
+  public static boolean lacksChunk(ShardStore store, Document document) {
+    return !document.isLocal()
+        && Chunks.collectIds(document)
+            .longStream()
+            .anyMatch(id -> !hasChunk(store, document.key(), id));
+  }
+
+  boolean hasChunk(DocumentKey owner, long chunkId) {
+    return hasChunk(store, owner, chunkId);
+  }
+
+  private static boolean hasChunk(ShardStore store, DocumentKey owner, long chunkId) {
+    int ordinal = store.findOrdinal(Chunks.getKey(owner, chunkId));
+    return ordinal >= 0 && isChunk(store, ordinal);
+  }
+
+  /** Returns the chunks that this copy needs before it may add {@code content} to {@code owner}. */
+  LongList findMissingIds(Document owner, Content content) {
+    if (!content.hasAttachments()) {
+      return LongList.of();
+    }
+    LongSet ids = Chunks.collectIds(content);
+    ids.removeAll(Chunks.collectIds(owner));
+    return findMissingIds(owner.key(), ids);
+  }
+
+  LongList findMissingIds(Document owner, Mutation mutation) {
+    return mutation instanceof Mutation.AddLeaf addLeaf
+        ? findMissingIds(owner, addLeaf.content())
+        : LongList.of();
+  }
+
+  LongList findMissingIds(DocumentKey owner, LongSet ids) {
+    return LongArrayList.toList(ids.longStream().filter(id -> !hasChunk(owner, id)));
+  }
+
+  void putChunk(DocumentKey owner, long chunkId, byte[] bytes, long nowNanos) {
+    if (!hasChunk(owner, chunkId)) {
+      DocumentKey key = Chunks.getKey(owner, chunkId);
+      store.put(Document.createAbsent(key), Chunks.createDocument(key, bytes), NO_BYTES);
+      addKey(key);
+    }
+    markPending(owner, nowNanos);
+  }
+
+  /** Precedes the replacement of {@code previous} by {@code next}, in the same task. */
+  void handleOwnerChange(Document previous, Document next, LongSupplier clock) {
+    if (idsByHigh.isEmpty() || !idsByHigh.containsKey(next.key().high())) {
+      return;
+    }
+    if (next.requiresErasureOf(previous) || findUnusedIds(next).length == 0) {
+      eraseUnusedChunks(next);
+    } else {
+      markPending(next.key(), clock.getAsLong());
+    }
+  }
+
+  /** Returns an owner whose unused chunks are due for erasure, or null. */
+  @Nullable DocumentKey findExpiredOwner(long nowNanos) {
+    Map.Entry<DocumentKey, Long> oldest = pendingOwners.firstEntry();
+    return oldest != null
+            && (pendingOwners.size() > MAX_PENDING_OWNER_COUNT
+                || nowNanos - oldest.getValue() >= UNUSED_TIMEOUT_NANOS)
+        ? oldest.getKey()
+        : null;
+  }
+
+  /** {@code owner} is the state that is current at the end of this task. */
+  void eraseUnusedChunks(Document owner) {
+    long high = owner.key().high();
+    for (long id : findUnusedIds(owner)) {
+      if (hasChunk(owner.key(), id)) {
+        DocumentKey key = Chunks.getKey(owner.key(), id);
+        store.put(Chunks.createDocument(key, NO_BYTES), Document.createAbsent(key), NO_BYTES);
+      }
+      LongSet ids = idsByHigh.get(high);
+      ids.remove(id);
+      if (ids.isEmpty()) {
+        idsByHigh.remove(high);
+      }
+    }
+    if (pendingOwners.remove(owner.key()) != null) {
+      save();
+    }
+  }
+
+  /** Returns whether damage may have removed a chunk that a leaf uses. */
+  boolean needsRepair() {
+    return completeIntegrityId != store.getIntegrityId();
+  }
+
+  void markComplete(long integrityId) {
+    completeIntegrityId = integrityId;
+    save();
+  }
+
+  private long[] findUnusedIds(Document owner) {
+    LongSet usedIds = Chunks.collectIds(owner);
+    return idsByHigh
+        .getOrDefault(owner.key().high(), LongSet.of())
+        .longStream()
+        .filter(id -> Chunks.hasOwner(id, owner.key()) && !usedIds.contains(id))
+        .toArray();
+  }
+
+  private void addKey(DocumentKey key) {
+    idsByHigh.computeIfAbsent(key.high(), _ -> new LongOpenHashSet(2)).add(key.low());
+  }
+
+  private void markPending(DocumentKey owner, long nowNanos) {
+    if (pendingOwners.putLast(owner, nowNanos) == null) {
+      save();
+    }
+  }
+
+  private void save() {
+    ByteBuf buffer = Unpooled.buffer().writeLong(completeIntegrityId);
+    Encoding.writeList(buffer, pendingOwners.keySet(), DocumentCodec::writeKey);
+    store.setAttribute(ATTRIBUTE, ByteBufUtil.getBytes(buffer));
+  }
+}

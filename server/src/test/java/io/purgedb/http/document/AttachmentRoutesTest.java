@@ -1,0 +1,265 @@
+package io.purgedb.http.document;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.InMemoryMetadataService;
+import io.purgedb.coordinator.ChunkService;
+import io.purgedb.coordinator.attachment.AttachmentService;
+import io.purgedb.http.HttpLimits;
+import io.purgedb.http.RouteTable;
+import io.purgedb.http.TestConnection;
+import io.purgedb.http.TestConnection.Reply;
+import io.purgedb.http.TestServer;
+import io.purgedb.model.Attachment;
+import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+final class AttachmentRoutesTest implements ChunkService {
+  private static final String TEXT = "0123456789".repeat(10) + "\r\n";
+  private static final String MULTIPART = "Content-Type: multipart/related; boundary=\"edge\"";
+
+  private final Map<Long, byte[]> chunksById = new ConcurrentHashMap<>();
+  private TestServer server;
+  private TestConnection client;
+
+  @Override
+  public CompletableFuture<Void> storeChunk(
+      DatabaseInfo database, Document owner, long chunkId, byte[] bytes) {
+    chunksById.put(chunkId, bytes);
+    return completedFuture(null);
+  }
+
+  @Override
+  public CompletableFuture<byte[]> readChunk(
+      DatabaseInfo database, DocumentKey owner, long chunkId) {
+    return completedFuture(chunksById.get(chunkId));
+  }
+
+  @BeforeEach
+  void startServer() throws IOException {
+    InMemoryMetadataService metadata = new InMemoryMetadataService(3);
+    metadata.createDatabase("db", 8);
+    AttachmentService attachments =
+        new AttachmentService(
+            new InMemoryDocumentService(), this, new AttachmentService.Sizes(4, 7));
+    RouteTable routes = new RouteTable();
+    new DocumentRoutes(attachments, attachments).addTo(routes);
+    server = new TestServer(routes, metadata, HttpLimits.DEFAULT);
+    client = server.connect();
+  }
+
+  @AfterEach
+  void stopServer() throws IOException {
+    server.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 4, 5, 7, 8, 28, 29, 102})
+  void everyReadReturnsTheUploadedBytes(int length) throws IOException {
+    String text = TEXT.substring(0, length);
+    putText("/db/_design/a/x/y", text);
+    Reply reply = client.sendRequest("GET", "/db/_design%2Fa/x%2Fy");
+    assertThat(reply.text()).isEqualTo(text);
+    assertThat(reply.headers())
+        .containsEntry("Content-Length", "" + length)
+        .containsEntry("Content-Type", "text/html")
+        .containsEntry("Content-Security-Policy", "sandbox");
+    List<JsonNode> documents =
+        List.of(
+            client.sendRequest("GET", "/db/_design/a?attachments=true").parseJson(),
+            client
+                .sendRequest("GET", "/db/_design/a?attachments=true&open_revs=all")
+                .parseJson()
+                .at("/0/ok"),
+            sendJson(
+                    "POST",
+                    "/db/_bulk_get?attachments=true",
+                    "{'docs':[{'id':'b'},{'id':'_design/a'},{'id':'c'}]}")
+                .parseJson()
+                .at("/results/1/docs/0/ok"));
+    assertThat(documents)
+        .allMatch(
+            document ->
+                document.at("/_attachments/x~1y/data").stringValue().equals(encodeBase64(text)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2-5,2,6", "6-36,6,37", "95-,95,102", "-9,93,102", "0-999,0,102", "-999,0,102"})
+  void rangeSelectsBytesAcrossChunks(String range, int start, int end) throws IOException {
+    putText("/db/a/x", TEXT);
+    Reply reply = client.sendRequest("GET", "/db/a/x", "Range: bytes=" + range);
+    assertThat(reply.status()).isEqualTo(206);
+    assertThat(reply.text()).isEqualTo(TEXT.substring(start, end));
+    assertThat(reply.headers())
+        .containsEntry("Content-Range", "bytes %d-%d/102".formatted(start, end - 1));
+  }
+
+  @Test
+  void conditionalRequestsCompareTheEntityTag() throws IOException {
+    putText("/db/a/x", TEXT);
+    String tag = client.sendRequest("HEAD", "/db/a/x").headers().get("ETag");
+    assertThat(client.sendRequest("GET", "/db/a/x", "If-None-Match: " + tag).status())
+        .isEqualTo(304);
+    assertThat(client.sendRequest("GET", "/db/a/x", "If-Range: \"old\"", "Range: bytes=1-2").text())
+        .isEqualTo(TEXT);
+    assertThat(client.sendRequest("GET", "/db/a/x", "Range: bytes=102-").status()).isEqualTo(416);
+  }
+
+  @Test
+  void attsSinceOmitsTheAttachmentsOfAncestors() throws IOException {
+    String first = putText("/db/a/x", TEXT);
+    putText("/db/a/y?rev=" + first, "second attachment");
+    JsonNode attachments =
+        client
+            .sendRequest("GET", "/db/a?atts_since=[%22" + first + "%22]")
+            .parseJson()
+            .get("_attachments");
+    assertThat(attachments.at("/x/stub").booleanValue()).isTrue();
+    assertThat(attachments.at("/x/revpos").intValue()).isEqualTo(1);
+    assertThat(attachments.at("/y/revpos").intValue()).isEqualTo(2);
+    assertThat(attachments.at("/y/data").stringValue())
+        .isEqualTo(encodeBase64("second attachment"));
+    assertThat(
+            sendJson(
+                    "POST", "/db/_bulk_get", "{'docs':[{'id':'a','atts_since':['" + first + "']}]}")
+                .parseJson()
+                .at("/results/0/docs/0/ok/_attachments"))
+        .isEqualTo(attachments);
+  }
+
+  @Test
+  void multipartDownloadCanBeUploadedAgain() throws IOException {
+    putText("/db/a/y?rev=" + putText("/db/a/x", TEXT), "abc");
+    Reply download =
+        client.sendRequest("GET", "/db/a?attachments=true&revs=true", "Accept: multipart/related");
+    assertThat(
+            client
+                .sendBody(
+                    "PUT",
+                    "/db/b?new_edits=false",
+                    download.text().getBytes(UTF_8),
+                    "Content-Type: " + download.headers().get("Content-Type"))
+                .status())
+        .isEqualTo(201);
+    assertThat(client.sendRequest("GET", "/db/b?attachments=true").parseJson().get("_attachments"))
+        .isEqualTo(
+            client.sendRequest("GET", "/db/a?attachments=true").parseJson().get("_attachments"));
+  }
+
+  @Test
+  void compressedPartIsStoredDecompressed() throws IOException {
+    ByteArrayOutputStream compressed = new ByteArrayOutputStream();
+    try (GZIPOutputStream output = new GZIPOutputStream(compressed)) {
+      output.write(TEXT.getBytes(UTF_8));
+    }
+    String part =
+        "\r\n--edge\r\nContent-Type: multipart/mixed; boundary=inner\r\n\r\n"
+            + compressed.toString(ISO_8859_1);
+    assertThat(sendMultipart("'encoding':'gzip'", part + "\r\n--edge--").status()).isEqualTo(201);
+    assertThat(client.sendRequest("GET", "/db/a/x").text()).isEqualTo(TEXT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "\r\n--edge--",
+        "\r\n--edge\r\n\r\nabc",
+        "\r\n--edge\r\n\r\nab\r\n--edge--",
+        "\r\n--edge\r\n\r\nabc\r\n--edge\r\n\r\nd\r\n--edge--"
+      })
+  void missingTruncatedOrExtraPartStoresNothing(String parts) throws IOException {
+    assertThat(sendMultipart("'length':3", parts).getError()).isEqualTo("400 bad_request");
+    assertThat(server.connect().sendRequest("GET", "/db/a").status()).isEqualTo(404);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'x':{'data':'!'}",
+        "'_x':{'data':''}",
+        "'x':{'follows':true}",
+        "'x':{'data':'','content_type':'a\\nb'}",
+        "'x':{'data':''},'x':{'data':''}"
+      })
+  void malformedAttachmentIsRefused(String members) throws IOException {
+    assertThat(sendJson("PUT", "/db/a", "{'_attachments':{" + members + "}}").getError())
+        .isEqualTo("400 bad_request");
+  }
+
+  @Test
+  void refusedUploadStoresNoChunk() throws IOException {
+    sendJson("PUT", "/db/a", "{}");
+    assertThat(
+            sendJson("PUT", "/db/a", "{'_attachments':{'x':{'data':'" + encodeBase64(TEXT) + "'}}}")
+                .status())
+        .isEqualTo(409);
+    assertThat(
+            client.sendBody("PUT", "/db/a/x", TEXT.getBytes(UTF_8), "Content-Type: a/b").status())
+        .isEqualTo(409);
+    assertThat(
+            client
+                .sendRequest("PUT", "/db/b/x", "Content-Length: " + (Attachment.MAX_LENGTH + 1))
+                .status())
+        .isEqualTo(413);
+    assertThat(chunksById).isEmpty();
+  }
+
+  @Test
+  void replicatedStubNeedsARelatedLeaf() throws IOException {
+    String parentHash = putText("/db/a/x", TEXT).substring(2);
+    String format =
+        "{'_revisions':{'start':2,'ids':['%s','%s']},'_attachments':{'x':{'stub':true,'revpos':1}}}";
+    assertThat(
+            sendJson(
+                    "PUT",
+                    "/db/a?new_edits=false",
+                    format.formatted("b".repeat(32), "a".repeat(32)))
+                .getError())
+        .isEqualTo("412 missing_stub");
+    for (String hash : List.of("c".repeat(32), "d".repeat(32))) {
+      assertThat(
+              sendJson("PUT", "/db/a?new_edits=false", format.formatted(hash, parentHash)).status())
+          .isEqualTo(201);
+      assertThat(client.sendRequest("GET", "/db/a/x?rev=2-" + hash).text()).isEqualTo(TEXT);
+    }
+  }
+
+  private String putText(String target, String text) throws IOException {
+    return client
+        .sendBody("PUT", target, text.getBytes(UTF_8), "Content-Type: text/html")
+        .getString("rev");
+  }
+
+  private Reply sendJson(String method, String target, String json) throws IOException {
+    return client.sendJson(method, target, json.replace('\'', '"'));
+  }
+
+  private Reply sendMultipart(String members, String parts) throws IOException {
+    String json = ("{'_attachments':{'x':{'follows':true," + members + "}}}").replace('\'', '"');
+    return client.sendBody(
+        "PUT", "/db/a", ("--edge\r\n\r\n" + json + parts).getBytes(ISO_8859_1), MULTIPART);
+  }
+
+  private static String encodeBase64(String text) {
+    return Base64.getEncoder().encodeToString(text.getBytes(UTF_8));
+  }
+}
