@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.apache.james.mime4j.MimeException;
+import org.apache.james.mime4j.codec.DecodeMonitor;
 import org.apache.james.mime4j.stream.EntityState;
 import org.apache.james.mime4j.stream.MimeConfig;
 import org.apache.james.mime4j.stream.MimeTokenStream;
@@ -41,7 +42,9 @@ final class MultipartUpload {
 
   private final AttachmentService attachments;
   private final Request request;
-  private final MimeTokenStream tokens = new MimeTokenStream(CONFIG);
+
+  /** The default monitor would refuse a part without headers. A truncated part still fails. */
+  private final MimeTokenStream tokens = new MimeTokenStream(CONFIG, DecodeMonitor.SILENT, null);
 
   private MultipartUpload(AttachmentService attachments, Request request) {
     this.attachments = attachments;

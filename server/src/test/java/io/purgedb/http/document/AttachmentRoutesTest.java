@@ -166,6 +166,13 @@ final class AttachmentRoutesTest implements ChunkService {
   }
 
   @Test
+  void partsNeedNoHeaders() throws IOException {
+    assertThat(sendMultipart("'length':3", "\r\n--edge\r\n\r\nabc\r\n--edge--").status())
+        .isEqualTo(201);
+    assertThat(client.sendRequest("GET", "/db/a/x").text()).isEqualTo("abc");
+  }
+
+  @Test
   void compressedPartIsStoredDecompressed() throws IOException {
     ByteArrayOutputStream compressed = new ByteArrayOutputStream();
     try (GZIPOutputStream output = new GZIPOutputStream(compressed)) {
