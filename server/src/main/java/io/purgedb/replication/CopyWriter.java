@@ -125,9 +125,8 @@ final class CopyWriter {
     long previousDigest = previous.computeDigest();
     formerDigests[getSlot(previousDigest)] = previousDigest;
     // Chunks go first, so that an eraser that has passed the purge record has erased them too.
-copy.chunks.handleOwnerChange(previous, next, clock);
-copy.store.put(previous, next, id.length > 0 ? id : previous.id());
-    
+    copy.chunks.handleOwnerChange(previous, next, clock);
+    copy.store.put(previous, next, id.length > 0 ? id : previous.id());
   }
 
   /**
