@@ -20,10 +20,14 @@ final class IdAnalyzer implements Analyzer {
     if (winner == null || winner.isDeleted()) {
       return false;
     }
-    terms.content.appendVarLong(getNamespace(document.isLocal()));
-    terms.content.append(document.id(), 0, document.id().length);
-    terms.finishTerm(terms.content.size);
+    appendTerm(document.isLocal(), document.id(), terms);
     return true;
+  }
+
+  static void appendTerm(boolean isLocal, byte[] id, TermList terms) {
+    terms.content.appendVarLong(getNamespace(isLocal));
+    terms.content.append(id, 0, id.length);
+    terms.finishTerm(terms.content.size);
   }
 
   @Override

@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** One scan of an {@link IdRange} on the id-order index. */
+/** One scan of an {@link IdRange} on the id-order index or a JSON index. */
 final class IdScan {
   /** An id and its ordinal. */
   record Entry(byte[] id, int ordinal) {}

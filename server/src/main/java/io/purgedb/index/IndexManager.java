@@ -49,8 +49,9 @@ public final class IndexManager {
   }
 
   /**
-   * Opens or builds the id-order index and the text indexes of each of {@code copies}, and erases
-   * all others. A copy that is no longer listed is not used again, so it may be dropped at once.
+   * Opens or builds the id-order index and the defined indexes of each of {@code copies}, and
+   * erases all others. A copy that is no longer listed is not used again, so it may be dropped at
+   * once.
    */
   public void setCopies(Map<ShardStore, List<IndexDefinition>> copies) {
     if (isClosed) {
@@ -75,9 +76,12 @@ public final class IndexManager {
     Map<Long, Analyzer> analyzers = new LinkedHashMap<>();
     analyzers.put(ID_INDEX, IdAnalyzer.INSTANCE);
     for (IndexDefinition definition : definitions) {
-      if (definition.type() == IndexDefinition.Type.TEXT) {
-        analyzers.put(definition.id(), new TextAnalyzer(definition.fields()));
-      }
+      analyzers.put(
+          definition.id(),
+          switch (definition.type()) {
+            case TEXT -> new TextAnalyzer(definition.fields());
+            case JSON -> new JsonAnalyzer(definition.fields());
+          });
     }
     Set<String> keptIds =
         analyzers.keySet().stream().map(IndexCheckpoint::formatIndexId).collect(Collectors.toSet());
@@ -153,9 +157,15 @@ public final class IndexManager {
 
   /** Does {@link #awaitCurrent}, then returns the first {@code limit} ids of {@code range}. */
   public CompletableFuture<IdPage> scanIds(ShardStore copy, IdRange range, int limit) {
-    FedCopy fed = findCopy(copy, ID_INDEX);
+    return scanEntries(copy, ID_INDEX, range, limit);
+  }
+
+  /** As {@link #scanIds}, but a JSON index has the entries of {@link JsonAnalyzer} as its ids. */
+  public CompletableFuture<IdPage> scanEntries(
+      ShardStore copy, long indexId, IdRange range, int limit) {
+    FedCopy fed = findCopy(copy, indexId);
     if (fed == null) {
-      return refuseMissingIndex(copy, ID_INDEX);
+      return refuseMissingIndex(copy, indexId);
     }
     IdScan scan = new IdScan(copy, range, limit);
     return fed.feeder()

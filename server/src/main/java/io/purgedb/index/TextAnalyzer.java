@@ -90,7 +90,7 @@ final class TextAnalyzer implements Analyzer {
     return Long.rotateLeft((hash ^ codePoint) * 0x9E3779B97F4A7C15L, 29);
   }
 
-  private static boolean isDesign(byte[] id) {
+  static boolean isDesign(byte[] id) {
     int length = DESIGN_PREFIX.length;
     return id.length >= length && Arrays.equals(id, 0, length, DESIGN_PREFIX, 0, length);
   }

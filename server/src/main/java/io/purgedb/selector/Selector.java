@@ -55,6 +55,11 @@ public final class Selector {
 
   /** Tests the body of {@code leaf} with {@code _id, _rev, _deleted} and {@code _conflicts}. */
   public boolean matches(Document document, Leaf leaf) {
+    return matches(createTree(document, leaf, memberNames));
+  }
+
+  /** Returns {@code leaf} as a selector sees it, with at least the members {@code memberNames}. */
+  public static JsonNode createTree(Document document, Leaf leaf, Set<String> memberNames) {
     ObjectNode tree = JsonTrees.parseMembers(leaf.content().body(), memberNames::contains);
     tree.put("_id", new String(document.id(), StandardCharsets.UTF_8));
     if (memberNames.contains("_rev")) {
@@ -72,7 +77,7 @@ public final class Selector {
         tree.set("_conflicts", conflicts);
       }
     }
-    return matches(tree);
+    return tree;
   }
 
   private void collectMemberNames(Condition next) {

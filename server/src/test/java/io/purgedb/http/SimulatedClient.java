@@ -28,6 +28,10 @@ public record SimulatedClient(
     return sendRequest(HttpMethod.POST, uri, body);
   }
 
+  public Reply sendDelete(String uri) {
+    return sendRequest(HttpMethod.DELETE, uri, "");
+  }
+
   private Reply sendRequest(HttpMethod method, String uri, String body) {
     HttpRequest head = new DefaultHttpRequest(HttpVersion.HTTP_1_1, method, uri);
     head.headers().set("Content-Type", Response.JSON_CONTENT_TYPE);

@@ -9,6 +9,7 @@ import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
 import io.purgedb.model.Leaf;
 import io.purgedb.selector.JsonTrees;
+import io.purgedb.selector.SortField;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.MissingNode;
 
 /** Derives index definitions from design documents. Such a definition has the id 0. */
 public final class DesignDocuments {
@@ -96,21 +98,25 @@ public final class DesignDocuments {
 
   private static List<IndexDefinition> parse(
       String designId, byte[] body, Consumer<String> reportError) {
-    JsonNode indexes;
+    JsonNode root;
     try {
-      indexes = JsonMapper.shared().readTree(body).path("nouveau");
+      root = JsonMapper.shared().readTree(body);
     } catch (JacksonException exception) {
       reportError.accept("The design document exceeds a limit: " + exception.getOriginalMessage());
       return List.of();
     }
-    if (!indexes.isMissingNode() && !indexes.isObject()) {
-      reportError.accept("`nouveau` must be an object.");
-    }
-    if (indexes.toString().getBytes(StandardCharsets.UTF_8).length > MAX_DEFINITION_BYTES) {
-      reportError.accept("`nouveau` exceeds " + MAX_DEFINITION_BYTES + " bytes.");
-      return List.of();
-    }
     List<IndexDefinition> definitions = new ArrayList<>();
+    JsonViews.parseViews(checkSection("views", JsonViews.getViews(root), reportError), reportError)
+        .forEach(
+            (name, fields) ->
+                definitions.add(
+                    new IndexDefinition(
+                        0,
+                        designId,
+                        name,
+                        IndexDefinition.Type.JSON,
+                        fields.stream().map(SortField::name).toList())));
+    JsonNode indexes = checkSection("nouveau", root.path("nouveau"), reportError);
     for (Map.Entry<String, JsonNode> index : indexes.properties()) {
       JsonNode fields = index.getValue().path("fields");
       if (!index.getKey().isEmpty() && isFieldList(fields)) {
@@ -129,6 +135,19 @@ public final class DesignDocuments {
       }
     }
     return definitions;
+  }
+
+  /** Returns {@code section}, or a missing node if it is too large. */
+  private static JsonNode checkSection(
+      String name, JsonNode section, Consumer<String> reportError) {
+    if (!section.isMissingNode() && !section.isObject()) {
+      reportError.accept("`" + name + "` must be an object.");
+    }
+    if (section.toString().getBytes(StandardCharsets.UTF_8).length > MAX_DEFINITION_BYTES) {
+      reportError.accept("`" + name + "` exceeds " + MAX_DEFINITION_BYTES + " bytes.");
+      return MissingNode.getInstance();
+    }
+    return section;
   }
 
   private static boolean isFieldList(JsonNode fields) {

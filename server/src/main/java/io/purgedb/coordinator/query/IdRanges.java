@@ -18,6 +18,23 @@ public final class IdRanges {
     return range.isDescending() ? ASCENDING.reversed() : ASCENDING;
   }
 
+  /** Returns whether {@code id} satisfies the start bound of {@code range}. */
+  static boolean isAtOrAfterStart(IdRange range, byte[] id) {
+    byte[] startId = range.startId();
+    int order = startId == null ? 1 : getScanOrder(range).compare(id, startId);
+    return order > 0 || (order == 0 && range.isStartInclusive());
+  }
+
+  /** A null {@code boundary} is the end of the range. */
+  static boolean isAfterBoundary(IdRange range, byte[] id, byte @Nullable [] boundary) {
+    return boundary != null && getScanOrder(range).compare(id, boundary) > 0;
+  }
+
+  static byte @Nullable [] selectEarlierBoundary(
+      IdRange range, byte @Nullable [] first, byte @Nullable [] second) {
+    return first == null || isAfterBoundary(range, first, second) ? second : first;
+  }
+
   static IdRange read(ByteBuf buffer) {
     return new IdRange(
         readOptionalId(buffer),

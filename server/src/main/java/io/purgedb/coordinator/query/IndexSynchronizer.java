@@ -64,8 +64,8 @@ final class IndexSynchronizer implements DocumentService {
   }
 
   /**
-   * Returns the index that the current design document defines under {@code name}, or fails with
-   * status 404. The metadata alone could be behind a saved edit of that document.
+   * Returns the text index that the current design document defines under {@code name}, or fails
+   * with status 404. The metadata alone could be behind a saved edit of that document.
    */
   CompletableFuture<IndexDefinition> resolveIndex(
       DatabaseInfo database, String designId, String name) {
@@ -73,7 +73,8 @@ final class IndexSynchronizer implements DocumentService {
         .thenCompose(
             definitions -> {
               for (IndexDefinition definition : definitions) {
-                if (definition.name().equals(name)) {
+                if (definition.type() == IndexDefinition.Type.TEXT
+                    && definition.name().equals(name)) {
                   IndexDefinition index = DesignDocuments.findIndex(database, definition);
                   return index != null
                       ? CompletableFuture.completedFuture(index)
@@ -133,6 +134,7 @@ final class IndexSynchronizer implements DocumentService {
 
   private static IndexDefinition getIndex(DatabaseInfo database, String designId, String name) {
     return database.indexes().stream()
+        .filter(index -> index.type() == IndexDefinition.Type.TEXT)
         .filter(index -> index.designDocumentId().equals(designId) && index.name().equals(name))
         .findFirst()
         .orElseThrow(IndexSynchronizer::createMissingIndexError);

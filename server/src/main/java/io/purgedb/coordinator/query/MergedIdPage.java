@@ -5,7 +5,6 @@ import io.purgedb.index.IdPage;
 import io.purgedb.index.IdRange;
 import io.purgedb.model.Encoding;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,28 +26,24 @@ record MergedIdPage(List<byte[]> ids, byte @Nullable [] boundary, long documentC
 
   /** Combines pages of disjoint shards. Ids past the first boundary are left to the next page. */
   static MergedIdPage merge(List<MergedIdPage> pages, IdRange range) {
-    Comparator<byte[]> order = IdRanges.getScanOrder(range);
     byte[] boundary = null;
     long documentCount = 0;
     long offset = 0;
     for (MergedIdPage page : pages) {
       documentCount += page.documentCount;
       offset += page.offset;
-      if (page.boundary != null
-          && (boundary == null || order.compare(page.boundary, boundary) < 0)) {
-        boundary = page.boundary;
-      }
+      boundary = IdRanges.selectEarlierBoundary(range, boundary, page.boundary);
     }
     List<byte[]> ids = new ArrayList<>();
     for (MergedIdPage page : pages) {
       for (byte[] id : page.ids) {
-        if (boundary != null && order.compare(id, boundary) > 0) {
+        if (IdRanges.isAfterBoundary(range, id, boundary)) {
           break;
         }
         ids.add(id);
       }
     }
-    ids.sort(order);
+    ids.sort(IdRanges.getScanOrder(range));
     return new MergedIdPage(ids, boundary, documentCount, offset);
   }
 

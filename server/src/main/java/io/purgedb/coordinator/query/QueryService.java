@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class QueryService {
   private final FanOut fanOut;
+  private final MetadataService metadata;
   private final ChangeWatcher watcher;
   private final IndexSynchronizer synchronizer;
 
@@ -24,6 +25,7 @@ public final class QueryService {
   public QueryService(
       List<QueryWorker> workers, DocumentService documents, MetadataService metadata) {
     this.fanOut = new FanOut(List.copyOf(workers));
+    this.metadata = metadata;
     this.synchronizer = new IndexSynchronizer(documents, metadata);
     QueryWorker worker = workers.getFirst();
     this.watcher = new ChangeWatcher(worker.getLoop(), metadata, this::readShardSummaries);
@@ -73,6 +75,25 @@ public final class QueryService {
         .resolveIndex(database, designId, indexName)
         .thenCompose(
             index -> new TextSearch(fanOut, database, index.id(), text, query, limit).run());
+  }
+
+  /** Plans {@code request}. Fails with status 400 if no index can answer it as requested. */
+  public CompletableFuture<FindReader> openFind(DatabaseInfo database, FindRequest request) {
+    // The cached metadata may lack an index that was just created through another node.
+    return CompletableFuture.completedFuture(database)
+        .thenApply(cached -> new FindReader(fanOut, cached, request))
+        .exceptionallyCompose(
+            _ ->
+                metadata
+                    .readLatest()
+                    .thenApply(
+                        state -> {
+                          DatabaseInfo latest = state.databases().get(database.name());
+                          return new FindReader(
+                              fanOut,
+                              latest != null && latest.id() == database.id() ? latest : database,
+                              request);
+                        }));
   }
 
   public CompletableFuture<DatabaseSummary> readSummary(DatabaseInfo database) {

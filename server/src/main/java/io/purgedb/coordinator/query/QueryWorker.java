@@ -43,6 +43,7 @@ public final class QueryWorker {
     responder.register(ChangesEvaluator.METHOD, new ChangesEvaluator(cursors));
     responder.register(SummaryEvaluator.METHOD, new SummaryEvaluator(cursors));
     responder.register(IdScanEvaluator.METHOD, new IdScanEvaluator(indexes));
+    responder.register(FindEvaluator.METHOD, new FindEvaluator(indexes));
     responder.register(SearchEvaluator.METHOD, new SearchEvaluator(indexes));
   }
 

@@ -68,9 +68,7 @@ public final class RangeReader {
     long neededCount =
         Math.min(remainingSkipCount, MAX_PAGE_SIZE) + Math.min(remainingRowCount, MAX_PAGE_SIZE);
     int pageSize = Math.clamp(neededCount, 1, MAX_PAGE_SIZE);
-    // A keyed hash spreads ids over shards, so three standard deviations usually cover the page.
-    double mean = (double) pageSize / database.getShardCount();
-    int shardPageSize = Math.min(pageSize, (int) (mean + 3 * Math.sqrt(mean) + 3));
+    int shardPageSize = computeShardPageSize(pageSize, database.getShardCount());
     IdScanEvaluator.Parameters parameters = new IdScanEvaluator.Parameters(range, shardPageSize);
     return fanOut
         .run(
@@ -84,6 +82,12 @@ public final class RangeReader {
                 acceptPage(
                     MergedIdPage.merge(answers.stream().map(Answer::result).toList(), range),
                     range));
+  }
+
+  /** A keyed hash spreads ids over shards, so three standard deviations usually cover the page. */
+  static int computeShardPageSize(int pageSize, int shardCount) {
+    double mean = (double) pageSize / shardCount;
+    return Math.min(pageSize, (int) (mean + 3 * Math.sqrt(mean) + 3));
   }
 
   private void acceptPage(MergedIdPage page, IdRange range) {

@@ -27,6 +27,8 @@ public final class QueryRoutes {
   }
 
   public void addTo(RouteTable routes) {
+    new FindRoutes(queries).addTo(routes);
+    new IndexRoutes(queries).addTo(routes);
     routes.add(HttpMethod.GET, "/{db}", Access.MEMBER, this::getDatabaseInfo);
     routes.add(HttpMethod.POST, "/{db}/_compact", Access.DATABASE_ADMIN, this::startCompaction);
     for (HttpMethod method : List.of(HttpMethod.GET, HttpMethod.POST)) {

@@ -1,0 +1,205 @@
+package io.purgedb.http.query;
+
+import io.netty.handler.codec.http.HttpMethod;
+import io.purgedb.cluster.IndexDefinition;
+import io.purgedb.coordinator.query.Bookmark;
+import io.purgedb.coordinator.query.FindReader;
+import io.purgedb.coordinator.query.FindRequest;
+import io.purgedb.coordinator.query.QueryService;
+import io.purgedb.http.Access;
+import io.purgedb.http.DocumentRenderer;
+import io.purgedb.http.JsonWriter;
+import io.purgedb.http.Request;
+import io.purgedb.http.Response;
+import io.purgedb.http.RouteTable;
+import io.purgedb.model.Document;
+import io.purgedb.selector.FieldPath;
+import io.purgedb.selector.Projection;
+import io.purgedb.selector.Selector;
+import io.purgedb.selector.SortField;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The routes {@code _find} and {@code _explain}. */
+final class FindRoutes {
+  private static final int DEFAULT_LIMIT = 25;
+  private static final String NO_BOOKMARK = "nil";
+
+  /** The last four only weaken consistency in CouchDB, and change nothing here. */
+  private static final Set<String> OPTION_NAMES =
+      Set.of(
+          "selector",
+          "sort",
+          "fields",
+          "limit",
+          "skip",
+          "bookmark",
+          "use_index",
+          "allow_fallback",
+          "conflicts",
+          "execution_stats",
+          "r",
+          "update",
+          "stable",
+          "stale");
+
+  private final QueryService queries;
+
+  FindRoutes(QueryService queries) {
+    this.queries = queries;
+  }
+
+  void addTo(RouteTable routes) {
+    routes.add(HttpMethod.POST, "/{db}/_find", Access.MEMBER, this::findDocuments);
+    routes.add(HttpMethod.POST, "/{db}/_explain", Access.MEMBER, this::explainQuery);
+  }
+
+  private CompletableFuture<Response> findDocuments(Request request) {
+    MangoOptions options = MangoOptions.readBody(request, OPTION_NAMES);
+    ResultRenderer renderer = new ResultRenderer(options);
+    return queries
+        .openFind(request.getDatabase(), parseRequest(options))
+        .thenCompose(
+            reader ->
+                RowStream.createResponse(
+                    writer ->
+                        reader
+                            .readBatch()
+                            .thenApply(
+                                documents -> renderer.renderBatch(writer, reader, documents))));
+  }
+
+  private CompletableFuture<Response> explainQuery(Request request) {
+    MangoOptions options = MangoOptions.readBody(request, OPTION_NAMES);
+    FindRequest query = parseRequest(options);
+    return queries
+        .openFind(request.getDatabase(), query)
+        .thenApply(
+            reader -> {
+              IndexDefinition index = reader.getPlan().index();
+              ObjectNode result = JsonNodeFactory.instance.objectNode();
+              result.put("dbname", request.getDatabase().name());
+              result.set(
+                  "index",
+                  index == null
+                      ? IndexRoutes.formatIdIndex()
+                      : IndexRoutes.formatIndex(
+                          index.designDocumentId(),
+                          index.name(),
+                          index.fields().stream()
+                              .map(name -> new SortField(name, false))
+                              .toList()));
+              result.set("selector", options.getRequired("selector"));
+              result.put("limit", query.limit()).put("skip", query.skipCount());
+              result.put("fields", "all_fields");
+              options.object().optional("fields").ifPresent(names -> result.set("fields", names));
+              return Response.serializeJson(200, result);
+            });
+  }
+
+  private static FindRequest parseRequest(MangoOptions options) {
+    JsonNode sort = options.object().get("sort");
+    String bookmark = options.findString("bookmark", "invalid_bookmark");
+    return new FindRequest(
+        Selector.parse(options.getRequired("selector")),
+        sort == null ? List.of() : SortField.parseList(sort),
+        parseRequestedIndex(options.object().path("use_index")),
+        options.getBoolean("allow_fallback", true),
+        bookmark == null || bookmark.isEmpty() || bookmark.equals(NO_BOOKMARK)
+            ? null
+            : Bookmark.parse(bookmark),
+        options.getCount("skip", 0),
+        options.getCount("limit", DEFAULT_LIMIT));
+  }
+
+  private static List<String> parseRequestedIndex(JsonNode value) {
+    if (value.isMissingNode() || value.isNull()) {
+      return List.of();
+    }
+    List<JsonNode> names = value.isArray() ? value.valueStream().toList() : List.of(value);
+    if (names.size() > 2 || !names.stream().allMatch(JsonNode::isString)) {
+      throw MangoOptions.createError(
+          "invalid_index_name", "use_index", "a design document, or [design document, index name]");
+    }
+    if (names.isEmpty()) {
+      return List.of();
+    }
+    String designId = MangoOptions.toDesignId(names.getFirst().stringValue());
+    return names.size() == 1 ? List.of(designId) : List.of(designId, names.get(1).stringValue());
+  }
+
+  private static @Nullable Projection parseProjection(JsonNode fields) {
+    if (fields.isMissingNode() || "all_fields".equals(fields.stringValue(""))) {
+      return null;
+    }
+    if (!fields.isArray() || !fields.valueStream().allMatch(JsonNode::isString)) {
+      throw MangoOptions.createError("invalid_field", "fields", "an array of field paths");
+    }
+    return fields.isEmpty()
+        ? null
+        : new Projection(
+            fields.valueStream().map(name -> FieldPath.parse(name.stringValue())).toList());
+  }
+
+  /** Renders one {@code _find} response. */
+  private static final class ResultRenderer {
+    private final long startNanos = System.nanoTime();
+    private final DocumentRenderer renderer;
+    private final @Nullable Projection projection;
+    private final boolean includesStatistics;
+    private boolean isStarted;
+    private long resultCount;
+
+    ResultRenderer(MangoOptions options) {
+      renderer =
+          new DocumentRenderer(false, false, options.getBoolean("conflicts", false), false, 0);
+      projection = parseProjection(options.object().path("fields"));
+      includesStatistics = options.getBoolean("execution_stats", false);
+    }
+
+    boolean renderBatch(JsonWriter writer, FindReader reader, List<Document> documents) {
+      if (!isStarted) {
+        isStarted = true;
+        writer.beginObject().writeName("docs").beginArray();
+      }
+      for (Document document : documents) {
+        JsonWriter target = projection == null ? writer : new JsonWriter();
+        renderer.render(target, document, document.leaves().getFirst());
+        if (projection != null) {
+          writer.writeRawValue(projection.selectFields(target.takeBytes()));
+        }
+      }
+      resultCount += documents.size();
+      if (reader.isFinished()) {
+        renderTrailer(writer.endArray(), reader);
+      }
+      return reader.isFinished();
+    }
+
+    private void renderTrailer(JsonWriter writer, FindReader reader) {
+      Bookmark bookmark = reader.getBookmark();
+      writer.writeName("bookmark").writeString(bookmark == null ? NO_BOOKMARK : bookmark.format());
+      if (includesStatistics) {
+        writer.writeName("execution_stats").beginObject();
+        writer.writeName("total_keys_examined").writeNumber(reader.getExaminedCount());
+        writer.writeName("total_docs_examined").writeNumber(reader.getExaminedCount());
+        writer.writeName("total_quorum_docs_examined").writeNumber(0);
+        writer.writeName("results_returned").writeNumber(resultCount);
+        writer.writeName("execution_time_ms");
+        writer.writeNumber(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+        writer.endObject();
+      }
+      String warning = reader.getPlan().warning();
+      if (warning != null) {
+        writer.writeName("warning").writeString(warning);
+      }
+      writer.endObject();
+    }
+  }
+}

@@ -1,0 +1,93 @@
+package io.purgedb.selector;
+
+import java.io.ByteArrayOutputStream;
+import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Encodes JSON values as bytes whose unsigned order is their {@link Collation} order. No key is a
+ * prefix of another, and none starts with 0xFF, so concatenated keys order tuples. Indexes store
+ * these keys, so the encoding must never change.
+ *
+ * <p>A key is a type tag, and then: for a number, the biased decimal exponent (8 bytes), the
+ * significant digits and 0, all inverted if it is negative; for a string, the collation key and 0;
+ * for an array or object, the keys of its elements or of its names and values, and 0.
+ */
+public final class SortKeys {
+  private static final int END = 0;
+  private static final int MISSING = 1;
+  private static final int NULL = 2;
+  private static final int FALSE = 3;
+  private static final int TRUE = 4;
+  private static final int ZERO = 6;
+  private static final int STRING = 8;
+  private static final int ARRAY = 9;
+  private static final int OBJECT = 10;
+
+  private SortKeys() {}
+
+  /** Appends the key of the {@code value} at {@code path}. A missing value precedes all others. */
+  public static void appendKey(
+      ByteArrayOutputStream output, FieldPath path, @Nullable JsonNode value) {
+    if (value == null) {
+      output.write(MISSING);
+    } else if (path.isDocumentId()) {
+      output.write(STRING);
+      for (byte next : value.stringValue().getBytes(StandardCharsets.UTF_8)) {
+        output.write(next + 1);
+      }
+      output.write(END);
+    } else {
+      appendValue(output, value);
+    }
+  }
+
+  private static void appendValue(ByteArrayOutputStream output, JsonNode value) {
+    switch (value.getNodeType()) {
+      case BOOLEAN -> output.write(value.booleanValue() ? TRUE : FALSE);
+      case NUMBER -> appendNumber(output, value.decimalValue());
+      case STRING -> appendString(output, value.stringValue());
+      case ARRAY -> {
+        output.write(ARRAY);
+        value.forEach(element -> appendValue(output, element));
+        output.write(END);
+      }
+      case OBJECT -> {
+        output.write(OBJECT);
+        for (Map.Entry<String, JsonNode> member : value.properties()) {
+          appendString(output, member.getKey());
+          appendValue(output, member.getValue());
+        }
+        output.write(END);
+      }
+      default -> output.write(NULL);
+    }
+  }
+
+  private static void appendString(ByteArrayOutputStream output, String text) {
+    output.write(STRING);
+    output.writeBytes(Collation.computeSortKey(text));
+  }
+
+  private static void appendNumber(ByteArrayOutputStream output, BigDecimal number) {
+    output.write(ZERO + number.signum());
+    if (number.signum() == 0) {
+      return;
+    }
+    byte[] digits = number.unscaledValue().abs().toString().getBytes(StandardCharsets.US_ASCII);
+    int digitCount = digits.length;
+    while (digits[digitCount - 1] == '0') {
+      digitCount--;
+    }
+    long exponent = (long) digits.length - number.scale();
+    ByteBuffer magnitude = ByteBuffer.allocate(Long.BYTES + digitCount + 1);
+    magnitude.putLong(exponent ^ Long.MIN_VALUE).put(digits, 0, digitCount);
+    for (int index = 0; index < magnitude.capacity(); index++) {
+      output.write(number.signum() < 0 ? ~magnitude.get(index) : magnitude.get(index));
+    }
+  }
+}

@@ -1,0 +1,300 @@
+package io.purgedb.http.query;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.purgedb.cluster.IndexDefinition;
+import io.purgedb.coordinator.query.QueryCluster;
+import io.purgedb.http.Json;
+import io.purgedb.http.RouteTable;
+import io.purgedb.http.SimulatedClient;
+import io.purgedb.http.SimulatedClient.Reply;
+import io.purgedb.model.Edit;
+import io.purgedb.model.Revision;
+import io.purgedb.selector.Collation;
+import io.purgedb.selector.Selector;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** In the JSON texts of these tests, an apostrophe stands for a quotation mark. */
+class FindRoutesTest {
+  private static final List<String> VALUES =
+      List.of("null", "true", "-2.5", "1", "1.0", "10", "''", "'a'", "'A'", "'é'", "[1]", "[]");
+  private static final List<String> OPERATORS =
+      List.of("$eq", "$eq", "$eq", "$lt", "$lte", "$gt", "$gte", "$ne");
+
+  private final QueryCluster cluster = new QueryCluster(3, 8);
+  private final RouteTable routes = new RouteTable();
+  private final SimulatedClient client =
+      new SimulatedClient(cluster.scheduler, routes, cluster::getDatabase);
+  private final Random random = new Random(1);
+
+  @BeforeEach
+  void addRoutes() {
+    new QueryRoutes(cluster.getQueries(1)).addTo(routes);
+  }
+
+  @Test
+  void pagesOfRandomQueriesEqualAFilterOfAllDocuments() {
+    List<JsonNode> documents = new ArrayList<>();
+    for (String id : QueryCluster.createIds("id", 150)) {
+      ObjectNode document = (ObjectNode) parseJson("{}");
+      Stream.of("a", "b", "c")
+          .filter(_ -> random.nextInt(8) > 0)
+          .forEach(name -> document.set(name, parseJson(pickElement(VALUES))));
+      cluster.write(id, document.toString());
+      documents.add(document.put("_id", id));
+    }
+    createIndex("{'index':{'fields':['a','b']}}");
+    createIndex("{'index':{'fields':[{'b':'desc'},{'_id':'desc'}]}}");
+    for (int round = 0; round < 200; round++) {
+      String selector =
+          pickElement(
+                  List.of(
+                      "{%1$s}",
+                      "{%1$s,%2$s}",
+                      "{%2$s,%3$s}",
+                      "{%3$s}",
+                      "{%4$s}",
+                      "{%2$s,%4$s}",
+                      "{'$and':[{%1$s},{%5$s}]}",
+                      "{'$or':[{%1$s},{%2$s}]}",
+                      "{'$not':{%1$s}}",
+                      "{%1$s,'b':{'$exists':false}}"))
+              .formatted(
+                  createComparison("a", VALUES),
+                  createComparison("b", VALUES),
+                  createComparison("c", VALUES),
+                  createComparison("_id", List.of("'id100070'", "'id1001'", "null")),
+                  createComparison("a", VALUES));
+      List<String> sort =
+          pickElement(List.of(List.of(), List.of("a", "b"), List.of("b"), List.of("_id")));
+      boolean isDescending = !sort.isEmpty() && random.nextBoolean();
+      Comparator<JsonNode> order = (_, _) -> 0;
+      for (String name : sort) {
+        order = order.thenComparing(document -> document.get(name), Collation.UNICODE);
+      }
+      List<String> expectedIds =
+          documents.stream()
+              .filter(Selector.parse(parseJson(selector))::matches)
+              .filter(document -> sort.stream().allMatch(document::has))
+              .sorted(order)
+              .map(document -> document.get("_id").stringValue())
+              .toList();
+      String direction = isDescending ? "desc" : "asc";
+      String query =
+          "'selector':%s,'sort':%s"
+              .formatted(
+                  selector, sort.stream().map(n -> "{'" + n + "':'" + direction + "'}").toList());
+      List<String> actualIds = readAllPages(query, 1 + random.nextInt(60));
+      assertThat(sort.isEmpty() ? actualIds.stream().sorted().toList() : actualIds)
+          .as(query)
+          .isEqualTo(isDescending ? expectedIds.reversed() : expectedIds);
+    }
+  }
+
+  @Test
+  void indexLookupLoadsOnlyMatchesAndFullScanWarns() {
+    cluster.write(QueryCluster.createIds("other", 300), "{\"patient\":1}");
+    cluster.write(List.of("a", "b", "c"), "{\"patient\":2}");
+    String query = "{'selector':{'patient':2},'skip':1,'execution_stats':true}";
+    JsonNode scan = findDocuments(query);
+    assertThat(getIds(scan)).containsExactly("b", "c");
+    assertThat(scan.get("warning").stringValue()).startsWith("No matching index found");
+
+    createIndex("{'index':{'fields':['patient','date']},'ddoc':'d','name':'n'}");
+    JsonNode lookup = findDocuments(query);
+    assertThat(getIds(lookup)).containsExactly("b", "c");
+    assertThat(lookup.has("warning")).isFalse();
+    assertThat(lookup.at("/execution_stats/total_docs_examined").asInt()).isEqualTo(3);
+    assertThat(sendPost("_explain", query).json().at("/index/name").stringValue()).isEqualTo("n");
+    assertThat(getIds(findDocuments("{'selector':{'patient':2},'sort':['_id']}"))).hasSize(3);
+  }
+
+  @Test
+  void resultReflectsEditsThatTheQueriedNodeMissed() {
+    createIndex("{'index':{'fields':['patient']}}");
+    cluster.write(List.of("a", "b", "c", "d", "_local/e"), "{\"patient\":2}");
+    assertThat(getIds(findDocuments("{'selector':{'patient':2}}"))).hasSize(4);
+    cluster.network.isolate(1);
+    cluster.purge(List.of("a"));
+    cluster.delete("b");
+    cluster.write("c", "{\"patient\":3}");
+    cluster.write("f", "{\"patient\":2}");
+    cluster.network.heal();
+    assertThat(getIds(findDocuments("{'selector':{'patient':2}}"))).containsExactly("d", "f");
+    assertThat(getIds(findDocuments("{'selector':{}}"))).containsExactly("c", "d", "f");
+  }
+
+  @Test
+  void longResultIsStreamed() {
+    List<String> ids = QueryCluster.createIds("id", 100);
+    cluster.write(ids, "{\"a\":1,\"text\":\"" + "x".repeat(60_000) + "\"}");
+    Reply reply = sendPost("_find", "{'selector':{'a':1},'limit':1000,'fields':['_id']}");
+    assertThat(reply.isChunked()).isTrue();
+    assertThat(getIds(reply.json())).isEqualTo(ids);
+  }
+
+  @Test
+  void truncatedKeysMatchExactlyAndRefuseASort() {
+    String prefix = "xy".repeat(3000);
+    createIndex("{'index':{'fields':['a']}}");
+    cluster.write("first", "{\"a\":\"" + prefix + "2\"}");
+    cluster.write("second", "{\"a\":\"" + prefix + "1\"}");
+    assertThat(getIds(findDocuments("{'selector':{'a':{'$gt':'" + prefix + "1'}}}")))
+        .containsExactly("first");
+    assertThat(getIds(findDocuments("{'selector':{'a':{'$lt':'" + prefix + "2'}}}")))
+        .containsExactly("second");
+    assertThat(sendPost("_find", "{'selector':{},'sort':['a']}").status()).isEqualTo(400);
+  }
+
+  @Test
+  void fieldsSelectNestedValues() {
+    cluster.write("a", "{\"n\":{\"x\":1,\"y\":2},\"t\":[5,6],\"z\":0}");
+    assertThat(
+            findDocuments("{'selector':{},'fields':['_id','n.y','t','t.0','absent']}").get("docs"))
+        .isEqualTo(parseJson("[{'_id':'a','n':{'y':2},'t':[5,6]}]"));
+  }
+
+  @Test
+  void indexesAreCreatedListedSelectedAndDeleted() {
+    String first = "{'index':{'fields':['a']},'ddoc':'d','name':'first'}";
+    assertThat(createIndex(first))
+        .isEqualTo(parseJson("{'result':'created','id':'_design/d','name':'first'}"));
+    assertThat(createIndex(first).get("result").stringValue()).isEqualTo("exists");
+    createIndex("{'index':{'fields':[{'b':'desc'}]},'ddoc':'_design/d','name':'second'}");
+    assertThat(client.sendGet("/patients/_index").json())
+        .isEqualTo(
+            parseJson(
+                """
+                {'total_rows':3,'indexes':[
+                 {'ddoc':null,'name':'_all_docs','type':'special','def':{'fields':[{'_id':'asc'}]}},
+                 {'ddoc':'_design/d','name':'first','type':'json','def':{'fields':[{'a':'asc'}]}},
+                 {'ddoc':'_design/d','name':'second','type':'json','def':{'fields':[{'b':'desc'}]}}]}
+                """));
+    String query = "{'selector':{'a':1,'b':{'$gt':1}},'use_index':['d','second']}";
+    assertThat(sendPost("_explain", query).json().at("/index/name").stringValue())
+        .isEqualTo("second");
+    assertThat(client.sendGet("/patients/_design/d/_nouveau/first?q=a").status()).isEqualTo(404);
+
+    assertThat(deleteIndex("_design/d/json/second")).isEqualTo(200);
+    assertThat(deleteIndex("d/json/second")).isEqualTo(404);
+    assertThat(findDocuments(query).get("warning").stringValue())
+        .startsWith("_design/d, second was not used");
+    assertThat(deleteIndex("d/json/first")).isEqualTo(200);
+    assertThat(cluster.getDatabase().indexes()).isEmpty();
+    assertThat(client.sendGet("/patients/_design_docs").json().get("rows")).isEmpty();
+  }
+
+  @Test
+  void replicatedDesignDocumentDefinesItsSupportedIndexes() {
+    JsonNode body =
+        parseJson(
+            """
+            {'language':'query','views':{
+             'whole':{'map':{'fields':{'a':'asc','b':'asc'},'partial_filter_selector':{}}},
+             'partial':{'map':{'fields':{'a':'asc'},'partial_filter_selector':{'b':1}}}}}
+            """);
+    cluster.await(
+        cluster.startEdit(
+            new Edit.Replicate(
+                "_design/d".getBytes(UTF_8),
+                List.of(new Revision(1, 0, 1)),
+                QueryCluster.createContent(body.toString()))));
+    assertThat(cluster.getDatabase().indexes())
+        .extracting(IndexDefinition::fields)
+        .containsExactly(List.of("a", "b"));
+  }
+
+  @Test
+  void invalidRequestsGetCouchDbErrors() {
+    cluster.write("_design/js", "{\"views\":{\"v\":{\"map\":\"function (doc) {}\"}}}");
+    for (String line :
+        """
+        _find missing_required_key {}
+        _find invalid_selector_json {'selector':1}
+        _find invalid_key {'selector':{},'partition':'a'}
+        _find invalid_non_neg_integer {'selector':{},'limit':-1}
+        _find invalid_boolean {'selector':{},'conflicts':1}
+        _find invalid_field {'selector':{},'fields':'a'}
+        _find invalid_sort_json {'selector':{},'sort':'a'}
+        _find invalid_sort_dir {'selector':{},'sort':[{'a':1}]}
+        _find unsupported_mixed_sort {'selector':{},'sort':['a',{'b':'desc'}]}
+        _find no_usable_index {'selector':{},'sort':['a']}
+        _find invalid_bookmark {'selector':{},'bookmark':'g1AAAABweJzLYWBgYMpg'}
+        _find invalid_index_name {'selector':{},'use_index':1}
+        _find invalid_index {'selector':{'a':1},'allow_fallback':false}
+        _index missing_required_key {'index':1}
+        _index invalid_index {'index':{'fields':[]}}
+        _index invalid_index {'index':{'fields':['a']},'type':'text'}
+        _index invalid_field_name {'index':{'fields':['a..b']}}
+        _index not_implemented {'index':{'fields':['a'],'partial_filter_selector':{'b':1}}}
+        _index invalid_ddoc_lang {'index':{'fields':['a']},'ddoc':'js'}
+        """
+            .lines()
+            .toList()) {
+      String[] columns = line.split(" ", 3);
+      Reply reply = sendPost(columns[0], columns[2]);
+      assertThat(reply.status()).as(line).isEqualTo(400);
+      assertThat(reply.json().get("error").stringValue()).as(line).isEqualTo(columns[1]);
+    }
+  }
+
+  private List<String> readAllPages(String query, int limit) {
+    List<String> ids = new ArrayList<>();
+    String bookmark = "nil";
+    while (true) {
+      JsonNode page =
+          findDocuments("{%s,'limit':%d,'bookmark':'%s'}".formatted(query, limit, bookmark));
+      ids.addAll(getIds(page));
+      if (page.get("docs").size() < limit) {
+        return ids;
+      }
+      bookmark = page.get("bookmark").stringValue();
+    }
+  }
+
+  private String createComparison(String field, List<String> operands) {
+    return "'%s':{'%s':%s}".formatted(field, pickElement(OPERATORS), pickElement(operands));
+  }
+
+  private <T> T pickElement(List<T> elements) {
+    return elements.get(random.nextInt(elements.size()));
+  }
+
+  private JsonNode findDocuments(String body) {
+    return requireSuccess(sendPost("_find", body), body);
+  }
+
+  private JsonNode createIndex(String body) {
+    return requireSuccess(sendPost("_index", body), body);
+  }
+
+  private int deleteIndex(String path) {
+    return client.sendDelete("/patients/_index/" + path).status();
+  }
+
+  private Reply sendPost(String endpoint, String body) {
+    return client.sendPost("/patients/" + endpoint, body.replace('\'', '"'));
+  }
+
+  private static JsonNode requireSuccess(Reply reply, String body) {
+    assertThat(reply.status()).as("%s: %s", body, reply.json()).isEqualTo(200);
+    return reply.json();
+  }
+
+  private static JsonNode parseJson(String text) {
+    return Json.parse(text.replace('\'', '"').getBytes(UTF_8));
+  }
+
+  private static List<String> getIds(JsonNode result) {
+    return result.get("docs").valueStream().map(row -> row.get("_id").stringValue()).toList();
+  }
+}
