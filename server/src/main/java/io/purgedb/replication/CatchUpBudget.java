@@ -16,7 +16,7 @@ final class CatchUpBudget {
   private static final long ADAPTATION_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long MIN_WAIT_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
   private static final double NANOS_PER_SECOND = 1e9;
-  private static final double GROWTH_FACTOR = 1.15;
+  private static final double GROWTH_FACTOR = 1.05;
   private static final double MAX_SLOW_READ_FRACTION = 0.01;
   private static final double BYTES_PER_UNIT = 4096;
   private static final double UNITS_PER_DOCUMENT = 0.5;
@@ -33,6 +33,7 @@ final class CatchUpBudget {
   private double debt;
 
   private long lastRepaymentNanos;
+  private long lastAdaptationNanos;
   private boolean wasLimiting;
   private int readCount;
   private int slowReadCount;
@@ -43,6 +44,7 @@ final class CatchUpBudget {
     this.targetLatencyNanos = config.targetReadLatency().toNanos();
     this.ratePerSecond = config.minRate();
     this.lastRepaymentNanos = loop.getNanos();
+    this.lastAdaptationNanos = lastRepaymentNanos;
     loop.scheduleRepeatedly(ADAPTATION_PERIOD_NANOS, this::adaptRate);
   }
 
@@ -102,8 +104,12 @@ final class CatchUpBudget {
   /** An unused rate decays too, so that the next catch-up starts at the floor. */
   private void adaptRate() {
     repayDebt();
+    // A late timer shows the queueing ahead of a read, which its own latency does not include.
+    long latenessNanos = lastRepaymentNanos - lastAdaptationNanos - ADAPTATION_PERIOD_NANOS;
+    lastAdaptationNanos = lastRepaymentNanos;
     double factor;
-    if (slowReadCount > readCount * MAX_SLOW_READ_FRACTION) {
+    if (slowReadCount > readCount * MAX_SLOW_READ_FRACTION
+        || (readCount > 0 && latenessNanos > targetLatencyNanos / 2)) {
       factor = 0.5;
     } else {
       factor = wasLimiting ? GROWTH_FACTOR : 1 / GROWTH_FACTOR;

@@ -120,8 +120,23 @@ final class CopyWriter {
             });
   }
 
+  /**
+   * Replaces {@code synced}, the current state from {@link #loadSynced}, by {@code next} on a
+   * serving copy. Until that is synced too, reads can get {@code synced} instead of waiting for the
+   * disk.
+   */
+  void putEdit(ShardCopy copy, Document synced, Document next, byte[] id) {
+    put(copy, synced, next, id);
+    if (!synced.leaves().isEmpty()) {
+      DocumentKey key = synced.key();
+      copy.syncedStates.put(key, synced);
+      // Waiters complete in order, so this one runs before any acknowledgement of the edit.
+      copy.store.awaitSync(key).whenComplete((_, _) -> copy.syncedStates.remove(key));
+    }
+  }
+
   /** Replaces {@code previous}, the current state, by {@code next}, whose chunks the copy holds. */
-  void put(ShardCopy copy, Document previous, Document next, byte[] id) {
+  private void put(ShardCopy copy, Document previous, Document next, byte[] id) {
     long previousDigest = previous.computeDigest();
     formerDigests[getSlot(previousDigest)] = previousDigest;
     // Chunks go first, so that an eraser that has passed the purge record has erased them too.
@@ -167,6 +182,8 @@ final class CopyWriter {
                       : merge(copy, incoming.toRegistryEntry(), id)
                           .thenCompose(_ -> merge(copy, incoming, id));
                 }
+                // The merge may be a recovery's, before which the synced state was not current.
+                copy.syncedStates.remove(previous.key());
                 put(copy, previous, merged, id);
               }
               return CompletableFuture.completedFuture(previous);

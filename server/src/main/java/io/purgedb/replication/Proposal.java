@@ -156,7 +156,7 @@ final class Proposal implements HedgeTimer.Operation {
     long currentDigest = copy.store.getDigest(key);
     if (currentDigest == previousDigest
         && copy.chunks.findMissingIds(previous, mutation).isEmpty()) {
-      services.writer().put(copy, previous, next, mutation.id());
+      services.writer().putEdit(copy, previous, next, mutation.id());
     } else if (currentDigest != next.computeDigest()) {
       return;
     }

@@ -30,7 +30,8 @@ final class QuorumProtocol {
     FULL_HISTORY
   }
 
-  record ReadRequest(ShardId shard, DocumentKey key, Detail detail) {}
+  /** With {@code acceptsPriorState}, a copy need not wait for the sync of an edit in progress. */
+  record ReadRequest(ShardId shard, DocumentKey key, Detail detail, boolean acceptsPriorState) {}
 
   /** A synced state. {@code document} is null for {@link Detail#DIGEST}. */
   record ReadResponse(Vote vote, boolean isCatchingUp, long digest, @Nullable Document document) {}
@@ -61,11 +62,16 @@ final class QuorumProtocol {
               (buffer, request) -> {
                 writeShard(buffer, request.shard());
                 writeKey(buffer, request.key());
-                buffer.writeByte(DETAILS.indexOf(request.detail()));
+                buffer
+                    .writeByte(DETAILS.indexOf(request.detail()))
+                    .writeBoolean(request.acceptsPriorState());
               },
               buffer ->
                   new ReadRequest(
-                      readShard(buffer), readKey(buffer), DETAILS.get(buffer.readByte()))),
+                      readShard(buffer),
+                      readKey(buffer),
+                      DETAILS.get(buffer.readByte()),
+                      buffer.readBoolean())),
           new Codec<>(
               (buffer, response) -> {
                 Vote.write(buffer, response.vote());

@@ -23,6 +23,7 @@ final class QuorumRead implements HedgeTimer.Operation {
   private final Detail detail;
   private final long startNanos;
   private final int[] order;
+  private final boolean acceptsPriorState;
   private final CompletableFuture<Document> result = new CompletableFuture<>();
   private final @Nullable ReadResponse[] responses;
   private int requestCount;
@@ -43,6 +44,9 @@ final class QuorumRead implements HedgeTimer.Operation {
     this.detail = detail;
     this.startNanos = startNanos;
     this.order = replicaSet.getLocalFirstOrder(startNanos);
+    // Two copies sync an edit at different times, so prior states need a third copy to agree with.
+    this.acceptsPriorState =
+        detail == Detail.LEAVES && replicaSet.isPreferred(order[order.length - 1], startNanos);
     this.responses = new ReadResponse[order.length];
   }
 
@@ -88,7 +92,7 @@ final class QuorumRead implements HedgeTimer.Operation {
             .call(
                 replicaSet.getNodeId(copyIndex),
                 QuorumProtocol.READ,
-                new ReadRequest(replicaSet.getShard(), key, requestedDetail),
+                new ReadRequest(replicaSet.getShard(), key, requestedDetail, acceptsPriorState),
                 QuorumProtocol.TIMEOUT_NANOS),
         response -> {
           if (response.isCatchingUp()) {

@@ -14,7 +14,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Serves the {@link QuorumProtocol} from the local copies. A final response waits for the sync. */
+/**
+ * Serves the {@link QuorumProtocol} from the local copies. A final response reflects only synced
+ * state.
+ */
 final class QuorumReplica {
   private final LocalCopies copies;
   private final CopyWriter writer;
@@ -36,6 +39,15 @@ final class QuorumReplica {
   private CompletableFuture<ReadResponse> read(ReadRequest request) {
     ShardCopy copy = copies.getServingCopy(request.shard());
     DocumentKey key = request.key();
+    Document synced = request.acceptsPriorState() ? copy.syncedStates.get(key) : null;
+    if (synced != null) {
+      return CompletableFuture.completedFuture(
+          new ReadResponse(
+              copy.getVote(),
+              copy.isCatchingUp(),
+              synced.computeDigest(),
+              request.detail() == Detail.DIGEST ? null : synced));
+    }
     if (request.detail() == Detail.DIGEST) {
       return respondWithState(copy, key, copy.store.getDigest(key), null);
     }
@@ -79,7 +91,7 @@ final class QuorumReplica {
               if (fetch != null) {
                 return fetch.thenCompose(_ -> propose(request, needsFullHistory, sendInterim));
               }
-              writer.put(copy, document, mutation.applyTo(document), mutation.id());
+              writer.putEdit(copy, document, mutation.applyTo(document), mutation.id());
               StoreResponse response = createResponse(copy, true);
               sendInterim.accept(response);
               return respondAfterSync(copy, request.key(), response);

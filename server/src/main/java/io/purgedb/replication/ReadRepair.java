@@ -52,7 +52,7 @@ final class ReadRepair implements HedgeTimer.Operation {
   }
 
   void start() {
-    ReadRequest request = new ReadRequest(replicaSet.getShard(), key, Detail.FULL_HISTORY);
+    ReadRequest request = new ReadRequest(replicaSet.getShard(), key, Detail.FULL_HISTORY, false);
     callCopies(QuorumProtocol.READ, request, this::receiveState);
     context.hedgeTimer().watch(this, context.loop().getNanos());
   }

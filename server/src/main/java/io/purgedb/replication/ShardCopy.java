@@ -3,12 +3,16 @@ package io.purgedb.replication;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Encoding;
 import io.purgedb.model.ShardId;
 import io.purgedb.storage.Sequences;
 import io.purgedb.storage.ShardStore;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +39,9 @@ final class ShardCopy {
   final List<PeerLink> links = new ArrayList<>();
   final CopyRole role;
   final ChunkTable chunks;
+
+  /** The synced state of each key whose only unsynced change is one edit. */
+  final Map<DocumentKey, Document> syncedStates = new HashMap<>();
 
   /** The database's setting. */
   int revsLimit;

@@ -7,6 +7,7 @@ import java.lang.management.ThreadMXBean;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An epoll loop that, while it is busy, polls at a fixed interval instead of waking for each event.
@@ -15,6 +16,7 @@ import java.util.concurrent.locks.LockSupport;
  */
 final class PacedIoEventLoop extends SingleThreadIoEventLoop {
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+  private static final long TASK_QUANTUM_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
   private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   /** Pacing continues while the loop uses at least this share of a core. */
@@ -29,6 +31,8 @@ final class PacedIoEventLoop extends SingleThreadIoEventLoop {
   private long windowStartCpuNanos;
   private long suspendedUntilNanos = windowStartNanos;
   private long lastPollNanos;
+  private long taskDeadlineNanos;
+  private boolean isFirstTask;
   private boolean isPacing;
 
   PacedIoEventLoop(ThreadFactory threadFactory) {
@@ -47,7 +51,23 @@ final class PacedIoEventLoop extends SingleThreadIoEventLoop {
       nowNanos += remainingNanos;
     }
     lastPollNanos = nowNanos;
-    return super.runIo();
+    int eventCount = super.runIo();
+    taskDeadlineNanos = System.nanoTime() + TASK_QUANTUM_NANOS;
+    isFirstTask = true;
+    return eventCount;
+  }
+
+  /**
+   * Ends an iteration's tasks after the quantum. Netty's own limit is checked only every 64 tasks,
+   * so a chain of background steps would keep the loop from its sockets for that long.
+   */
+  @Override
+  protected @Nullable Runnable pollTask() {
+    if (!isFirstTask && System.nanoTime() - taskDeadlineNanos > 0) {
+      return null;
+    }
+    isFirstTask = false;
+    return super.pollTask();
   }
 
   private void startWindow(long nowNanos) {
