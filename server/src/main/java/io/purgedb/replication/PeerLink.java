@@ -44,6 +44,9 @@ final class PeerLink {
 
   boolean isRoundInFlight;
 
+  /** Whether no round has succeeded since the start or since the peer was unreachable. */
+  boolean isBacklogUnknown = true;
+
   /** Whether the backlog exceeds a regular round, so that rate-limited catch-up drains it. */
   boolean isLagging;
 
@@ -97,6 +100,7 @@ final class PeerLink {
   void markUnreachable() {
     isExpiryUnconfirmed = false;
     isPeerServing = false;
+    isBacklogUnknown = true;
     isBehind = false;
     pendingCount = 0;
   }

@@ -60,6 +60,12 @@ final class QuorumRead implements HedgeTimer.Operation {
       long startNanos) {
     Detail detail = needsFullHistory ? Detail.FULL_HISTORY : Detail.LEAVES;
     QuorumRead read = new QuorumRead(context, replicaSet, key, id, detail, startNanos);
+    if (!replicaSet.isResponsive(read.order[read.order.length / 2])
+        && replicaSet.isMajorityDown()) {
+      // A repair asks no unresponsive copy, so it fails quickly.
+      read.startRepair();
+      return read.result;
+    }
     read.requestCount = Math.min(2, read.order.length);
     read.askCopy(0, detail);
     if (read.order.length > 1) {

@@ -2,8 +2,10 @@ package io.purgedb.replication;
 
 import io.purgedb.model.ShardId;
 import io.purgedb.transport.Rpc;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The nodes that hold one shard, and the order in which this worker prefers to use them. */
@@ -73,11 +75,15 @@ public final class ReplicaSet {
   }
 
   public boolean hasReachableQuorum() {
-    int reachableCount = 0;
-    for (int copyIndex = 0; copyIndex < nodeIds.length; copyIndex++) {
-      reachableCount += rpc.isReachable(nodeIds[copyIndex]) ? 1 : 0;
-    }
-    return reachableCount > nodeIds.length / 2;
+    return isMajority(rpc::isReachable);
+  }
+
+  boolean isMajorityDown() {
+    return isMajority(rpc::isDown);
+  }
+
+  private boolean isMajority(IntPredicate isIncluded) {
+    return Arrays.stream(nodeIds).filter(isIncluded).count() > nodeIds.length / 2;
   }
 
   boolean isPreferred(int copyIndex, long nowNanos) {

@@ -7,7 +7,7 @@ import java.time.Duration;
  *
  * @param requestTimeout how long a read or edit retries before it answers 503
  * @param syncPeriod the time between anti-entropy rounds with each peer
- * @param syncBatchCount the changes of one catch-up step; the other batch sizes derive from it
+ * @param syncBatchCount the number of changes from which the sizes of rounds and steps derive
  * @param catchUp the rate limit of catch-up
  * @param expiry when purge checkpoints expire without an operator
  */

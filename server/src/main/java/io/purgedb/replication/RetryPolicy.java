@@ -10,6 +10,9 @@ public final class RetryPolicy {
   /** How long an operation waits while most of its shard's nodes are unreachable. */
   private static final long NO_QUORUM_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** How long it waits once they have been so for seconds: enough for one more ping to return. */
+  private static final long PROBE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+
   private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
   private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
@@ -32,14 +35,22 @@ public final class RetryPolicy {
       CompletableFuture<?> result,
       Runnable attempt) {
     long ageNanos = loop.getNanos() - startNanos;
-    if (ageNanos >= timeoutNanos
-        || (ageNanos >= NO_QUORUM_TIMEOUT_NANOS && !replicaSet.hasReachableQuorum())) {
+    long remainingNanos = getTimeoutNanos(replicaSet) - ageNanos;
+    if (remainingNanos <= 0) {
       result.completeExceptionally(
           DatabaseException.createUnavailable(
               "Shard " + replicaSet.getShard() + " has no quorum. " + cause.getReason()));
     } else {
       long backoffNanos = Math.clamp(ageNanos / 2, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
-      loop.schedule(loop.getRandom().nextLong(backoffNanos), attempt);
+      loop.schedule(Math.min(loop.getRandom().nextLong(backoffNanos), remainingNanos), attempt);
     }
+  }
+
+  private long getTimeoutNanos(ReplicaSet replicaSet) {
+    if (replicaSet.hasReachableQuorum()) {
+      return timeoutNanos;
+    }
+    return Math.min(
+        timeoutNanos, replicaSet.isMajorityDown() ? PROBE_TIMEOUT_NANOS : NO_QUORUM_TIMEOUT_NANOS);
   }
 }

@@ -31,6 +31,12 @@ final class SyncTarget {
   /** A regular round fetches at most this fraction of the changes that it may check. */
   private static final int REGULAR_FETCH_DIVISOR = 8;
 
+  /** A catch-up step is this fraction of a batch, so that it occupies the loops only briefly. */
+  private static final int CATCH_UP_DIVISOR = 4;
+
+  /** The first round after a gap is this much smaller, since it is not rate-limited. */
+  private static final int PROBE_DIVISOR = 16;
+
   private static final int MAX_FETCH_COUNT = 64;
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final byte[] NO_ID = {};
@@ -54,8 +60,12 @@ final class SyncTarget {
 
   /** Runs one round for {@code links}, which lead to one node and have none in flight. */
   void runRound(List<PeerLink> links, boolean isCatchUp, Runnable onFinish) {
-    int maxCount =
-        isCatchUp ? batchCount : Math.ceilDiv(REGULAR_BATCH_COUNT * batchCount, links.size());
+    int maxCount = Math.ceilDiv(REGULAR_BATCH_COUNT * batchCount, links.size());
+    if (isCatchUp) {
+      maxCount = Math.ceilDiv(batchCount, CATCH_UP_DIVISOR);
+    } else if (links.stream().allMatch(link -> link.isBacklogUnknown)) {
+      maxCount = Math.ceilDiv(maxCount, PROBE_DIVISOR);
+    }
     new Round(links, maxCount, isCatchUp, onFinish).start();
   }
 
@@ -111,6 +121,7 @@ final class SyncTarget {
         case Page page -> {
           if (isCurrent(link, resetCount, page.incarnation())) {
             link.isExpiryUnconfirmed = false;
+            link.isBacklogUnknown = false;
             applyPage(link, resetCount, page);
           } else {
             finishLink(link);

@@ -20,6 +20,9 @@ final class PeerState {
   boolean isUnresponsive;
   boolean isUnreachable;
 
+  /** Whether it has been unreachable and silent for as long as a request would wait for it. */
+  boolean isDown;
+
   PeerState(int nodeId) {
     this.nodeId = nodeId;
   }

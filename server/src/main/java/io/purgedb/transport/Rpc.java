@@ -60,7 +60,6 @@ public final class Rpc implements Network.Listener {
   private static final int PING = 4;
   private static final int PONG = 5;
   private static final long SWEEP_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-  private static final long PING_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** A silent node is pinged after this time, and is unresponsive if it stays silent as long. */
   private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -147,12 +146,20 @@ public final class Rpc implements Network.Listener {
     return nodeId == localNodeId || !getPeer(nodeId).isUnreachable;
   }
 
+  /**
+   * Returns whether {@code nodeId} has been unreachable for so long that waiting for it is futile.
+   */
+  public boolean isDown(int nodeId) {
+    return nodeId != localNodeId && getPeer(nodeId).isDown;
+  }
+
   @Override
   public void onMessage(int sourceNodeId, ByteBuf message) {
     PeerState peer = getPeer(sourceNodeId);
     peer.isAwaitingMessage = false;
     peer.isUnresponsive = false;
     peer.isUnreachable = false;
+    peer.isDown = false;
     int kind = message.readByte();
     long callId = message.readLong();
     switch (kind) {
@@ -287,11 +294,12 @@ public final class Rpc implements Network.Listener {
     boolean hasSilentPeer = false;
     for (PeerState peer : peers.values()) {
       hasSilentPeer |= peer.isAwaitingMessage;
-      long periodNanos = peer.isUnresponsive ? PING_PERIOD_NANOS : SILENCE_NANOS;
-      if (peer.isAwaitingMessage && nowNanos - peer.lastPingNanos >= periodNanos) {
+
+      if (peer.isAwaitingMessage && nowNanos - peer.lastPingNanos >= SILENCE_NANOS) {
         // An unanswered ping, not a slow call or a pause of this node, marks the peer.
-        peer.isUnreachable |=
-            peer.isUnresponsive && nowNanos - peer.awaitingSinceNanos >= UNREACHABLE_NANOS;
+        long silenceNanos = nowNanos - peer.awaitingSinceNanos;
+        peer.isDown |= peer.isUnreachable && silenceNanos >= 2 * UNREACHABLE_NANOS;
+        peer.isUnreachable |= peer.isUnresponsive && silenceNanos >= UNREACHABLE_NANOS;
         peer.isUnresponsive |= peer.lastPingNanos != peer.awaitingSinceNanos;
         peer.lastPingNanos = nowNanos;
         sendEmpty(peer.nodeId, PING);
