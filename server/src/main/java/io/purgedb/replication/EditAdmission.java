@@ -2,6 +2,7 @@ package io.purgedb.replication;
 
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
 import io.purgedb.model.EditRules;
@@ -21,7 +22,24 @@ import org.jspecify.annotations.Nullable;
  */
 final class EditAdmission {
   /** What the admissions of one worker share. */
-  record Services(QuorumContext context, CopyWriter writer, ProposalLocks locks) {}
+  record Services(QuorumContext context, CopyWriter writer, ProposalLocks locks) {
+    /**
+     * Sends the local synced state of {@code key} to the peer of {@code link}, as a best effort.
+     */
+    void pushState(PeerLink link, DocumentKey key, byte[] id) {
+      writer
+          .loadSynced(link.copy, key, true)
+          .thenCompose(
+              document ->
+                  context
+                      .rpc()
+                      .call(
+                          link.nodeId,
+                          QuorumProtocol.MERGE,
+                          new QuorumProtocol.MergeRequest(link.copy.getShard(), document, id),
+                          QuorumProtocol.TIMEOUT_NANOS));
+    }
+  }
 
   private final Services services;
   private final QuorumContext context;
@@ -147,7 +165,15 @@ final class EditAdmission {
           proposalFailure != null ? proposalFailure : Refusals.createMismatch();
       context.handleOutcome(
           services.writer().merge(copy, document, request.edit().id()),
-          _ -> context.retryPolicy().retry(replicaSet, startNanos, cause, response, this::restart),
+          _ -> {
+            // The peers may agree without a change that only this copy holds, and would refuse
+            // again.
+            if (copy.store.getDigest(request.key()) != document.computeDigest()) {
+              copy.links.forEach(
+                  link -> services.pushState(link, request.key(), request.edit().id()));
+            }
+            context.retryPolicy().retry(replicaSet, startNanos, cause, response, this::restart);
+          },
           this::fail);
     }
   }

@@ -4,7 +4,6 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Mutation;
-import io.purgedb.replication.QuorumProtocol.MergeRequest;
 import io.purgedb.replication.QuorumProtocol.ProposeRequest;
 import io.purgedb.replication.QuorumProtocol.StoreResponse;
 import java.util.ArrayList;
@@ -188,20 +187,7 @@ final class Proposal implements HedgeTimer.Operation {
     if (!isSaved) {
       return;
     }
-    for (PeerLink link : stalePeers) {
-      copy.store
-          .load(key, true)
-          .thenCompose(document -> copy.store.awaitSync(key).thenApply(_ -> document))
-          .thenAccept(
-              document ->
-                  context
-                      .rpc()
-                      .call(
-                          link.nodeId,
-                          QuorumProtocol.MERGE,
-                          new MergeRequest(copy.getShard(), document, mutation.id()),
-                          QuorumProtocol.TIMEOUT_NANOS));
-    }
+    stalePeers.forEach(link -> services.pushState(link, key, mutation.id()));
     stalePeers.clear();
   }
 
