@@ -21,8 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class Chunks {
   private static final long OWNER_MASK = -1L << 52;
 
-  /** It ends in a byte that is not UTF-8, so no client can name it. */
-  private static final byte[] DOCUMENT_ID = {'_', 'l', 'o', 'c', 'a', 'l', '/', -1};
+  private static final byte[] DOCUMENT_ID = HiddenIds.createId("chunk");
 
   private static final Revision REVISION = new Revision(1, 0, 0);
   private static final byte[] NO_BYTES = {};

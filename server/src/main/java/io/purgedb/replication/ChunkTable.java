@@ -156,7 +156,9 @@ public final class ChunkTable {
     for (long id : findUnusedIds(owner)) {
       if (hasChunk(owner.key(), id)) {
         DocumentKey key = Chunks.getKey(owner.key(), id);
-        store.put(Chunks.createDocument(key, NO_BYTES), Document.createAbsent(key), NO_BYTES);
+        Document chunk = Chunks.createDocument(key, NO_BYTES);
+        // The hidden id keeps the purge record out of the feeds.
+        store.put(chunk, Document.createAbsent(key), chunk.id());
       }
       LongSet ids = idsByHigh.get(high);
       ids.remove(id);

@@ -39,8 +39,6 @@ final class PurgeLogEvaluator implements ShardEvaluator<Integer, List<PurgeInfo>
             records ->
                 records.stream()
                     .filter(next -> !HiddenIds.isHidden(next.id()))
-                    // The removal of an attachment chunk has a record without covers.
-                    .filter(next -> !next.state().covers().isEmpty())
                     .map(next -> new PurgeInfo(next.id(), next.state().covers().revisions()))
                     .toList());
   }

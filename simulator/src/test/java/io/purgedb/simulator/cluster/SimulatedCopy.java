@@ -5,6 +5,7 @@ import io.purgedb.index.IndexStatus;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.ShardId;
 import io.purgedb.node.Worker;
+import io.purgedb.replication.ChunkTable;
 import io.purgedb.replication.CopyStatus;
 import io.purgedb.storage.ShardStore;
 import java.util.Map;
@@ -39,7 +40,10 @@ public record SimulatedCopy(
     store.scanChanges(
         0,
         (_, ordinal) -> {
-          digests.put(store.getKey(ordinal), store.getDigest(ordinal));
+          // Copies may differ in chunks that no leaf uses.
+          if (!ChunkTable.isChunk(store, ordinal)) {
+            digests.put(store.getKey(ordinal), store.getDigest(ordinal));
+          }
           return true;
         });
     return digests;

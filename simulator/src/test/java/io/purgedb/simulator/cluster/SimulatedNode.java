@@ -3,6 +3,7 @@ package io.purgedb.simulator.cluster;
 import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.coordinator.DocumentCoordinator;
 import io.purgedb.coordinator.DocumentService;
+import io.purgedb.coordinator.attachment.AttachmentService;
 import io.purgedb.coordinator.query.QueryService;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.node.Worker;
@@ -33,6 +34,7 @@ public final class SimulatedNode {
   private SimulatedProcess process;
   private SimulatedEventLoop clientLoop;
   private QueryService queries;
+  private AttachmentService attachments;
   private Runnable crashListener = () -> {};
   private int unprovenDiskCount;
   private boolean isDeclaredLost;
@@ -135,6 +137,11 @@ public final class SimulatedNode {
     return List.copyOf(workers);
   }
 
+  /** Returns a service with chunks so small that every attachment has several. */
+  public AttachmentService getAttachments() {
+    return attachments;
+  }
+
   public QueryService getQueries() {
     return queries;
   }
@@ -207,9 +214,10 @@ public final class SimulatedNode {
       clientLoop.halt(exception);
       return;
     }
-    DocumentService documents =
+    DocumentCoordinator documents =
         new DocumentCoordinator(
             workers.stream().map(Worker::getReplication).toList(), config.routing());
+    attachments = new AttachmentService(documents, documents, new AttachmentService.Sizes(16, 128));
     queries =
         new QueryService(
             workers.stream().map(Worker::getQueryWorker).toList(), documents, metadata);

@@ -42,6 +42,18 @@ public final class HttpEndpoint {
     return url;
   }
 
+  /** Sends one request whose body and response need not be JSON. */
+  public HttpResponse<byte[]> sendBytes(
+      String method, String path, HttpRequest.BodyPublisher body) {
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create(url + path))
+            .header("Authorization", authorization)
+            .timeout(DEFAULT_TIMEOUT)
+            .method(method, body)
+            .build();
+    return client.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray()).join();
+  }
+
   public Reply sendRequest(String method, String path, @Nullable Object body) {
     return sendRequest(method, path, body, DEFAULT_TIMEOUT);
   }

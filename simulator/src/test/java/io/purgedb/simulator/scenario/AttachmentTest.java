@@ -1,0 +1,375 @@
+package io.purgedb.simulator.scenario;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.purgedb.coordinator.attachment.AttachmentDownload;
+import io.purgedb.coordinator.attachment.AttachmentUpload;
+import io.purgedb.model.Attachment;
+import io.purgedb.model.Content;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Document;
+import io.purgedb.model.Edit;
+import io.purgedb.model.Leaf;
+import io.purgedb.model.Revision;
+import io.purgedb.replication.ChunkTable;
+import io.purgedb.simulator.cluster.ClusterConfig;
+import io.purgedb.simulator.cluster.FaultInjector;
+import io.purgedb.simulator.cluster.SimulatedCluster;
+import io.purgedb.simulator.cluster.SimulatedCopy;
+import io.purgedb.simulator.cluster.SimulatedNode;
+import io.purgedb.testing.Scheduler;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Attachments stay while a leaf uses them, and leave every disk with their last leaf. */
+class AttachmentTest {
+  private static final byte[] ID = {'a'};
+  private static final Duration ERASURE_DEADLINE = Duration.ofSeconds(10);
+
+  private final List<String> names = new ArrayList<>();
+  private Scheduler scheduler;
+  private SimulatedCluster cluster;
+  private RandomGenerator random;
+  private SimulatedNode first;
+  private SimulatedNode second;
+  private SimulatedNode third;
+  private int remainingRequestCount = 150;
+
+  @SeededTest
+  void randomFaultsLoseNoAttachmentAndLeaveNoPurgedBytes(long seed) {
+    startCluster(seed, ClusterConfig::createRandom);
+    FaultInjector faults = new FaultInjector(cluster);
+    faults.start();
+    List<CompletableFuture<Void>> clients =
+        Stream.generate(CompletableFuture<Void>::new).limit(3).toList();
+    clients.forEach(this::sendRandomRequests);
+    scheduler.runUntil(() -> remainingRequestCount <= 0);
+    faults.stop();
+    clients.forEach(scheduler::await);
+    scheduler.runFor(ERASURE_DEADLINE);
+    assertEveryCopyHasItsAttachments();
+    saveEdit(first, new Edit.PurgeAll(ID));
+    awaitEqualCopies();
+    assertErased(cluster.nodes.stream().filter(node -> !node.isDeclaredLost()).toList(), names);
+  }
+
+  @SeededTest
+  void purgeErasesSupersededAndAbandonedUploadsAlsoOnACopyThatWasCutOff(long seed) {
+    startCluster(seed, ClusterConfig::createSingleShard);
+    Revision parent = saveEdit(first, new Edit.Update(ID, null, createContent(createData("old"))));
+    Revision leaf = saveEdit(first, new Edit.Update(ID, parent, createContent(createData("new"))));
+    Document owner = readOwner(first);
+    scheduler.await(storeChunk(first, owner, "abandoned"));
+    first.crashProcess();
+    first.start();
+    awaitEqualCopies();
+    List<String> erased = List.of("old", "new", "abandoned");
+    assertThat(erased).allMatch(name -> hasBytes(second, name) || hasBytes(third, name));
+
+    cluster.network.isolate(third.id);
+    saveEdit(first, new Edit.Purge(ID, List.of(leaf)));
+    first.crashProcess();
+    first.start();
+    assertErased(List.of(first, second), erased);
+    cluster.network.heal();
+    assertErased(cluster.nodes, erased);
+
+    assertThat(getStatus(storeChunk(third, owner, "late"))).isEqualTo(503);
+    assertThat(cluster.nodes).noneMatch(node -> hasBytes(node, "late"));
+  }
+
+  @SeededTest
+  void purgeOfOneBranchKeepsWhatTheOtherUses(long seed) {
+    startCluster(seed, ClusterConfig::createSingleShard);
+    Revision root = saveEdit(first, new Edit.Update(ID, null, createContent(createData("shared"))));
+    Revision purged =
+        saveEdit(
+            first,
+            new Edit.Update(ID, root, createContent(createStub("shared"), createData("own"))));
+    awaitEqualCopies();
+    // The third copy gets the purge before the branch, and so erases what it then needs again.
+    cluster.network.isolate(third.id);
+    saveEdit(
+        first,
+        new Edit.Replicate(
+            ID, List.of(new Revision(2, 0, 1), root), createContent(createStub("shared"))));
+    saveEdit(first, new Edit.Purge(ID, List.of(purged)));
+    cluster.network.heal();
+    assertErased(cluster.nodes, List.of("own"));
+    assertEveryCopyHasItsAttachments();
+    assertThat(cluster.nodes).allMatch(node -> hasBytes(node, "shared"));
+  }
+
+  @SeededTest
+  void updateThatOutlivesThePurgeOfItsParentKeepsItsStub(long seed) {
+    startCluster(seed, ClusterConfig::createSingleShard);
+    Revision parent = saveEdit(first, new Edit.Update(ID, null, createContent(createData("kept"))));
+    awaitEqualCopies();
+    Content content =
+        Content.TOMBSTONE.withAttachments(Attachment.inheritAll(readOwner(first).getWinner()));
+    // Only the third copy stores the update: its proposer never hears of that.
+    cluster.network.isolate(second.id);
+    cluster.network.blockOneWay(third.id, first.id);
+    long digest = getDigest(third);
+    first.call(
+        () ->
+            first.getDocuments().edit(cluster.getDatabase(), new Edit.Update(ID, parent, content)));
+    scheduler.runUntil(() -> getDigest(third) != digest);
+    first.crashProcess();
+    cluster.network.heal();
+    cluster.network.isolate(third.id);
+    first.start();
+    saveEdit(second, new Edit.Purge(ID, List.of(parent)));
+    assertErased(List.of(first, second), List.of("kept"));
+
+    cluster.network.heal();
+    assertEveryCopyHasItsAttachments();
+    assertThat(cluster.nodes).allMatch(node -> hasBytes(node, "kept"));
+  }
+
+  @SeededTest
+  void downloadEndsAtAPurgeEvenFromACopyThatMissedIt(long seed) {
+    startCluster(seed, ClusterConfig::createSingleShard);
+    saveEdit(first, new Edit.Update(ID, null, createContent(createData("scan"))));
+    awaitEqualCopies();
+    Document owner = readOwner(third);
+    AttachmentDownload download =
+        startDownload(
+            third,
+            owner,
+            owner.getWinner(),
+            Attachment.decodeAll(owner.getWinner().content()).getFirst());
+    assertThat(scheduler.await(third.call(download::readBatch))).isNotEmpty();
+    cluster.network.isolate(third.id);
+    saveEdit(first, new Edit.PurgeAll(ID));
+    assertThat(getStatus(third.call(download::readBatch))).isEqualTo(503);
+    cluster.network.heal();
+    awaitEqualCopies();
+    download =
+        startDownload(
+            third,
+            owner,
+            owner.getWinner(),
+            Attachment.decodeAll(owner.getWinner().content()).getFirst());
+    assertThat(getStatus(third.call(download::readBatch))).isEqualTo(404);
+  }
+
+  @Test
+  void unusedChunksAreErasedWithoutAPurgeAndAcrossARestart() {
+    startCluster(1, ClusterConfig::createSingleShard);
+    Revision parent = saveEdit(first, new Edit.Update(ID, null, createContent(createData("old"))));
+    saveEdit(first, new Edit.Update(ID, parent, createContent(createData("new"))));
+    scheduler.await(storeChunk(first, readOwner(first), "abandoned"));
+    first.crashProcess();
+    first.start();
+    scheduler.runFor(Duration.ofMinutes(10).plusSeconds(5));
+    assertErased(cluster.nodes, List.of("old", "abandoned"));
+    assertEveryCopyHasItsAttachments();
+  }
+
+  private void startCluster(long seed, Function<RandomGenerator, ClusterConfig> configFactory) {
+    scheduler = new Scheduler(seed);
+    random = scheduler.createRandom();
+    cluster = new SimulatedCluster(scheduler, configFactory.apply(scheduler.createRandom()), null);
+    first = cluster.nodes.get(0);
+    second = cluster.nodes.get(1);
+    third = cluster.nodes.get(2);
+    awaitEqualCopies();
+  }
+
+  private void sendRandomRequests(CompletableFuture<Void> completion) {
+    if (remainingRequestCount-- <= 0) {
+      completion.complete(null);
+      return;
+    }
+    SimulatedNode node = cluster.nodes.get(random.nextInt(cluster.nodes.size()));
+    node.call(
+            () ->
+                node.getAttachments()
+                    .read(cluster.getDatabase(), ID, true)
+                    .thenCompose(owner -> sendRandomRequest(node, owner)))
+        .whenComplete(
+            (_, failure) -> {
+              if (failure == null
+                  || DatabaseException.unwrap(failure) instanceof DatabaseException) {
+                scheduler.schedule(
+                    random.nextLong(200_000_000), () -> sendRandomRequests(completion));
+              } else {
+                scheduler.fail(new AssertionError(failure));
+              }
+            });
+  }
+
+  private CompletableFuture<Void> sendRandomRequest(SimulatedNode node, Document owner) {
+    Leaf leaf =
+        owner.leaves().isEmpty() ? null : owner.leaves().get(random.nextInt(owner.leaves().size()));
+    List<Attachment> stored = leaf == null ? List.of() : Attachment.decodeAll(leaf.content());
+    int kind = leaf == null ? 0 : random.nextInt(12);
+    if (kind >= 9) {
+      return checkDownload(
+          startDownload(node, owner, leaf, stored.getFirst()),
+          createBytes(stored.getFirst().name()),
+          0);
+    }
+    names.add("random" + names.size());
+    List<Attachment> next = new ArrayList<>(List.of(createData(names.getLast())));
+    stored.stream()
+        .filter(_ -> random.nextBoolean())
+        .forEach(kept -> next.add(createStub(kept.name())));
+    Content content = createContent(next.toArray(Attachment[]::new));
+    Edit edit =
+        switch (kind) {
+          case 5, 6 -> {
+            List<Revision> path = leaf.getPath(Integer.MAX_VALUE);
+            path.set(0, new Revision(leaf.revision().generation(), 0, names.size()));
+            yield new Edit.Replicate(ID, path, content);
+          }
+          case 7 -> new Edit.Purge(ID, List.of(leaf.revision()));
+          case 8 ->
+              random.nextInt(4) == 0
+                  ? new Edit.PurgeAll(ID)
+                  : new Edit.Purge(ID, List.of(leaf.revision()));
+          default -> new Edit.Update(ID, leaf == null ? null : leaf.revision(), content);
+        };
+    return node.getAttachments().edit(cluster.getDatabase(), edit).thenAccept(_ -> {});
+  }
+
+  private void assertEveryCopyHasItsAttachments() {
+    awaitEqualCopies();
+    Document owner = readOwner(first);
+    List<SimulatedCopy> copies =
+        cluster.getCopies().stream()
+            .filter(copy -> copy.getShard().equals(cluster.getDatabase().getShard(owner.key())))
+            .toList();
+    // After damage, a copy fetches its chunks in the background.
+    scheduler.runUntil(
+        () -> copies.stream().noneMatch(copy -> ChunkTable.lacksChunk(copy.store(), owner)));
+    for (Leaf leaf : owner.leaves()) {
+      for (Attachment attachment : Attachment.decodeAll(leaf.content())) {
+        for (SimulatedCopy copy : copies) {
+          awaitSuccess(
+              copy.node(),
+              () ->
+                  checkDownload(
+                      startDownload(copy.node(), owner, leaf, attachment),
+                      createBytes(attachment.name()),
+                      0));
+        }
+      }
+    }
+  }
+
+  private void assertErased(List<SimulatedNode> nodes, List<String> erasedNames) {
+    scheduler.runFor(ERASURE_DEADLINE);
+    for (SimulatedNode node : nodes) {
+      assertThat(erasedNames).as("attachments on %s", node).noneMatch(name -> hasBytes(node, name));
+    }
+  }
+
+  private static CompletableFuture<Void> checkDownload(
+      AttachmentDownload download, byte[] expected, int offset) {
+    return download
+        .readBatch()
+        .thenCompose(
+            bytes -> {
+              int endOffset = bytes.length == 0 ? expected.length : offset + bytes.length;
+              assertThat(bytes).isEqualTo(Arrays.copyOfRange(expected, offset, endOffset));
+              return bytes.length == 0
+                  ? completedFuture(null)
+                  : checkDownload(download, expected, endOffset);
+            });
+  }
+
+  private AttachmentDownload startDownload(
+      SimulatedNode node, Document owner, Leaf leaf, Attachment attachment) {
+    return node.getAttachments()
+        .startDownload(cluster.getDatabase(), owner, leaf, attachment, 0, attachment.length());
+  }
+
+  private CompletableFuture<Attachment> storeChunk(
+      SimulatedNode node, Document owner, String name) {
+    return node.call(
+        () -> {
+          AttachmentUpload upload =
+              node.getAttachments().startUpload(cluster.getDatabase(), owner, createData(name));
+          return upload.appendChunk(createBytes(name)).thenCompose(_ -> upload.finishUpload());
+        });
+  }
+
+  private Revision saveEdit(SimulatedNode node, Edit edit) {
+    return awaitSuccess(node, () -> node.getAttachments().edit(cluster.getDatabase(), edit))
+        .revisions()
+        .stream()
+        .findFirst()
+        .orElse(null);
+  }
+
+  private Document readOwner(SimulatedNode node) {
+    return awaitSuccess(node, () -> node.getAttachments().read(cluster.getDatabase(), ID, true));
+  }
+
+  /** Repeats {@code request} after status 503, which a peer's restart or its damage causes. */
+  private <T> T awaitSuccess(SimulatedNode node, Supplier<CompletableFuture<T>> request) {
+    CompletableFuture<T> result = node.call(request);
+    for (int attemptCount = 1; getStatus(result) == 503 && attemptCount < 20; attemptCount++) {
+      scheduler.runFor(Duration.ofSeconds(1));
+      result = node.call(request);
+    }
+    return scheduler.await(result);
+  }
+
+  private int getStatus(CompletableFuture<?> request) {
+    return scheduler.await(
+        request.handle(
+            (_, failure) ->
+                failure == null
+                    ? 200
+                    : DatabaseException.unwrap(failure) instanceof DatabaseException error
+                        ? error.getStatus()
+                        : 500));
+  }
+
+  private void awaitEqualCopies() {
+    scheduler.runUntil(() -> cluster.findDivergence() == null);
+  }
+
+  private long getDigest(SimulatedNode node) {
+    return Scenario.getCopy(node).store().getDigest(cluster.getDatabase().computeKey(ID));
+  }
+
+  private static boolean hasBytes(SimulatedNode node, String name) {
+    return !node.disk.findFilesContaining("<" + name + ":").isEmpty();
+  }
+
+  private static Content createContent(Attachment... attachments) {
+    return new Content(false, Content.TOMBSTONE.body(), Attachment.encodeAll(List.of(attachments)));
+  }
+
+  private static Attachment createData(String name) {
+    return new Attachment(name, "a/b", 0, "", false, -1, new Attachment.Inline(createBytes(name)));
+  }
+
+  private static Attachment createStub(String name) {
+    return new Attachment(name, "a/b", 0, "", false, -1, new Attachment.Stub());
+  }
+
+  /** Every chunk differs from the others, and holds the marker that {@link #hasBytes} finds. */
+  private static byte[] createBytes(String name) {
+    return IntStream.range(0, 64)
+        .mapToObj(index -> "<" + name + ":" + index + ">")
+        .collect(Collectors.joining())
+        .getBytes(UTF_8);
+  }
+}
