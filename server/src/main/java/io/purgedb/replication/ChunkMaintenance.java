@@ -18,6 +18,9 @@ final class ChunkMaintenance {
   private static final Logger LOGGER = LoggerFactory.getLogger(ChunkMaintenance.class);
   private static final int REPAIR_BATCH_COUNT = 32;
 
+  /** A timer lets the loop serve its sockets between two steps, which a queued task does not. */
+  private static final long YIELD_NANOS = 1;
+
   private final QuorumContext context;
   private final LocalCopies copies;
   private final ChunkFetcher fetcher;
@@ -49,7 +52,7 @@ final class ChunkMaintenance {
           if (copy.isActive()
               && key.equals(copy.chunks.findExpiredOwner(context.loop().getNanos()))) {
             copy.chunks.eraseUnusedChunks(owner);
-            context.loop().execute(() -> eraseExpiredChunks(copy));
+            context.loop().schedule(YIELD_NANOS, () -> eraseExpiredChunks(copy));
           }
         },
         _ -> {});
@@ -80,7 +83,8 @@ final class ChunkMaintenance {
     }
     context.handleOutcome(
         batch,
-        _ -> context.loop().execute(() -> repairOwners(copy, integrityId, endOrdinal)),
+        _ ->
+            context.loop().schedule(YIELD_NANOS, () -> repairOwners(copy, integrityId, endOrdinal)),
         _ ->
             context
                 .loop()
