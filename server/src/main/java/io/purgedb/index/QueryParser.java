@@ -96,7 +96,7 @@ final class QueryParser {
       if (character == '\\' && position + 1 < text.length()) {
         character = text.charAt(++position);
       } else if (UNSUPPORTED_CHARACTERS.indexOf(character) >= 0
-          || (token.isEmpty() && (character == '+' || character == '-'))) {
+          || (token.isEmpty() && "+-<>=".indexOf(character) >= 0)) {
         throw createError("the operator '" + character + "' is not supported");
       }
       token.append(character);

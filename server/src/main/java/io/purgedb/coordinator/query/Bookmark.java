@@ -1,10 +1,12 @@
 package io.purgedb.coordinator.query;
 
 import io.purgedb.model.DatabaseException;
+import io.purgedb.model.DocumentKey;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The position after which the next page of a query begins. Its text is the base64url form of a
@@ -14,9 +16,16 @@ import java.util.zip.CRC32C;
  */
 public record Bookmark(long indexId, byte[] entry) {
   private static final int HEADER_BYTES = Integer.BYTES + Long.BYTES;
+  private static final int KEY_BYTES = 2 * Long.BYTES;
 
-  /** Throws a {@link DatabaseException} with status 400 unless {@link #format} returned it. */
-  public static Bookmark parse(String text) {
+  /** The text for the start of the results. */
+  private static final String NONE = "nil";
+
+  /** Returns null for the start of the results, and throws status 400 for a malformed text. */
+  public static @Nullable Bookmark parse(@Nullable String text) {
+    if (text == null || text.isEmpty() || text.equals(NONE)) {
+      return null;
+    }
     byte[] bytes;
     try {
       bytes = Base64.getUrlDecoder().decode(text);
@@ -34,9 +43,27 @@ public record Bookmark(long indexId, byte[] entry) {
     return new DatabaseException(400, "invalid_bookmark", "Invalid bookmark: " + reason + ".");
   }
 
-  public String format() {
-    byte[] bytes = new byte[HEADER_BYTES + entry.length];
-    ByteBuffer buffer = ByteBuffer.wrap(bytes).putInt(0).putLong(indexId).put(entry);
+  static Bookmark createForKey(long indexId, DocumentKey key) {
+    return new Bookmark(
+        indexId, ByteBuffer.allocate(KEY_BYTES).putLong(key.high()).putLong(key.low()).array());
+  }
+
+  /** Returns the key of {@link #createForKey}, or throws status 400 for another index. */
+  DocumentKey getKey(long expectedIndexId) {
+    if (indexId != expectedIndexId || entry.length != KEY_BYTES) {
+      throw createError("it belongs to another index");
+    }
+    ByteBuffer buffer = ByteBuffer.wrap(entry);
+    return new DocumentKey(buffer.getLong(), buffer.getLong());
+  }
+
+  public static String format(@Nullable Bookmark bookmark) {
+    if (bookmark == null) {
+      return NONE;
+    }
+    byte[] bytes = new byte[HEADER_BYTES + bookmark.entry.length];
+    ByteBuffer buffer =
+        ByteBuffer.wrap(bytes).putInt(0).putLong(bookmark.indexId).put(bookmark.entry);
     buffer.putInt(0, computeChecksum(bytes));
     return Base64.getUrlEncoder().withoutPadding().encodeToString(bytes);
   }

@@ -9,6 +9,7 @@ import io.purgedb.index.Query;
 import io.purgedb.model.DatabaseException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The requests of one node that involve many shards. Thread-safe. A result reflects every write and
@@ -69,12 +70,37 @@ public final class QueryService {
 
   /** Fails with status 404 unless the design document {@code designId} defines the index. */
   public CompletableFuture<SearchHits> search(
-      DatabaseInfo database, String designId, String indexName, String text, int limit) {
+      DatabaseInfo database,
+      String designId,
+      String indexName,
+      String text,
+      int limit,
+      @Nullable Bookmark bookmark) {
     Query query = Query.parse(text);
     return synchronizer
         .resolveIndex(database, designId, indexName)
         .thenCompose(
-            index -> new TextSearch(fanOut, database, index.id(), text, query, limit).run());
+            index -> new TextSearch(fanOut, database, index, text, query, limit, bookmark).run());
+  }
+
+  /** Describes the text index that {@link #search} would use. */
+  public CompletableFuture<IndexInfo> readIndexInfo(
+      DatabaseInfo database, String designId, String indexName) {
+    return synchronizer
+        .resolveIndex(database, designId, indexName)
+        .thenCompose(
+            index ->
+                fanOut.run(
+                    new ShardQuery<>(
+                        database,
+                        IndexInfoEvaluator.METHOD,
+                        ShardQuery.getAllShards(database),
+                        _ -> index.id())))
+        .thenApply(
+            answers ->
+                answers.stream()
+                    .map(ShardQuery.Answer::result)
+                    .reduce(IndexInfo.EMPTY, IndexInfo::addInfo));
   }
 
   /** Plans {@code request}. Fails with status 400 if no index can answer it as requested. */

@@ -44,6 +44,7 @@ public final class QueryWorker {
     responder.register(SummaryEvaluator.METHOD, new SummaryEvaluator(cursors));
     responder.register(IdScanEvaluator.METHOD, new IdScanEvaluator(indexes));
     responder.register(FindEvaluator.METHOD, new FindEvaluator(indexes));
+    responder.register(IndexInfoEvaluator.METHOD, new IndexInfoEvaluator(indexes));
     responder.register(SearchEvaluator.METHOD, new SearchEvaluator(indexes));
   }
 

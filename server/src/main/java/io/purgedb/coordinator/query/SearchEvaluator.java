@@ -11,6 +11,7 @@ import io.purgedb.index.SearchResult;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentCodec;
+import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Encoding;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.transport.Codec;
@@ -26,34 +27,45 @@ final class SearchEvaluator
    * A query for one index.
    *
    * @param parsedQuery saves the local node from parsing {@code text} again; it is not sent
+   * @param afterKey only matches above it are hits, but all are counted
    * @param hitLimits by shard index, the number of hits to load; a missing element is 0
    * @param speculationLimit the lowest shards that are expected to hold this many of the message's
-   *     matches load as many hits as shard 0
+   *     matches load as many hits as the first shard that can have hits
    */
   record Parameters(
       long indexId,
       String text,
       @Nullable Query parsedQuery,
+      @Nullable DocumentKey afterKey,
       int[] hitLimits,
       int speculationLimit) {
     int getHitLimit(int shard, long matchCount, int shardCount) {
-      int index = shard * matchCount < (long) shardCount * speculationLimit ? 0 : shard;
+      int firstShard = getFirstShard(afterKey, shardCount);
+      boolean isSpeculated =
+          shard > firstShard
+              && (shard - firstShard) * matchCount < (long) shardCount * speculationLimit;
+      int index = isSpeculated ? firstShard : shard;
       return index < hitLimits.length ? hitLimits[index] : 0;
     }
 
     static Parameters read(ByteBuf buffer) {
       long indexId = Encoding.readVarLong(buffer);
       String text = Encoding.readString(buffer);
+      DocumentKey afterKey = buffer.readBoolean() ? DocumentCodec.readKey(buffer) : null;
       int[] hitLimits = new int[Encoding.readVarInt(buffer)];
       for (int shard = 0; shard < hitLimits.length; shard++) {
         hitLimits[shard] = Encoding.readVarInt(buffer);
       }
-      return new Parameters(indexId, text, null, hitLimits, Encoding.readVarInt(buffer));
+      return new Parameters(indexId, text, null, afterKey, hitLimits, Encoding.readVarInt(buffer));
     }
 
     static void write(ByteBuf buffer, Parameters parameters) {
       Encoding.writeVarLong(buffer, parameters.indexId);
       Encoding.writeString(buffer, parameters.text);
+      buffer.writeBoolean(parameters.afterKey != null);
+      if (parameters.afterKey != null) {
+        DocumentCodec.writeKey(buffer, parameters.afterKey);
+      }
       Encoding.writeVarLong(buffer, parameters.hitLimits.length);
       for (int hitLimit : parameters.hitLimits) {
         Encoding.writeVarLong(buffer, hitLimit);
@@ -62,11 +74,17 @@ final class SearchEvaluator
     }
   }
 
-  /** The first {@code hits} of a shard with matches. A shard without matches is left out. */
-  record ShardHits(int shard, long totalCount, List<Hit> hits) {
+  /**
+   * The first {@code hits} of a shard with matches. A shard without matches is left out.
+   *
+   * @param eligibleCount the matches above the start key; in that key's shard, at most the hit
+   *     limit
+   */
+  record ShardHits(int shard, long totalCount, long eligibleCount, List<Hit> hits) {
     static ShardHits read(ByteBuf buffer) {
       return new ShardHits(
           Encoding.readVarInt(buffer),
+          Encoding.readVarLong(buffer),
           Encoding.readVarLong(buffer),
           Encoding.readList(
               buffer,
@@ -76,6 +94,7 @@ final class SearchEvaluator
     static void write(ByteBuf buffer, ShardHits result) {
       Encoding.writeVarLong(buffer, result.shard);
       Encoding.writeVarLong(buffer, result.totalCount);
+      Encoding.writeVarLong(buffer, result.eligibleCount);
       Encoding.writeList(
           buffer,
           result.hits,
@@ -100,19 +119,27 @@ final class SearchEvaluator
     this.indexes = indexes;
   }
 
+  static int getFirstShard(@Nullable DocumentKey afterKey, int shardCount) {
+    return afterKey == null ? 0 : afterKey.getShardIndex(shardCount);
+  }
+
   @Override
   public CompletableFuture<List<ShardHits>> evaluate(Evaluation evaluation, Parameters parameters) {
     for (IndexDefinition index : evaluation.getDatabase().indexes()) {
       if (index.id() == parameters.indexId()) {
         Query parsedQuery = parameters.parsedQuery();
-        Search search =
-            new Search(index, parsedQuery != null ? parsedQuery : Query.parse(parameters.text()));
         int shardCount = evaluation.getDatabase().getShardCount();
+        Search search =
+            new Search(
+                index,
+                parsedQuery != null ? parsedQuery : Query.parse(parameters.text()),
+                parameters,
+                shardCount);
         SearchRequest request =
             new SearchRequest(
                 index.id(),
                 search.query,
-                null,
+                parameters.afterKey(),
                 (shard, matchCount) -> parameters.getHitLimit(shard, matchCount, shardCount));
         return indexes
             .search(evaluation.getCopies(), request)
@@ -125,8 +152,12 @@ final class SearchEvaluator
   private static final class Search {
     private final IndexDefinition index;
     private final Query query;
+    private final Parameters parameters;
+    private final int shardCount;
 
-    Search(IndexDefinition index, Query query) {
+    Search(IndexDefinition index, Query query, Parameters parameters, int shardCount) {
+      this.parameters = parameters;
+      this.shardCount = shardCount;
       this.index = index;
       this.query = query;
     }
@@ -143,8 +174,7 @@ final class SearchEvaluator
         } else if (!result.keys().isEmpty()) {
           loads.add(loadShardHits(copy, result));
         } else if (result.totalHitCount() > 0) {
-          countedShards.add(
-              new ShardHits(copy.getShard().index(), result.totalHitCount(), List.of()));
+          countedShards.add(createShardHits(copy, result, List.of()));
         }
       }
       return Futures.collectAll(loads)
@@ -168,12 +198,20 @@ final class SearchEvaluator
                 }
                 return true;
               })
-          .thenApply(
-              _ ->
-                  new ShardHits(
-                      copy.getShard().index(),
-                      result.totalHitCount() - (targets.size() - hits.size()),
-                      hits));
+          .thenApply(_ -> createShardHits(copy, result, hits));
+    }
+
+    private ShardHits createShardHits(ShardStore copy, SearchResult result, List<Hit> hits) {
+      int shard = copy.getShard().index();
+      int keyCount = result.keys().size();
+      long totalCount = result.totalHitCount() - (keyCount - hits.size());
+      int firstShard = getFirstShard(parameters.afterKey(), shardCount);
+      if (parameters.afterKey() == null || shard > firstShard) {
+        return new ShardHits(shard, totalCount, totalCount, hits);
+      }
+      // If the limit ended the search, another round must replace a hit that was left out.
+      boolean isExhausted = keyCount < parameters.getHitLimit(shard, totalCount, shardCount);
+      return new ShardHits(shard, totalCount, isExhausted ? hits.size() : keyCount, hits);
     }
 
     private boolean isStillMatching(ShardStore copy, Document document, long indexedSequence) {

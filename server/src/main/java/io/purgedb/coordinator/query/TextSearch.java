@@ -1,11 +1,14 @@
 package io.purgedb.coordinator.query;
 
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.IndexDefinition;
 import io.purgedb.coordinator.query.SearchEvaluator.ShardHits;
 import io.purgedb.coordinator.query.SearchHits.Hit;
 import io.purgedb.coordinator.query.ShardQuery.Answer;
+import io.purgedb.index.IndexManager;
 import io.purgedb.index.Query;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.model.DocumentKey;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -30,28 +33,39 @@ final class TextSearch {
 
   private final FanOut fanOut;
   private final DatabaseInfo database;
-  private final long indexId;
+  private final IndexDefinition index;
   private final String text;
   private final Query query;
   private final int limit;
+  private final @Nullable DocumentKey afterKey;
   private final @Nullable ShardHits[] resultsByShard;
   private int roundCount;
 
   TextSearch(
-      FanOut fanOut, DatabaseInfo database, long indexId, String text, Query query, int limit) {
+      FanOut fanOut,
+      DatabaseInfo database,
+      IndexDefinition index,
+      String text,
+      Query query,
+      int limit,
+      @Nullable Bookmark bookmark) {
     this.fanOut = fanOut;
     this.database = database;
-    this.indexId = indexId;
+    this.index = index;
     this.text = text;
     this.query = query;
     this.limit = limit;
+    this.afterKey = bookmark == null ? null : bookmark.getKey(index.id());
     this.resultsByShard = new ShardHits[database.getShardCount()];
   }
 
   CompletableFuture<SearchHits> run() {
     // The margin is two standard deviations of the number of hits in a range of keys.
     int speculationLimit = limit + (int) (2 * Math.sqrt(limit));
-    return runRound(ShardQuery.getAllShards(database), new int[] {limit}, speculationLimit);
+    int firstShard = SearchEvaluator.getFirstShard(afterKey, database.getShardCount());
+    int[] hitLimits = new int[firstShard + 1];
+    hitLimits[firstShard] = limit;
+    return runRound(ShardQuery.getAllShards(database), hitLimits, speculationLimit);
   }
 
   private CompletableFuture<SearchHits> runRound(
@@ -68,9 +82,10 @@ final class TextSearch {
                 shards,
                 subset ->
                     new SearchEvaluator.Parameters(
-                        indexId,
+                        index.id(),
                         text,
                         query,
+                        afterKey,
                         hitLimits,
                         Math.ceilDiv(speculationLimit * subset.cardinality(), shardCount)),
                 _ -> QUERIED_COPY))
@@ -93,12 +108,13 @@ final class TextSearch {
     BitSet incompleteShards = new BitSet();
     int[] hitLimits = new int[resultsByShard.length];
     long totalCount = 0;
+    long eligibleCount = 0;
     for (ShardHits result : resultsByShard) {
       if (result == null) {
         continue;
       }
-      int remainingCount = (int) Math.max(0, limit - totalCount);
-      int neededCount = (int) Math.min(remainingCount, result.totalCount());
+      int remainingCount = (int) Math.max(0, limit - eligibleCount);
+      int neededCount = (int) Math.min(remainingCount, result.eligibleCount());
       if (result.hits().size() < neededCount) {
         incompleteShards.set(result.shard());
         hitLimits[result.shard()] = remainingCount;
@@ -106,9 +122,19 @@ final class TextSearch {
         hits.addAll(result.hits().subList(0, neededCount));
       }
       totalCount += result.totalCount();
+      eligibleCount += result.eligibleCount();
     }
     return incompleteShards.isEmpty()
-        ? CompletableFuture.completedFuture(new SearchHits(totalCount, hits))
+        ? CompletableFuture.completedFuture(createResult(totalCount, hits))
         : runRound(incompleteShards, Arrays.copyOf(hitLimits, incompleteShards.length()), 0);
+  }
+
+  private SearchHits createResult(long totalCount, List<Hit> hits) {
+    DocumentKey lastKey = hits.isEmpty() ? afterKey : database.computeKey(hits.getLast().id());
+    return new SearchHits(
+        totalCount,
+        hits,
+        lastKey == null ? null : Bookmark.createForKey(index.id(), lastKey),
+        document -> IndexManager.matches(index, query, document));
   }
 }

@@ -29,7 +29,6 @@ import tools.jackson.databind.node.ObjectNode;
 /** The routes {@code _find} and {@code _explain}. */
 final class FindRoutes {
   private static final int DEFAULT_LIMIT = 25;
-  private static final String NO_BOOKMARK = "nil";
 
   /** The last four only weaken consistency in CouchDB, and change nothing here. */
   private static final Set<String> OPTION_NAMES =
@@ -105,15 +104,12 @@ final class FindRoutes {
 
   private static FindRequest parseRequest(MangoOptions options) {
     JsonNode sort = options.object().get("sort");
-    String bookmark = options.findString("bookmark", "invalid_bookmark");
     return new FindRequest(
         Selector.parse(options.getRequired("selector")),
         sort == null ? List.of() : SortField.parseList(sort),
         parseRequestedIndex(options.object().path("use_index")),
         options.getBoolean("allow_fallback", true),
-        bookmark == null || bookmark.isEmpty() || bookmark.equals(NO_BOOKMARK)
-            ? null
-            : Bookmark.parse(bookmark),
+        Bookmark.parse(options.findString("bookmark", "invalid_bookmark")),
         options.getCount("skip", 0),
         options.getCount("limit", DEFAULT_LIMIT));
   }
@@ -183,8 +179,7 @@ final class FindRoutes {
     }
 
     private void renderTrailer(JsonWriter writer, FindReader reader) {
-      Bookmark bookmark = reader.getBookmark();
-      writer.writeName("bookmark").writeString(bookmark == null ? NO_BOOKMARK : bookmark.format());
+      writer.writeName("bookmark").writeString(Bookmark.format(reader.getBookmark()));
       if (includesStatistics) {
         writer.writeName("execution_stats").beginObject();
         writer.writeName("total_keys_examined").writeNumber(reader.getExaminedCount());

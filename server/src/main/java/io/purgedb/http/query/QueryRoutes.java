@@ -4,21 +4,16 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.query.DatabaseSummary;
 import io.purgedb.coordinator.query.QueryService;
-import io.purgedb.coordinator.query.SearchHits;
 import io.purgedb.http.Access;
 import io.purgedb.http.JsonWriter;
-import io.purgedb.http.Parameters;
 import io.purgedb.http.Request;
 import io.purgedb.http.Response;
 import io.purgedb.http.RouteTable;
-import io.purgedb.model.DatabaseException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The routes of database information, compaction, search, {@code _all_docs} and the feed. */
 public final class QueryRoutes {
-  private static final int DEFAULT_HIT_COUNT = 25;
-  private static final int MAX_HIT_COUNT = 10_000;
 
   private final QueryService queries;
 
@@ -27,6 +22,7 @@ public final class QueryRoutes {
   }
 
   public void addTo(RouteTable routes) {
+    new SearchRoutes(queries).addTo(routes);
     new FindRoutes(queries).addTo(routes);
     new IndexRoutes(queries).addTo(routes);
     routes.add(HttpMethod.GET, "/{db}", Access.MEMBER, this::getDatabaseInfo);
@@ -39,7 +35,6 @@ public final class QueryRoutes {
       routes.add(
           method, "/{db}/_local_docs", Access.MEMBER, new AllDocsHandler(queries, IdScope.LOCAL));
       routes.add(method, "/{db}/_changes", Access.MEMBER, new ChangesHandler(queries));
-      routes.add(method, "/{db}/_design/{name}/_nouveau/{index}", Access.MEMBER, this::search);
     }
   }
 
@@ -77,35 +72,5 @@ public final class QueryRoutes {
   private CompletableFuture<Response> startCompaction(Request request) {
     request.requireJsonContentType();
     return queries.startCompaction(request.getDatabase()).thenApply(_ -> Response.createOk(202));
-  }
-
-  private CompletableFuture<Response> search(Request request) {
-    Parameters parameters = QueryParameters.read(request);
-    QueryParameters.requireAbsent(parameters, "bookmark", "sort", "counts", "ranges");
-    parameters.getChoice("include_docs", List.of("false"));
-    String text = parameters.findString(parameters.findString("q") != null ? "q" : "query");
-    if (text == null) {
-      throw DatabaseException.createBadRequest("The parameter `q` is required.");
-    }
-    List<String> segments = request.getSegments();
-    return queries
-        .search(
-            request.getDatabase(),
-            "_design/" + segments.get(2),
-            segments.get(4),
-            text,
-            parameters.getInt("limit", DEFAULT_HIT_COUNT, 0, MAX_HIT_COUNT))
-        .thenApply(QueryRoutes::renderHits);
-  }
-
-  private static Response renderHits(SearchHits result) {
-    JsonWriter writer = new JsonWriter(64 + 96 * result.hits().size()).beginObject();
-    writer.writeName("total_hits").writeNumber(result.totalCount());
-    writer.writeName("hits").beginArray();
-    for (SearchHits.Hit hit : result.hits()) {
-      writer.beginObject().writeName("id").writeString(hit.id());
-      writer.writeName("rev").writeRevision(hit.revision()).endObject();
-    }
-    return Response.createJson(200, writer.endArray().endObject());
   }
 }

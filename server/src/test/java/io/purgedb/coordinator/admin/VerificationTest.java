@@ -121,6 +121,20 @@ class VerificationTest {
   }
 
   @Test
+  void checksTheKeysOfAJsonIndex() {
+    cluster.write(
+        "_design/search",
+        "{\"language\":\"query\",\"views\":{\"city\":{\"map\":{\"fields\":{\"city\":\"asc\"}}}}}");
+    cluster.scheduler.runFor(Duration.ofSeconds(2));
+    assertThat(findDifferences()).isEmpty();
+    assertThat(countIndexDifferences(ids.get(100), document -> document)).isZero();
+    assertThat(
+            countIndexDifferences(
+                ids.get(100), document -> replaceBody(document, "{\"city\":\"Bern\"}")))
+        .isOne();
+  }
+
+  @Test
   void findsWrongMissingAndSurplusPostings() {
     String id = ids.get(100);
     assertThat(countIndexDifferences(id, document -> document)).isZero();

@@ -166,7 +166,9 @@ class TextSearchTest {
   }
 
   private CompletableFuture<SearchHits> startSearch(int nodeId, String text, int limit) {
-    return cluster.getQueries(nodeId).search(cluster.getDatabase(), DESIGN_ID, "text", text, limit);
+    return cluster
+        .getQueries(nodeId)
+        .search(cluster.getDatabase(), DESIGN_ID, "text", text, limit, null);
   }
 
   private static List<String> getIds(SearchHits result) {

@@ -10,13 +10,20 @@ import io.purgedb.http.SimulatedClient;
 import io.purgedb.http.SimulatedClient.Reply;
 import io.purgedb.model.Edit;
 import io.purgedb.model.Revision;
+import java.net.URLEncoder;
+import java.text.Normalizer;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
 class QueryRoutesTest {
   private static final String SEARCH_PATH = "/patients/_design/search/_nouveau/text";
+  private static final String SEARCH_DESIGN = "{\"nouveau\":{\"text\":{\"fields\":[\"*\"]}}}";
+  private static final List<Normalizer.Form> NORMAL_FORMS =
+      List.of(Normalizer.Form.NFC, Normalizer.Form.NFD);
 
   private final QueryCluster cluster = new QueryCluster(3, 8);
   private final RouteTable routes = new RouteTable();
@@ -118,12 +125,88 @@ class QueryRoutesTest {
   @Test
   void searchReturnsHitsOr404() {
     assertThat(client.sendGet(SEARCH_PATH + "?q=asthma").status()).isEqualTo(404);
-    cluster.write("_design/search", "{\"nouveau\":{\"text\":{\"fields\":[\"*\"]}}}");
+    cluster.write("_design/search", SEARCH_DESIGN);
     cluster.write("b", "{\"note\":\"Asthma in Köln\"}");
+    Reply reply = client.sendPost(SEARCH_PATH, "{\"q\":\"asthma AND köln\"}");
+    String bookmark = reply.json().get("bookmark").stringValue();
     assertJson(
-        client.sendPost(SEARCH_PATH, "{\"q\":\"asthma AND köln\"}"),
-        "{\"total_hits\":1,\"hits\":[{\"id\":\"b\",\"rev\":\"<b>\"}]}");
-    assertJson(client.sendGet(SEARCH_PATH + "?q=asthma&limit=0"), "{\"total_hits\":4,\"hits\":[]}");
+        reply,
+        "{\"total_hits\":1,\"bookmark\":\"%s\",\"hits\":[{\"id\":\"b\",\"rev\":\"<b>\"}]}"
+            .formatted(bookmark));
+    assertJson(
+        client.sendGet(SEARCH_PATH + "?q=asthma&limit=0&include_docs=true"),
+        "{\"total_hits\":4,\"bookmark\":\"nil\",\"hits\":[]}");
+    assertJson(
+        client.sendPost(SEARCH_PATH, "{\"q\":\"köln\",\"include_docs\":true}"),
+        """
+        {"total_hits":1,"bookmark":"%s","hits":[{"id":"b","rev":"<b>",
+          "doc":{"_id":"b","_rev":"<b>","note":"Asthma in Köln"}}]}
+        """
+            .formatted(bookmark));
+  }
+
+  @Test
+  void searchBookmarksVisitEachHitOnce() {
+    cluster.write("_design/search", SEARCH_DESIGN);
+    cluster.write(QueryCluster.createIds("id", 300), "{\"note\":\"fever\"}");
+    List<String> expectedIds = getIds(client.sendGet(SEARCH_PATH + "?q=fever&limit=999"), "hits");
+    for (String options : List.of("limit=1", "limit=37", "limit=200&include_docs=true")) {
+      List<String> ids = new ArrayList<>();
+      String bookmark = "";
+      Reply page;
+      do {
+        page = client.sendGet(SEARCH_PATH + "?q=fever&" + options + "&bookmark=" + bookmark);
+        assertThat(page.json().get("total_hits").asInt()).isEqualTo(300);
+        bookmark = page.json().get("bookmark").stringValue();
+      } while (ids.addAll(getIds(page, "hits")));
+      assertThat(ids).as(options).hasSize(300).isEqualTo(expectedIds);
+    }
+  }
+
+  @Test
+  void searchFindsAccentedAndNonLatinNamesInEitherNormalForm() {
+    cluster.write("_design/search", SEARCH_DESIGN);
+    List<String> names =
+        List.of("José", "Nguyễn", "Йорданов", "Άγγελος", "김민준", "王小明", "ガンダ", "محمد");
+    for (String name : names) {
+      for (Normalizer.Form form : NORMAL_FORMS) {
+        cluster.write(form + name, "{\"name\":\"Dr. " + Normalizer.normalize(name, form) + "\"}");
+      }
+    }
+    for (String name : names) {
+      for (Normalizer.Form form : NORMAL_FORMS) {
+        for (String term :
+            List.of(name, name.toUpperCase(Locale.ROOT), name.substring(0, 2) + "*")) {
+          String query = URLEncoder.encode("name:" + Normalizer.normalize(term, form), UTF_8);
+          assertThat(getIds(client.sendGet(SEARCH_PATH + "?q=" + query), "hits"))
+              .as("%s in %s", term, form)
+              .containsExactlyInAnyOrder("NFC" + name, "NFD" + name);
+        }
+      }
+    }
+  }
+
+  @Test
+  void unsupportedSearchSyntaxGets400WithItsOffset() {
+    cluster.write("_design/search", SEARCH_DESIGN);
+    for (String query :
+        List.of("\"a b\"", "age:[1 TO 2]", "age:>5", "a~", "a*b", "-a", "a && b", "(a")) {
+      Reply reply = client.sendGet(SEARCH_PATH + "?q=" + URLEncoder.encode(query, UTF_8));
+      assertThat(reply.status()).as(query).isEqualTo(400);
+      assertThat(reply.json().get("reason").stringValue()).startsWith("Invalid query at offset");
+    }
+  }
+
+  @Test
+  void searchIndexInformationCountsIndexedDocuments() {
+    String path = "/patients/_design/search/_nouveau_info/text";
+    assertThat(client.sendGet(path).status()).isEqualTo(404);
+    cluster.write("_design/search", SEARCH_DESIGN);
+    cluster.purge(List.of("a"));
+    JsonNode info = client.sendGet(path).json();
+    assertThat(info.get("name").stringValue()).isEqualTo("_design/search/text");
+    assertThat(info.at("/search_index/num_docs").asInt()).isEqualTo(3);
+    assertThat(info.at("/search_index/building").asBoolean()).isFalse();
   }
 
   @Test
@@ -150,6 +233,7 @@ class QueryRoutesTest {
             "_changes?filter=app/patients",
             "_changes?descending=true",
             "_design/search/_nouveau/text",
+            "_design/search/_nouveau/text?q=a&bookmark=x",
             "_design/search/_nouveau/text?q=a&limit=10001",
             "_design/search/_nouveau/text?q=a&sort=%22note%22")) {
       assertThat(client.sendGet("/patients/" + suffix).status()).as(suffix).isEqualTo(400);

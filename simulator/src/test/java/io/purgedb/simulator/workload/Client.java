@@ -203,7 +203,7 @@ public final class Client {
         Event.QUERY,
         () ->
             node.getQueries()
-                .search(cluster.getDatabase(), DESIGN_ID, INDEX_NAME, term, SEARCH_LIMIT),
+                .search(cluster.getDatabase(), DESIGN_ID, INDEX_NAME, term, SEARCH_LIMIT, null),
         onResult);
   }
 

@@ -1,0 +1,149 @@
+package io.purgedb.http.query;
+
+import io.netty.handler.codec.http.HttpMethod;
+import io.purgedb.coordinator.query.Bookmark;
+import io.purgedb.coordinator.query.DocumentFetcher;
+import io.purgedb.coordinator.query.QueryService;
+import io.purgedb.coordinator.query.SearchHits;
+import io.purgedb.coordinator.query.SearchHits.Hit;
+import io.purgedb.http.Access;
+import io.purgedb.http.DocumentRenderer;
+import io.purgedb.http.JsonWriter;
+import io.purgedb.http.Parameters;
+import io.purgedb.http.Request;
+import io.purgedb.http.Response;
+import io.purgedb.http.RouteTable;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Document;
+import io.purgedb.model.Leaf;
+import io.purgedb.model.Revision;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The routes of full-text search. */
+final class SearchRoutes {
+  private static final int DEFAULT_HIT_COUNT = 25;
+  private static final int MAX_HIT_COUNT = 10_000;
+
+  private final QueryService queries;
+
+  SearchRoutes(QueryService queries) {
+    this.queries = queries;
+  }
+
+  void addTo(RouteTable routes) {
+    for (HttpMethod method : List.of(HttpMethod.GET, HttpMethod.POST)) {
+      routes.add(method, "/{db}/_design/{name}/_nouveau/{index}", Access.MEMBER, this::searchIndex);
+    }
+    routes.add(
+        HttpMethod.GET,
+        "/{db}/_design/{name}/_nouveau_info/{index}",
+        Access.MEMBER,
+        this::getIndexInfo);
+  }
+
+  private CompletableFuture<Response> getIndexInfo(Request request) {
+    String designId = "_design/" + request.getSegments().get(2);
+    String name = request.getSegments().get(4);
+    return queries
+        .readIndexInfo(request.getDatabase(), designId, name)
+        .thenApply(
+            info -> {
+              JsonWriter writer = new JsonWriter().beginObject();
+              writer.writeName("name").writeString(designId + "/" + name);
+              writer.writeName("search_index").beginObject();
+              writer.writeName("num_docs").writeNumber(info.documentCount());
+              writer.writeName("disk_size").writeNumber(info.diskSizeBytes());
+              writer.writeName("building").writeBoolean(info.isBuilding());
+              return Response.createJson(200, writer.endObject().endObject());
+            });
+  }
+
+  private CompletableFuture<Response> searchIndex(Request request) {
+    Parameters parameters = QueryParameters.read(request);
+    QueryParameters.requireAbsent(parameters, "sort", "counts", "ranges");
+    DocumentRenderer renderer = QueryParameters.findDocumentRenderer(parameters);
+    String text = parameters.findString(parameters.findString("q") != null ? "q" : "query");
+    if (text == null) {
+      throw DatabaseException.createBadRequest("The parameter `q` is required.");
+    }
+    List<String> segments = request.getSegments();
+    CompletableFuture<SearchHits> search =
+        queries.search(
+            request.getDatabase(),
+            "_design/" + segments.get(2),
+            segments.get(4),
+            text,
+            parameters.getInt("limit", DEFAULT_HIT_COUNT, 0, MAX_HIT_COUNT),
+            Bookmark.parse(parameters.findString("bookmark")));
+    return renderer == null
+        ? search.thenApply(SearchRoutes::renderHits)
+        : search.thenCompose(
+            result ->
+                RowStream.createResponse(
+                    new DocumentHitRenderer(
+                        result, queries.openFetcher(request.getDatabase(), true), renderer)));
+  }
+
+  private static Response renderHits(SearchHits result) {
+    JsonWriter writer = new JsonWriter(128 + 96 * result.hits().size());
+    beginResult(writer, result);
+    result.hits().forEach(hit -> beginHit(writer, hit.id(), hit.revision()).endObject());
+    return Response.createJson(200, writer.endArray().endObject());
+  }
+
+  private static void beginResult(JsonWriter writer, SearchHits result) {
+    writer.beginObject().writeName("total_hits").writeNumber(result.totalCount());
+    writer.writeName("bookmark").writeString(Bookmark.format(result.bookmark()));
+    writer.writeName("hits").beginArray();
+  }
+
+  private static JsonWriter beginHit(JsonWriter writer, byte[] id, Revision revision) {
+    writer.beginObject().writeName("id").writeString(id);
+    return writer.writeName("rev").writeRevision(revision);
+  }
+
+  /** Fetches the documents of the hits in batches, and omits those that no longer match. */
+  private static final class DocumentHitRenderer implements RowStream.BatchRenderer {
+    private final SearchHits result;
+    private final DocumentFetcher fetcher;
+    private final DocumentRenderer renderer;
+    private final List<byte[]> ids;
+    private int fetchedCount;
+
+    DocumentHitRenderer(SearchHits result, DocumentFetcher fetcher, DocumentRenderer renderer) {
+      this.result = result;
+      this.fetcher = fetcher;
+      this.renderer = renderer;
+      this.ids = result.hits().stream().map(Hit::id).toList();
+    }
+
+    @Override
+    public CompletableFuture<Boolean> renderBatch(JsonWriter writer) {
+      if (fetchedCount == 0) {
+        beginResult(writer, result);
+      }
+      return fetcher
+          .fetchPrefix(ids.subList(fetchedCount, ids.size()))
+          .thenApply(
+              documents -> {
+                documents.forEach(document -> renderHit(writer, document));
+                if (fetchedCount == ids.size()) {
+                  writer.endArray().endObject();
+                }
+                return fetchedCount == ids.size();
+              });
+    }
+
+    private void renderHit(JsonWriter writer, Document document) {
+      Revision hitRevision = result.hits().get(fetchedCount++).revision();
+      Leaf winner = document.getWinner();
+      if (winner != null
+          && (winner.revision().equals(hitRevision) || result.matcher().test(document))) {
+        beginHit(writer, document.id(), winner.revision()).writeName("doc");
+        renderer.render(writer, document, winner);
+        writer.endObject();
+      }
+    }
+  }
+}
