@@ -33,6 +33,13 @@ public final class Launcher {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("purgedb.home"), "bin", "purgedb").toString());
     command.addAll(arguments);
+    return startProgram(logFile, command);
+  }
+
+  /**
+   * Like {@link #startCommand}, for any program that reads the credentials from its environment.
+   */
+  public static Process startProgram(Path logFile, List<String> command) {
     ProcessBuilder builder =
         new ProcessBuilder(command)
             .redirectErrorStream(true)
