@@ -1,16 +1,19 @@
 package io.purgedb.system;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.system.harness.Launcher;
 import io.purgedb.system.harness.Polling;
 import io.purgedb.system.harness.Reply;
+import io.purgedb.system.harness.TestDatabase;
 import io.purgedb.system.harness.TestNode;
 import io.purgedb.system.harness.ThreeNodeTestBase;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -35,10 +38,11 @@ class ErasureOrderTest extends ThreeNodeTestBase {
 
   @Test
   void largeOrderIsErasedOnlyAfterTheStoppedNodeHasReturned() throws IOException {
+    database = TestDatabase.createDatabase(cluster.getEndpoints(), 2);
     // The id index omits common prefixes, and the text index folds case.
     List<String> markers = List.of("-qzlargeid", "QZLARGEBODY", "qzlargebody");
     List<String> ids = saveDocuments(100_000, "-qzlargeid", "QZLARGEBODY");
-    // A worker flushes its text index at 60,000 documents, which puts the terms into files.
+    // Each shard then exceeds the 60,000 documents at which the text index flushes its terms.
     int retainedCount = saveDocuments(30_000, "-retained", "healthy").size();
     TestNode stoppedNode = cluster.getNode(2);
     for (TestNode node : cluster.getNodes()) {
@@ -76,8 +80,22 @@ class ErasureOrderTest extends ThreeNodeTestBase {
 
   @Test
   void selectorOrderSurvivesItsCoordinatorAndLeavesNoSelector() {
-    List<String> markers = List.of("-qzselectedid", "QZSELECTEDBODY", "QZSELECTOR");
-    saveDocuments(10_000, "-qzselectedid", "QZSELECTEDBODY");
+    List<String> markers = List.of("-qzselectedid", "QZSELECTEDBODY", "QZSELECTOR", "QZATTACHED");
+    saveDocuments(9_999, "-qzselectedid", "QZSELECTEDBODY");
+    String data = Base64.getEncoder().encodeToString("QZATTACHED".repeat(50_000).getBytes(UTF_8));
+    Object attachments =
+        Map.of("scan", Map.of("content_type", "application/octet-stream", "data", data));
+    sendRequest(
+            "PUT",
+            "attached-qzselectedid",
+            Map.of("notes", "QZSELECTEDBODY", "_attachments", attachments))
+        .expectStatus(201);
+    for (TestNode node : cluster.getNodes()) {
+      Polling.waitUntil(
+          "the attachment on " + node,
+          () -> findMarkers(node, markers),
+          found -> found.contains("QZATTACHED"));
+    }
     database.createDocuments(cluster.getNode(0), "retained", 3);
     Map<String, Object> selector =
         Map.of("notes", Map.of("$in", List.of("QZSELECTEDBODY", "QZSELECTOR")));
