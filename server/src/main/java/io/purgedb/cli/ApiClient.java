@@ -61,6 +61,13 @@ final class ApiClient implements AutoCloseable {
         openStream(method, path, BodyPublishers.ofByteArray(Json.serialize(body))));
   }
 
+  byte[] sendBytes(String method, String path, byte[] body)
+      throws IOException, InterruptedException {
+    try (InputStream response = openStream(method, path, BodyPublishers.ofByteArray(body))) {
+      return response.readAllBytes();
+    }
+  }
+
   /** Sends a request with a JSON content type, and returns the response body. Close it. */
   InputStream openStream(String method, String path, BodyPublisher body)
       throws IOException, InterruptedException {

@@ -21,6 +21,12 @@ import picocli.CommandLine.ScopeType;
       StatusCommand.class,
       CheckpointsCommand.class,
       VerifyCommand.class,
+      BackupCommand.class,
+      BackupCommand.RegistryExport.class,
+      RestoreCommand.class,
+      AbortRestoreCommand.class,
+      ImportCommand.class,
+      ExportCommand.class,
       SafeToStopCommand.class,
       DeclareLostCommand.class
     })

@@ -5,7 +5,6 @@ import static io.purgedb.cluster.raft.Codecs.writeNullable;
 import static io.purgedb.model.Encoding.readBytes;
 import static io.purgedb.model.Encoding.readList;
 import static io.purgedb.model.Encoding.readString;
-import static io.purgedb.model.Encoding.readVarInt;
 import static io.purgedb.model.Encoding.writeBytes;
 import static io.purgedb.model.Encoding.writeList;
 import static io.purgedb.model.Encoding.writeString;
@@ -26,7 +25,6 @@ import io.purgedb.model.Encoding;
 import io.purgedb.transport.Codec;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -49,6 +47,8 @@ final class MetadataCodec {
   private static final int ADVANCE_MOVES = 17;
   private static final int SET_VOTERS = 18;
   private static final int CONFIRM_ERASURE = 19;
+  private static final int BEGIN_RESTORE = 24;
+  private static final int FINISH_RESTORE = 25;
 
   private MetadataCodec() {}
 
@@ -58,7 +58,7 @@ final class MetadataCodec {
         buffer.writeLong(state.voterEpoch()), state.nodes().values(), MetadataCodec::writeNode);
     writeIntegers(buffer, state.removedNodeIds());
     writeList(buffer, state.databases().values(), MetadataCodec::writeDatabase);
-    writeProperties(buffer, state.properties());
+    Encoding.writeStringMap(buffer, state.properties());
   }
 
   static ClusterMetadata readState(ByteBuf buffer) {
@@ -69,7 +69,7 @@ final class MetadataCodec {
         createMap(readList(buffer, MetadataCodec::readNode), NodeInfo::id),
         readIntegers(buffer),
         createMap(readList(buffer, MetadataCodec::readDatabase), DatabaseInfo::name),
-        readProperties(buffer));
+        Encoding.readStringMap(buffer));
   }
 
   static void writeCommand(ByteBuf buffer, MetadataCommand command) {
@@ -78,6 +78,14 @@ final class MetadataCodec {
         writeString(buffer.writeByte(CREATE_DATABASE), name);
         buffer.writeInt(shardCount);
       }
+      case MetadataCommand.BeginRestore begin -> {
+        writeString(buffer.writeByte(BEGIN_RESTORE), begin.name());
+        writeBytes(buffer.writeInt(begin.shardCount()), begin.hashKey());
+        Encoding.writeStringMap(buffer.writeInt(begin.revsLimit()), begin.properties());
+        buffer.writeBoolean(begin.replacesSurvivor());
+      }
+      case MetadataCommand.FinishRestore(long databaseId) ->
+          buffer.writeByte(FINISH_RESTORE).writeLong(databaseId);
       case DeleteDatabase(String name) -> writeString(buffer.writeByte(DELETE_DATABASE), name);
       case SetRevsLimit(long databaseId, int revsLimit) ->
           buffer.writeByte(SET_REVS_LIMIT).writeLong(databaseId).writeInt(revsLimit);
@@ -118,6 +126,15 @@ final class MetadataCodec {
     int type = buffer.readByte();
     return switch (type) {
       case CREATE_DATABASE -> new CreateDatabase(readString(buffer), buffer.readInt());
+      case BEGIN_RESTORE ->
+          new MetadataCommand.BeginRestore(
+              readString(buffer),
+              buffer.readInt(),
+              readBytes(buffer),
+              buffer.readInt(),
+              Encoding.readStringMap(buffer),
+              buffer.readBoolean());
+      case FINISH_RESTORE -> new MetadataCommand.FinishRestore(buffer.readLong());
       case DELETE_DATABASE -> new DeleteDatabase(readString(buffer));
       case SET_REVS_LIMIT -> new SetRevsLimit(buffer.readLong(), buffer.readInt());
       case SET_DATABASE_PROPERTY ->
@@ -200,7 +217,7 @@ final class MetadataCodec {
     writeList(buffer, database.moves().values(), MetadataCodec::writeMove);
     buffer.writeInt(database.revsLimit());
     writeList(buffer, database.indexes(), MetadataCodec::writeIndex);
-    writeProperties(buffer, database.properties());
+    Encoding.writeStringMap(buffer, database.properties());
   }
 
   private static DatabaseInfo readDatabase(ByteBuf buffer) {
@@ -213,7 +230,7 @@ final class MetadataCodec {
         createMap(readList(buffer, MetadataCodec::readMove), Move::shardIndex),
         buffer.readInt(),
         readImmutableList(buffer, MetadataCodec::readIndex),
-        readProperties(buffer));
+        Encoding.readStringMap(buffer));
   }
 
   private static void writeIndex(ByteBuf buffer, IndexDefinition index) {
@@ -230,24 +247,6 @@ final class MetadataCodec {
         readString(buffer),
         IndexDefinition.Type.valueOf(readString(buffer)),
         readImmutableList(buffer, Encoding::readString));
-  }
-
-  private static void writeProperties(ByteBuf buffer, Map<String, String> properties) {
-    writeList(
-        buffer,
-        new TreeMap<>(properties).entrySet(),
-        (_, entry) -> {
-          writeString(buffer, entry.getKey());
-          writeString(buffer, entry.getValue());
-        });
-  }
-
-  private static Map<String, String> readProperties(ByteBuf buffer) {
-    SortedMap<String, String> properties = new TreeMap<>();
-    for (int count = readVarInt(buffer); count > 0; count--) {
-      properties.put(readString(buffer), readString(buffer));
-    }
-    return Collections.unmodifiableSortedMap(properties);
   }
 
   private static <T> List<T> readImmutableList(ByteBuf buffer, Function<ByteBuf, T> reader) {

@@ -1,6 +1,7 @@
 package io.purgedb.cluster;
 
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,19 @@ public sealed interface MetadataCommand {
    * name is in use, and with 400 {@code illegal_database_name} if CouchDB does not permit it.
    */
   record CreateDatabase(String name, int shardCount) implements MetadataCommand {}
+
+  /** Creates the staging database of a restore; see {@link RestoreRules}. */
+  record BeginRestore(
+      String name,
+      int shardCount,
+      byte[] hashKey,
+      int revsLimit,
+      Map<String, String> properties,
+      boolean replacesSurvivor)
+      implements MetadataCommand {}
+
+  /** Gives a staging database its target name, and deletes the survivor that had it. */
+  record FinishRestore(long databaseId) implements MetadataCommand {}
 
   /** Deletes a database. */
   record DeleteDatabase(String name) implements MetadataCommand {}

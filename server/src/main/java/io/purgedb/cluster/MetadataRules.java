@@ -88,11 +88,12 @@ final class MetadataRules {
         if (!state.databases().containsKey(name)) {
           throw createNoDatabaseError();
         }
-        SortedMap<String, DatabaseInfo> databases = replaceEntry(state.databases(), name, null);
-        yield state.isTopologyStable()
-            ? createNext(state, databases, state.properties())
-            : new TopologyRules(state, databases).continueRebalancing();
+        yield removeDatabases(state, replaceEntry(state.databases(), name, null));
       }
+      case MetadataCommand.BeginRestore begin ->
+          putDatabase(state, RestoreRules.createStagingDatabase(state, begin));
+      case MetadataCommand.FinishRestore(long databaseId) ->
+          removeDatabases(state, RestoreRules.renameStagingDatabase(state, databaseId));
       case SetRevsLimit(long databaseId, int revsLimit) -> {
         DatabaseInfo database = getDatabase(state, databaseId);
         checkRange("revs_limit", revsLimit, 1, Integer.MAX_VALUE);
@@ -125,6 +126,44 @@ final class MetadataRules {
   private static ClusterMetadata createDatabase(
       ClusterMetadata state, CreateDatabase command, byte[] hashKey) {
     String name = command.name();
+    checkName(name);
+    checkRange("q", command.shardCount(), 1, MAX_SHARD_COUNT);
+    if (state.databases().containsKey(name)) {
+      throw new DatabaseException(
+          412, "file_exists", "The database could not be created, the file already exists.");
+    }
+    return putDatabase(
+        state,
+        placeDatabase(
+            state,
+            name,
+            command.shardCount(),
+            hashKey,
+            DEFAULT_REVS_LIMIT,
+            Collections.emptySortedMap()));
+  }
+
+  /** Returns a database that the next version of {@code state} creates. */
+  static DatabaseInfo placeDatabase(
+      ClusterMetadata state,
+      String name,
+      int shardCount,
+      byte[] hashKey,
+      int revsLimit,
+      Map<String, String> properties) {
+    return new DatabaseInfo(
+        state.version() + 1,
+        name,
+        hashKey,
+        Placement.placeShards(state.getActiveNodes(), state.databases().values(), shardCount),
+        Collections.nCopies(shardCount, 0),
+        Collections.emptySortedMap(),
+        revsLimit,
+        List.of(),
+        properties);
+  }
+
+  static void checkName(String name) {
     if (name.length() > MAX_NAME_LENGTH || !DATABASE_NAME.matcher(name).matches()) {
       throw new DatabaseException(
           400,
@@ -134,26 +173,13 @@ final class MetadataRules {
               + MAX_NAME_LENGTH
               + " characters.");
     }
-    checkRange("q", command.shardCount(), 1, MAX_SHARD_COUNT);
-    if (state.databases().containsKey(name)) {
-      throw new DatabaseException(
-          412, "file_exists", "The database could not be created, the file already exists.");
-    }
-    List<List<Integer>> placement =
-        Placement.placeShards(
-            state.getActiveNodes(), state.databases().values(), command.shardCount());
-    return putDatabase(
-        state,
-        new DatabaseInfo(
-            state.version() + 1,
-            name,
-            hashKey,
-            placement,
-            Collections.nCopies(placement.size(), 0),
-            Collections.emptySortedMap(),
-            DEFAULT_REVS_LIMIT,
-            List.of(),
-            Collections.emptySortedMap()));
+  }
+
+  private static ClusterMetadata removeDatabases(
+      ClusterMetadata state, SortedMap<String, DatabaseInfo> remaining) {
+    return state.isTopologyStable()
+        ? createNext(state, remaining, state.properties())
+        : new TopologyRules(state, remaining).continueRebalancing();
   }
 
   private static ClusterMetadata setIndexes(ClusterMetadata state, SetIndexes command) {

@@ -60,7 +60,8 @@ public final class DocumentCoordinator implements DocumentService, ChunkService 
         (worker, replicaSet) -> worker.getChunkClient().readChunk(replicaSet, owner, chunkId));
   }
 
-  private <T> CompletableFuture<T> runOnWorker(
+  /** Runs {@code operation} on the loop of the worker that owns {@code shard}. */
+  public <T> CompletableFuture<T> runOnWorker(
       ShardId shard, BiFunction<Replication, ReplicaSet, CompletableFuture<T>> operation) {
     Replication worker = workers.get(shard.getWorkerIndex(workers.size()));
     QuorumContext context = worker.getContext();

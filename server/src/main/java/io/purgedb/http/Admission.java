@@ -3,8 +3,10 @@ package io.purgedb.http;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataService;
+import io.purgedb.cluster.RestoreRules;
 import io.purgedb.http.auth.Account;
 import io.purgedb.http.auth.Authenticator;
 import io.purgedb.http.auth.Caller;
@@ -13,6 +15,7 @@ import io.purgedb.model.DatabaseException;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Routes, authenticates and authorizes a request and resolves its database, before the body is
@@ -110,7 +113,7 @@ public final class Admission {
     if (isOwnUserDocument(caller, request.getSegments())) {
       return completedFuture(routes.find(request.getMethod(), Uris.splitPath(OWN_USER_PATTERN)));
     }
-    request.database = metadata.getCurrent().databases().get(name);
+    request.database = findServingDatabase(metadata.getCurrent(), name);
     // An anonymous caller does not learn which databases exist.
     if (request.database != null || caller.account() == null) {
       return completedFuture(authorize(route, request));
@@ -119,12 +122,16 @@ public final class Admission {
         .readLatest()
         .thenApply(
             latest -> {
-              request.database = latest.databases().get(name);
+              request.database = findServingDatabase(latest, name);
               if (request.database == null) {
                 throw createNoDatabaseError();
               }
               return authorize(route, request);
             });
+  }
+
+  private static @Nullable DatabaseInfo findServingDatabase(ClusterMetadata state, String name) {
+    return RestoreRules.isStagingName(name) ? null : state.databases().get(name);
   }
 
   private Route authorize(Route route, Request request) {

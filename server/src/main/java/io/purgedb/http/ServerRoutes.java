@@ -7,6 +7,7 @@ import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.cluster.Placement;
+import io.purgedb.cluster.RestoreRules;
 import io.purgedb.model.DatabaseException;
 import java.util.Comparator;
 import java.util.List;
@@ -89,6 +90,7 @@ public final class ServerRoutes {
             cluster -> {
               List<String> names =
                   cluster.databases().keySet().stream()
+                      .filter(name -> !RestoreRules.isStagingName(name))
                       .filter(name -> startKey == null || order.compare(name, startKey) >= 0)
                       .filter(name -> endKey == null || order.compare(name, endKey) <= maxEndOrder)
                       .sorted(order)

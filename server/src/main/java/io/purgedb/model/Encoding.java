@@ -4,7 +4,11 @@ import io.netty.buffer.ByteBuf;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 
@@ -104,6 +108,25 @@ public final class Encoding {
       elements.add(reader.apply(buffer));
     }
     return elements;
+  }
+
+  /** Writes a list of keys and values in key order. */
+  public static void writeStringMap(ByteBuf buffer, Map<String, String> map) {
+    writeList(
+        buffer,
+        new TreeMap<>(map).entrySet(),
+        (_, entry) -> {
+          writeString(buffer, entry.getKey());
+          writeString(buffer, entry.getValue());
+        });
+  }
+
+  public static Map<String, String> readStringMap(ByteBuf buffer) {
+    SortedMap<String, String> map = new TreeMap<>();
+    for (int count = readVarInt(buffer); count > 0; count--) {
+      map.put(readString(buffer), readString(buffer));
+    }
+    return Collections.unmodifiableSortedMap(map);
   }
 
   /** Reads the length of a sequence whose elements take at least one byte each. */

@@ -6,6 +6,7 @@ import io.purgedb.coordinator.DocumentCoordinator;
 import io.purgedb.coordinator.DocumentService;
 import io.purgedb.coordinator.admin.AdminService;
 import io.purgedb.coordinator.attachment.AttachmentService;
+import io.purgedb.coordinator.backup.BackupService;
 import io.purgedb.coordinator.erasure.ErasureService;
 import io.purgedb.coordinator.feed.PurgeFeed;
 import io.purgedb.coordinator.query.QueryService;
@@ -23,6 +24,7 @@ import io.purgedb.http.auth.PasswordHash;
 import io.purgedb.http.auth.SessionCookies;
 import io.purgedb.http.auth.UserDirectory;
 import io.purgedb.http.auth.UserWriter;
+import io.purgedb.http.backup.BackupRoutes;
 import io.purgedb.http.document.DocumentRoutes;
 import io.purgedb.http.erasure.ErasureRoutes;
 import io.purgedb.http.erasure.PurgeFeedRoutes;
@@ -74,6 +76,12 @@ final class HttpApi {
                 workers.stream().map(Worker::getErasureWorker).toList(), coordinator, queries))
         .addTo(routes);
     new PurgeFeedRoutes(new PurgeFeed(workers.stream().map(Worker::getParts).toList()))
+        .addTo(routes);
+    new BackupRoutes(
+            new BackupService(
+                workers.stream().map(Worker::getReplication).toList(), coordinator, metadata),
+            queries,
+            metadata)
         .addTo(routes);
     new TopologyRoutes(metadata).addTo(routes);
     AdminService admin =

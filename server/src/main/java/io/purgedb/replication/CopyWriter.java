@@ -37,7 +37,8 @@ final class CopyWriter {
 
   /** Returns whether {@code copy} is known to include the state that has {@code digest}. */
   boolean includesState(ShardCopy copy, DocumentKey key, long digest) {
-    return copy.store.getDigest(key) == digest || formerDigests[getSlot(digest)] == digest;
+    long tag = computeTag(copy, digest);
+    return copy.store.getDigest(key) == digest || formerDigests[getSlot(tag)] == tag;
   }
 
   /** Forgets the replaced states, because a copy lost or dropped their successors. */
@@ -53,7 +54,7 @@ final class CopyWriter {
     checkBacklog();
   }
 
-  private void checkBacklog() {
+  void checkBacklog() {
     if (store.isOverloaded()) {
       throw Refusals.createCopyUnavailable("The disk of node " + localNodeId + " is overloaded.");
     }
@@ -137,8 +138,8 @@ final class CopyWriter {
 
   /** Replaces {@code previous}, the current state, by {@code next}, whose chunks the copy holds. */
   private void put(ShardCopy copy, Document previous, Document next, byte[] id) {
-    long previousDigest = previous.computeDigest();
-    formerDigests[getSlot(previousDigest)] = previousDigest;
+    long tag = computeTag(copy, previous.computeDigest());
+    formerDigests[getSlot(tag)] = tag;
     // Chunks go first, so that an eraser that has passed the purge record has erased them too.
     copy.chunks.handleOwnerChange(previous, next, clock);
     copy.store.put(previous, next, id.length > 0 ? id : previous.id());
@@ -200,6 +201,11 @@ final class CopyWriter {
     if (!store.hasSpaceForWrites()) {
       throw Refusals.createDiskFull(localNodeId);
     }
+  }
+
+  /** During a restore two databases have the same hash key, and so the same digests. */
+  private static long computeTag(ShardCopy copy, long digest) {
+    return digest == Document.ABSENT_DIGEST ? digest : digest ^ copy.getShard().databaseId();
   }
 
   private static int getSlot(long digest) {

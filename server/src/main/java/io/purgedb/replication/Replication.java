@@ -33,6 +33,8 @@ public final class Replication implements ChangeCursors {
   private final LocalCopies copies;
   private final CopyWriter writer;
   private final ChunkClient chunkClient;
+  private final EditGate editGate;
+  private final RestoreProtocol restoreProtocol;
   private final CatchUpBudget budget;
   private final AntiEntropy antiEntropy;
   private final Recovery recovery;
@@ -43,7 +45,6 @@ public final class Replication implements ChangeCursors {
   private long appliedVersion;
   private boolean isReadingHorizon;
   private boolean isStopping;
-  private int pendingEditCount;
 
   public Replication(
       EventLoop loop,
@@ -60,6 +61,8 @@ public final class Replication implements ChangeCursors {
     copies = new LocalCopies(loop, rpc, store, workerIndex, workerCount);
     writer = new CopyWriter(store, context);
     chunkClient = new ChunkClient(context);
+    editGate = new EditGate(loop);
+    restoreProtocol = new RestoreProtocol(context, store, copies, writer, editGate);
     budget = new CatchUpBudget(loop, config.catchUp());
     SyncTarget target = new SyncTarget(context, writer, budget, config.syncBatchCount());
     antiEntropy = new AntiEntropy(context, copies, target, budget, periodNanos);
@@ -95,6 +98,10 @@ public final class Replication implements ChangeCursors {
 
   public ChunkClient getChunkClient() {
     return chunkClient;
+  }
+
+  public RestoreProtocol getRestoreProtocol() {
+    return restoreProtocol;
   }
 
   public Barrier getBarrier() {
@@ -175,7 +182,10 @@ public final class Replication implements ChangeCursors {
         .loop()
         .delay(DRAIN_POLL_PERIOD_NANOS)
         .thenCompose(
-            _ -> pendingEditCount == 0 ? CompletableFuture.completedFuture(null) : drainEdits());
+            _ ->
+                editGate.hasPendingEdits()
+                    ? drainEdits()
+                    : CompletableFuture.completedFuture(null));
   }
 
   /** See {@link Recovery#declareLost}. */
@@ -237,11 +247,11 @@ public final class Replication implements ChangeCursors {
       throw Refusals.createCopyUnavailable(
           "Node " + context.rpc().getLocalNodeId() + " is stopping.");
     }
+    editGate.checkWritable(request.shard().databaseId());
     ShardCopy copy = copies.getServingCopy(request.shard());
     CompletableFuture<EditProtocol.Response> response =
         new EditAdmission(admissionServices, getReplicaSet(request.shard()), copy, request).start();
-    pendingEditCount++;
-    response.whenComplete((_, _) -> pendingEditCount--);
+    editGate.trackEdit(request.shard().databaseId(), response);
     return response;
   }
 
@@ -259,6 +269,7 @@ public final class Replication implements ChangeCursors {
   private void updateCopies(ClusterMetadata metadata) {
     if (copies.applyMetadata(metadata)) {
       appliedVersion = metadata.version();
+      editGate.applyMetadata(metadata);
       writer.forgetFormerStates();
       antiEntropy.updateLinks();
       recovery.requestIncarnations();

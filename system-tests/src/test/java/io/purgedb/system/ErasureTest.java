@@ -152,6 +152,28 @@ class ErasureTest {
         .isEqualTo(branchMarker);
   }
 
+  @Test
+  void deletionOfDatabaseErasesItAlsoOnNodeThatWasDown() {
+    startCluster(Map.of());
+    List<String> markers =
+        listAllMarkers(Stream.concat(purged.stream(), retained.stream()).toList());
+    cluster.getNode(2).killProcess();
+    // The stopped node's checkpoint pins these ids in the purge logs.
+    purgeDocuments();
+
+    cluster
+        .getNode(0)
+        .sendUntilDefinite("DELETE", "/" + database.getName(), null)
+        .expectStatus(200);
+    cluster.getNode(1).killProcess();
+    cluster.getNode(1).startProcess();
+    waitUntilErased(cluster.getNodes().subList(0, 2), markers);
+    assertThat(findFiles(cluster.getNode(2), markers)).hasSameSizeAs(markers);
+    cluster.restoreNodes();
+
+    waitUntilErased(cluster.getNodes(), markers);
+  }
+
   /** Leaves the id, both bodies and both terms of every document in the files of every node. */
   private void startCluster(Map<String, Object> settings) {
     cluster =

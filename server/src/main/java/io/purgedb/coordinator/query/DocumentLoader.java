@@ -31,20 +31,31 @@ final class DocumentLoader {
 
   private final List<Target> targets;
   private final Predicate<Document> visitor;
+  private final boolean needsFullHistory;
   private final CompletableFuture<Void> completion = new CompletableFuture<>();
   private int visitedCount;
   private long visitedBytes;
 
-  private DocumentLoader(List<Target> targets, Predicate<Document> visitor) {
+  private DocumentLoader(
+      List<Target> targets, Predicate<Document> visitor, boolean needsFullHistory) {
+    this.needsFullHistory = needsFullHistory;
     this.targets = targets;
     this.visitor = visitor;
   }
 
   /** Passes the document of each target to {@code visitor}, until that returns false. */
   static CompletableFuture<Void> visitDocuments(List<Target> targets, Predicate<Document> visitor) {
-    DocumentLoader loader = new DocumentLoader(targets, visitor);
-    loader.loadGroups();
-    return loader.completion;
+    return new DocumentLoader(targets, visitor, false).startLoading();
+  }
+
+  /** As {@link #visitDocuments}, with the full history of each document. */
+  static CompletableFuture<Void> visitHistories(List<Target> targets, Predicate<Document> visitor) {
+    return new DocumentLoader(targets, visitor, true).startLoading();
+  }
+
+  private CompletableFuture<Void> startLoading() {
+    loadGroups();
+    return completion;
   }
 
   /**
@@ -128,7 +139,7 @@ final class DocumentLoader {
     List<CompletableFuture<Document>> loads = new ArrayList<>(groupSize);
     int end = Math.min(targets.size(), visitedCount + groupSize);
     for (Target target : targets.subList(visitedCount, end)) {
-      loads.add(target.copy().load(target.key(), false));
+      loads.add(target.copy().load(target.key(), needsFullHistory));
     }
     return Futures.collectAll(loads);
   }

@@ -7,6 +7,7 @@ import io.purgedb.coordinator.query.SummaryEvaluator.ShardSummary;
 import io.purgedb.index.IdRange;
 import io.purgedb.index.Query;
 import io.purgedb.model.DatabaseException;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -143,6 +144,21 @@ public final class QueryService {
         .thenApply(
             answers ->
                 answers.stream().flatMap(answer -> answer.result().stream()).limit(limit).toList());
+  }
+
+  /** Returns the next page of the stored states of one shard. */
+  public CompletableFuture<StateScan.Page> readStates(
+      DatabaseInfo database, int shard, StateScan.Request request) {
+    BitSet shards = new BitSet();
+    shards.set(shard);
+    int copyIndex =
+        Math.clamp(
+            request.cursor().copyIndex(),
+            ShardQuery.ANY_COPY,
+            database.placement().get(shard).size() - 1);
+    return fanOut
+        .run(new ShardQuery<>(database, StateScan.METHOD, shards, _ -> request, _ -> copyIndex))
+        .thenApply(answers -> answers.getFirst().result());
   }
 
   /** Completes once every reachable copy has started; fails with status 503 if there is none. */

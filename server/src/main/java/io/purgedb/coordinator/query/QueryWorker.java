@@ -39,6 +39,7 @@ public final class QueryWorker {
     this.compactor = new Compactor(rpc, store, barrier, indexes);
     ShardResponder responder = new ShardResponder(rpc, store, barrier, metadata);
     responder.register(PurgeLogEvaluator.METHOD, new PurgeLogEvaluator());
+    responder.register(StateScan.METHOD, new StateScan());
     responder.register(FetchEvaluator.METHOD, new FetchEvaluator());
     responder.register(ChangesEvaluator.METHOD, new ChangesEvaluator(cursors));
     responder.register(SummaryEvaluator.METHOD, new SummaryEvaluator(cursors));

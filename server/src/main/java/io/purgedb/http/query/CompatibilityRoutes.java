@@ -25,7 +25,7 @@ import tools.jackson.databind.JsonNode;
 
 /** The small endpoints that CouchDB's clients expect, and the refusals of JavaScript functions. */
 public final class CompatibilityRoutes {
-  private static final String PURGED_INFOS_LIMIT = "purged_infos_limit";
+  public static final String PURGED_INFOS_LIMIT = "purged_infos_limit";
   private static final int DEFAULT_PURGED_INFOS_LIMIT = 1000;
   private static final int MAX_PURGE_INFO_COUNT = 10_000;
   private static final int MAX_UUID_COUNT = 1000;

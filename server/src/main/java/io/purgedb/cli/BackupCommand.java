@@ -1,0 +1,95 @@
+package io.purgedb.cli;
+
+import static io.purgedb.http.backup.BackupProtocol.encodeBody;
+
+import io.purgedb.cli.BackupFile.FrameType;
+import io.purgedb.coordinator.query.StateScan;
+import io.purgedb.http.backup.BackupProtocol;
+import io.purgedb.model.Chunks;
+import io.purgedb.model.Document;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Writes a {@link BackupFile} from a serving database. */
+@Command(name = "backup", description = "Write a backup of a database while it serves.")
+class BackupCommand implements Callable<Integer> {
+  @Command(
+      name = "export-registry",
+      description = "Write the purge registry of a database, which holds no id and no content.")
+  static final class RegistryExport extends BackupCommand {
+    @Override
+    StateScan.Scope getScope() {
+      return StateScan.Scope.REGISTRY;
+    }
+  }
+
+  @Mixin ConnectionOptions connection = new ConnectionOptions();
+
+  @Parameters(index = "0", paramLabel = "DATABASE", description = "The database to read.")
+  String name = "";
+
+  @Parameters(index = "1", paramLabel = "FILE", description = "The file to write.")
+  Path path = Path.of("");
+
+  @Option(names = "--overwrite", description = "Replace FILE once the new one is complete.")
+  boolean overwrites;
+
+  StateScan.Scope getScope() {
+    return StateScan.Scope.ALL;
+  }
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    try (ApiClient client = connection.createClient();
+        OutputFile file = new OutputFile(path, overwrites)) {
+      DatabaseScanner scanner = new DatabaseScanner(client, name);
+      BackupFile.Writer writer = new BackupFile.Writer(file.getStream());
+      writer.writeFrame(
+          getScope() == StateScan.Scope.ALL ? FrameType.BACKUP_HEADER : FrameType.REGISTRY_HEADER,
+          encodeBody(BackupProtocol.HEADER, scanner.getHeader()));
+      Progress progress = new Progress("Entries written");
+      scanner.scanStates(
+          getScope(),
+          documents -> {
+            writePage(scanner, writer, documents);
+            progress.addCount(documents.size());
+          });
+      writer.writeFrame(FrameType.END, new byte[0]);
+      file.commitFile();
+      System.out.printf(
+          "Wrote %d entries of %s to %s, with every purge saved before %s.%n",
+          progress.getCount(), name, path, scanner.getHeader().time());
+      return 0;
+    }
+  }
+
+  private static void writePage(
+      DatabaseScanner scanner, BackupFile.Writer writer, List<Document> documents)
+      throws IOException, InterruptedException {
+    List<Document> withoutChunks = new ArrayList<>();
+    for (Document document : documents) {
+      long[] chunkIds = Chunks.collectIds(document).toLongArray();
+      if (chunkIds.length == 0) {
+        withoutChunks.add(document);
+        continue;
+      }
+      byte[] owner = encodeBody(BackupProtocol.DOCUMENT, document);
+      writer.writeFrame(FrameType.OWNER_START, owner);
+      for (long chunkId : chunkIds) {
+        byte[] bytes = scanner.readChunk(document.key(), chunkId);
+        writer.writeFrame(
+            FrameType.CHUNK,
+            encodeBody(BackupProtocol.CHUNK, new BackupProtocol.Chunk(document.key(), bytes)));
+      }
+      writer.writeFrame(FrameType.OWNER_END, owner);
+    }
+    writer.writeFrame(FrameType.STATES, encodeBody(StateScan.DOCUMENTS, withoutChunks));
+  }
+}

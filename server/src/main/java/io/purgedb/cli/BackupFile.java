@@ -1,0 +1,168 @@
+package io.purgedb.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.purgedb.http.backup.BackupProtocol;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The format of backups and registry exports, version 1: the 8 bytes {@code PurgeDB\n}, a 4-byte
+ * version, and frames. A frame is a type byte, a 4-byte length, the payload, and the CRC-32C of the
+ * types, lengths and payloads of all frames so far, so it also detects a missing or moved frame.
+ * Numbers are big-endian. The first frame is a header and the last is {@link FrameType#END}.
+ * Payloads are bodies of {@link BackupProtocol}. A key may have several states, which merge.
+ */
+final class BackupFile {
+  enum FrameType {
+    BACKUP_HEADER('B'),
+    REGISTRY_HEADER('R'),
+    /** States without chunks. */
+    STATES('S'),
+    /** A state whose chunks follow. It is void without an {@link #OWNER_END}. */
+    OWNER_START('O'),
+    CHUNK('C'),
+    /** The same state again, after its last chunk. */
+    OWNER_END('P'),
+    END('E');
+
+    private final char code;
+
+    FrameType(char code) {
+      this.code = code;
+    }
+  }
+
+  record Frame(FrameType type, byte[] payload) {}
+
+  private static final byte[] MAGIC = "PurgeDB\n".getBytes(UTF_8);
+  private static final int VERSION = 1;
+  private static final int FRAME_OVERHEAD_BYTES = 9;
+
+  private BackupFile() {}
+
+  private static int updateChecksum(CRC32C checksum, int code, byte[] payload) {
+    checksum.update(ByteBuffer.allocate(5).put((byte) code).putInt(payload.length).array());
+    checksum.update(payload);
+    return (int) checksum.getValue();
+  }
+
+  /** Thread-safe. */
+  static final class Writer {
+    private final DataOutputStream stream;
+    private final CRC32C checksum = new CRC32C();
+
+    Writer(OutputStream output) throws IOException {
+      stream = new DataOutputStream(output);
+      stream.write(MAGIC);
+      stream.writeInt(VERSION);
+    }
+
+    synchronized void writeFrame(FrameType type, byte[] payload) throws IOException {
+      if (payload.length > BackupProtocol.MAX_BODY_BYTES) {
+        throw new IOException("a frame of " + payload.length + " bytes exceeds the limit");
+      }
+      stream.writeByte(type.code);
+      stream.writeInt(payload.length);
+      stream.write(payload);
+      stream.writeInt(updateChecksum(checksum, type.code, payload));
+    }
+  }
+
+  /** Returns only frames whose checksum is correct. */
+  static final class Reader implements AutoCloseable {
+    private final Path path;
+    private final DataInputStream stream;
+    private final CRC32C checksum = new CRC32C();
+    private long offset = (long) MAGIC.length + Integer.BYTES;
+
+    Reader(Path path) throws IOException {
+      if (!Files.isRegularFile(path)) {
+        throw new IOException(path + " does not exist, or is not a regular file");
+      }
+      this.path = path;
+      stream = new DataInputStream(new BufferedInputStream(Files.newInputStream(path)));
+    }
+
+    /** Reads the header frame, which precedes every {@link #readFrame}. */
+    Frame readHeader() throws IOException {
+      byte[] prefix = stream.readNBytes((int) offset);
+      if (prefix.length < offset
+          || !Arrays.equals(prefix, 0, MAGIC.length, MAGIC, 0, MAGIC.length)) {
+        throw new IOException(path + " is not a PurgeDB backup or registry export");
+      }
+      int version = ByteBuffer.wrap(prefix).getInt(MAGIC.length);
+      if (version != VERSION) {
+        throw new IOException(path + " has format version " + version + ", expected " + VERSION);
+      }
+      Frame frame = readFrame();
+      if (frame == null
+          || (frame.type() != FrameType.BACKUP_HEADER
+              && frame.type() != FrameType.REGISTRY_HEADER)) {
+        throw createCorruptionError("the header is missing");
+      }
+      return frame;
+    }
+
+    /** Returns null at the {@link FrameType#END} frame. */
+    @Nullable Frame readFrame() throws IOException {
+      try {
+        int code = stream.readUnsignedByte();
+        int length = stream.readInt();
+        FrameType type =
+            Arrays.stream(FrameType.values())
+                .filter(each -> each.code == code)
+                .findAny()
+                .orElse(null);
+        if (type == null || length < 0 || length > BackupProtocol.MAX_BODY_BYTES) {
+          throw createCorruptionError("the frame has type " + code + " and length " + length);
+        }
+        byte[] payload = new byte[length];
+        stream.readFully(payload);
+        int expected = stream.readInt();
+        int actual = updateChecksum(checksum, code, payload);
+        if (actual != expected) {
+          throw createCorruptionError(
+              "the checksum is %08x, expected %08x".formatted(actual, expected));
+        }
+        offset += FRAME_OVERHEAD_BYTES + length;
+        if (type == FrameType.END && stream.read() >= 0) {
+          throw createCorruptionError("bytes follow the last frame");
+        }
+        return type == FrameType.END ? null : new Frame(type, payload);
+      } catch (EOFException truncation) {
+        throw new IOException(path + " is truncated in the frame at byte " + offset, truncation);
+      }
+    }
+
+    @Override
+    public void close() throws IOException {
+      stream.close();
+    }
+
+    private IOException createCorruptionError(String cause) {
+      return new IOException(path + " is corrupt at byte " + offset + ": " + cause);
+    }
+  }
+
+  /** Checks every frame of {@code path}, and returns its header frame. */
+  static Frame verifyFile(Path path) throws IOException {
+    try (Reader reader = new Reader(path)) {
+      Frame header = reader.readHeader();
+      while (reader.readFrame() != null) {
+        // Reading a frame checks it.
+      }
+      return header;
+    }
+  }
+}

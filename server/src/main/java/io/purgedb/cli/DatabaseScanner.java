@@ -1,0 +1,97 @@
+package io.purgedb.cli;
+
+import io.purgedb.coordinator.query.StateScan;
+import io.purgedb.http.backup.BackupProtocol;
+import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
+import java.io.IOException;
+import java.util.List;
+
+/** Reads the states of a serving database, several shards at a time. */
+final class DatabaseScanner {
+  /** Thread-safe. After an {@link ApiException} with status 503 it gets the page's newer states. */
+  @FunctionalInterface
+  interface PageConsumer {
+    void acceptPage(List<Document> documents) throws IOException, InterruptedException;
+  }
+
+  /** A shard starts again on another copy after this many failures of one page. */
+  private static final int MAX_CURSOR_FAILURE_COUNT = 3;
+
+  private final ApiClient client;
+  private final String path;
+  private final BackupProtocol.Header header;
+
+  DatabaseScanner(ApiClient client, String name) throws IOException, InterruptedException {
+    this.client = client;
+    path = "/" + ApiClient.encodeComponent(name) + "/_backup";
+    header =
+        BackupProtocol.decodeBody(
+            BackupProtocol.HEADER,
+            Retries.callWithRetries(() -> client.sendBytes("GET", path, new byte[0])));
+  }
+
+  BackupProtocol.Header getHeader() {
+    return header;
+  }
+
+  /** Passes every state that was saved before the call, or a newer one, at least once. */
+  void scanStates(StateScan.Scope scope, PageConsumer consumer)
+      throws IOException, InterruptedException {
+    try (TaskPool pool = new TaskPool()) {
+      for (int shard = 0; shard < header.shardCount(); shard++) {
+        ShardScan scan = new ShardScan(shard, scope, consumer);
+        pool.submitTask(scan::readPages);
+      }
+      pool.awaitTasks();
+    }
+  }
+
+  /** Fails with status 503 if a purge has erased the chunk. */
+  byte[] readChunk(DocumentKey owner, long chunkId) throws IOException, InterruptedException {
+    return client.sendBytes(
+        "PUT",
+        path + "/chunk?id=" + header.databaseId(),
+        BackupProtocol.encodeBody(
+            BackupProtocol.CHUNK_ADDRESS, new BackupProtocol.ChunkAddress(owner, chunkId)));
+  }
+
+  private final class ShardScan {
+    private final int shard;
+    private final StateScan.Scope scope;
+    private final PageConsumer consumer;
+    private StateScan.Cursor cursor = StateScan.Cursor.START;
+    private int failureCount;
+
+    ShardScan(int shard, StateScan.Scope scope, PageConsumer consumer) {
+      this.shard = shard;
+      this.scope = scope;
+      this.consumer = consumer;
+    }
+
+    boolean readPages() throws IOException, InterruptedException {
+      while (!cursor.isFinished()) {
+        cursor = Retries.callWithRetries(this::readPage);
+      }
+      return true;
+    }
+
+    private StateScan.Cursor readPage() throws IOException, InterruptedException {
+      if (failureCount++ >= MAX_CURSOR_FAILURE_COUNT) {
+        cursor = StateScan.Cursor.START;
+      }
+      byte[] response =
+          client.sendBytes(
+              "PUT",
+              path + "/states?id=" + header.databaseId() + "&shard=" + shard,
+              BackupProtocol.encodeBody(
+                  StateScan.Request.CODEC, new StateScan.Request(scope, cursor)));
+      failureCount = 0;
+      StateScan.Page page = BackupProtocol.decodeBody(StateScan.Page.CODEC, response);
+      if (!page.documents().isEmpty()) {
+        consumer.acceptPage(page.documents());
+      }
+      return page.cursor();
+    }
+  }
+}

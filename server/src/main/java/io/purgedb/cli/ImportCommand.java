@@ -1,0 +1,266 @@
+package io.purgedb.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.purgedb.http.Json;
+import io.purgedb.model.DatabaseException;
+import it.unimi.dsi.fastutil.io.FastBufferedInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+
+/** Stores a JSON Lines file through {@code _bulk_docs}, one batch at a time and in file order. */
+@Command(
+    name = "import",
+    description = "Store each line of a JSON Lines file as a document.",
+    footer = "A line with _rev is stored under that revision, unless it was purged.")
+final class ImportCommand implements Callable<Integer> {
+  private static final int MAX_BATCH_COUNT = 2000;
+  private static final int MAX_BATCH_BYTES = 4 << 20;
+  private static final int MAX_LINE_BYTES = 63 << 20;
+  private static final int MAX_ERROR_COUNT = 100;
+  private static final List<Integer> INVALID_DOCUMENT_STATUSES = List.of(400, 403, 413);
+
+  @Mixin ConnectionOptions connection = new ConnectionOptions();
+
+  @Parameters(index = "0", paramLabel = "DATABASE", description = "An existing database.")
+  String name = "";
+
+  @Parameters(index = "1", paramLabel = "FILE", description = "One JSON object per line, in UTF-8.")
+  Path path = Path.of("");
+
+  @Option(names = "--update", description = "Treat _rev as the revision that the line replaces.")
+  boolean updatesRevisions;
+
+  private final Progress progress = new Progress("Documents imported");
+  private final Map<String, ImportLine> batch = new LinkedHashMap<>();
+  private int batchBytes;
+  private boolean batchKeepsRevisions;
+  private long unchangedCount;
+  private int errorCount;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    try (ApiClient client = connection.createClient();
+        FastBufferedInputStream input = new FastBufferedInputStream(Files.newInputStream(path))) {
+      Retries.callWithRetries(() -> client.getJson(getPath("_revs_limit")));
+      byte[] buffer = new byte[1 << 16];
+      for (long number = 1; ; number++) {
+        byte[] bytes = readLine(input, buffer, number);
+        if (bytes == null) {
+          break;
+        }
+        if (errorCount >= MAX_ERROR_COUNT) {
+          System.err.printf(
+              "%s:%d: Stopped before this line, after %d errors.%n", path, number, errorCount);
+          break;
+        }
+        addLine(client, number, bytes);
+      }
+      flushBatch(client);
+    }
+    System.out.printf(
+        "Imported %d documents; %d were already stored; %d lines failed.%n",
+        progress.getCount(), unchangedCount, errorCount);
+    return errorCount == 0 ? 0 : PurgeDbCommand.FAILURE_EXIT_CODE;
+  }
+
+  /** Returns null at the end of the file. */
+  private byte @Nullable [] readLine(FastBufferedInputStream input, byte[] buffer, long number)
+      throws IOException {
+    int length = input.readLine(buffer);
+    if (length < 0) {
+      return null;
+    }
+    ByteArrayOutputStream line = new ByteArrayOutputStream(length);
+    line.write(buffer, 0, length);
+    while (length == buffer.length) {
+      length = Math.max(input.readLine(buffer), 0);
+      line.write(buffer, 0, length);
+      if (line.size() > MAX_LINE_BYTES) {
+        throw new IOException(
+            path + ":" + number + ": The line exceeds " + MAX_LINE_BYTES + " bytes.");
+      }
+    }
+    // UTF-16 and UTF-32 have a zero byte beside the first brace.
+    if (number == 1 && line.toString(StandardCharsets.ISO_8859_1).indexOf(0) >= 0) {
+      throw new IOException(path + ":1: The file is not UTF-8 text. Save it as UTF-8.");
+    }
+    return line.toByteArray();
+  }
+
+  private void addLine(ApiClient client, long number, byte[] bytes)
+      throws IOException, InterruptedException {
+    ImportLine line;
+    try {
+      line = ImportLine.parseLine(number, bytes);
+    } catch (DatabaseException error) {
+      reportError(number, error.getReason());
+      return;
+    }
+    if (line == null) {
+      return;
+    }
+    boolean keepsRevision = line.revision() != null && !updatesRevisions;
+    // Rows name their line by its id, so a batch holds an id only once.
+    if (batch.size() == MAX_BATCH_COUNT
+        || batchBytes + line.json().length > MAX_BATCH_BYTES
+        || keepsRevision != batchKeepsRevisions
+        || batch.containsKey(line.id())) {
+      flushBatch(client);
+    }
+    batch.put(line.id(), line);
+    batchBytes += line.json().length;
+    batchKeepsRevisions = keepsRevision;
+  }
+
+  private void flushBatch(ApiClient client) throws IOException, InterruptedException {
+    storeLines(client, List.copyOf(batch.values()));
+    batch.clear();
+    batchBytes = 0;
+  }
+
+  /** One invalid document fails a whole request without an effect, so a bisection finds it. */
+  private void storeLines(ApiClient client, List<ImportLine> lines)
+      throws IOException, InterruptedException {
+    if (lines.isEmpty()) {
+      return;
+    }
+    try {
+      sendLines(client, lines);
+      return;
+    } catch (IOException failure) {
+      if (!(failure instanceof ApiException error)
+          || !INVALID_DOCUMENT_STATUSES.contains(error.getStatus())) {
+        throw new IOException(
+            "%s:%d: This and later lines may not be stored: %s"
+                .formatted(path, lines.getFirst().number(), failure.getMessage()),
+            failure);
+      }
+      if (lines.size() == 1) {
+        reportError(
+            lines.getFirst().number(), String.valueOf(error.getMessage()).replace("docs[0]: ", ""));
+        return;
+      }
+    }
+    storeLines(client, lines.subList(0, lines.size() / 2));
+    storeLines(client, lines.subList(lines.size() / 2, lines.size()));
+  }
+
+  private void sendLines(ApiClient client, List<ImportLine> lines)
+      throws IOException, InterruptedException {
+    // The server ignores a revision that it has, which would hide an edit of the line.
+    Map<String, String> errorsById = new HashMap<>();
+    List<ImportLine> existing = new ArrayList<>();
+    if (batchKeepsRevisions) {
+      Map<String, List<String>> revisions = new HashMap<>();
+      lines.forEach(
+          line -> revisions.put(line.id(), List.of(Objects.requireNonNull(line.revision()))));
+      JsonNode missing = postJson(client, "_revs_diff", Json.serialize(revisions));
+      // A purged revision is not missing either, and its write is refused below.
+      lines.stream().filter(line -> !missing.has(line.id())).forEach(existing::add);
+    }
+    ByteArrayOutputStream body = new ByteArrayOutputStream();
+    body.writeBytes(("{\"new_edits\":" + !batchKeepsRevisions + ",\"docs\":[").getBytes(UTF_8));
+    for (int index = 0; index < lines.size(); index++) {
+      body.writeBytes(lines.get(index).json());
+      body.writeBytes((index + 1 < lines.size() ? "," : "]}").getBytes(UTF_8));
+    }
+    for (JsonNode row : postJson(client, "_bulk_docs", body.toByteArray())) {
+      String id = row.path("id").asString();
+      if (row.path("error").asString("").equals("conflict")) {
+        existing.add(Objects.requireNonNull(batch.get(id)));
+      } else if (row.has("error")) {
+        errorsById.put(id, row.path("error").asString() + ": " + row.path("reason").asString());
+      }
+    }
+    existing.removeIf(line -> errorsById.containsKey(line.id()));
+    int matchCount = compareWithStored(client, existing, errorsById);
+    unchangedCount += matchCount;
+    progress.addCount(lines.size() - matchCount - errorsById.size());
+    for (ImportLine line : lines) {
+      String error = errorsById.get(line.id());
+      if (error != null) {
+        reportError(line.number(), error);
+      }
+    }
+  }
+
+  /**
+   * Returns how many of {@code lines} equal their stored document, and adds an error for the
+   * others.
+   */
+  private int compareWithStored(
+      ApiClient client, List<ImportLine> lines, Map<String, String> errorsById)
+      throws IOException, InterruptedException {
+    if (lines.isEmpty()) {
+      return 0;
+    }
+    List<Map<String, String>> requests =
+        lines.stream()
+            .map(
+                line ->
+                    batchKeepsRevisions
+                        ? Map.of("id", line.id(), "rev", Objects.requireNonNull(line.revision()))
+                        : Map.of("id", line.id()))
+            .toList();
+    JsonNode results =
+        postJson(client, "_bulk_get?attachments=true", Json.serialize(Map.of("docs", requests)))
+            .path("results");
+    int matchCount = 0;
+    for (int index = 0; index < lines.size(); index++) {
+      ImportLine line = lines.get(index);
+      JsonNode stored = results.path(index).at("/docs/0/ok");
+      if (stored.isObject() && line.hasContentOf(stored)) {
+        matchCount++;
+      } else if (!batchKeepsRevisions) {
+        errorsById.put(
+            line.id(),
+            "conflict: To replace a document, give its current `_rev` and use --update.");
+      } else if (stored.isObject()) {
+        errorsById.put(
+            line.id(),
+            "conflict: This `_rev` is stored with other content. To replace it, use --update.");
+      } else {
+        errorsById.put(line.id(), "conflict: A newer revision has replaced this `_rev`.");
+      }
+    }
+    return matchCount;
+  }
+
+  private JsonNode postJson(ApiClient client, String endpoint, byte[] body)
+      throws IOException, InterruptedException {
+    byte[] response =
+        Retries.callWithRetries(() -> client.sendBytes("POST", getPath(endpoint), body));
+    try {
+      return Json.parse(response);
+    } catch (DatabaseException error) {
+      throw new IOException(
+          "the response of " + endpoint + " is unreadable: " + error.getReason(), error);
+    }
+  }
+
+  private String getPath(String endpoint) {
+    return "/" + ApiClient.encodeComponent(name) + "/" + endpoint;
+  }
+
+  private void reportError(long lineNumber, String reason) {
+    errorCount++;
+    System.err.println(path + ":" + lineNumber + ": " + reason);
+  }
+}

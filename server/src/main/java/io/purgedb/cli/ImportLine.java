@@ -1,0 +1,80 @@
+package io.purgedb.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.purgedb.http.Json;
+import io.purgedb.http.JsonScanner;
+import io.purgedb.model.DatabaseException;
+import java.io.ByteArrayOutputStream;
+import java.util.Arrays;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * One document of a JSON Lines file.
+ *
+ * @param json the line, with {@code _id} added if it had none, so that a retry stores no duplicate
+ * @param revision its {@code _rev}, if it has one
+ */
+record ImportLine(long number, byte[] json, String id, @Nullable String revision) {
+  private static final List<String> METADATA_MEMBERS = List.of("_id", "_rev", "_revisions");
+
+  /** Returns null for a blank line, and throws a {@link DatabaseException} for a malformed one. */
+  static @Nullable ImportLine parseLine(long number, byte[] bytes) {
+    JsonScanner scanner = new JsonScanner(bytes);
+    if (scanner.peekByte() < 0) {
+      return null;
+    }
+    if (scanner.peekByte() != '{') {
+      throw DatabaseException.createBadRequest("Expected one complete JSON object on the line.");
+    }
+    int start = scanner.getOffset();
+    String id = null;
+    String revision = null;
+    boolean hasMembers = scanner.beginObject();
+    for (boolean hasNext = hasMembers; hasNext; hasNext = scanner.continueObject()) {
+      switch (scanner.readName()) {
+        case "_id" -> id = readStringMember(scanner, "_id");
+        case "_rev" -> revision = readStringMember(scanner, "_rev");
+        default -> scanner.skipValue();
+      }
+    }
+    scanner.expectEnd();
+    if (id != null) {
+      return new ImportLine(number, Arrays.copyOfRange(bytes, start, bytes.length), id, revision);
+    }
+    if (revision != null) {
+      throw DatabaseException.createBadRequest("A document with `_rev` needs `_id`.");
+    }
+    String newId = UUID.randomUUID().toString().replace("-", "");
+    ByteArrayOutputStream json = new ByteArrayOutputStream();
+    json.writeBytes(("{\"_id\":\"" + newId + (hasMembers ? "\"," : "\"")).getBytes(UTF_8));
+    json.write(bytes, start + 1, bytes.length - start - 1);
+    return new ImportLine(number, json.toByteArray(), newId, null);
+  }
+
+  /** Returns whether {@code stored}, read with its attachments, has the content of this line. */
+  boolean hasContentOf(JsonNode stored) {
+    return extractContent(Json.parse(json)).equals(extractContent(stored.deepCopy()));
+  }
+
+  private static JsonNode extractContent(JsonNode document) {
+    ObjectNode content = ((ObjectNode) document).remove(METADATA_MEMBERS);
+    for (JsonNode attachment : content.path("_attachments")) {
+      if (attachment instanceof ObjectNode members) {
+        members.retain("data");
+      }
+    }
+    return content;
+  }
+
+  private static String readStringMember(JsonScanner scanner, String name) {
+    if (scanner.peekByte() != '"') {
+      throw DatabaseException.createBadRequest("`" + name + "` must be a string.");
+    }
+    return scanner.readString();
+  }
+}

@@ -1,0 +1,174 @@
+package io.purgedb.cli;
+
+import io.purgedb.coordinator.query.StateScan;
+import io.purgedb.http.Json;
+import io.purgedb.http.backup.BackupProtocol;
+import io.purgedb.node.ConfigException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Fills a staging database and publishes it. The registry goes first, so that no purged content
+ * reaches a disk. A survivor's registry is merged again once it is frozen.
+ */
+@Command(
+    name = "restore",
+    description = "Restore a backup without the documents that were purged since.",
+    footer = "It needs --replace if the database still exists, and otherwise --registry.")
+final class RestoreCommand implements Callable<Integer> {
+  @Mixin ConnectionOptions connection = new ConnectionOptions();
+
+  @Parameters(paramLabel = "FILE", description = "The backup.")
+  Path path = Path.of("");
+
+  @Option(names = "--name", description = "The new name. Default: the name in the backup.")
+  @Nullable String name;
+
+  @Option(
+      names = "--replace",
+      description = "Replace the database that the backup came from. Its later writes are lost.")
+  boolean replacesSurvivor;
+
+  @Option(
+      names = "--registry",
+      paramLabel = "FILE",
+      description = "The latest registry export or backup of the database.")
+  @Nullable Path registryPath;
+
+  @Option(
+      names = "--confirm-registry-time",
+      paramLabel = "TIME",
+      description = "The time of --registry. It confirms that nothing was purged later.")
+  @Nullable String confirmedTime;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    BackupFile.Frame headerFrame = BackupFile.verifyFile(path);
+    if (headerFrame.type() != BackupFile.FrameType.BACKUP_HEADER) {
+      throw new ConfigException(path + " is a registry export, not a backup");
+    }
+    BackupProtocol.Header header = decodeHeader(headerFrame);
+    String targetName = name != null ? name : header.name();
+    try (BackupFile.Reader backup = new BackupFile.Reader(path);
+        BackupFile.Reader registry =
+            registryPath == null ? null : new BackupFile.Reader(registryPath);
+        ApiClient client = connection.createClient()) {
+      if (!Arrays.equals(backup.readHeader().payload(), headerFrame.payload())) {
+        throw new IOException(path + " changed while it was read");
+      }
+      checkRegistry(header, registry == null ? null : decodeHeader(registry.readHeader()));
+      String beginPath =
+          "/_restores?replace="
+              + replacesSurvivor
+              + "&name="
+              + ApiClient.encodeComponent(targetName);
+      JsonNode idsByName = Json.parse(client.sendBytes("PUT", beginPath, headerFrame.payload()));
+      StagingDatabase staging = new StagingDatabase(client, idsByName.path(targetName).asLong(0));
+      Thread abortHook = new Thread(() -> abortRestore(staging, targetName));
+      Runtime.getRuntime().addShutdownHook(abortHook);
+      long entryCount;
+      try {
+        entryCount = fillDatabase(staging, targetName, backup, registry);
+        publishDatabase(staging, targetName);
+      } catch (IOException | RuntimeException failure) {
+        abortRestore(staging, targetName);
+        throw failure;
+      } finally {
+        removeHook(abortHook);
+      }
+      System.out.printf(
+          "Restored %s from %d entries of %s.%n", targetName, entryCount, header.time());
+      return 0;
+    }
+  }
+
+  private void checkRegistry(
+      BackupProtocol.Header backup, BackupProtocol.@Nullable Header registry) {
+    if (registry == null) {
+      if (!replacesSurvivor) {
+        throw new ConfigException(
+            "a restore needs the purges since %s: use --replace if %s still exists, or else --registry with its latest registry export or backup"
+                .formatted(backup.time(), backup.name()));
+      }
+    } else if (!Arrays.equals(registry.hashKey(), backup.hashKey())) {
+      throw new ConfigException(
+          "%s has another hash key than %s, so it belongs to another database"
+              .formatted(registryPath, path));
+    } else if (!replacesSurvivor && registry.time().isBefore(backup.time())) {
+      throw new ConfigException(
+          "%s of %s is older than the backup of %s; if nothing is newer, pass the backup as --registry"
+              .formatted(registryPath, registry.time(), backup.time()));
+    } else if (!replacesSurvivor && !registry.time().toString().equals(confirmedTime)) {
+      throw new ConfigException(
+          "%s has the purges until %s, and a document that was purged later would return. If none was, add --confirm-registry-time %s"
+              .formatted(registryPath, registry.time(), registry.time()));
+    }
+  }
+
+  private long fillDatabase(
+      StagingDatabase staging,
+      String targetName,
+      BackupFile.Reader backup,
+      BackupFile.@Nullable Reader registry)
+      throws IOException, InterruptedException {
+    if (registry != null) {
+      staging.loadRegistry(registry);
+    }
+    if (!replacesSurvivor) {
+      return staging.loadBackup(backup);
+    }
+    DatabaseScanner survivor = new DatabaseScanner(staging.client(), targetName);
+    survivor.scanStates(StateScan.Scope.REGISTRY, staging::storeStates);
+    long entryCount = staging.loadBackup(backup);
+    System.err.println("Freezing " + targetName + " to merge its latest purges");
+    staging.sendStep("freeze");
+    survivor.scanStates(StateScan.Scope.REGISTRY_AND_HIDDEN, staging::storeStates);
+    return entryCount;
+  }
+
+  /**
+   * An attempt with an unknown outcome may have renamed the database, so that its retry gets 404.
+   */
+  private static void publishDatabase(StagingDatabase staging, String targetName)
+      throws IOException, InterruptedException {
+    try {
+      staging.sendStep("finish");
+    } catch (ApiException error) {
+      if (error.getStatus() != 404
+          || new DatabaseScanner(staging.client(), targetName).getHeader().databaseId()
+              != staging.id()) {
+        throw error;
+      }
+    }
+  }
+
+  private static void abortRestore(StagingDatabase staging, String targetName) {
+    try {
+      staging.sendStep("abort");
+    } catch (IOException | InterruptedException failure) {
+      if (!(failure instanceof ApiException error && error.getStatus() == 404)) {
+        System.err.println("purgedb: the restore is unfinished; run abort-restore " + targetName);
+      }
+    }
+  }
+
+  private static void removeHook(Thread hook) {
+    try {
+      Runtime.getRuntime().removeShutdownHook(hook);
+    } catch (IllegalStateException shuttingDown) {
+      // The hook is running.
+    }
+  }
+
+  private static BackupProtocol.Header decodeHeader(BackupFile.Frame frame) {
+    return BackupProtocol.decodeBody(BackupProtocol.HEADER, frame.payload());
+  }
+}

@@ -1,0 +1,117 @@
+package io.purgedb.cli;
+
+import static io.purgedb.http.backup.BackupProtocol.decodeBody;
+import static io.purgedb.http.backup.BackupProtocol.encodeBody;
+
+import io.netty.buffer.Unpooled;
+import io.purgedb.coordinator.query.StateScan;
+import io.purgedb.http.backup.BackupProtocol;
+import io.purgedb.model.Chunks;
+import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
+import io.purgedb.model.Encoding;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/** The hidden database that a restore fills. Thread-safe. */
+record StagingDatabase(ApiClient client, long id) {
+  /** The requests that store the chunks of one document. */
+  private record Upload(CompletableFuture<LongSet> neededIds, List<CompletableFuture<?>> chunks) {}
+
+  byte[] sendStep(String step, byte[] body) throws IOException, InterruptedException {
+    return Retries.callWithRetries(
+        () -> client.sendBytes("PUT", "/_restores/" + step + "?id=" + id, body));
+  }
+
+  void sendStep(String step) throws IOException, InterruptedException {
+    sendStep(step, new byte[0]);
+  }
+
+  byte[] storeStates(List<Document> documents) throws IOException, InterruptedException {
+    return sendStep("states", encodeBody(StateScan.DOCUMENTS, documents));
+  }
+
+  /** Merges the covers of a registry export or of a backup. */
+  void loadRegistry(BackupFile.Reader reader) throws IOException, InterruptedException {
+    Progress progress = new Progress("Registry entries merged");
+    try (TaskPool pool = new TaskPool()) {
+      for (BackupFile.Frame frame = reader.readFrame(); frame != null; frame = reader.readFrame()) {
+        List<Document> documents =
+            switch (frame.type()) {
+              case STATES -> decodeBody(StateScan.DOCUMENTS, frame.payload());
+              case OWNER_START -> List.of(decodeBody(BackupProtocol.DOCUMENT, frame.payload()));
+              default -> List.of();
+            };
+        List<Document> entries =
+            documents.stream()
+                .filter(document -> !document.covers().isEmpty())
+                .map(StateScan::createRegistryEntry)
+                .toList();
+        if (!entries.isEmpty()) {
+          pool.submitTask(() -> storeStates(entries));
+          progress.addCount(entries.size());
+        }
+      }
+      pool.awaitTasks();
+    }
+  }
+
+  /** Merges the states of a backup, and returns their number. */
+  long loadBackup(BackupFile.Reader reader) throws IOException, InterruptedException {
+    Progress progress = new Progress("Entries restored");
+    Map<DocumentKey, Upload> uploads = new HashMap<>();
+    try (TaskPool pool = new TaskPool()) {
+      for (BackupFile.Frame frame = reader.readFrame(); frame != null; frame = reader.readFrame()) {
+        byte[] payload = frame.payload();
+        switch (frame.type()) {
+          case STATES -> {
+            pool.submitTask(() -> sendStep("states", payload));
+            progress.addCount(Encoding.readVarLong(Unpooled.wrappedBuffer(payload)));
+          }
+          case OWNER_START ->
+              uploads.put(
+                  decodeBody(BackupProtocol.DOCUMENT, payload).key(),
+                  new Upload(pool.submitTask(() -> findNeededChunks(payload)), new ArrayList<>()));
+          case CHUNK -> {
+            BackupProtocol.Chunk chunk = decodeBody(BackupProtocol.CHUNK, payload);
+            Upload upload = Objects.requireNonNull(uploads.get(chunk.owner()));
+            long chunkId = Chunks.computeId(chunk.owner(), chunk.bytes());
+            upload
+                .chunks()
+                .add(
+                    pool.submitTask(
+                        () ->
+                            upload.neededIds().join().contains(chunkId)
+                                ? sendStep("chunk", payload)
+                                : new byte[0]));
+          }
+          case OWNER_END -> {
+            Document owner = decodeBody(BackupProtocol.DOCUMENT, payload);
+            Upload upload = Objects.requireNonNull(uploads.remove(owner.key()));
+            pool.submitTask(
+                () -> {
+                  upload.chunks().forEach(CompletableFuture::join);
+                  return storeStates(List.of(owner));
+                });
+            progress.addCount(1);
+          }
+          default -> throw new IOException("the backup has a second header");
+        }
+      }
+      pool.awaitTasks();
+    }
+    return progress.getCount();
+  }
+
+  private LongSet findNeededChunks(byte[] owner) throws IOException, InterruptedException {
+    return new LongOpenHashSet(
+        decodeBody(BackupProtocol.CHUNK_IDS, sendStep("needed_chunks", owner)));
+  }
+}

@@ -1,0 +1,166 @@
+package io.purgedb.cluster;
+
+import io.purgedb.model.DatabaseException;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The metadata of a restore. It fills a <em>staging</em> database, whose name no request resolves,
+ * and then renames it. A <em>survivor</em> is a serving database with the same hash key. A purge
+ * reaches only one database, so a restore replaces the survivor and never serves beside it.
+ */
+public final class RestoreRules {
+  /** The staging database's property that holds the id of its survivor. */
+  private static final String SURVIVOR_PROPERTY = "_restore_survivor";
+
+  /** The staging database's property that makes its survivor refuse edits. */
+  private static final String FROZEN_PROPERTY = "_restore_frozen";
+
+  private static final String STAGING_PREFIX = "_restore/";
+
+  private RestoreRules() {}
+
+  public static boolean isStagingName(String name) {
+    return name.startsWith(STAGING_PREFIX);
+  }
+
+  /** Returns the name under which {@code staging} will serve. */
+  public static String getTargetName(DatabaseInfo staging) {
+    return staging.name().substring(STAGING_PREFIX.length());
+  }
+
+  public static List<DatabaseInfo> listStagingDatabases(ClusterMetadata state) {
+    return state.databases().values().stream().filter(each -> isStagingName(each.name())).toList();
+  }
+
+  /** Throws status 404 unless {@code id} is a staging database. */
+  public static DatabaseInfo getStagingDatabase(ClusterMetadata state, long id) {
+    return listStagingDatabases(state).stream()
+        .filter(database -> database.id() == id)
+        .findFirst()
+        .orElseThrow(() -> DatabaseException.createNotFound("Restore " + id + " does not exist."));
+  }
+
+  public static @Nullable DatabaseInfo findSurvivor(ClusterMetadata state, byte[] hashKey) {
+    return state.databases().values().stream()
+        .filter(each -> !isStagingName(each.name()) && Arrays.equals(each.hashKey(), hashKey))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /**
+   * Returns the command that freezes the survivor until {@code stagingId} is renamed or deleted.
+   */
+  public static MetadataCommand createFreezeCommand(long stagingId) {
+    return new MetadataCommand.SetDatabaseProperty(stagingId, FROZEN_PROPERTY, "true");
+  }
+
+  /** Returns the ids of the databases that refuse edits: staging ones and frozen survivors. */
+  public static Set<Long> findReadOnlyIds(ClusterMetadata state) {
+    Set<Long> ids = new TreeSet<>();
+    for (DatabaseInfo staging : listStagingDatabases(state)) {
+      ids.add(staging.id());
+      if (staging.properties().containsKey(FROZEN_PROPERTY)) {
+        ids.add(getSurvivorId(staging));
+      }
+    }
+    return ids;
+  }
+
+  /** Returns 0 if the restore replaces no database. */
+  public static long getSurvivorId(DatabaseInfo staging) {
+    return Long.parseLong(staging.properties().getOrDefault(SURVIVOR_PROPERTY, "0"));
+  }
+
+  static DatabaseInfo createStagingDatabase(
+      ClusterMetadata state, MetadataCommand.BeginRestore command) {
+    MetadataRules.checkName(command.name());
+    MetadataRules.checkRange("q", command.shardCount(), 1, MetadataRules.MAX_SHARD_COUNT);
+    MetadataRules.checkRange("revs_limit", command.revsLimit(), 1, Integer.MAX_VALUE);
+    int keyBytes = MetadataRules.HASH_KEY_BYTES;
+    MetadataRules.checkRange("The hash key length", command.hashKey().length, keyBytes, keyBytes);
+    for (DatabaseInfo other : listStagingDatabases(state)) {
+      if (getTargetName(other).equals(command.name())
+          || Arrays.equals(other.hashKey(), command.hashKey())) {
+        throw createConflict(
+            "A restore into `%s` is unfinished. If it was interrupted, run abort-restore."
+                .formatted(getTargetName(other)));
+      }
+    }
+    DatabaseInfo survivor = findSurvivor(state, command.hashKey());
+    checkTargetName(state, command.name(), survivor);
+    if (survivor != null && !command.replacesSurvivor()) {
+      throw createConflict(
+          "The database `%s` exists. Use --replace to discard its writes since the backup."
+              .formatted(survivor.name()));
+    }
+    if (survivor == null && command.replacesSurvivor()) {
+      throw createConflict(
+          "No database has the hash key of the backup. Use --registry instead of --replace.");
+    }
+    Map<String, String> properties = new TreeMap<>(command.properties());
+    properties.put(SURVIVOR_PROPERTY, Long.toString(survivor == null ? 0 : survivor.id()));
+    return MetadataRules.placeDatabase(
+        state,
+        STAGING_PREFIX + command.name(),
+        command.shardCount(),
+        command.hashKey(),
+        command.revsLimit(),
+        Collections.unmodifiableMap(properties));
+  }
+
+  /** Returns the databases after the staging database {@code id} has taken its target name. */
+  static SortedMap<String, DatabaseInfo> renameStagingDatabase(ClusterMetadata state, long id) {
+    DatabaseInfo staging = getStagingDatabase(state, id);
+    String name = getTargetName(staging);
+    DatabaseInfo survivor = findSurvivor(state, staging.hashKey());
+    checkTargetName(state, name, survivor);
+    Map<String, String> properties = new TreeMap<>(staging.properties());
+    boolean isFrozen = properties.remove(FROZEN_PROPERTY) != null;
+    properties.remove(SURVIVOR_PROPERTY);
+    if (getSurvivorId(staging) != 0 && (survivor == null || !isFrozen)) {
+      throw createConflict("The database `%s` was deleted, or is not frozen.".formatted(name));
+    }
+    SortedMap<String, DatabaseInfo> databases = new TreeMap<>(state.databases());
+    databases.remove(staging.name());
+    databases.put(
+        name,
+        new DatabaseInfo(
+            id,
+            name,
+            staging.hashKey(),
+            staging.placement(),
+            staging.generations(),
+            staging.moves(),
+            staging.revsLimit(),
+            staging.indexes(),
+            Collections.unmodifiableMap(properties)));
+    return Collections.unmodifiableSortedMap(databases);
+  }
+
+  private static void checkTargetName(
+      ClusterMetadata state, String name, @Nullable DatabaseInfo survivor) {
+    if (survivor != null && !survivor.name().equals(name)) {
+      throw createConflict(
+          "The backup belongs to `%s`, whose purges would not reach a second database `%s`."
+              .formatted(survivor.name(), name));
+    }
+    if (survivor == null && state.databases().containsKey(name)) {
+      throw new DatabaseException(
+          412,
+          "file_exists",
+          "The database `%s` has another hash key than the backup.".formatted(name));
+    }
+  }
+
+  private static DatabaseException createConflict(String reason) {
+    return new DatabaseException(409, "conflict", reason);
+  }
+}

@@ -1,0 +1,149 @@
+package io.purgedb.coordinator.backup;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.purgedb.cluster.ClusterMetadata;
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.MetadataService;
+import io.purgedb.cluster.NodeInfo;
+import io.purgedb.cluster.RestoreRules;
+import io.purgedb.coordinator.DocumentCoordinator;
+import io.purgedb.coordinator.query.Futures;
+import io.purgedb.model.Chunks;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
+import io.purgedb.model.ShardId;
+import io.purgedb.replication.QuorumContext;
+import io.purgedb.replication.Replication;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Reads attachment chunks for a backup, and fills and publishes the staging database of a restore.
+ */
+public final class BackupService {
+  private final List<Replication> workers;
+  private final DocumentCoordinator coordinator;
+  private final MetadataService metadata;
+
+  /** {@code workers} is ordered by worker index. */
+  public BackupService(
+      List<Replication> workers, DocumentCoordinator coordinator, MetadataService metadata) {
+    this.workers = List.copyOf(workers);
+    this.coordinator = coordinator;
+    this.metadata = metadata;
+  }
+
+  public CompletableFuture<byte[]> readChunk(DatabaseInfo database, DocumentKey owner, long id) {
+    return coordinator.runOnWorker(
+        database.getShard(owner),
+        (worker, replicaSet) -> worker.getChunkClient().readChunk(replicaSet, owner, id));
+  }
+
+  /** Merges {@code documents} into {@code staging}, after their chunks have been stored. */
+  public CompletableFuture<?> storeDocuments(DatabaseInfo staging, List<Document> documents) {
+    Map<ShardId, List<Document>> documentsByShard = new LinkedHashMap<>();
+    for (Document document : documents) {
+      checkDocument(document);
+      documentsByShard
+          .computeIfAbsent(staging.getShard(document.key()), _ -> new ArrayList<>())
+          .add(document);
+    }
+    List<CompletableFuture<Void>> batches = new ArrayList<>();
+    documentsByShard.forEach(
+        (shard, batch) ->
+            batches.add(
+                coordinator.runOnWorker(
+                    shard,
+                    (worker, replicaSet) ->
+                        worker.getRestoreProtocol().storeDocuments(replicaSet, batch))));
+    return Futures.collectAll(batches);
+  }
+
+  /**
+   * Returns the chunks of those leaves of {@code owner} that the merged registry does not cover.
+   */
+  public CompletableFuture<long[]> findNeededChunks(DatabaseInfo staging, Document owner) {
+    checkDocument(owner);
+    return coordinator
+        .runOnWorker(
+            staging.getShard(owner.key()),
+            (worker, replicaSet) -> worker.read(replicaSet, owner.key(), owner.id(), true))
+        .thenApply(stored -> Chunks.collectIds(stored.merge(owner)).toLongArray());
+  }
+
+  public CompletableFuture<Void> storeChunk(DatabaseInfo staging, DocumentKey owner, byte[] bytes) {
+    long chunkId = Chunks.computeId(owner, bytes);
+    return coordinator.runOnWorker(
+        staging.getShard(owner),
+        (worker, replicaSet) ->
+            worker
+                .read(replicaSet, owner, new byte[0], false)
+                .thenCompose(
+                    stored ->
+                        worker.getChunkClient().storeChunk(replicaSet, stored, chunkId, bytes)));
+  }
+
+  /** Fails with status 409 if a member is down, because {@link #freezeSurvivor} needs them all. */
+  public CompletableFuture<Void> checkMembers() {
+    QuorumContext context = workers.getFirst().getContext();
+    return CompletableFuture.runAsync(
+        () -> {
+          for (int nodeId : listMemberIds(metadata.getCurrent())) {
+            if (!context.rpc().isReachable(nodeId)) {
+              throw new DatabaseException(
+                  409, "conflict", "--replace needs every node, but node " + nodeId + " is down.");
+            }
+          }
+        },
+        context.loop());
+  }
+
+  /**
+   * Completes when the survivor's registry is final. Every member confirms that, because one with
+   * older metadata could otherwise save a purge that the restore never reads.
+   */
+  public CompletableFuture<?> freezeSurvivor(DatabaseInfo staging) {
+    long survivorId = RestoreRules.getSurvivorId(staging);
+    return checkMembers()
+        .thenCompose(_ -> metadata.submit(RestoreRules.createFreezeCommand(staging.id())))
+        .thenCompose(
+            state -> {
+              List<CompletableFuture<Boolean>> calls = new ArrayList<>();
+              for (Replication worker : workers) {
+                for (int nodeId : listMemberIds(state)) {
+                  calls.add(
+                      completedFuture(worker.getRestoreProtocol())
+                          .thenComposeAsync(
+                              protocol -> protocol.awaitFrozen(nodeId, survivorId),
+                              worker.getContext().loop()));
+                }
+              }
+              return Futures.collectAll(calls);
+            });
+  }
+
+  private static List<Integer> listMemberIds(ClusterMetadata state) {
+    return state.nodes().values().stream()
+        .filter(node -> node.isActive() || node.state() == NodeInfo.State.LEAVING)
+        .map(NodeInfo::id)
+        .toList();
+  }
+
+  private static void checkDocument(Document document) {
+    if (!document.hasFullHistory()
+        || document.leaves().isEmpty() != (document.id().length == 0)
+        || Chunks.isChunkDocumentId(document.id())) {
+      throw DatabaseException.createBadRequest("A state lacks its history, or has an invalid id.");
+    }
+    try {
+      Chunks.collectIds(document);
+    } catch (IndexOutOfBoundsException | IllegalArgumentException malformed) {
+      throw DatabaseException.createBadRequest("A state has malformed attachments.");
+    }
+  }
+}

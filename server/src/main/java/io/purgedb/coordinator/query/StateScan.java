@@ -1,0 +1,177 @@
+package io.purgedb.coordinator.query;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.netty.buffer.ByteBuf;
+import io.purgedb.model.Document;
+import io.purgedb.model.DocumentCodec;
+import io.purgedb.model.Encoding;
+import io.purgedb.model.HiddenIds;
+import io.purgedb.model.Leaf;
+import io.purgedb.replication.ChunkTable;
+import io.purgedb.storage.ShardStore;
+import io.purgedb.transport.Codec;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Pages through the stored states of one shard in ordinal order, which ends however fast the shard
+ * changes. Every page follows a barrier. Ordinals belong to one copy, so the others decline its
+ * cursor, and the reader starts again if that copy fails.
+ */
+public final class StateScan implements ShardEvaluator<StateScan.Request, StateScan.Page> {
+  /** What a scan returns. It never returns attachment chunks, which follow their owners. */
+  public enum Scope {
+    /** Every state, with its full history. */
+    ALL,
+    /** The covers, without ids or content. */
+    REGISTRY,
+    /** The covers, and the states of hidden documents, such as erasure orders and receipts. */
+    REGISTRY_AND_HIDDEN
+  }
+
+  /** The ordinals from {@code nextOrdinal} up to {@code endOrdinal} of one copy are unread. */
+  public record Cursor(int copyIndex, long continuityId, int nextOrdinal, int endOrdinal) {
+    public static final Cursor START = new Cursor(ShardQuery.ANY_COPY, 0, 0, 1);
+
+    public boolean isFinished() {
+      return nextOrdinal >= endOrdinal;
+    }
+  }
+
+  public record Request(Scope scope, Cursor cursor) {
+    public static final Codec<Request> CODEC =
+        new Codec<>(
+            (buffer, request) -> {
+              Encoding.writeString(buffer, request.scope().name());
+              writeCursor(buffer, request.cursor());
+            },
+            buffer -> new Request(Scope.valueOf(Encoding.readString(buffer)), readCursor(buffer)));
+  }
+
+  public record Page(Cursor cursor, List<Document> documents) {
+    public static final Codec<Page> CODEC =
+        new Codec<>(
+            (buffer, page) -> {
+              writeCursor(buffer, page.cursor());
+              DOCUMENTS.writer().accept(buffer, page.documents());
+            },
+            buffer -> new Page(readCursor(buffer), DOCUMENTS.reader().apply(buffer)));
+  }
+
+  public static final Codec<List<Document>> DOCUMENTS =
+      new Codec<>(
+          (buffer, list) -> Encoding.writeList(buffer, list, DocumentCodec::writeKeyedDocument),
+          buffer -> Encoding.readList(buffer, DocumentCodec::readKeyedDocument));
+
+  static final ShardMethod<Request, Page> METHOD =
+      ShardMethod.create(122, Request.CODEC, Page.CODEC);
+
+  // Both bound the event loop time of one page.
+  private static final int MAX_DOCUMENT_COUNT = 512;
+  private static final int MAX_ORDINAL_COUNT = 1 << 17;
+
+  private static final int REVISION_BYTES = 16;
+
+  StateScan() {}
+
+  @Override
+  public CompletableFuture<Page> evaluate(Evaluation evaluation, Request request) {
+    ShardStore copy = evaluation.getCopies().getFirst();
+    int copyIndex = evaluation.getCopyIndex(copy);
+    Cursor start =
+        request.cursor().equals(Cursor.START)
+            ? new Cursor(copyIndex, copy.getContinuityId(), 0, copy.getOrdinalCount())
+            : request.cursor();
+    if (start.continuityId() != copy.getContinuityId()
+        || start.copyIndex() != copyIndex
+        || start.nextOrdinal() < 0
+        || start.endOrdinal() > copy.getOrdinalCount()) {
+      evaluation.declineCopy(copy);
+      return completedFuture(new Page(start, List.of()));
+    }
+    List<DocumentLoader.Target> targets = new ArrayList<>();
+    IntArrayList ordinals = new IntArrayList();
+    int ordinal = start.nextOrdinal();
+    while (ordinal < start.endOrdinal()
+        && ordinal - start.nextOrdinal() < MAX_ORDINAL_COUNT
+        && targets.size() < MAX_DOCUMENT_COUNT) {
+      if (isCandidate(copy, ordinal, request.scope())) {
+        targets.add(new DocumentLoader.Target(copy, copy.getKey(ordinal)));
+        ordinals.add(ordinal);
+      }
+      ordinal++;
+    }
+    // Element i is where the scan resumes after i targets.
+    ordinals.add(ordinal);
+    List<Document> documents = new ArrayList<>();
+    long[] sizeBytes = {0};
+    return DocumentLoader.visitHistories(
+            targets,
+            document -> {
+              documents.add(projectState(document, request.scope()));
+              sizeBytes[0] += estimateSizeBytes(document);
+              return sizeBytes[0] < DocumentLoader.MAX_RESPONSE_BYTES;
+            })
+        .thenApply(
+            _ ->
+                new Page(
+                    new Cursor(
+                        copyIndex,
+                        start.continuityId(),
+                        ordinals.getInt(documents.size()),
+                        start.endOrdinal()),
+                    documents.stream()
+                        .filter(each -> !each.leaves().isEmpty() || !each.covers().isEmpty())
+                        .toList()));
+  }
+
+  /**
+   * Returns the covers of {@code document}. An exact cover cannot name an ancestor that was stemmed
+   * from the purged leaf's history, so the entry keeps the stem version, which drops such a leaf.
+   */
+  public static Document createRegistryEntry(Document document) {
+    Document entry = document.toRegistryEntry();
+    long stemVersion = document.stemVersion();
+    return document.leaves().isEmpty() || entry.covers().revisions().isEmpty()
+        ? entry
+        : new Document(
+            entry.key(), entry.id(), List.of(), entry.covers(), stemVersion, stemVersion);
+  }
+
+  private static boolean isCandidate(ShardStore copy, int ordinal, Scope scope) {
+    int mask =
+        switch (scope) {
+          case ALL -> ShardStore.HAS_COVERS | ShardStore.HAS_LEAVES;
+          case REGISTRY -> ShardStore.HAS_COVERS;
+          case REGISTRY_AND_HIDDEN -> ShardStore.HAS_COVERS | ShardStore.IS_LOCAL;
+        };
+    return (copy.getFlags(ordinal) & mask) != 0 && !ChunkTable.isChunk(copy, ordinal);
+  }
+
+  private static Document projectState(Document document, Scope scope) {
+    return scope == Scope.ALL
+            || (scope == Scope.REGISTRY_AND_HIDDEN && HiddenIds.isHidden(document.id()))
+        ? document
+        : createRegistryEntry(document);
+  }
+
+  private static long estimateSizeBytes(Document document) {
+    long revisionCount = document.covers().revisions().size();
+    for (Leaf leaf : document.leaves()) {
+      revisionCount += leaf.getAncestorCount();
+    }
+    return document.getContentSizeBytes() + revisionCount * REVISION_BYTES;
+  }
+
+  private static void writeCursor(ByteBuf buffer, Cursor cursor) {
+    buffer.writeByte(cursor.copyIndex()).writeLong(cursor.continuityId());
+    buffer.writeInt(cursor.nextOrdinal()).writeInt(cursor.endOrdinal());
+  }
+
+  private static Cursor readCursor(ByteBuf buffer) {
+    return new Cursor(buffer.readByte(), buffer.readLong(), buffer.readInt(), buffer.readInt());
+  }
+}

@@ -1,0 +1,97 @@
+package io.purgedb.http.backup;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Document;
+import io.purgedb.model.DocumentCodec;
+import io.purgedb.model.DocumentKey;
+import io.purgedb.model.Encoding;
+import io.purgedb.transport.Codec;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.util.Map;
+
+/**
+ * The binary bodies of {@link BackupRoutes}. Backup files hold them too, so they must not change.
+ */
+public final class BackupProtocol {
+  /**
+   * A database at the start of a scan.
+   *
+   * @param time by the clock of the node, in seconds
+   * @param properties the settings that a restore applies, as JSON values by name
+   */
+  public record Header(
+      long databaseId,
+      String name,
+      Instant time,
+      byte[] hashKey,
+      int shardCount,
+      int revsLimit,
+      Map<String, String> properties) {}
+
+  public record Chunk(DocumentKey owner, byte[] bytes) {}
+
+  public record ChunkAddress(DocumentKey owner, long chunkId) {}
+
+  public static final Codec<Header> HEADER =
+      new Codec<>(
+          (buffer, header) -> {
+            Encoding.writeString(buffer.writeLong(header.databaseId()), header.name());
+            Encoding.writeBytes(buffer.writeLong(header.time().getEpochSecond()), header.hashKey());
+            buffer.writeInt(header.shardCount()).writeInt(header.revsLimit());
+            Encoding.writeStringMap(buffer, header.properties());
+          },
+          buffer ->
+              new Header(
+                  buffer.readLong(),
+                  Encoding.readString(buffer),
+                  Instant.ofEpochSecond(buffer.readLong()),
+                  Encoding.readBytes(buffer),
+                  buffer.readInt(),
+                  buffer.readInt(),
+                  Encoding.readStringMap(buffer)));
+
+  public static final Codec<Document> DOCUMENT =
+      new Codec<>(DocumentCodec::writeKeyedDocument, DocumentCodec::readKeyedDocument);
+
+  public static final Codec<Chunk> CHUNK =
+      new Codec<>(
+          (buffer, chunk) -> {
+            DocumentCodec.writeKey(buffer, chunk.owner());
+            Encoding.writeBytes(buffer, chunk.bytes());
+          },
+          buffer -> new Chunk(DocumentCodec.readKey(buffer), Encoding.readBytes(buffer)));
+
+  public static final Codec<ChunkAddress> CHUNK_ADDRESS =
+      new Codec<>(
+          (buffer, address) -> {
+            DocumentCodec.writeKey(buffer, address.owner());
+            buffer.writeLong(address.chunkId());
+          },
+          buffer -> new ChunkAddress(DocumentCodec.readKey(buffer), buffer.readLong()));
+
+  public static final Codec<long[]> CHUNK_IDS =
+      new Codec<>(Encoding::writeLongs, Encoding::readLongs);
+
+  public static final int MAX_BODY_BYTES = 64 << 20;
+
+  private BackupProtocol() {}
+
+  public static <T> byte[] encodeBody(Codec<T> codec, T value) {
+    ByteBuf buffer = Unpooled.buffer();
+    codec.writer().accept(buffer, value);
+    return ByteBufUtil.getBytes(buffer);
+  }
+
+  /** Throws a {@link DatabaseException} with status 400 if {@code bytes} is malformed. */
+  public static <T> T decodeBody(Codec<T> codec, byte[] bytes) {
+    try {
+      return codec.reader().apply(Unpooled.wrappedBuffer(bytes));
+    } catch (IndexOutOfBoundsException | IllegalArgumentException | DateTimeException malformed) {
+      throw DatabaseException.createBadRequest("The binary body is malformed.");
+    }
+  }
+}

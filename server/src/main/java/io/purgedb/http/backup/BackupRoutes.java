@@ -1,0 +1,218 @@
+package io.purgedb.http.backup;
+
+import static io.purgedb.http.backup.BackupProtocol.decodeBody;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.netty.handler.codec.http.HttpMethod;
+import io.purgedb.cluster.ClusterMetadata;
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.MetadataCommand;
+import io.purgedb.cluster.MetadataService;
+import io.purgedb.cluster.RestoreRules;
+import io.purgedb.coordinator.backup.BackupService;
+import io.purgedb.coordinator.query.QueryService;
+import io.purgedb.coordinator.query.StateScan;
+import io.purgedb.http.Access;
+import io.purgedb.http.Request;
+import io.purgedb.http.Response;
+import io.purgedb.http.Route;
+import io.purgedb.http.RouteTable;
+import io.purgedb.http.auth.SecurityObject;
+import io.purgedb.http.query.CompatibilityRoutes;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.transport.Codec;
+import java.time.Instant;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+
+/**
+ * The private protocol of the backup and restore commands, for the server administrator. Every
+ * request is idempotent, and those with a body use PUT, which no HTML form can send.
+ */
+public final class BackupRoutes {
+  /** Other properties, such as registered consumers, refer to the copies of the former database. */
+  private static final Set<String> SETTINGS =
+      Set.of(SecurityObject.PROPERTY_NAME, CompatibilityRoutes.PURGED_INFOS_LIMIT);
+
+  private static final String BINARY_CONTENT_TYPE = "application/octet-stream";
+
+  private final BackupService backups;
+  private final QueryService queries;
+  private final MetadataService metadata;
+
+  public BackupRoutes(BackupService backups, QueryService queries, MetadataService metadata) {
+    this.backups = backups;
+    this.queries = queries;
+    this.metadata = metadata;
+  }
+
+  public void addTo(RouteTable routes) {
+    routes.add(HttpMethod.GET, "/{db}/_backup", Access.SERVER_ADMIN, this::readHeader);
+    routes.add(HttpMethod.PUT, "/{db}/_backup/states", Access.SERVER_ADMIN, this::readStates);
+    routes.add(HttpMethod.PUT, "/{db}/_backup/chunk", Access.SERVER_ADMIN, this::readChunk);
+    routes.add(HttpMethod.GET, "/_restores", Access.SERVER_ADMIN, _ -> listRestores());
+    routes.add(HttpMethod.PUT, "/_restores", Access.SERVER_ADMIN, this::beginRestore);
+    addStep(
+        routes,
+        "states",
+        (staging, body) ->
+            acknowledgeStep(
+                backups.storeDocuments(staging, decodeBody(StateScan.DOCUMENTS, body))));
+    addStep(routes, "needed_chunks", this::findNeededChunks);
+    addStep(routes, "chunk", this::storeChunk);
+    addStep(routes, "freeze", (staging, _) -> acknowledgeStep(backups.freezeSurvivor(staging)));
+    addStep(
+        routes,
+        "finish",
+        (staging, _) ->
+            acknowledgeStep(metadata.submit(new MetadataCommand.FinishRestore(staging.id()))));
+    addStep(
+        routes,
+        "abort",
+        (staging, _) ->
+            acknowledgeStep(metadata.submit(new MetadataCommand.DeleteDatabase(staging.name()))));
+  }
+
+  private void addStep(
+      RouteTable routes,
+      String name,
+      BiFunction<DatabaseInfo, byte[], CompletableFuture<Response>> step) {
+    routes.add(
+        new Route(
+            HttpMethod.PUT,
+            "/_restores/" + name,
+            Access.SERVER_ADMIN,
+            BackupProtocol.MAX_BODY_BYTES,
+            false,
+            request -> {
+              long id = getDatabaseId(request);
+              ClusterMetadata cached = metadata.getCurrent();
+              return (cached.version() >= id ? completedFuture(cached) : metadata.readLatest())
+                  .thenCompose(
+                      state ->
+                          step.apply(
+                              RestoreRules.getStagingDatabase(state, id), request.getBody()));
+            }));
+  }
+
+  private CompletableFuture<Response> readHeader(Request request) {
+    // The time precedes every read, so the result holds all that was saved before it.
+    Instant time = Instant.now();
+    return metadata
+        .readLatest()
+        .thenApply(
+            state -> {
+              DatabaseInfo database = state.databases().get(request.getDatabase().name());
+              if (database == null) {
+                throw DatabaseException.createNotFound("Database does not exist.");
+              }
+              return createResponse(
+                  BackupProtocol.HEADER,
+                  new BackupProtocol.Header(
+                      database.id(),
+                      database.name(),
+                      time,
+                      database.hashKey(),
+                      database.getShardCount(),
+                      database.revsLimit(),
+                      selectSettings(database.properties())));
+            });
+  }
+
+  private CompletableFuture<Response> readStates(Request request) {
+    DatabaseInfo database = getSource(request);
+    int shard = request.getParameters().getInt("shard", 0, 0, database.getShardCount() - 1);
+    return queries
+        .readStates(database, shard, decodeBody(StateScan.Request.CODEC, request.getBody()))
+        .thenApply(page -> createResponse(StateScan.Page.CODEC, page));
+  }
+
+  private CompletableFuture<Response> readChunk(Request request) {
+    BackupProtocol.ChunkAddress address =
+        decodeBody(BackupProtocol.CHUNK_ADDRESS, request.getBody());
+    return backups
+        .readChunk(getSource(request), address.owner(), address.chunkId())
+        .thenApply(bytes -> Response.create(200, BINARY_CONTENT_TYPE, bytes));
+  }
+
+  /** Maps the target name of each unfinished restore to its id. */
+  private CompletableFuture<Response> listRestores() {
+    return metadata.readLatest().thenApply(BackupRoutes::describeRestores);
+  }
+
+  private CompletableFuture<Response> beginRestore(Request request) {
+    BackupProtocol.Header header = decodeBody(BackupProtocol.HEADER, request.getBody());
+    String name =
+        Objects.requireNonNullElse(request.getParameters().findString("name"), header.name());
+    boolean replacesSurvivor = request.getParameters().getBoolean("replace", false);
+    return (replacesSurvivor ? backups.checkMembers() : completedFuture(true))
+        .thenCompose(_ -> metadata.readLatest())
+        .thenCompose(
+            state -> {
+              Map<String, String> settings = selectSettings(header.properties());
+              DatabaseInfo survivor = RestoreRules.findSurvivor(state, header.hashKey());
+              if (survivor != null) {
+                // Rights that were revoked since the backup stay revoked.
+                settings.compute(
+                    SecurityObject.PROPERTY_NAME, (key, _) -> survivor.properties().get(key));
+              }
+              return metadata.submit(
+                  new MetadataCommand.BeginRestore(
+                      name,
+                      header.shardCount(),
+                      header.hashKey(),
+                      header.revsLimit(),
+                      settings,
+                      replacesSurvivor));
+            })
+        .thenApply(BackupRoutes::describeRestores);
+  }
+
+  private CompletableFuture<Response> findNeededChunks(DatabaseInfo staging, byte[] body) {
+    return backups
+        .findNeededChunks(staging, decodeBody(BackupProtocol.DOCUMENT, body))
+        .thenApply(ids -> createResponse(BackupProtocol.CHUNK_IDS, ids));
+  }
+
+  private CompletableFuture<Response> storeChunk(DatabaseInfo staging, byte[] body) {
+    BackupProtocol.Chunk chunk = decodeBody(BackupProtocol.CHUNK, body);
+    return acknowledgeStep(backups.storeChunk(staging, chunk.owner(), chunk.bytes()));
+  }
+
+  /** Keeps a scan from continuing on another database of the same name. */
+  private static DatabaseInfo getSource(Request request) {
+    if (request.getDatabase().id() != getDatabaseId(request)) {
+      throw DatabaseException.createNotFound("The database was deleted or replaced.");
+    }
+    return request.getDatabase();
+  }
+
+  private static long getDatabaseId(Request request) {
+    return request.getParameters().getLong("id", 0, 0, Long.MAX_VALUE);
+  }
+
+  private static Map<String, String> selectSettings(Map<String, String> properties) {
+    Map<String, String> settings = new TreeMap<>(properties);
+    settings.keySet().retainAll(SETTINGS);
+    return settings;
+  }
+
+  private static Response describeRestores(ClusterMetadata state) {
+    Map<String, Long> idsByName = new TreeMap<>();
+    RestoreRules.listStagingDatabases(state)
+        .forEach(staging -> idsByName.put(RestoreRules.getTargetName(staging), staging.id()));
+    return Response.serializeJson(200, idsByName);
+  }
+
+  private static CompletableFuture<Response> acknowledgeStep(CompletableFuture<?> step) {
+    return step.thenApply(_ -> Response.createOk(200));
+  }
+
+  private static <T> Response createResponse(Codec<T> codec, T value) {
+    return Response.create(200, BINARY_CONTENT_TYPE, BackupProtocol.encodeBody(codec, value));
+  }
+}

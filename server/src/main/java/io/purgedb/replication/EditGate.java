@@ -1,0 +1,62 @@
+package io.purgedb.replication;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.purgedb.cluster.ClusterMetadata;
+import io.purgedb.cluster.RestoreRules;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.runtime.EventLoop;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** Refuses the edits of read-only databases, and counts the admitted edits that lack a verdict. */
+final class EditGate {
+  private static final long POLL_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  private final EventLoop loop;
+  private final Long2IntOpenHashMap pendingCountsByDatabase = new Long2IntOpenHashMap();
+  private Set<Long> readOnlyIds = Set.of();
+
+  EditGate(EventLoop loop) {
+    this.loop = loop;
+  }
+
+  void applyMetadata(ClusterMetadata metadata) {
+    readOnlyIds = RestoreRules.findReadOnlyIds(metadata);
+  }
+
+  /** Throws a definite refusal if the database is read-only. */
+  void checkWritable(long databaseId) {
+    if (!readOnlyIds.isEmpty() && readOnlyIds.contains(databaseId)) {
+      throw Refusals.createCopyUnavailable(
+          "A restore is replacing the database. If it was interrupted, run abort-restore.");
+    }
+  }
+
+  void trackEdit(long databaseId, CompletableFuture<?> verdict) {
+    pendingCountsByDatabase.addTo(databaseId, 1);
+    verdict.whenComplete(
+        (_, _) -> {
+          if (pendingCountsByDatabase.addTo(databaseId, -1) == 1) {
+            pendingCountsByDatabase.remove(databaseId);
+          }
+        });
+  }
+
+  boolean hasPendingEdits() {
+    return !pendingCountsByDatabase.isEmpty();
+  }
+
+  /** Completes when no edit of the database can get a verdict here, or fails if one still can. */
+  CompletableFuture<Void> awaitFrozen(long databaseId) {
+    if (!readOnlyIds.contains(databaseId)) {
+      return CompletableFuture.failedFuture(
+          DatabaseException.createUnavailable("A node has not yet frozen the database."));
+    }
+    return pendingCountsByDatabase.containsKey(databaseId)
+        ? loop.delay(POLL_PERIOD_NANOS).thenCompose(_ -> awaitFrozen(databaseId))
+        : completedFuture(null);
+  }
+}

@@ -1,0 +1,367 @@
+package io.purgedb.system;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.purgedb.system.harness.ClusterOptions;
+import io.purgedb.system.harness.HttpEndpoint;
+import io.purgedb.system.harness.Launcher;
+import io.purgedb.system.harness.Polling;
+import io.purgedb.system.harness.TestCluster;
+import io.purgedb.system.harness.TestDatabase;
+import io.purgedb.system.harness.TestDocument;
+import io.purgedb.system.harness.TestNode;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Runs the backup, restore, import and export commands against three processes. */
+class BackupTest {
+  private static final String REVISION_HASH = "f".repeat(32);
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  private static Path directory;
+
+  private static TestCluster cluster;
+  private static TestNode node;
+
+  private TestDatabase database;
+  private String name;
+  private String backup;
+
+  @BeforeAll
+  static void startCluster() {
+    cluster = TestCluster.startCluster(directory, ClusterOptions.THREE_SMALL_NODES);
+    node = cluster.getNode(0);
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    if (cluster != null) {
+      cluster.close();
+    }
+  }
+
+  @BeforeEach
+  void createDatabase() {
+    cluster.restoreNodes();
+    database = TestDatabase.createDatabase(cluster.getEndpoints(), 2);
+    name = database.getName();
+    backup = directory.resolve(name + ".backup").toString();
+  }
+
+  @Test
+  void restoreOverSurvivorKeepsEveryPurgeThatWasSavedBeforeOrDuringIt() throws Exception {
+    List<TestDocument> documents = database.createDocuments(node, "d", 30);
+    List<String> concurrentIds = IntStream.range(0, 3000).mapToObj(index -> "c" + index).toList();
+    send(
+        "POST",
+        "_bulk_docs",
+        Map.of("docs", concurrentIds.stream().map(id -> Map.of("_id", id)).toList()),
+        201);
+    send("PUT", "_security", createSecurity("former"), 200);
+    node.runCommand(0, "backup", name, backup);
+    send("PUT", "_security", createSecurity("current"), 200);
+    database.purgeDocuments(node, database.updateDocuments(node, documents.subList(0, 5)));
+    database.purgeAllRevisions(node, documents.subList(5, 10));
+    send("DELETE", "d20?rev=" + documents.get(20).revision(), null, 200);
+    send("PUT", "later", Map.of(), 201);
+
+    assertThat(node.runCommand(1, "restore", backup)).contains("--replace");
+    assertThat(node.runCommand(1, "restore", backup, "--replace", "--name=second"))
+        .contains("would not reach a second database");
+    CompletableFuture<String> restore =
+        CompletableFuture.supplyAsync(() -> node.runCommand(0, "restore", backup, "--replace"));
+    List<String> purgedIds = new ArrayList<>();
+    while (!restore.isDone() && purgedIds.size() < concurrentIds.size()) {
+      String id = concurrentIds.get(purgedIds.size());
+      if (cluster
+              .getNode(1)
+              .sendRequest("POST", database.getPath("_purge"), Map.of(id, "*"))
+              .status()
+          == 201) {
+        purgedIds.add(id);
+      }
+    }
+    restore.get();
+
+    JsonNode rows = send("POST", "_all_docs", Map.of("keys", purgedIds), 200).path("rows");
+    assertThat(rows)
+        .isNotEmpty()
+        .allMatch(row -> row.path("error").asString("").equals("not_found"));
+    List<String> remainingIds = concurrentIds.subList(purgedIds.size(), concurrentIds.size());
+    send(
+        "POST", "_purge", remainingIds.stream().collect(Collectors.toMap(id -> id, _ -> "*")), 201);
+    assertThat(send("GET", "_security", null, 200).at("/members/names/0").asString())
+        .isEqualTo("current");
+    send("GET", "later", null, 404);
+    waitUntilIndexed();
+    database.assertContent(cluster.getNodes());
+    node.runCommand(0, "verify");
+  }
+
+  @Test
+  void restoreAfterDeletionNeedsConfirmedRegistryAndKeepsFullStates() throws IOException {
+    send("PUT", "_revs_limit", 500, 200);
+    send("PUT", "_security", createSecurity("member"), 200);
+    List<String> hashes = IntStream.range(0, 300).mapToObj("%032x"::formatted).toList();
+    send(
+        "PUT",
+        "tree?new_edits=false",
+        Map.of("_revisions", Map.of("start", 300, "ids", hashes)),
+        201);
+    send(
+        "PUT", "tree?new_edits=false", Map.of("_rev", "1-" + REVISION_HASH, "_deleted", true), 201);
+    send("PUT", "_local/checkpoint", Map.of("sequence", 7), 201);
+    String firstRevision = send("PUT", "recreated", Map.of(), 201).path("rev").asString();
+    send("POST", "_purge", Map.of("recreated", "*"), 201);
+    send("PUT", "recreated", Map.of(), 201);
+    send("PUT", "scan", createAttachment("KEPT-ATTACHMENT"), 201);
+    send("PUT", "erased", createAttachment("PURGED-ATTACHMENT"), 201);
+    List<String> paths =
+        List.of(
+            "tree?open_revs=all&revs=true",
+            "_local/checkpoint",
+            "recreated",
+            "scan?attachments=true",
+            "_revs_limit",
+            "_security");
+    List<JsonNode> expected = paths.stream().map(path -> send("GET", path, null, 200)).toList();
+    cluster.getNode(2).killProcess();
+    node.runCommand(0, "backup", name, backup);
+    assertThat(node.runCommand(1, "restore", backup, "--replace")).contains("node 2 is down");
+    send("POST", "_purge", Map.of("erased", "*"), 201);
+    String registry = backup + ".registry";
+    String time = parseTime(node.runCommand(0, "export-registry", name, registry));
+    assertThat(Files.readString(Path.of(registry), StandardCharsets.ISO_8859_1))
+        .doesNotContain("erased", "recreated", "ATTACHMENT");
+    deleteDatabase();
+
+    assertThat(node.runCommand(1, "restore", backup, "--registry", registry))
+        .contains("--confirm-registry-time " + time);
+    node.runCommand(0, "restore", backup, "--registry", registry, "--confirm-registry-time", time);
+
+    cluster.restoreNodes();
+    node.killProcess();
+    assertThat(
+            paths.stream()
+                .map(
+                    path ->
+                        cluster
+                            .getNode(2)
+                            .sendUntilDefinite("GET", database.getPath(path), null)
+                            .expectStatus(200)))
+        .containsExactlyElementsOf(expected);
+    cluster.restoreNodes();
+    send("GET", "erased", null, 404);
+    send("PUT", "recreated?new_edits=false", Map.of("_rev", firstRevision), 403);
+    waitUntilErased(List.of("PURGED-ATTACHMENT"));
+    node.runCommand(0, "verify");
+  }
+
+  @Test
+  void damagedOrForeignFilesCreateNoDatabase() throws IOException {
+    database.createDocuments(node, "d", 10);
+    String time = parseTime(node.runCommand(0, "backup", name, backup));
+    String otherName = TestDatabase.createDatabase(cluster.getEndpoints(), 1).getName();
+    String foreign = backup + ".foreign";
+    String foreignTime = parseTime(node.runCommand(0, "export-registry", otherName, foreign));
+    deleteDatabase();
+    byte[] bytes = Files.readAllBytes(Path.of(backup));
+    String truncated =
+        Files.write(Path.of(backup + ".cut"), Arrays.copyOf(bytes, bytes.length - 9)).toString();
+    String confirmation = "--confirm-registry-time=" + time;
+
+    assertThat(node.runCommand(1, "restore", truncated, "--registry", backup, confirmation))
+        .contains("truncated");
+    assertThat(node.runCommand(1, "restore", backup, "--registry", truncated, confirmation))
+        .contains("truncated");
+    assertThat(
+            node.runCommand(
+                1,
+                "restore",
+                backup,
+                "--registry",
+                foreign,
+                "--confirm-registry-time",
+                foreignTime))
+        .contains("another hash key");
+    assertThat(
+            node.runCommand(
+                1, "restore", backup, "--registry", backup, confirmation, "--name", otherName))
+        .contains("another hash key");
+
+    assertThat(node.runCommand(1, "restore", backup, "--replace")).contains("Use --registry");
+    node.sendUntilDefinite("GET", "/" + name, null).expectStatus(404);
+    assertThat(node.sendUntilDefinite("GET", "/_restores", null).expectStatus(200)).isEmpty();
+    node.runCommand(0, "restore", backup, "--registry", backup, confirmation, "--name=renamed");
+    node.sendUntilDefinite("GET", "/renamed/d9", null).expectStatus(200);
+  }
+
+  @Test
+  void purgeOfBranchCoversAncestorThatWasStemmedSinceTheBackup() {
+    send("PUT", "_revs_limit", 1, 200);
+    String oldRevision = database.saveDocument(node, "d").revision();
+    node.runCommand(0, "backup", name, backup);
+    String revision = oldRevision;
+    for (int count = 0; count < 100; count++) {
+      revision = database.saveDocument(node, "d").revision();
+    }
+    send("PUT", "d?new_edits=false", Map.of("_rev", "1-" + REVISION_HASH), 201);
+    send("POST", "_purge", Map.of("d", List.of(revision)), 201);
+
+    node.runCommand(0, "restore", backup, "--replace");
+
+    send("GET", "d?rev=" + oldRevision, null, 404);
+  }
+
+  @Test
+  void killedRestoreServesNothingAndItsAbortUnfreezesTheSurvivor() throws Exception {
+    database.createDocuments(node, "d", 3);
+    node.runCommand(0, "backup", name, backup);
+    // These are the requests of a command that is killed just before it finishes.
+    byte[] header = sendBytes("GET", database.getPath("_backup"), new byte[0]);
+    sendBytes("PUT", "/_restores?replace=true", header);
+    long id =
+        node.sendUntilDefinite("GET", "/_restores", null).expectStatus(200).path(name).asLong();
+    node.sendUntilDefinite("PUT", "/_restores/finish?id=" + id, null).expectStatus(409);
+    node.sendUntilDefinite("PUT", "/_restores/freeze?id=" + id, null).expectStatus(200);
+
+    node.sendUntilDefinite("GET", "/_restore%2F" + name, null).expectStatus(404);
+    assertThat(node.sendUntilDefinite("GET", "/_all_dbs", null).expectStatus(200).toString())
+        .doesNotContain("_restore");
+    assertThat(node.sendRequest("POST", database.getPath("_purge"), Map.of("d0", "*")).status())
+        .isEqualTo(503);
+    assertThat(node.runCommand(1, "restore", backup, "--replace")).contains("abort-restore");
+    database.assertContent(cluster.getNodes());
+
+    node.runCommand(0, "abort-restore", name);
+    database.saveDocument(node, "d0");
+    database.assertContent(cluster.getNodes());
+  }
+
+  @Test
+  void importReportsLineNumbersAndExportRoundTrips() throws IOException {
+    Path input = directory.resolve("input.jsonl");
+    Files.writeString(
+        input,
+        """
+        \uFEFF{"_id":"a","name":"Zoë 😀","amount":1.10,"large":123456789012345678901234567890}\r
+        \r
+        {"_id":"b",}
+        {"_id":"c","_bad":1}
+        {"_id":"a","name":"other"}
+        {"doc":{"id":"nested"}}
+        {"_id":"gone"}""");
+    assertThat(node.runCommand(1, "import", name, input.toString()))
+        .contains(
+            "input.jsonl:3: Invalid JSON",
+            "input.jsonl:4: ",
+            "input.jsonl:5: conflict",
+            "Imported 3 documents",
+            "3 lines failed");
+    send("PUT", "scan%2F1", createAttachment("EXPORTED"), 201);
+    Path output = directory.resolve("output.jsonl");
+    node.runCommand(0, "export", name, output.toString());
+    assertThat(Files.readString(output))
+        .contains("\"name\":\"Zoë 😀\",\"amount\":1.10,\"large\":123456789012345678901234567890}\n")
+        .hasLineCount(5);
+
+    node.sendUntilDefinite("PUT", "/imported", null).expectStatus(201);
+    node.runCommand(0, "import", "imported", output.toString());
+    Path second = directory.resolve("second.jsonl");
+    node.runCommand(0, "export", "imported", second.toString());
+    assertThat(second).hasSameBinaryContentAs(output);
+
+    send("POST", "_purge", Map.of("gone", "*"), 201);
+    Files.writeString(output, Files.readString(output).replace("Zoë", "Edited"));
+    assertThat(node.runCommand(1, "import", name, output.toString()))
+        .contains(
+            "forbidden", "stored with other content", "3 were already stored; 2 lines failed");
+    send("GET", "gone", null, 404);
+    node.runCommand(1, "import", name, output.toString(), "--update");
+    assertThat(send("GET", "a", null, 200).path("name").asString()).startsWith("Edited");
+    send("GET", "gone", null, 404);
+  }
+
+  private JsonNode send(String method, String suffix, Object body, int expectedStatus) {
+    return node.sendUntilDefinite(method, database.getPath(suffix), body)
+        .expectStatus(expectedStatus);
+  }
+
+  private static byte[] sendBytes(String method, String path, byte[] body) throws Exception {
+    String credentials = Launcher.USER + ":" + Launcher.PASSWORD;
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create(node.getUrl() + path))
+            .header(
+                "Authorization",
+                "Basic " + Base64.getEncoder().encodeToString(credentials.getBytes(UTF_8)))
+            .method(method, HttpRequest.BodyPublishers.ofByteArray(body))
+            .build();
+    try (HttpClient client = HttpEndpoint.createClient()) {
+      HttpResponse<byte[]> response = client.send(request, HttpResponse.BodyHandlers.ofByteArray());
+      assertThat(response.statusCode()).isEqualTo(200);
+      return response.body();
+    }
+  }
+
+  private void deleteDatabase() {
+    assertThat(node.sendUntilDefinite("DELETE", "/" + name, null).status()).isIn(200, 404);
+  }
+
+  private void waitUntilIndexed() {
+    for (TestNode each : cluster.getNodes()) {
+      each.sendUntilDefinite("GET", database.getQueryPath("*:*"), null).expectStatus(200);
+    }
+  }
+
+  private static void waitUntilErased(List<String> markers) {
+    for (TestNode each : cluster.getNodes()) {
+      Polling.waitUntil(
+          "the erasure of " + markers + " on " + each,
+          () ->
+              each.getFiles().readAllFiles().entrySet().stream()
+                  .filter(file -> markers.stream().anyMatch(file.getValue()::contains))
+                  .map(Map.Entry::getKey)
+                  .toList(),
+          List::isEmpty);
+    }
+  }
+
+  private static Object createSecurity(String member) {
+    return Map.of("members", Map.of("names", List.of(member)));
+  }
+
+  /** Returns a document with an attachment of several chunks. */
+  private static Object createAttachment(String marker) {
+    String text =
+        IntStream.range(0, 100_000).mapToObj(index -> marker + index).collect(Collectors.joining());
+    String data = Base64.getEncoder().encodeToString(text.getBytes(UTF_8));
+    return Map.of(
+        "_attachments", Map.of("file", Map.of("content_type", "text/plain", "data", data)));
+  }
+
+  private static String parseTime(String output) {
+    return output.substring(output.lastIndexOf(' ') + 1, output.lastIndexOf('.'));
+  }
+}
