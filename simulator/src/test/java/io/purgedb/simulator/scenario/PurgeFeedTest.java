@@ -67,6 +67,9 @@ class PurgeFeedTest {
     fixture.waitForEqualCopies();
     consumeFeed(3);
     assertThat(deliveredIds).containsAll(ids);
+    // A read passes the new copy's records only once the answering copy has applied them.
+    fixture.runForSeconds(2);
+    consumeFeed(3);
     fixture.runForSeconds(10);
     assertThat(countRetainedRecords()).isZero();
   }
