@@ -98,14 +98,17 @@ for (const usesBulkGet of [true, false]) {
   });
 }
 
-defineTest('the replicator passes over purged documents', async ({ couch, purge }) => {
+defineTest('the replicator counts a write failure for each purged document', async ({ couch, purge }) => {
   await couch.fetchJson('POST', '/_bulk_docs', { new_edits: false, docs: ['same', 'edit', 'other'].map((id) => createLeaf(id, 'a')) });
   await runReplicator(couch, purge, { use_checkpoints: false });
   await purge.fetchJson('POST', '/_purge', { same: [createRevision(1, 'a')], edit: [createRevision(1, 'a')] });
   await couch.fetchJson('PUT', '/edit', { _rev: createRevision(1, 'a') });
   await couch.fetchJson('PUT', '/new', {});
+  // The replicator sends a large attachment in a multipart request of its own.
+  await purge.fetchJson('POST', '/_purge', { scan: '*' });
+  await couch.fetchJson('PUT', '/scan', { _attachments: { image: createAttachment('image/png', crypto.randomBytes(2000000)) } });
   const [result] = (await runReplicator(couch, purge)).history;
-  assert.deepEqual([result.docs_read, result.docs_written, result.doc_write_failures], [2, 1, 1]);
+  assert.deepEqual([result.docs_read, result.docs_written, result.doc_write_failures], [4, 1, 3]);
   assert.deepEqual(getSortedIds((await purge.fetchJson('GET', '/_changes')).results), ['new', 'other']);
 });
 

@@ -20,30 +20,45 @@ function storeLeaves(database, docs) {
   return database.fetchJson('POST', '/_bulk_docs', { docs, new_edits: false });
 }
 
+function listErrors(result) {
+  return result.errors.map((error) => `${error.id} ${error.name}`).sort();
+}
+
 defineTest('an offline device cannot restore a purged revision, its ancestor or its edit', async ({ database, device, remote }) => {
   await storeLeaves(database, ['same', 'ancestor', 'edit', 'erased'].map((id) => createLeaf(id, 'ba')));
   await device.bulkDocs([
-    createLeaf('same', 'ba', { secret: 'unsent' }), createLeaf('ancestor', 'a', { secret: 'unsent' }),
-    createLeaf('edit', 'cba'), createLeaf('erased', 'cba', { secret: 'unsent' }), createLeaf('other', 'a'),
+    createLeaf('same', 'ba'), createLeaf('ancestor', 'a'),
+    createLeaf('edit', 'cba'), createLeaf('erased', 'cba'), createLeaf('other', 'a'),
   ], { new_edits: false });
   const purged = [createRevision(2, 'b')];
   await database.fetchJson('POST', '/_purge', { same: purged, ancestor: purged, edit: purged, erased: '*' });
-  const sentBodies = [];
-  const observedRemote = new PouchDB(database.urlWithCredentials, {
-    fetch: (url, options) => {
-      sentBodies.push(options.body);
-      return PouchDB.fetch(url, options);
-    },
-  });
 
-  const { push } = await device.sync(observedRemote);
+  const { push } = await device.sync(remote);
 
-  assert.deepEqual([push.status, push.docs_written, push.doc_write_failures], ['complete', 1, 1]);
-  assert.deepEqual(push.errors.map((error) => [error.id, error.name]), [['edit', 'forbidden']]);
-  assert.match(sentBodies.join(), /other/);
-  assert.doesNotMatch(sentBodies.join(), /unsent/);
+  assert.deepEqual([push.status, push.docs_written, push.doc_write_failures], ['complete', 1, 4]);
+  assert.deepEqual(listErrors(push), ['ancestor forbidden', 'edit forbidden', 'erased forbidden', 'same forbidden']);
   assert.deepEqual(getSortedIds((await database.fetchJson('GET', '/_changes')).results), ['other']);
   assert.equal((await device.replicate.to(remote)).docs_read, 0);
+});
+
+defineTest('a new offline document under a purged id is refused with an error', async ({ database, device, remote }) => {
+  await storeLeaves(database, ['named', 'erased', 'scan', 'deleted', 'recreated'].map((id) => createLeaf(id, 'ba')));
+  const purged = [createRevision(2, 'b')];
+  await database.fetchJson('POST', '/_purge', { named: purged, erased: '*', scan: purged, deleted: purged, recreated: purged });
+  const { rev } = await database.fetchJson('PUT', '/recreated', {});
+  const _attachments = { image: { content_type: 'image/png', data: Buffer.alloc(100000, 1) } };
+  await device.bulkDocs([{ _id: 'named' }, { _id: 'erased' }, { _id: 'scan', _attachments }, { _id: 'recreated' }, { _id: 'other' }]);
+  await device.remove('deleted', (await device.put({ _id: 'deleted' })).rev);
+  const deniedIds = [];
+
+  const push = await device.replicate.to(remote).on('denied', (error) => deniedIds.push(error.id));
+
+  const refusedIds = ['deleted', 'erased', 'named', 'recreated', 'scan'];
+  assert.deepEqual([push.status, push.docs_written], ['complete', 1]);
+  assert.deepEqual(listErrors(push), refusedIds.map((id) => `${id} forbidden`));
+  assert.deepEqual(deniedIds.sort(), refusedIds);
+  assert.deepEqual(getSortedIds((await database.fetchJson('GET', '/_changes')).results), ['other', 'recreated']);
+  assert.deepEqual(await database.fetchJson('GET', '/recreated?conflicts=true'), { _id: 'recreated', _rev: rev });
 });
 
 defineTest('an edit of a re-created document is pushed although its generation was purged', async ({ database, device, remote }) => {
@@ -76,7 +91,7 @@ defineTest('no read returns a purged leaf, and the other leaf remains', async ({
   assert.deepEqual(await database.fetchJson('GET', `/a?latest=true&open_revs=["${purged}","${root}"]`), [leaf, { missing: purged }]);
   const { results } = await database.fetchJson('POST', '/_bulk_get', { docs: [{ id: 'a', rev: purged }] });
   assert.equal(results[0].docs[0].error.error, 'not_found');
-  assert.deepEqual(await database.fetchJson('POST', '/_revs_diff', { a: [purged, root] }), {});
+  assert.deepEqual(await database.fetchJson('POST', '/_revs_diff', { a: [purged, root] }), { a: { missing: [purged] } });
   assert.deepEqual((await database.fetchJson('POST', '/_changes?filter=_selector&style=all_docs', { selector: { secret: true } })).results, []);
 });
 

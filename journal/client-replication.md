@@ -4,12 +4,13 @@
 
 | Option | Result |
 |---|---|
-| Missing, as in CouchDB | Every device uploads erased content once, to have it refused |
+| **Missing, as in CouchDB** | Chosen. Every device uploads erased content once, and learns that it was refused |
 | Not missing for any id with covers | Wrong: after a re-creation, a device's edit of the new document would be dropped silently |
-| **Not missing exactly if the revision is covered whatever its ancestors are** | Chosen. An edit above the watermark still travels, and the device learns that it was refused |
+| Not missing exactly if the revision is covered whatever its ancestors are | The first choice, and wrong: see below |
 
-A watermark has no hashes, so a device's new document under a purged id looks like an ancestor and
-is skipped without an error. `_bulk_docs` would refuse it for the same reason.
+A watermark has no hashes, so a device's new document under a purged id looks like an ancestor. With
+the third option it was skipped without an error, and the device took it for saved. A refusal also
+tells a device which of its documents were purged.
 
 PouchDB aborts a pull when `_bulk_get` has an `error` row, and with continuous purges that race is
 routine. It skips a `missing` row, so requests with `latest=true` get that form for a purged id.

@@ -80,16 +80,6 @@ public record Document(
     return id.length >= length && Arrays.equals(id, 0, length, LOCAL_PREFIX, 0, length);
   }
 
-  /**
-   * Returns whether {@code revision} is covered, whatever its ancestors are. While the document has
-   * leaves the watermark does not decide that, because the revision may belong to their epoch.
-   */
-  public boolean isPurged(Revision revision) {
-    return leaves.isEmpty()
-        ? covers.covers(Math.max(covers.getRootEpoch() - 1, 0), revision)
-        : covers.coversExactly(revision);
-  }
-
   /** Returns whether every leaf's {@link Archive} is loaded. */
   public boolean hasFullHistory() {
     for (Leaf leaf : leaves) {

@@ -18,8 +18,9 @@ import java.util.concurrent.CompletableFuture;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Serves {@code POST /{db}/_revs_diff}. A purged revision is not missing, so a replicator does not
- * send its body, and moves its checkpoint past it.
+ * Serves {@code POST /{db}/_revs_diff}. A purged revision is missing, so that a replicator sends it
+ * and receives the refusal. Otherwise a device's new document under a purged id would be skipped
+ * with no error.
  */
 final class RevsDiffHandler implements Handler {
   private final DocumentService documents;
@@ -52,9 +53,7 @@ final class RevsDiffHandler implements Handler {
     public void writeRow(JsonWriter writer, int index, Document document) {
       List<Revision> missing =
           revisionLists.get(index).stream()
-              .filter(
-                  revision ->
-                      document.findDescendant(revision) == null && !document.isPurged(revision))
+              .filter(revision -> document.findDescendant(revision) == null)
               .toList();
       if (missing.isEmpty()) {
         return;
