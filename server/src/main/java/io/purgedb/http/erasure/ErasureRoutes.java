@@ -1,7 +1,5 @@
 package io.purgedb.http.erasure;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.coordinator.erasure.ErasureService;
@@ -99,10 +97,7 @@ public final class ErasureRoutes {
           "`ids` must be an array of 1 to " + MAX_ID_COUNT + " strings.");
     }
     List<String> ids = array.valueStream().map(JsonNode::stringValue).distinct().toList();
-    // An unpaired surrogate would be encoded as a question mark, and so name another document.
-    if (!ids.stream().allMatch(id -> new String(DocumentIds.encode(id), UTF_8).equals(id))) {
-      throw DatabaseException.createBadRequest("An id is not valid Unicode.");
-    }
+    ids.forEach(DocumentIds::encode);
     return ids;
   }
 

@@ -153,6 +153,16 @@ class ErasureOrderTest {
     assertErased();
   }
 
+  @SeededTest
+  void selectorThatExceedsItsCostLimitFailsAndIsErased(long seed) {
+    fixture = new ErasureFixture(seed, 3);
+    fixture.saveDocument("long", "{\"notes\":\"" + "a".repeat(60_000) + "\"}");
+    String selector = "{\"notes\":{\"$regex\":\"" + SELECTOR_MARKER + "b{900}c{900}\"}}";
+    submitOrder(new ErasureService.SelectorScope(Selector.parse(selector.getBytes(UTF_8))));
+    assertThat(waitForState(State.FAILED).error()).contains("cost limit");
+    assertThat(fixture.findNodesWithMarker(SELECTOR_MARKER)).isEmpty();
+  }
+
   private void startCluster(long seed) {
     fixture = new ErasureFixture(seed, 3);
     ids = fixture.saveDocuments(ID_MARKER, 40, BODY);

@@ -71,6 +71,9 @@ class PurgeFeedTest {
     fixture.runForSeconds(2);
     consumeFeed(3);
     fixture.runForSeconds(10);
+    // The cursor passes the new copy's records only once the answering copy has pulled them.
+    readAndCommit(3);
+    fixture.runForSeconds(10);
     assertThat(countRetainedRecords()).isZero();
   }
 
