@@ -33,10 +33,6 @@ final class Bytes {
     INT.set(bytes, offset, value);
   }
 
-  static char getChar(byte[] bytes, int offset) {
-    return (char) CHAR.get(bytes, offset);
-  }
-
   static void setChar(byte[] bytes, int offset, int value) {
     CHAR.set(bytes, offset, (char) value);
   }

@@ -41,6 +41,18 @@ public final class DatabaseException extends RuntimeException {
     return failure instanceof CompletionException && cause != null ? cause : failure;
   }
 
+  /** Returns whether {@code failure} is, or wraps, a DatabaseException with {@code status}. */
+  public static boolean hasStatus(Throwable failure, int status) {
+    return unwrap(failure) instanceof DatabaseException exception && exception.status == status;
+  }
+
+  /** Rethrows {@code failure} unless it has {@code status}. */
+  public static void requireStatus(Throwable failure, int status) {
+    if (!hasStatus(failure, status)) {
+      throw new CompletionException(unwrap(failure));
+    }
+  }
+
   public int getStatus() {
     return status;
   }

@@ -97,10 +97,6 @@ public final class Worker {
     return loop;
   }
 
-  public Rpc getRpc() {
-    return rpc;
-  }
-
   public Store getStore() {
     return store;
   }

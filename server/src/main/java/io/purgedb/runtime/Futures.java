@@ -18,4 +18,19 @@ public final class Futures {
               return values;
             });
   }
+
+  /** Returns the concatenated values of {@code futures} in order, or a failure. */
+  public static <T> CompletableFuture<List<T>> concatenateAll(
+      List<CompletableFuture<List<T>>> futures) {
+    if (futures.size() == 1) {
+      return futures.getFirst();
+    }
+    return collectAll(futures)
+        .thenApply(
+            lists -> {
+              List<T> elements = new ArrayList<>();
+              lists.forEach(elements::addAll);
+              return elements;
+            });
+  }
 }

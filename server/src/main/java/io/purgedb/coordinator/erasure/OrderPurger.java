@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.coordinator.DocumentService;
 import io.purgedb.coordinator.query.ChangeFeed;
-import io.purgedb.coordinator.query.Futures;
+import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.selector.Selector;
 import java.util.List;
@@ -67,7 +67,7 @@ final class OrderPurger {
               }
               // A retry cannot help. The reason of the failure may quote the selector, so it is not
               // stored.
-              return Futures.hasStatus(failure, 400)
+              return DatabaseException.hasStatus(failure, 400)
                   ? finishScan(
                       stored,
                       "The selector exceeds a cost limit on some document, so the scan is incomplete.")

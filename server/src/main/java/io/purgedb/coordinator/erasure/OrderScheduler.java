@@ -5,9 +5,9 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.admin.WorkerParts;
-import io.purgedb.coordinator.query.Futures;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
+import io.purgedb.runtime.Futures;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -72,7 +72,7 @@ final class OrderScheduler {
               .readReceipt(orderId)
               .exceptionallyCompose(
                   failure ->
-                      Futures.hasStatus(failure, 404)
+                      DatabaseException.hasStatus(failure, 404)
                           ? records
                               .readOrder(orderId)
                               .thenCompose(

@@ -6,6 +6,7 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Encoding;
 import io.purgedb.model.ShardId;
 import io.purgedb.replication.Barrier;
+import io.purgedb.runtime.Futures;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.storage.Store;
 import io.purgedb.transport.Codec;

@@ -8,6 +8,7 @@ import io.purgedb.model.Document;
 import io.purgedb.model.DocumentCodec;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Leaf;
+import io.purgedb.runtime.Futures;
 import io.purgedb.storage.ShardStore;
 import java.util.ArrayList;
 import java.util.List;

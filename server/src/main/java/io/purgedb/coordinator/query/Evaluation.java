@@ -1,6 +1,7 @@
 package io.purgedb.coordinator.query;
 
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.model.DatabaseException;
 import io.purgedb.storage.ShardStore;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -61,7 +62,7 @@ final class Evaluation {
               .handle(
                   (result, failure) -> {
                     if (failure != null) {
-                      Futures.requireStatus(failure, 503);
+                      DatabaseException.requireStatus(failure, 503);
                       declineCopy(copy);
                     }
                     return result != null && results.add(result);

@@ -3,6 +3,7 @@ package io.purgedb.coordinator.query;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.query.ShardQuery.Answer;
 import io.purgedb.model.ShardId;
+import io.purgedb.runtime.Futures;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;

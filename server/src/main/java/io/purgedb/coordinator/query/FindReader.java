@@ -100,7 +100,7 @@ public final class FindReader {
   private CompletableFuture<List<Document>> fallBackToFullScan(Throwable failure) {
     if (hasReadPage
         || plan.index() == null
-        || !Futures.hasStatus(failure, 503)
+        || !DatabaseException.hasStatus(failure, 503)
         || !planner.canFallBack()) {
       return CompletableFuture.failedFuture(failure);
     }

@@ -120,7 +120,7 @@ final class IndexSynchronizer implements DocumentService {
         .submit(new MetadataCommand.SetIndexes(database.id(), designId, definitions, readVersion))
         .exceptionallyCompose(
             failure ->
-                Futures.hasStatus(failure, 409)
+                DatabaseException.hasStatus(failure, 409)
                     ? metadata.readLatest()
                     : CompletableFuture.failedFuture(failure));
   }

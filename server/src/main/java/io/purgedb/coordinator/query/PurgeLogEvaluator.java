@@ -1,9 +1,11 @@
 package io.purgedb.coordinator.query;
 
 import io.netty.buffer.ByteBuf;
+import io.purgedb.model.DatabaseException;
 import io.purgedb.model.DocumentCodec;
 import io.purgedb.model.Encoding;
 import io.purgedb.model.HiddenIds;
+import io.purgedb.runtime.Futures;
 import io.purgedb.storage.PurgeLog;
 import io.purgedb.storage.PurgeRecord;
 import io.purgedb.storage.ShardStore;
@@ -48,7 +50,7 @@ final class PurgeLogEvaluator implements ShardEvaluator<Integer, List<PurgeInfo>
     return log.read(log.getFloor(), count)
         .exceptionallyCompose(
             failure -> {
-              Futures.requireStatus(failure, 410);
+              DatabaseException.requireStatus(failure, 410);
               return readFromFloor(log, count);
             });
   }

@@ -7,6 +7,7 @@ import io.purgedb.coordinator.query.SummaryEvaluator.ShardSummary;
 import io.purgedb.index.IdRange;
 import io.purgedb.index.Query;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.runtime.Futures;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -5,6 +5,7 @@ import io.purgedb.coordinator.query.ShardMethod.Response;
 import io.purgedb.coordinator.query.ShardQuery.Answer;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
+import io.purgedb.runtime.Futures;
 import io.purgedb.transport.Rpc;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
@@ -59,7 +60,8 @@ final class ShardRouter {
     return callNodes(query, shards, new BitSet())
         .exceptionallyCompose(
             failure ->
-                Futures.hasStatus(failure, 503) && deadlineNanos - loop.getNanos() > delayNanos
+                DatabaseException.hasStatus(failure, 503)
+                        && deadlineNanos - loop.getNanos() > delayNanos
                     ? loop.delay(delayNanos)
                         .thenCompose(
                             _ -> routeWithRetries(query, shards, deadlineNanos, 2 * delayNanos))
@@ -151,7 +153,7 @@ final class ShardRouter {
         return;
       }
       hasResponse = true;
-      if (failure != null && !Futures.hasStatus(failure, 503)) {
+      if (failure != null && !DatabaseException.hasStatus(failure, 503)) {
         result.completeExceptionally(failure);
         return;
       }

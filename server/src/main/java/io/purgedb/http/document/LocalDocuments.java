@@ -2,7 +2,6 @@ package io.purgedb.http.document;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.DocumentService;
-import io.purgedb.coordinator.query.Futures;
 import io.purgedb.http.DocumentRenderer;
 import io.purgedb.http.JsonWriter;
 import io.purgedb.http.Response;
@@ -77,7 +76,7 @@ final class LocalDocuments implements DocumentService {
                     document.leaves().stream().filter(leaf -> !leaf.isDeleted()).toList()))
         .exceptionallyCompose(
             failure ->
-                Futures.hasStatus(failure, 409) && attemptNumber < MAX_ATTEMPT_COUNT
+                DatabaseException.hasStatus(failure, 409) && attemptNumber < MAX_ATTEMPT_COUNT
                     ? overwrite(database, update, attemptNumber + 1)
                     : CompletableFuture.failedFuture(failure));
   }

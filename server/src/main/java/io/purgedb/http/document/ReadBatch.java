@@ -2,11 +2,11 @@ package io.purgedb.http.document;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.DocumentService;
-import io.purgedb.coordinator.query.Futures;
 import io.purgedb.http.JsonWriter;
 import io.purgedb.http.query.RowStream;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
+import io.purgedb.runtime.Futures;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;

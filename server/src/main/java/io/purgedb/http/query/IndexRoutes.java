@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.query.DesignDocuments;
-import io.purgedb.coordinator.query.Futures;
 import io.purgedb.coordinator.query.JsonViews;
 import io.purgedb.coordinator.query.QueryService;
 import io.purgedb.coordinator.query.RangeReader;
@@ -184,7 +183,7 @@ final class IndexRoutes {
             })
         .exceptionallyCompose(
             failure ->
-                Futures.hasStatus(failure, 409) && attemptNumber < MAX_ATTEMPT_COUNT
+                DatabaseException.hasStatus(failure, 409) && attemptNumber < MAX_ATTEMPT_COUNT
                     ? editViews(database, designId, editor, attemptNumber + 1)
                     : CompletableFuture.failedFuture(failure));
   }

@@ -28,7 +28,7 @@ import org.junit.jupiter.api.Test;
 
 /** Node 0 routes; each node answers with its own id. */
 class ShardRouterTest {
-  private static final int NODE_COUNT = 9;
+  private static final int CLUSTER_SIZE = 9;
   private static final int SHARD_COUNT = 64;
   private static final Codec<Integer> INTEGER = new Codec<>(ByteBuf::writeInt, ByteBuf::readInt);
   private static final ShardMethod<Integer, Integer> METHOD =
@@ -37,7 +37,7 @@ class ShardRouterTest {
   private final Scheduler scheduler = new Scheduler(1);
   private final SimulatedNetwork network = new SimulatedNetwork(scheduler);
   private final DatabaseInfo database =
-      new InMemoryMetadataService(NODE_COUNT).createDatabase("patients", SHARD_COUNT);
+      new InMemoryMetadataService(CLUSTER_SIZE).createDatabase("patients", SHARD_COUNT);
   private final List<SimulatedProcess> processes = new ArrayList<>();
   private final List<Integer> calledNodeIds = new ArrayList<>();
   private BiFunction<Integer, BitSet, CompletableFuture<Response<Integer>>> responder =
@@ -47,7 +47,7 @@ class ShardRouterTest {
 
   @BeforeEach
   void startNodes() {
-    for (int index = 0; index < NODE_COUNT; index++) {
+    for (int index = 0; index < CLUSTER_SIZE; index++) {
       int nodeId = index;
       processes.add(scheduler.createProcess("node" + nodeId));
       SimulatedEventLoop loop = processes.getLast().createLoop();
@@ -71,7 +71,7 @@ class ShardRouterTest {
     nodeIdsByShard.forEach(
         (shard, nodeId) ->
             assertThat(nodeId == 0).isEqualTo(database.placement().get(shard).contains(0)));
-    assertThat(calledNodeIds).doesNotHaveDuplicates().hasSizeLessThan(NODE_COUNT);
+    assertThat(calledNodeIds).doesNotHaveDuplicates().hasSizeLessThan(CLUSTER_SIZE);
   }
 
   @Test

@@ -9,6 +9,7 @@ import io.purgedb.cluster.IndexDefinition;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Edit;
 import io.purgedb.model.Revision;
+import io.purgedb.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
