@@ -69,7 +69,10 @@ final class AntiEntropy {
       if (context.rpc().isReachable(entry.getKey())) {
         entry.getValue().requestRound();
       } else {
-        entry.getValue().links.forEach(PeerLink::markUnreachable);
+        for (PeerLink link : entry.getValue().links) {
+          link.isCheckpointStateUnknown = true;
+          link.markUnreachable(loop.getNanos());
+        }
       }
     }
   }

@@ -107,7 +107,15 @@ final class LocalCopies {
     return replicaSets.values().stream()
         .filter(replicaSet -> !replicaSet.hasReachableQuorum())
         .findFirst()
-        .map(replicaSet -> "Shard " + replicaSet.getShard() + " has no reachable quorum.");
+        .map(replicaSet -> "Shard " + replicaSet.getShard() + " has no reachable quorum.")
+        .or(this::findUnconfirmedCopyReason);
+  }
+
+  private Optional<String> findUnconfirmedCopyReason() {
+    return copies.values().stream()
+        .filter(copy -> copy.isServing() && copy.isCheckpointStateUnknown())
+        .findFirst()
+        .map(copy -> "No peer of shard " + copy.getShard() + " has answered yet.");
   }
 
   int countShardsWithoutQuorum() {

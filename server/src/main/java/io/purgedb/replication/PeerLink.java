@@ -56,6 +56,12 @@ final class PeerLink {
   /** Whether the other peer expired this copy, and this peer's next answer is outstanding. */
   boolean isExpiryUnconfirmed;
 
+  /** When the copy stops waiting for that answer. */
+  private long confirmationDeadlineNanos;
+
+  /** Whether the peer has not answered a pull since a restart or since its node was unreachable. */
+  boolean isCheckpointStateUnknown;
+
   /** Whether the peer was serving at its latest response. */
   boolean isPeerServing = true;
 
@@ -96,9 +102,18 @@ final class PeerLink {
     return isLagging || isReseeding();
   }
 
-  /** Stops waiting for the peer, so that the copy can still serve with its other peer. */
-  void markUnreachable() {
-    isExpiryUnconfirmed = false;
+  /** Takes the copy out of service until the peer answers a pull, or for one pull's timeout. */
+  void awaitConfirmation(long nowNanos) {
+    isExpiryUnconfirmed = true;
+    confirmationDeadlineNanos = nowNanos + SyncProtocol.TIMEOUT_NANOS;
+  }
+
+  /**
+   * Stops waiting for the peer, so that the copy can still serve with its other peer. A pending
+   * confirmation lasts until its deadline, because the failure may predate the end of a partition.
+   */
+  void markUnreachable(long nowNanos) {
+    isExpiryUnconfirmed &= nowNanos - confirmationDeadlineNanos < 0;
     isPeerServing = false;
     isBacklogUnknown = true;
     isBehind = false;

@@ -81,6 +81,10 @@ final class ShardCopy {
     byte[] saved = store.getAttribute(ATTRIBUTE);
     if (saved != null) {
       read(Unpooled.wrappedBuffer(saved));
+      links.forEach(link -> link.isCheckpointStateUnknown = true);
+      if (links.stream().anyMatch(PeerLink::isReseeding)) {
+        awaitConfirmations(nowNanos);
+      }
     } else if (isFresh) {
       continuityId = store.getContinuityId();
       integrityId = store.getIntegrityId();
@@ -202,17 +206,23 @@ final class ShardCopy {
   }
 
   /** Starts the registry merge that a peer demands, and applies the rules of refusal. */
-  void startReseed(PeerLink source) {
+  void startReseed(PeerLink source, long nowNanos) {
     source.registryCursor = 0;
-    if (links.stream().allMatch(PeerLink::isReseeding)) {
+    // The merge that the first peer demanded may be complete before the second peer answers.
+    if (source.isExpiryUnconfirmed || links.stream().allMatch(PeerLink::isReseeding)) {
       for (PeerLink link : links) {
         link.isSyncRequired = true;
         link.isExpiryUnconfirmed = false;
       }
     } else {
-      links.forEach(link -> link.isExpiryUnconfirmed = !link.isReseeding());
+      awaitConfirmations(nowNanos);
     }
     save();
+  }
+
+  /** Returns whether the copy cannot know of an expiry, because no peer has answered it yet. */
+  boolean isCheckpointStateUnknown() {
+    return !links.isEmpty() && links.stream().allMatch(link -> link.isCheckpointStateUnknown);
   }
 
   /** Records a merged registry page. The log resumes at the sequence of the first page. */
@@ -254,6 +264,14 @@ final class ShardCopy {
 
   void close() {
     isClosed = true;
+  }
+
+  private void awaitConfirmations(long nowNanos) {
+    for (PeerLink link : links) {
+      if (!link.isReseeding()) {
+        link.awaitConfirmation(nowNanos);
+      }
+    }
   }
 
   private void finishSync() {

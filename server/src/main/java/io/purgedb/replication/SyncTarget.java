@@ -114,12 +114,14 @@ final class SyncTarget {
         case SyncProtocol.Unavailable _ -> failLink(link);
         case SyncProtocol.ReseedRequired(Incarnation incarnation) -> {
           if (isCurrent(link, resetCount, incarnation)) {
-            link.copy.startReseed(link);
+            link.isCheckpointStateUnknown = false;
+            link.copy.startReseed(link, context.loop().getNanos());
           }
           finishLink(link);
         }
         case Page page -> {
           if (isCurrent(link, resetCount, page.incarnation())) {
+            link.isCheckpointStateUnknown = false;
             link.isExpiryUnconfirmed = false;
             link.isBacklogUnknown = false;
             applyPage(link, resetCount, page);
@@ -252,7 +254,7 @@ final class SyncTarget {
     }
 
     private void failLink(PeerLink link) {
-      link.markUnreachable();
+      link.markUnreachable(context.loop().getNanos());
       link.retryAtNanos = context.loop().getNanos() + RETRY_DELAY_NANOS;
       finishLink(link);
     }

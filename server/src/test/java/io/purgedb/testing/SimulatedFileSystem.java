@@ -64,6 +64,7 @@ public final class SimulatedFileSystem implements FileSystem {
   private DirectoryTree tree = new DirectoryTree(new Directory());
   private long capacityBytes = UNLIMITED_CAPACITY_BYTES;
   private double cacheMissRate = 0.2;
+  private long blockingReadCount;
   private long operationCount;
   private long crashOperationNumber = -1;
   private long errorOperationNumber = -1;
@@ -125,6 +126,10 @@ public final class SimulatedFileSystem implements FileSystem {
   /** Returns the number of creates, writes, truncations, syncs, renames and deletes so far. */
   public long getOperationCount() {
     return operationCount;
+  }
+
+  public long getBlockingReadCount() {
+    return blockingReadCount;
   }
 
   public int getOpenHandleCount() {
@@ -291,6 +296,7 @@ public final class SimulatedFileSystem implements FileSystem {
 
     @Override
     public void read(ByteBuffer target, long offset) throws IOException {
+      blockingReadCount++;
       checkOpen();
       if (!isInFile(target, offset)) {
         throw new EOFException(target.remaining() + " bytes at " + offset + " exceed " + path);

@@ -70,6 +70,15 @@ public enum RemovedRule {
       "ConcurrentEditTest#purgePromisesNoRemainingLeafWhileItsWatermarkMayStillArrive",
       new Patch("replication/EditAdmission", "mayHaveStoredWatermark &&", "false &&"),
       new Patch("coordinator/EditForwarding", "edit instanceof Edit.Purge", "false")),
+  DAMAGE_DURING_QUERY(
+      "DiskFaultTest#changeFeedSkipsNoWriteWhenItsCopyFindsDamageDuringTheQuery",
+      new Patch(
+          "coordinator/query/ShardResponder",
+          "!Arrays.equals(integrityIds, getIntegrityIds(copies))",
+          "false")),
+  EXPIRY_CONFIRMATION(
+      "CheckpointTest#copyToldOfOneExpiryWaitsForItsOtherPeer",
+      new Patch("replication/PeerLink", "nowNanos - confirmationDeadlineNanos < 0", "false")),
   ERASURE(
       "DiskFaultTest#purgeErasesBodiesTermsAndTheIdFromEveryFile",
       new Patch(

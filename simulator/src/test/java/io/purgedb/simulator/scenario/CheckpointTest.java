@@ -13,6 +13,7 @@ import io.purgedb.node.Worker;
 import io.purgedb.replication.CopyStatus.State;
 import io.purgedb.replication.ReplicationConfig;
 import io.purgedb.simulator.cluster.ClusterConfig;
+import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.simulator.history.KnownRevision;
 import io.purgedb.storage.PurgeCheckpoint;
 import java.time.Duration;
@@ -74,6 +75,41 @@ class CheckpointTest {
   }
 
   @SeededTest
+  void copyToldOfOneExpiryWaitsForItsOtherPeer(long seed) {
+    Scenario scenario = new Scenario(seed);
+    reconnectExpiredThirdToFirst(scenario);
+    assertThirdIsUnavailableFor(scenario, Duration.ofSeconds(2));
+    scenario.network.heal();
+    scenario.scheduler.runUntil(() -> isAvailable(scenario.third));
+    assertThat(getPurgeLog(scenario.second).findCheckpoint(THIRD_CONSUMER).isExpired()).isFalse();
+    scenario.assertConvergesTo();
+  }
+
+  @SeededTest
+  void copyToldOfOneExpiryServesOnceItsOtherPeerTimesOut(long seed) {
+    Scenario scenario = new Scenario(seed);
+    KnownRevision revision = scenario.saveUpdate(scenario.first, null);
+    reconnectExpiredThirdToFirst(scenario);
+    scenario.scheduler.runUntil(() -> isAvailable(scenario.third));
+    scenario.second.crashProcess();
+    assertThat(scenario.readLeaves(scenario.third)).containsExactly(revision);
+  }
+
+  @SeededTest
+  void restartedExpiredCopyIsUnavailableUntilItHasReseeded(long seed) {
+    Scenario scenario = new Scenario(seed);
+    scenario.runForSeconds(2);
+    scenario.third.crashProcess();
+    scenario.savePurges(scenario.first, 10);
+    expireThird(scenario);
+    scenario.startNode(scenario.third);
+    scenario.scheduler.runUntil(() -> isAvailable(scenario.third));
+    assertThat(List.of(scenario.first, scenario.second))
+        .noneMatch(node -> getPurgeLog(node).findCheckpoint(THIRD_CONSUMER).isExpired());
+    scenario.assertConvergesTo();
+  }
+
+  @SeededTest
   void expiredCopyKeepsTheLastInstanceOfASavedWrite(long seed) {
     Scenario scenario = new Scenario(seed);
     scenario.network.isolate(scenario.second.id);
@@ -120,6 +156,28 @@ class CheckpointTest {
             ReplicationConfig.DEFAULT,
             IndexConfig.DEFAULT.withErasureDeadlineNanos(ClusterConfig.ERASURE_DEADLINE.toNanos()));
     return new ClusterConfig(3, 1, 1, 1000, WriteRouting.LOCAL_COPY, worker);
+  }
+
+  /** Both peers expire the isolated third copy, which then reaches only the first. */
+  private static void reconnectExpiredThirdToFirst(Scenario scenario) {
+    scenario.network.isolate(scenario.third.id);
+    scenario.savePurges(scenario.first, 10);
+    expireThird(scenario);
+    scenario.runForSeconds(10);
+    scenario.network.heal();
+    scenario.network.block(scenario.second.id, scenario.third.id);
+  }
+
+  private static void assertThirdIsUnavailableFor(Scenario scenario, Duration duration) {
+    for (long millis = 0; millis < duration.toMillis(); millis++) {
+      assertThat(isAvailable(scenario.third)).as("availability after %d ms", millis).isFalse();
+      scenario.scheduler.runFor(Duration.ofMillis(1));
+    }
+  }
+
+  /** Returns whether {@code /_up} would answer 200. */
+  private static boolean isAvailable(SimulatedNode node) {
+    return Scenario.getCopy(node).worker().findUnavailabilityReason().isEmpty();
   }
 
   private static void expireThird(Scenario scenario) {

@@ -7,14 +7,17 @@ import static io.purgedb.simulator.scenario.Scenario.getPurgeLog;
 import static io.purgedb.simulator.scenario.Scenario.getState;
 import static io.purgedb.simulator.scenario.Scenario.hasMarker;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Edit;
 import io.purgedb.replication.CopyStatus.State;
 import io.purgedb.simulator.cluster.ClusterConfig;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.simulator.history.EditRequest;
 import io.purgedb.simulator.history.KnownRevision;
+import io.purgedb.storage.ShardStore;
 import io.purgedb.testing.SimulatedFileSystem;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -150,13 +153,38 @@ class DiskFaultTest {
     Scenario scenario = new Scenario(seed);
     KnownRevision revision = scenario.saveUpdate(scenario.first, null);
     scenario.runForSeconds(2);
-    String marker = KnownRevision.getMarker(revision.content);
-    SimulatedFileSystem disk = scenario.first.disk;
-    assertThat(disk.findFilesContaining(marker)).isNotEmpty();
-    for (Path path : disk.findFilesContaining(marker)) {
-      disk.flipBit(path, new String(disk.readAllBytes(path), ISO_8859_1).lastIndexOf(marker));
-    }
+    flipBitInBody(scenario.first, revision);
     assertThat(scenario.readLeaves(scenario.first)).containsExactly(revision);
+    scenario.assertConvergesTo(revision);
+  }
+
+  /**
+   * The feed loads its rows in groups. Another reader finds the damage after the scan, but before
+   * the last group. The client's checker requires every saved write in a feed at its head.
+   */
+  @SeededTest
+  void changeFeedSkipsNoWriteWhenItsCopyFindsDamageDuringTheQuery(long seed) {
+    Scenario scenario = new Scenario(seed);
+    for (int index = 0; index < 80; index++) {
+      scenario.saveEdit(scenario.first, scenario.createUpdate("other" + index + "zq", null));
+    }
+    KnownRevision revision = scenario.saveUpdate(scenario.first, null);
+    scenario.runForSeconds(5);
+    ShardStore store = getCopy(scenario.first).store();
+    DocumentKey key = scenario.simulation.cluster.getDatabase().computeKey(ID.getBytes(UTF_8));
+    long integrityId = store.getIntegrityId();
+    flipBitInBody(scenario.first, revision);
+    SimulatedFileSystem disk = scenario.first.disk;
+    disk.setCacheMissRate(1);
+    long readCount = disk.getBlockingReadCount();
+
+    CompletableFuture<Boolean> feed = scenario.client.followChanges(scenario.first, 1000);
+    scenario.scheduler.runUntil(() -> disk.getBlockingReadCount() > readCount);
+    store.load(key, false);
+    scenario.scheduler.runUntil(() -> store.getIntegrityId() != integrityId);
+
+    assertThat(feed).isNotDone();
+    assertThat(scenario.scheduler.await(feed)).isTrue();
     scenario.assertConvergesTo(revision);
   }
 
@@ -189,6 +217,15 @@ class DiskFaultTest {
     scenario.scheduler.runFor(ClusterConfig.ERASURE_DEADLINE);
     assertThat(nodes).allMatch(node -> node.disk.findFilesContaining(ID).isEmpty());
     assertThat(nodes).noneMatch(node -> hasMarker(node, superseded) || hasMarker(node, tip));
+  }
+
+  private static void flipBitInBody(SimulatedNode node, KnownRevision revision) {
+    String marker = KnownRevision.getMarker(revision.content);
+    SimulatedFileSystem disk = node.disk;
+    assertThat(disk.findFilesContaining(marker)).isNotEmpty();
+    for (Path path : disk.findFilesContaining(marker)) {
+      disk.flipBit(path, new String(disk.readAllBytes(path), ISO_8859_1).lastIndexOf(marker));
+    }
   }
 
   private static void restartAllAfterPowerLoss(Scenario scenario) {

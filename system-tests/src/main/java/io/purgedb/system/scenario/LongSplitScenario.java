@@ -177,7 +177,6 @@ final class LongSplitScenario extends ClusterScenario {
                   reply.status() == 503
                       && reply.body().path("reason").asString().contains("reseeding"));
       printProgress(node + " refuses service: " + refusal.body().path("reason").asString());
-      // /_up may answer 200 briefly, while the node has heard of only one peer's expiry.
       long convergedMillis = new ClusterAdmin(cluster).waitUntilCaughtUp();
       printProgress(
           "Reseed time: %.1f s, with %,d reads of purged ids through %s"
