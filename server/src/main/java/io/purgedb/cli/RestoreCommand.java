@@ -49,6 +49,8 @@ final class RestoreCommand implements Callable<Integer> {
       description = "The time of --registry. It confirms that nothing was purged later.")
   @Nullable String confirmedTime;
 
+  private boolean isAborted;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     BackupFile.Frame headerFrame = BackupFile.verifyFile(path);
@@ -150,7 +152,12 @@ final class RestoreCommand implements Callable<Integer> {
     }
   }
 
-  private static void abortRestore(StagingDatabase staging, String targetName) {
+  /** Runs once, so that the main thread does not close the client under the shutdown hook. */
+  private synchronized void abortRestore(StagingDatabase staging, String targetName) {
+    if (isAborted) {
+      return;
+    }
+    isAborted = true;
     try {
       staging.sendStep("abort");
     } catch (IOException | InterruptedException failure) {
