@@ -80,6 +80,26 @@ public record IndexConfig(
         maxAwaitedBuildCount);
   }
 
+  /**
+   * Returns these limits with intervals so short that a working index advances its purge checkpoint
+   * several times within {@code silenceNanos}.
+   */
+  public IndexConfig withMaxSilenceNanos(long silenceNanos) {
+    long maxIntervalNanos = silenceNanos / 10;
+    return new IndexConfig(
+        erasureDeadlineNanos,
+        Math.min(pollIntervalNanos, maxIntervalNanos),
+        Math.min(commitIntervalNanos, maxIntervalNanos),
+        Math.min(batchIntervalNanos, maxIntervalNanos),
+        bufferBudgetBytes,
+        maxBufferDocumentCount,
+        maxBatchDocumentCount,
+        maxInlineBytes,
+        mergeFactor,
+        blockSizeBytes,
+        maxAwaitedBuildCount);
+  }
+
   private static void checkRange(String name, long value, long min, long max) {
     if (value < min || value > max) {
       throw new IllegalArgumentException(

@@ -36,6 +36,7 @@ public record Tuning(ObjectNode source, Worker.Config worker, WriteRouting write
             Duration.ofNanos(IndexConfig.DEFAULT.erasureDeadlineNanos()),
             "1s",
             "30d");
+    ReplicationConfig.Expiry expiry = readExpiry(reader, replication.expiry());
     Worker.Config worker =
         new Worker.Config(
             readStore(reader),
@@ -44,8 +45,10 @@ public record Tuning(ObjectNode source, Worker.Config worker, WriteRouting write
                 replication.syncPeriod(),
                 replication.syncBatchCount(),
                 readCatchUp(reader, replication.catchUp()),
-                readExpiry(reader, replication.expiry())),
-            IndexConfig.DEFAULT.withErasureDeadlineNanos(erasureDeadline.toNanos()));
+                expiry),
+            IndexConfig.DEFAULT
+                .withErasureDeadlineNanos(erasureDeadline.toNanos())
+                .withMaxSilenceNanos(expiry.maxSilence().toNanos()));
     WriteRouting writeRouting = reader.readEnum("write_routing", WriteRouting.LOCAL_COPY);
     reader.checkAllSettingsKnown();
     return new Tuning(source, worker, writeRouting);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.purgedb.coordinator.WriteRouting;
 import io.purgedb.http.auth.PasswordHash;
+import io.purgedb.index.IndexConfig;
 import io.purgedb.node.NodeConfig.Listen;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -50,6 +51,17 @@ class NodeConfigFileTest {
     NodeConfig config =
         readConfig(YAML.replace("root", "'0012e3'").replace("zone: b", "zone: zürich"));
     assertThat(readConfig(NodeConfigFile.toYaml(config))).isEqualTo(config);
+  }
+
+  @Test
+  void idleIndexAdvancesItsCheckpointWithinAShortMaxSilence() throws IOException {
+    IndexConfig index =
+        readConfig(YAML + "checkpoint_expiry: {max_silence: 8s}").tuning().worker().index();
+    assertThat(
+            2 * index.pollIntervalNanos()
+                + index.batchIntervalNanos()
+                + index.commitIntervalNanos())
+        .isLessThanOrEqualTo(4_000_000_000L);
   }
 
   @Test
