@@ -94,6 +94,17 @@ final class AuthenticatorTest {
   }
 
   @Test
+  void boundsPendingVerificationsWithoutAffectingVerifiedClients() {
+    assertThat(getLoginStatus("admin:pä:ss")).isEqualTo(200);
+    for (int index = 0; index < HashQueue.MAX_TASK_COUNT; index++) {
+      startLogin(ADDRESS, "admin:" + index);
+    }
+
+    assertThat(getStatus(startLogin(ADDRESS, "admin:x"))).isEqualTo(503);
+    assertThat(getStatus(startLogin(ADDRESS, "admin:pä:ss"))).isEqualTo(200);
+  }
+
+  @Test
   void wrongPasswordsFromOneAddressDelayAnotherAddressByOneHash() {
     List<CompletableFuture<Caller>> refused = new ArrayList<>();
     for (int index = 0; index < 2 * HashQueue.MAX_TASK_COUNT; index++) {

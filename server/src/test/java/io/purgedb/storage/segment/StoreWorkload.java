@@ -116,7 +116,7 @@ final class StoreWorkload {
     writtenStates.add(StoreFixture.encode(next));
     List<String> texts = new ArrayList<>(entry == null ? List.of() : entry.texts());
     texts.add(text);
-    if (next.requiresErasureOf(previous)) {
+    if (expectsPurgeRecord(previous, next)) {
       List<String> erased = texts.stream().filter(each -> !containsText(next, each)).toList();
       texts.removeAll(erased);
       shard.purges.add(
@@ -167,5 +167,16 @@ final class StoreWorkload {
   private static boolean containsText(Document document, String text) {
     return document.leaves().stream()
         .anyMatch(leaf -> new String(leaf.content().body(), UTF_8).contains(text));
+  }
+
+  /** The store's contract, stated without the production predicate that the store calls. */
+  private static boolean expectsPurgeRecord(Document previous, Document next) {
+    boolean dropsStemmedLeaf =
+        previous.leaves().stream()
+            .anyMatch(
+                leaf ->
+                    leaf.version() <= next.stemVersion() && next.findLeaf(leaf.revision()) == null);
+    return !next.covers().equals(previous.covers())
+        || (dropsStemmedLeaf && !next.covers().revisions().isEmpty());
   }
 }

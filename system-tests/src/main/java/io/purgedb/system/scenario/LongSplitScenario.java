@@ -174,10 +174,12 @@ final class LongSplitScenario extends ClusterScenario {
               node + " to refuse service",
               () -> node.sendRequest("GET", "/_up", null),
               reply ->
-                  reply.status() == 503
-                      && reply.body().path("reason").asString().contains("reseeding"));
+                  reply.status() != 503
+                      || reply.body().path("reason").asString().contains("reseeding"));
+      assertThat(refusal.status()).as("status of /_up before the reseed").isEqualTo(503);
       printProgress(node + " refuses service: " + refusal.body().path("reason").asString());
       long convergedMillis = new ClusterAdmin(cluster).waitUntilCaughtUp();
+      node.waitUntilUp();
       printProgress(
           "Reseed time: %.1f s, with %,d reads of purged ids through %s"
               .formatted((convergedMillis - healMillis) / 1e3, readCount.get(), node));
