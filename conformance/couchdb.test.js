@@ -158,3 +158,36 @@ defineTest('selectors and revision reads give the same results', async ({ couch,
   await compareResults('POST', '/_bulk_get?latest=true', { docs: [{ id: 'tree', rev: root }, { id: 'tree' }, { id: 'absent' }, { id: 'tree', rev: unknown }] },
     ({ results }) => results.flatMap((result) => result.docs).map(({ ok, error }) => ok ?? Object.entries(error).sort()));
 });
+
+defineTest('replicated JSON indexes give the same _find results in both directions', async ({ couch, purge }) => {
+  const values = [null, false, -1, 2, 2.5, 10, '', 'a', 'A', 'ä', 'b', [], [2], ['a', 2], { k: 1 }];
+  const docs = values.flatMap((a, row) => values.map((b, column) => ({ _id: `id${row}-${column}`, a, b, c: { d: row } })));
+  await couch.fetchJson('POST', '/_bulk_docs', { docs: [...docs, { _id: 'none' }, { _id: 'only-a', a: 2 }] });
+  await couch.fetchJson('POST', '/_index', { index: { fields: ['a', 'b'] }, ddoc: 'first', name: 'ab' });
+  await purge.fetchJson('POST', '/_index', { index: { fields: ['c.d'] }, ddoc: 'second', name: 'd' });
+  await runReplicator(couch, purge);
+  await runReplicator(purge, couch);
+  const compareResults = async (method, path, body, getResult) => {
+    const [expected, actual] = await Promise.all([couch, purge].map(async (database) => {
+      const response = await database.sendRequest(method, path, body);
+      return [response.status, getResult(response.json)];
+    }));
+    assert.deepEqual(actual, expected, `${path} ${JSON.stringify(body)}`);
+  };
+
+  await compareResults('GET', '/_index', undefined, ({ indexes }) => indexes.map(({ ddoc, name, type, def }) => [ddoc, name, type, def.fields]));
+  const queries = [
+    ...values.flatMap((value) => [
+      { selector: { a: { $eq: value } }, sort: ['b'] },
+      { selector: { a: { $lte: value } }, sort: [{ a: 'desc' }, { b: 'desc' }], skip: 3, limit: 40 },
+      { selector: { a: 2, b: { $gt: value } }, fields: ['_id', 'c.d', 'absent'] },
+    ]),
+    { selector: { 'c.d': { $gt: 11 } }, sort: ['c.d'], use_index: 'second', limit: 100 },
+    { selector: { _id: { $gte: 'id7' } }, sort: [{ _id: 'desc' }] },
+    { selector: { b: 2 } },
+    {}, { selector: {}, unknown: 1 }, { selector: {}, limit: -1 }, { selector: {}, sort: ['b'] }, { selector: {}, sort: 'a' },
+    { selector: {}, sort: ['a', { b: 'desc' }] }, { selector: {}, bookmark: 'x' }, { selector: {}, conflicts: 1 },
+    { selector: {}, fields: 'a' },
+  ];
+  for (const query of queries) await compareResults('POST', '/_find', query, (result) => result.docs ?? result.error);
+});

@@ -135,7 +135,7 @@ final class FindRoutes {
       return null;
     }
     if (!fields.isArray() || !fields.valueStream().allMatch(JsonNode::isString)) {
-      throw MangoOptions.createError("invalid_field", "fields", "an array of field paths");
+      throw MangoOptions.createError("invalid_fields", "fields", "an array of field paths");
     }
     return fields.isEmpty()
         ? null

@@ -3,6 +3,7 @@ package io.purgedb.http.query;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.IndexDefinition;
 import io.purgedb.coordinator.query.QueryCluster;
 import io.purgedb.http.Json;
@@ -13,6 +14,7 @@ import io.purgedb.model.Edit;
 import io.purgedb.model.Revision;
 import io.purgedb.selector.Collation;
 import io.purgedb.selector.Selector;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -134,6 +136,27 @@ class FindRoutesTest {
   }
 
   @Test
+  void queryIsAnsweredWhenTheCachedMetadataIsStale() {
+    cluster.write("a", "{\"patient\":2}");
+    DatabaseInfo withoutIndex = cluster.getDatabase();
+    createIndex("{'index':{'fields':['patient']},'ddoc':'d','name':'n'}");
+    DatabaseInfo withIndex = cluster.getDatabase();
+    String query = "{\"selector\":{\"patient\":2},\"sort\":%s}";
+    Reply sorted =
+        new SimulatedClient(cluster.scheduler, routes, () -> withoutIndex)
+            .sendPost("/patients/_find", query.formatted("[\"patient\"]"));
+    assertThat(getIds(sorted.json())).containsExactly("a");
+
+    assertThat(deleteIndex("d/json/n")).isEqualTo(200);
+    cluster.scheduler.runFor(Duration.ofSeconds(1));
+    Reply unsorted =
+        new SimulatedClient(cluster.scheduler, routes, () -> withIndex)
+            .sendPost("/patients/_find", query.formatted("[]"));
+    assertThat(getIds(unsorted.json())).containsExactly("a");
+    assertThat(unsorted.json().get("warning").stringValue()).startsWith("No matching index found");
+  }
+
+  @Test
   void longResultIsStreamed() {
     List<String> ids = QueryCluster.createIds("id", 100);
     cluster.write(ids, "{\"a\":1,\"text\":\"" + "x".repeat(60_000) + "\"}");
@@ -223,7 +246,7 @@ class FindRoutesTest {
         _find invalid_key {'selector':{},'partition':'a'}
         _find invalid_non_neg_integer {'selector':{},'limit':-1}
         _find invalid_boolean {'selector':{},'conflicts':1}
-        _find invalid_field {'selector':{},'fields':'a'}
+        _find invalid_fields {'selector':{},'fields':'a'}
         _find invalid_sort_json {'selector':{},'sort':'a'}
         _find invalid_sort_dir {'selector':{},'sort':[{'a':1}]}
         _find unsupported_mixed_sort {'selector':{},'sort':['a',{'b':'desc'}]}
