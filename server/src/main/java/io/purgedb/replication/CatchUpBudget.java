@@ -21,7 +21,7 @@ final class CatchUpBudget {
   private static final double BYTES_PER_UNIT = 4096;
   private static final double UNITS_PER_DOCUMENT = 0.5;
   private static final double UNITS_PER_PURGE = 0.25;
-  private static final double UNITS_PER_CHANGE = 0.02;
+  private static final double UNITS_PER_CHANGE = 0.004;
 
   private final EventLoop loop;
   private final ReplicationConfig.CatchUp config;

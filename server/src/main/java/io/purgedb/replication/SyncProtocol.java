@@ -43,7 +43,9 @@ final class SyncProtocol {
       long checkpoint,
       long registryCursor) {}
 
-  /** Asks for at most {@code maxCount} purges and as many changes after each position. */
+  /**
+   * Asks for at most {@code maxCount} purges after each position, and for changes in proportion.
+   */
   record PullRequest(List<Position> positions, int maxCount, boolean isCatchUp) {}
 
   /** The answer for one {@link Position}. Everything in it is synced on the source. */

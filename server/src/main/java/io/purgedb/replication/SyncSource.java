@@ -34,6 +34,12 @@ final class SyncSource {
   /** A reseed page examines at most this many keys for each entry that it may return. */
   private static final int REGISTRY_SCAN_FACTOR = 16;
 
+  /**
+   * A catch-up page holds this many changes for each purge that it may hold. Checking a change is
+   * cheap, and must outpace a bulk load, or no barrier would pass.
+   */
+  private static final int CATCH_UP_CHANGE_FACTOR = 16;
+
   private static final byte[] NO_ID = {};
   private static final long[] NO_CHANGES = {};
 
@@ -138,7 +144,8 @@ final class SyncSource {
       scan = new ScanResult(position.updateCursor(), 0);
     } else {
       LongArrayList words = new LongArrayList();
-      int maxWordCount = request.maxCount() * SyncProtocol.WORDS_PER_CHANGE;
+      int maxChangeCount = request.maxCount() * (request.isCatchUp() ? CATCH_UP_CHANGE_FACTOR : 1);
+      int maxWordCount = maxChangeCount * SyncProtocol.WORDS_PER_CHANGE;
       scan =
           scanChanges(
               store,
