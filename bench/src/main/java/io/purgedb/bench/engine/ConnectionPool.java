@@ -23,6 +23,12 @@ import org.jspecify.annotations.Nullable;
 final class ConnectionPool {
   private static final long FAILURE_DELAY_MILLIS = 250;
 
+  /**
+   * An idle connection is replaced after one to two times this duration. A server closes it after
+   * two minutes, and a request that crosses that close would count as a failure.
+   */
+  private static final long MIN_IDLE_TIMEOUT_NANOS = Duration.ofSeconds(30).toNanos();
+
   /** The user of the pool. */
   interface Listener {
     void onConnectionIdle();
@@ -67,18 +73,24 @@ final class ConnectionPool {
       nextEndpointIndex = (nextEndpointIndex + 1) % idleByEndpoint.size();
     }
     idleCount--;
+    connection.isIdle = false;
     connection.operation = operation;
     connection.scheduledNanos = scheduledNanos;
     connection.sentNanos = nowNanos;
     Objects.requireNonNull(connection.delegate).send(operation.request());
   }
 
-  void closeTimedOutConnections(Duration requestTimeout) {
-    long nowNanos = System.nanoTime();
-    for (PooledConnection connection : connections) {
+  void closeTimedOutConnections(Duration requestTimeout, long nowNanos) {
+    for (int index = 0; index < connections.size(); index++) {
+      PooledConnection connection = connections.get(index);
+      // The timeouts differ, so that the connections do not all reconnect at once.
+      long idleTimeoutNanos =
+          MIN_IDLE_TIMEOUT_NANOS + MIN_IDLE_TIMEOUT_NANOS / connections.size() * index;
       if (connection.operation != null
           && nowNanos - connection.sentNanos > requestTimeout.toNanos()) {
         Objects.requireNonNull(connection.delegate).close("timeout");
+      } else if (connection.isIdle && nowNanos - connection.idleSinceNanos > idleTimeoutNanos) {
+        Objects.requireNonNull(connection.delegate).close("idle");
       }
     }
   }
@@ -90,6 +102,8 @@ final class ConnectionPool {
     private long scheduledNanos;
     private long sentNanos;
     private boolean hasFailed;
+    private boolean isIdle;
+    private long idleSinceNanos;
 
     /** Incremented on close, which invalidates a delayed return to the idle list. */
     private int closeCount;
@@ -119,6 +133,8 @@ final class ConnectionPool {
       if (closeCount == expectedCloseCount) {
         idleByEndpoint.get(endpointIndex).addLast(this);
         idleCount++;
+        isIdle = true;
+        idleSinceNanos = System.nanoTime();
         listener.onConnectionIdle();
       }
     }
@@ -137,6 +153,7 @@ final class ConnectionPool {
         return;
       }
       closeCount++;
+      isIdle = false;
       if (idleByEndpoint.get(endpointIndex).remove(this)) {
         idleCount--;
       }

@@ -59,7 +59,7 @@ final class Worker implements ConnectionPool.Listener {
     pool.openConnections(countPerEndpoint);
     eventLoop.scheduleWithFixedDelay(
         () -> {
-          pool.closeTimedOutConnections(requestTimeout);
+          pool.closeTimedOutConnections(requestTimeout, System.nanoTime());
           sendDueOperations();
         },
         POLL_INTERVAL_MILLIS,
