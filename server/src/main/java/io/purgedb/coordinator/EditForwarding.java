@@ -16,6 +16,9 @@ import java.util.concurrent.TimeUnit;
 final class EditForwarding implements HedgeTimer.Operation {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(15);
 
+  /** A saturated copy falls silent briefly, and bypassing it then would double its set's work. */
+  private static final long BYPASS_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+
   private final QuorumContext context;
   private final ReplicaSet replicaSet;
   private final WriteRouting routing;
@@ -36,6 +39,7 @@ final class EditForwarding implements HedgeTimer.Operation {
   private int failedCopies;
 
   private boolean isWatched;
+  private long lastResponsiveNanos;
 
   EditForwarding(
       QuorumContext context,
@@ -49,6 +53,7 @@ final class EditForwarding implements HedgeTimer.Operation {
     this.key = key;
     this.edit = edit;
     this.startNanos = context.loop().getNanos();
+    this.lastResponsiveNanos = startNanos;
   }
 
   CompletableFuture<EditResult> start() {
@@ -63,11 +68,14 @@ final class EditForwarding implements HedgeTimer.Operation {
 
   @Override
   public void onHedgeDelay() {
-    if (targetIndex >= 0 && !replicaSet.isResponsive(targetIndex)) {
+    long nowNanos = context.loop().getNanos();
+    if (targetIndex < 0 || replicaSet.isResponsive(targetIndex)) {
+      lastResponsiveNanos = nowNanos;
+    } else if (nowNanos - lastResponsiveNanos >= BYPASS_DELAY_NANOS) {
       mayBeStored = true;
       bypassTarget(Refusals.createUnresponsive(replicaSet.getNodeId(targetIndex)));
     }
-    context.hedgeTimer().watch(this, context.loop().getNanos());
+    context.hedgeTimer().watch(this, nowNanos);
   }
 
   private int[] getOrder(long nowNanos) {
