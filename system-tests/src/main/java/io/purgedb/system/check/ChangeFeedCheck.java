@@ -46,7 +46,7 @@ final class ChangeFeedCheck {
 
   static void checkFeeds(History history, Consumer<String> violations) {
     history.getExchanges().stream()
-        .filter(exchange -> exchange.kind() == Exchange.Kind.CHANGES && exchange.status() == 200)
+        .filter(exchange -> exchange.kind().isChangeFeed() && exchange.status() == 200)
         .collect(groupingBy(Exchange::clientIndex))
         .values()
         .stream()

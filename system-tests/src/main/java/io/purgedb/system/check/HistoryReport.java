@@ -4,26 +4,38 @@ import io.purgedb.system.history.Exchange;
 import io.purgedb.system.history.History;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Checks a history against every promise, and prints the result. */
 public final class HistoryReport {
   private static final int MAX_EXAMPLE_COUNT = 5;
 
+  /** Races need a healthy period, which the {@code record} command does not assume. */
+  private static final Set<Exchange.Kind> OPTIONAL_KINDS = Set.of(Exchange.Kind.RACING_PUT);
+
   private HistoryReport() {}
+
+  /** Returns the member {@code write} of each body that no file may hold any longer. */
+  public static Set<String> findPurgedWriteIds(History history) {
+    return history.getDocuments().stream()
+        .flatMap(PurgeChecks::streamPurgedWriteIds)
+        .collect(Collectors.toSet());
+  }
 
   /** Fails on a violation, and on a history in which some kind of request never succeeded. */
   public static void assertPromises(History history) {
     List<String> failures = new ArrayList<>();
-    System.out.printf("%n%-14s %10s %10s %10s%n", "request", "2xx", "4xx", "failed");
+    System.out.printf("%n%-16s %10s %10s %10s%n", "request", "2xx", "4xx", "failed");
     for (Exchange.Kind kind : Exchange.Kind.values()) {
       long successCount = countExchanges(history, kind, 200, 400);
       System.out.printf(
-          "%-14s %,10d %,10d %,10d%n",
+          "%-16s %,10d %,10d %,10d%n",
           kind,
           successCount,
           countExchanges(history, kind, 400, 500),
           countExchanges(history, kind, 500, 600));
-      if (successCount == 0) {
+      if (successCount == 0 && !OPTIONAL_KINDS.contains(kind)) {
         failures.add("no request of kind " + kind + " succeeded");
       }
     }

@@ -11,13 +11,18 @@ import java.util.stream.Stream;
 public enum Promise {
   PURGED_REVISION_NEVER_RETURNS,
   EDIT_OF_PURGED_REVISION_IS_REFUSED,
+  REPLAY_OF_PURGED_REVISION_IS_REFUSED,
   SAVED_WRITE_IS_REFLECTED,
   SUPERSEDED_REVISION_NEVER_RETURNS,
   READS_ARE_MONOTONIC,
   REFUSED_WRITE_IS_NOT_STORED,
   CONTENT_MATCHES_WRITE,
   VERDICT_USES_CURRENT_STATE,
+  ONE_CONCURRENT_UPDATE_IS_SAVED,
+  ATTACHMENT_STAYS_WITH_LEAF,
   CHANGE_FEED_SKIPS_NOTHING,
+  PURGE_FEED_SKIPS_NOTHING,
+  ERASURE_ORDER_COMPLETES,
   RESPONSES_FOLLOW_API,
   NODES_CONVERGE;
 
@@ -34,6 +39,12 @@ public enum Promise {
       case CONTENT_MATCHES_WRITE -> checkDocuments(history, WriteChecks::checkContent);
       case VERDICT_USES_CURRENT_STATE -> checkDocuments(history, WriteChecks::checkVerdicts);
       case CHANGE_FEED_SKIPS_NOTHING -> checkHistory(history, ChangeFeedCheck::checkFeeds);
+      case REPLAY_OF_PURGED_REVISION_IS_REFUSED ->
+          checkDocuments(history, PurgeChecks::checkReplays);
+      case ONE_CONCURRENT_UPDATE_IS_SAVED -> checkDocuments(history, WriteChecks::checkRaces);
+      case ATTACHMENT_STAYS_WITH_LEAF -> checkDocuments(history, WriteChecks::checkAttachments);
+      case PURGE_FEED_SKIPS_NOTHING -> checkHistory(history, ErasureChecks::checkPurgeFeed);
+      case ERASURE_ORDER_COMPLETES -> checkHistory(history, ErasureChecks::checkOrders);
       case RESPONSES_FOLLOW_API -> checkHistory(history, ResponseChecks::checkFormats);
       case NODES_CONVERGE -> checkHistory(history, ResponseChecks::checkFinalRound);
     };

@@ -2,6 +2,7 @@ package io.purgedb.system.check;
 
 import io.purgedb.system.history.DocumentHistory;
 import io.purgedb.system.history.Edit;
+import io.purgedb.system.history.Exchange;
 import io.purgedb.system.history.Exchange.Outcome;
 import io.purgedb.system.history.Observation;
 import io.purgedb.system.history.Purge;
@@ -11,6 +12,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** After a purge is saved, its revisions are neither returned nor edited. */
 final class PurgeChecks {
@@ -48,7 +50,7 @@ final class PurgeChecks {
         boolean mustBeRefused =
             purge.isSavedBefore(edit.exchange())
                 && covered.contains(edit.parent())
-                && (purge.isWildcard() || !edit.isReplicated());
+                && (!edit.isReplicated() || isRemoved(purge, covered, edit.parent()));
         if (mustBeRefused
             && (edit.outcome() == Outcome.SAVED || observedWriteIds.contains(edit.writeId()))) {
           violations.accept(
@@ -57,6 +59,47 @@ final class PurgeChecks {
         }
       }
     }
+  }
+
+  /** A replicator that sends a removed revision again gets a row with {@code forbidden}. */
+  static void checkReplays(DocumentHistory document, Consumer<String> violations) {
+    for (Purge purge : document.getPurges()) {
+      Set<Revision> covered = findCoveredRevisions(document, purge);
+      for (Exchange replay : document.getReplays()) {
+        Revision revision =
+            Revision.parse(replay.request().requiredAt("/docs/0/_rev").stringValue());
+        if (replay.status() == 201
+            && purge.isSavedBefore(replay)
+            && isRemoved(purge, covered, revision)
+            && !replay.response().at("/0/error").asString().equals("forbidden")) {
+          violations.accept(
+              "%s of %s has the rows %s after %s"
+                  .formatted(replay, revision, replay.response(), purge.exchange()));
+        }
+      }
+    }
+  }
+
+  /** Returns the bodies that were saved before a saved purge that covers them. */
+  static Stream<String> streamPurgedWriteIds(DocumentHistory document) {
+    return document.getPurges().stream()
+        .filter(purge -> purge.exchange().getOutcome() == Outcome.SAVED)
+        .flatMap(
+            purge -> {
+              Set<Revision> covered = findCoveredRevisions(document, purge);
+              return document.getEdits().stream()
+                  .filter(
+                      edit ->
+                          edit.exchange().precedes(purge.exchange())
+                              && covered.contains(edit.revision()));
+            })
+        .flatMap(edit -> Stream.ofNullable(edit.writeId()));
+  }
+
+  /** Excludes the covered ancestors that a remaining leaf may share. */
+  private static boolean isRemoved(
+      Purge purge, Set<Revision> covered, @Nullable Revision revision) {
+    return revision != null && (purge.isWildcard() ? covered : purge.removed()).contains(revision);
   }
 
   /** Returns the revisions that the purge certainly covers if it is saved. */

@@ -32,12 +32,16 @@ final class ResponseChecks {
     if (!exchange.kind().permitsStatus(exchange.status())) {
       return false;
     }
+    if (exchange.kind() == Exchange.Kind.ATTACHMENT || exchange.ids().isEmpty()) {
+      return true;
+    }
     if (exchange.status() == 404) {
       return Set.of("missing", "deleted").contains(body.path("reason").asString());
     }
     return switch (exchange.kind()) {
-      case ALL_DOCS -> {
-        List<String> ids = listIds(body.path("rows"));
+      case BULK_GET -> listIds(body.path("results")).equals(exchange.ids());
+      case ALL_DOCS, FIND_INDEXED, FIND_RANGE -> {
+        List<String> ids = listIds(body.path(body.has("rows") ? "rows" : "docs"));
         yield ids.equals(exchange.ids().stream().filter(ids::contains).toList());
       }
       case SEARCH_GROUP, SEARCH_WRITE -> {
@@ -51,7 +55,7 @@ final class ResponseChecks {
   }
 
   private static List<String> listIds(JsonNode rows) {
-    return rows.valueStream().map(row -> row.path("id").asString()).toList();
+    return rows.valueStream().map(History::parseId).toList();
   }
 
   /** Reads, listings, searches and counts of the last round agree, through every URL. */
@@ -76,8 +80,7 @@ final class ResponseChecks {
         liveCount++;
       }
     }
-    // The design document is counted too.
-    int expectedCount = liveCount + 1;
+    int expectedCount = liveCount + History.DESIGN_IDS.size();
     for (Exchange exchange : history.getExchanges()) {
       if (exchange.finalRound() != lastRound) {
         continue;

@@ -1,11 +1,18 @@
 package io.purgedb.system.check;
 
+import static java.util.Objects.requireNonNull;
+
+import io.purgedb.system.history.Attachment;
 import io.purgedb.system.history.DocumentHistory;
 import io.purgedb.system.history.Edit;
+import io.purgedb.system.history.Exchange;
 import io.purgedb.system.history.Exchange.Outcome;
 import io.purgedb.system.history.Observation;
 import io.purgedb.system.history.Revision;
+import java.util.Collections;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** The response to a write agrees with what was stored before it and with what is read after it. */
 final class WriteChecks {
@@ -51,7 +58,7 @@ final class WriteChecks {
       }
       if (edit.outcome() == Outcome.REFUSED
           && edit.exchange().status() < 500
-          && isCertainlyLeaf(document, edit, parent)) {
+          && document.isCertainlyLeaf(parent, edit.exchange())) {
         violations.accept(edit.exchange() + " refused an edit of the leaf " + parent);
       }
     }
@@ -67,11 +74,33 @@ final class WriteChecks {
                     && other.exchange().precedes(edit.exchange()));
   }
 
-  private static boolean isCertainlyLeaf(DocumentHistory document, Edit edit, Revision parent) {
-    return document.isConfirmedBefore(parent, edit.exchange())
-        && !document.mayBePurged(parent, edit.exchange())
-        && !document.mayBeDeleted(parent, edit.exchange())
-        && document.getEdits().stream()
-            .noneMatch(other -> parent.equals(other.parent()) && other.mayAffect(edit.exchange()));
+  /** A race with an unknown outcome among its updates did not run in a healthy cluster. */
+  static void checkRaces(DocumentHistory document, Consumer<String> violations) {
+    document.getEdits().stream()
+        .filter(edit -> edit.exchange().kind() == Exchange.Kind.RACING_PUT)
+        .collect(Collectors.groupingBy(edit -> requireNonNull(edit.parent())))
+        .forEach(
+            (parent, edits) -> {
+              List<Integer> statuses =
+                  edits.stream().map(edit -> edit.exchange().status()).toList();
+              if (statuses.stream().allMatch(status -> status < 500)
+                  && Collections.frequency(statuses, 201) != 1) {
+                violations.accept("the updates of " + parent + " have the statuses " + statuses);
+              }
+            });
+  }
+
+  /** A download returns the bytes that were written, as long as its revision is a leaf. */
+  static void checkAttachments(DocumentHistory document, Consumer<String> violations) {
+    for (Exchange download : document.getDownloads()) {
+      Revision revision = Revision.parse(download.getParameter("rev"));
+      if (download.status() == 200
+          && !download.response().equals(Attachment.createContent(download.getLastSegment()))) {
+        violations.accept(download + " has the wrong content for " + download.path());
+      }
+      if (download.status() == 404 && document.isCertainlyLeaf(revision, download)) {
+        violations.accept(download + " lacks the attachment of the leaf " + revision);
+      }
+    }
   }
 }

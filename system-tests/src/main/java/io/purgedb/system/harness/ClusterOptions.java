@@ -11,8 +11,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.IntStream;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
-import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.dataformat.yaml.YAMLMapper;
 
@@ -44,21 +45,25 @@ public record ClusterOptions(
         .put("secret", UUID.randomUUID().toString())
         .put("worker_count", workerCount);
     settings.forEach((name, value) -> putSetting(common, name, value));
+    writeNodeFiles(common, nodes, IntStream.range(0, nodeCount).boxed().toList(), network);
+  }
+
+  /**
+   * Writes the files of the nodes at {@code memberIndexes}, with the settings of {@code common}.
+   */
+  void writeNodeFiles(
+      JsonNode common, List<TestNode> nodes, List<Integer> memberIndexes, ProxyNetwork network) {
     int processorCount =
         Math.max(workerCount + 1, Runtime.getRuntime().availableProcessors() / nodeCount);
-    for (int index = 0; index < nodeCount; index++) {
-      ObjectNode config = common.deepCopy().put("node_id", index);
+    for (int index : memberIndexes) {
+      ObjectNode config = ((ObjectNode) common).deepCopy().put("node_id", index);
       putSetting(config, "http.port", URI.create(nodes.get(index).getUrl()).getPort());
-      ArrayNode members = config.withArray("/cluster/nodes");
-      for (int peerIndex = 0; peerIndex < nodeCount; peerIndex++) {
-        InetSocketAddress address = network.getAddress(index, peerIndex);
-        members
-            .addObject()
-            .put("id", peerIndex)
-            .put("host", address.getHostString())
-            .put("port", address.getPort())
-            .put("zone", "zone" + peerIndex % ZONE_COUNT);
-      }
+      putSetting(
+          config,
+          "cluster.nodes",
+          memberIndexes.stream()
+              .map(peerIndex -> describeNode(peerIndex, network.getAddress(index, peerIndex)))
+              .toList());
       try {
         Path directory = Files.createDirectories(nodes.get(index).getDirectory());
         YAMLMapper.shared().writeValue(directory.resolve("node.yaml"), config);
@@ -69,6 +74,16 @@ public record ClusterOptions(
         throw new UncheckedIOException(exception);
       }
     }
+  }
+
+  /** Returns an element of {@code cluster.nodes}. */
+  static JsonNode describeNode(int nodeIndex, InetSocketAddress address) {
+    return JsonMapper.shared()
+        .createObjectNode()
+        .put("id", nodeIndex)
+        .put("host", address.getHostString())
+        .put("port", address.getPort())
+        .put("zone", "zone" + nodeIndex % ZONE_COUNT);
   }
 
   private static void putSetting(ObjectNode config, String dottedName, Object value) {

@@ -12,7 +12,9 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.Base64;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.StringNode;
 
@@ -60,6 +62,16 @@ public final class HttpEndpoint {
 
   /** Sends one request. {@code body} is serialized as JSON. */
   public Reply sendRequest(String method, String path, @Nullable Object body, Duration timeout) {
+    return sendRequest(method, path, body, timeout, JsonMapper.shared()::readTree);
+  }
+
+  /** Like the other overload, for a body of status 200 that is not one JSON value. */
+  public Reply sendRequest(
+      String method,
+      String path,
+      @Nullable Object body,
+      Duration timeout,
+      Function<byte[], JsonNode> successParser) {
     HttpRequest request =
         HttpRequest.newBuilder(URI.create(url + path))
             .header("Authorization", authorization)
@@ -82,7 +94,9 @@ public final class HttpEndpoint {
                     ? new Reply(
                         description,
                         response.statusCode(),
-                        JsonMapper.shared().readTree(response.body()))
+                        response.statusCode() == 200
+                            ? successParser.apply(response.body())
+                            : JsonMapper.shared().readTree(response.body()))
                     : new Reply(
                         description,
                         classifyFailure(failure),

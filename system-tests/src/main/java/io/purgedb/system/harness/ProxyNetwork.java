@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /**
  * A TCP proxy for each ordered pair of nodes, each on its own loopback address.
@@ -26,18 +27,21 @@ public final class ProxyNetwork implements AutoCloseable {
 
   private record Link(int senderIndex, int receiverIndex) {}
 
-  private final List<InetSocketAddress> listenAddresses;
+  private final List<InetSocketAddress> listenAddresses = new CopyOnWriteArrayList<>();
   private final Set<Closeable> openSockets = ConcurrentHashMap.newKeySet();
   private volatile Set<Link> blockedLinks = Set.of();
 
   ProxyNetwork(List<InetSocketAddress> listenAddresses) {
-    this.listenAddresses = listenAddresses;
-    for (int source = 0; source < listenAddresses.size(); source++) {
-      for (int target = 0; target < listenAddresses.size(); target++) {
-        if (source != target) {
-          startProxy(new Link(source, target));
-        }
-      }
+    listenAddresses.forEach(this::addNode);
+  }
+
+  /** Starts the proxies between the node with the next index and all earlier ones. */
+  void addNode(InetSocketAddress listenAddress) {
+    int nodeIndex = listenAddresses.size();
+    listenAddresses.add(listenAddress);
+    for (int peerIndex = 0; peerIndex < nodeIndex; peerIndex++) {
+      startProxy(new Link(nodeIndex, peerIndex));
+      startProxy(new Link(peerIndex, nodeIndex));
     }
   }
 

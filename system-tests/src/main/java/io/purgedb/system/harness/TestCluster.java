@@ -15,7 +15,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.dataformat.yaml.YAMLMapper;
 
 /**
  * A cluster of node processes on loopback, on the 1,000 ports from {@code PURGEDB_TEST_MIN_PORT}.
@@ -41,6 +44,7 @@ public final class TestCluster implements AutoCloseable {
   private final HttpClient client = HttpEndpoint.createClient();
   private @Nullable Process devProcess;
   private @Nullable ProxyNetwork network;
+  private @Nullable ClusterOptions options;
 
   private TestCluster(Path directory, int nodeCount, int capacity, int clusterPortOffset) {
     this.directory = directory;
@@ -92,16 +96,35 @@ public final class TestCluster implements AutoCloseable {
   }
 
   private void startServers(ClusterOptions options) {
-    List<InetSocketAddress> listenAddresses =
-        IntStream.range(0, nodes.size())
-            .mapToObj(
-                index ->
-                    new InetSocketAddress(
-                        InetAddress.ofLiteral("127.0.0.1"), basePort + clusterPortOffset + index))
-            .toList();
-    network = new ProxyNetwork(listenAddresses);
+    this.options = options;
+    network =
+        new ProxyNetwork(
+            IntStream.range(0, nodes.size()).mapToObj(this::getListenAddress).toList());
     options.writeNodeFiles(nodes, network);
     restoreNodes();
+  }
+
+  /**
+   * Starts a spare node, and returns its element for {@code POST /_cluster/nodes}. The nodes at
+   * {@code memberIndexes} use the proxies to it from their next start.
+   */
+  public JsonNode startSpareNode(List<Integer> memberIndexes) {
+    int nodeIndex = nodes.size();
+    TestNode node = addSpareNode();
+    getNetwork().addNode(getListenAddress(nodeIndex));
+    requireNonNull(options)
+        .writeNodeFiles(
+            YAMLMapper.shared().readTree(getNode(0).getDirectory().resolve("node.yaml")),
+            nodes,
+            Stream.concat(memberIndexes.stream(), Stream.of(nodeIndex)).toList(),
+            getNetwork());
+    node.startProcess();
+    return ClusterOptions.describeNode(nodeIndex, getListenAddress(nodeIndex));
+  }
+
+  private InetSocketAddress getListenAddress(int nodeIndex) {
+    return new InetSocketAddress(
+        InetAddress.ofLiteral("127.0.0.1"), basePort + clusterPortOffset + nodeIndex);
   }
 
   /** Returns the network of a cluster that was started with {@link ClusterOptions}. */

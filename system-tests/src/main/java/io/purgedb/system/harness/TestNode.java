@@ -98,6 +98,21 @@ public final class TestNode {
     isPaused = false;
   }
 
+  /** Copies the data directory while the process is paused. */
+  public void saveBackup() {
+    pauseProcess();
+    getFiles().saveBackup();
+    resumeProcess();
+  }
+
+  /** Waits until the node answers clients, possibly with 503. */
+  public void waitUntilListening() {
+    Polling.waitUntil(
+        this + " to answer",
+        () -> sendToRunningNode("GET", "/", null),
+        reply -> reply.status() <= 503);
+  }
+
   /** Waits until {@code /_up} answers 200. */
   public void waitUntilUp() {
     Polling.waitUntil(
@@ -162,7 +177,7 @@ public final class TestNode {
   }
 
   /** Undoes {@link #killProcess} or {@link #pauseProcess}. Fails if the node exited by itself. */
-  void restoreProcess() {
+  public void restoreProcess() {
     if (process == null) {
       startProcess();
     } else if (isPaused) {

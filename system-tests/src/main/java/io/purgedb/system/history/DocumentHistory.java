@@ -17,6 +17,8 @@ public final class DocumentHistory {
   private final String id;
   private final List<Edit> edits = new ArrayList<>();
   private final List<Purge> purges = new ArrayList<>();
+  private final List<Exchange> replays = new ArrayList<>();
+  private final List<Exchange> downloads = new ArrayList<>();
   private final List<Observation> observations = new ArrayList<>();
   private final Map<Revision, Revision> parentByRevision = new HashMap<>();
   private final Map<String, Edit> editByWriteId = new HashMap<>();
@@ -47,6 +49,14 @@ public final class DocumentHistory {
 
   void addPurge(Purge purge) {
     purges.add(purge);
+  }
+
+  void addReplay(Exchange exchange) {
+    replays.add(exchange);
+  }
+
+  void addDownload(Exchange exchange) {
+    downloads.add(exchange);
   }
 
   void addObservation(Observation observation) {
@@ -86,6 +96,14 @@ public final class DocumentHistory {
 
   public List<Purge> getPurges() {
     return purges;
+  }
+
+  public List<Exchange> getReplays() {
+    return replays;
+  }
+
+  public List<Exchange> getDownloads() {
+    return downloads;
   }
 
   /** Includes the revisions in the responses to writes and purges. */
@@ -148,6 +166,15 @@ public final class DocumentHistory {
                 edit.parent() == null
                     || mayDescendFrom(edit.parent(), revision)
                     || mayCreate(edit, edit.parent(), revision));
+  }
+
+  /** Returns whether {@code revision} is certainly a live leaf throughout {@code exchange}. */
+  public boolean isCertainlyLeaf(Revision revision, Exchange exchange) {
+    return isConfirmedBefore(revision, exchange)
+        && !mayBePurged(revision, exchange)
+        && !mayBeDeleted(revision, exchange)
+        && edits.stream()
+            .noneMatch(edit -> revision.equals(edit.parent()) && edit.mayAffect(exchange));
   }
 
   private boolean mayCreate(Edit edit, Revision parent, Revision revision) {

@@ -31,10 +31,12 @@ public record Exchange(
   /** The form of a request, with the statuses below 500 that the API permits for it. */
   public enum Kind {
     /** {@code PUT} of a document. Its member {@code write} is unique. */
-    PUT(201, 409),
+    PUT(201, 409, 412),
+    /** One of several simultaneous updates of one revision, while the cluster is healthy. */
+    RACING_PUT(201, 409),
     DELETE(200, 404, 409),
     BULK_DOCS(201),
-    /** {@code new_edits=false} with a new sibling of a revision that was read. */
+    /** {@code new_edits=false} with a new sibling or child of a revision that was read. */
     CONFLICT(201),
     /** {@code new_edits=false} with a revision that was read, as a replicator sends it. */
     REPLAY(201),
@@ -42,20 +44,44 @@ public record Exchange(
     /** {@code GET} of a document with its history and all of its leaves. */
     READ(200, 404),
     READ_REVISION(200, 404),
+    /** {@code open_revs=all}. */
+    OPEN_REVS(200, 404),
+    /** {@code _bulk_get} of all leaves of the {@code ids}. */
+    BULK_GET(200),
+    /** A download of an {@link Attachment} that a read had shown in that revision. */
+    ATTACHMENT(200, 404),
     ALL_DOCS(200),
+    /** {@code _find} of a value that every revision of the {@code ids} has, with a JSON index. */
+    FIND_INDEXED(200),
+    /** {@code _find} of the range of the {@code ids}. */
+    FIND_RANGE(200),
     /** A search for a term that every revision of the {@code ids} has. */
     SEARCH_GROUP(200),
     /** A search for the term that is unique to one write. */
     SEARCH_WRITE(200),
     /** The next page of a client's change feed, with all leaves. */
     CHANGES(200),
-    DATABASE_INFO(200);
+    LONGPOLL(200),
+    /** The lines of a continuous feed, recorded in the form of a page. */
+    CONTINUOUS(200),
+    DATABASE_INFO(200),
+    ERASURE_ORDER(202),
+    RECEIPT(200),
+    FEED_REGISTER(201, 412),
+    FEED_UNREGISTER(200, 404),
+    /** The next batch of the purge feed. */
+    FEED_READ(200, 404, 410),
+    FEED_COMMIT(200, 404, 410);
 
     @SuppressWarnings("ImmutableEnumChecker") // Never modified or exposed.
     private final int[] statuses;
 
     Kind(int... statuses) {
       this.statuses = statuses;
+    }
+
+    public boolean isChangeFeed() {
+      return this == CHANGES || this == LONGPOLL || this == CONTINUOUS;
     }
 
     public boolean permitsStatus(int status) {
@@ -81,6 +107,28 @@ public record Exchange(
   /** Returns whether this exchange ended before {@code other} started. */
   public boolean precedes(Exchange other) {
     return endMicros < other.startMicros;
+  }
+
+  /** Returns a copy that ends at {@code newEndMicros} with {@code newStatus}. */
+  Exchange withEnd(long newEndMicros, int newStatus) {
+    return new Exchange(
+        kind,
+        clientIndex,
+        finalRound,
+        startMicros,
+        newEndMicros,
+        url,
+        ids,
+        method,
+        path,
+        request,
+        newStatus,
+        response);
+  }
+
+  /** Returns the part of the path between its last slash and the query. */
+  public String getLastSegment() {
+    return path.replaceFirst("\\?.*", "").replaceFirst(".*/", "");
   }
 
   /** Returns the value of a query parameter, or an empty string. */

@@ -1,5 +1,6 @@
 package io.purgedb.system.history;
 
+import io.purgedb.system.harness.Reply;
 import io.purgedb.system.history.Exchange.Kind;
 import io.purgedb.system.history.Exchange.Outcome;
 import io.purgedb.system.history.Observation.Scope;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.MappingIterator;
@@ -18,15 +20,23 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** The exchanges of a run, interpreted as docs/api.md and docs/queries.md specify. */
 public final class History {
-  /** The only document that is not part of the workload. */
   public static final String DESIGN_ID = "_design/search";
+  public static final String JSON_INDEX_ID = "_design/groups";
+
+  /** The only documents that are not part of the workload. */
+  public static final List<String> DESIGN_IDS = List.of(DESIGN_ID, JSON_INDEX_ID);
 
   private final List<Exchange> exchanges;
+  private final Map<String, List<Exchange>> receiptsByOrderId;
   private final Map<String, DocumentHistory> documentById = new TreeMap<>();
 
   /** The exchanges of each client must be in the order in which it sent them. */
   public History(List<Exchange> exchanges) {
     this.exchanges = exchanges;
+    receiptsByOrderId =
+        exchanges.stream()
+            .filter(exchange -> exchange.kind() == Kind.RECEIPT)
+            .collect(Collectors.groupingBy(Exchange::getLastSegment));
     exchanges.forEach(this::addExchange);
     documentById.values().forEach(DocumentHistory::resolveCreators);
   }
@@ -45,6 +55,16 @@ public final class History {
 
   public Collection<DocumentHistory> getDocuments() {
     return documentById.values();
+  }
+
+  /** Returns the requests for the receipt of an accepted order, in the order of their sending. */
+  public List<Exchange> listReceipts(Exchange order) {
+    return receiptsByOrderId.getOrDefault(order.response().required("id").stringValue(), List.of());
+  }
+
+  /** Returns the id of a document, or of a row of a query. */
+  public static String parseId(JsonNode row) {
+    return row.required(row.has("_id") ? "_id" : "id").stringValue();
   }
 
   /** Returns the leaves of a row of {@code _changes}. */
@@ -67,7 +87,7 @@ public final class History {
     JsonNode request = exchange.request();
     JsonNode response = exchange.response();
     switch (exchange.kind()) {
-      case PUT -> addEdit(exchange, request, exchange.getOutcome(), response);
+      case PUT, RACING_PUT -> addEdit(exchange, request, exchange.getOutcome(), response);
       case DELETE -> addDeletion(exchange);
       case BULK_DOCS -> {
         for (int index = 0; index < exchange.ids().size(); index++) {
@@ -79,11 +99,27 @@ public final class History {
       case CONFLICT -> addConflict(exchange, request.required("docs").required(0));
       case PURGE -> exchange.ids().forEach(id -> addPurge(exchange, id));
       case READ, READ_REVISION -> addRead(exchange);
+      case OPEN_REVS -> {
+        if (exchange.status() < 500) {
+          addLeaves(exchange, exchange.ids().getFirst(), response);
+        }
+      }
+      case BULK_GET ->
+          response
+              .path("results")
+              .forEach(
+                  row ->
+                      addLeaves(exchange, row.required("id").stringValue(), row.required("docs")));
+      case ATTACHMENT -> addDownload(exchange);
       case ALL_DOCS -> addWinners(exchange, "rows", "/value/rev");
+      case FIND_INDEXED, FIND_RANGE -> addWinners(exchange, "docs", "/_rev");
       case SEARCH_GROUP, SEARCH_WRITE -> addWinners(exchange, "hits", "/rev");
-      case CHANGES -> response.path("results").forEach(row -> addChange(exchange, row));
-      // A replay stores nothing new, and the counts of a database name no document.
-      case REPLAY, DATABASE_INFO -> {}
+      case CHANGES, LONGPOLL, CONTINUOUS ->
+          response.path("results").forEach(row -> addChange(exchange, row));
+      case ERASURE_ORDER -> addErasureOrder(exchange);
+      case REPLAY -> getDocument(exchange.ids().getFirst()).addReplay(exchange);
+      // These show no revision.
+      case DATABASE_INFO, RECEIPT, FEED_REGISTER, FEED_UNREGISTER, FEED_READ, FEED_COMMIT -> {}
     }
   }
 
@@ -136,6 +172,55 @@ public final class History {
     }
   }
 
+  /** An order is a purge with "*" that lasts until a receipt says that it is saved. */
+  private void addErasureOrder(Exchange order) {
+    Exchange purge =
+        order.status() != 202
+            ? order
+            : listReceipts(order).stream()
+                .filter(
+                    receipt ->
+                        Set.of("saved", "erased")
+                            .contains(receipt.response().path("state").asString()))
+                .findFirst()
+                .map(receipt -> order.withEnd(receipt.endMicros(), order.status()))
+                .orElse(order.withEnd(order.endMicros(), Reply.NO_RESPONSE));
+    order.ids().forEach(id -> getDocument(id).addPurge(new Purge(purge, List.of(), List.of())));
+  }
+
+  /** Adds the rows of {@code open_revs=all}, or of one document in {@code _bulk_get}. */
+  private void addLeaves(Exchange exchange, String id, JsonNode rows) {
+    DocumentHistory document = getDocument(id);
+    List<Revision> leaves = new ArrayList<>();
+    for (JsonNode row : rows) {
+      if (row.has("ok")) {
+        JsonNode body = row.required("ok");
+        leaves.add(parseRevision(body.required("_rev")));
+        document.addObservation(
+            new Observation(
+                exchange, Scope.SOME_LEAVES, List.of(leaves.getLast()), findWriteId(body)));
+        addLineage(document, body);
+      }
+    }
+    document.addObservation(new Observation(exchange, Scope.ALL_LEAVES, leaves, null));
+  }
+
+  private void addDownload(Exchange exchange) {
+    DocumentHistory document = getDocument(exchange.ids().getFirst());
+    document.addDownload(exchange);
+    if (exchange.status() == 200) {
+      List<Revision> leaves = List.of(Revision.parse(exchange.getParameter("rev")));
+      document.addObservation(new Observation(exchange, Scope.SOME_LEAVES, leaves, null));
+    }
+  }
+
+  private static void addLineage(DocumentHistory document, JsonNode body) {
+    List<Revision> lineage = parseLineage(body);
+    for (int index = 1; index < lineage.size(); index++) {
+      document.addParent(lineage.get(index - 1), lineage.get(index));
+    }
+  }
+
   private void addRead(Exchange exchange) {
     DocumentHistory document = getDocument(exchange.ids().getFirst());
     JsonNode body = exchange.response();
@@ -144,10 +229,7 @@ public final class History {
       Scope scope = isComplete ? Scope.ALL_LEAVES : Scope.SOME_LEAVES;
       document.addObservation(
           new Observation(exchange, scope, parseLeaves(body), findWriteId(body)));
-      List<Revision> lineage = parseLineage(body);
-      for (int index = 1; index < lineage.size(); index++) {
-        document.addParent(lineage.get(index - 1), lineage.get(index));
-      }
+      addLineage(document, body);
     } else if (exchange.status() == 404 && isComplete) {
       boolean isDeleted = body.path("reason").asString().equals("deleted");
       Scope scope = isDeleted ? Scope.LIVE_WINNER : Scope.ALL_LEAVES;
@@ -163,9 +245,10 @@ public final class History {
     Scope scope = isWriteSearch ? Scope.SOME_LEAVES : Scope.LIVE_WINNER;
     Set<String> absentIds = new HashSet<>(exchange.ids());
     for (JsonNode row : exchange.response().required(arrayName)) {
-      String id = row.required("id").stringValue();
+      String id = parseId(row);
       absentIds.remove(id);
-      String writeId = isWriteSearch ? exchange.getParameter("q") : findWriteId(row.path("doc"));
+      JsonNode body = row.has("doc") ? row.required("doc") : row;
+      String writeId = isWriteSearch ? exchange.getParameter("q") : findWriteId(body);
       List<Revision> leaves = List.of(parseRevision(row.requiredAt(revisionPointer)));
       getDocument(id).addObservation(new Observation(exchange, scope, leaves, writeId));
     }
@@ -175,7 +258,7 @@ public final class History {
 
   private void addChange(Exchange exchange, JsonNode row) {
     String id = row.required("id").stringValue();
-    if (id.equals(DESIGN_ID)) {
+    if (DESIGN_IDS.contains(id)) {
       return;
     }
     DocumentHistory document = getDocument(id);

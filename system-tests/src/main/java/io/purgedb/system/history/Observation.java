@@ -21,7 +21,10 @@ public record Observation(
   }
 
   public boolean isDocumentRead() {
-    return exchange.kind() == Exchange.Kind.READ || exchange.kind() == Exchange.Kind.READ_REVISION;
+    return switch (exchange.kind()) {
+      case READ, READ_REVISION, OPEN_REVS, BULK_GET, ATTACHMENT -> true;
+      default -> false;
+    };
   }
 
   @Override

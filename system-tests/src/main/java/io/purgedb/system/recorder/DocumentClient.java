@@ -2,6 +2,7 @@ package io.purgedb.system.recorder;
 
 import static java.util.Objects.requireNonNull;
 
+import io.purgedb.system.history.Attachment;
 import io.purgedb.system.history.Exchange;
 import io.purgedb.system.history.Exchange.Kind;
 import io.purgedb.system.history.History;
@@ -35,16 +36,21 @@ final class DocumentClient {
     }
     int key = keys.selectReadKey(random);
     JsonNode earlier = keys.selectReadDocument(key, random);
-    switch (random.nextInt(earlier == null ? 4 : 7)) {
+    switch (random.nextInt(earlier == null ? 8 : 14)) {
       case 0 -> client.listGroup(key);
       case 1 -> client.searchGroup(key);
       case 2, 3 -> readDocument(key);
+      case 4 -> client.readLeaves(key);
+      case 5 -> client.readGroupLeaves(key);
+      case 6 -> client.findGroup(key);
+      case 7 -> client.findRange(key);
       default -> useEarlierRevision(key, requireNonNull(earlier));
     }
   }
 
   private void useEarlierRevision(int key, JsonNode earlier) {
     String id = KeySpace.formatId(key);
+    downloadAttachments(key, earlier);
     switch (random.nextInt(3)) {
       case 0 ->
           client.searchTerm(
@@ -56,7 +62,7 @@ final class DocumentClient {
               "GET",
               "/" + id + "?rev=" + earlier.required("_rev").stringValue(),
               null);
-      default -> replicateDocument(Kind.REPLAY, key, earlier);
+      default -> replicateDocument(Kind.REPLAY, key, replaceStubs(earlier));
     }
   }
 
@@ -86,7 +92,7 @@ final class DocumentClient {
     } else if (choice < 22) {
       putDocument(key, createBody(key).put("_rev", anyLeaf).put("_deleted", true));
     } else if (choice < 30) {
-      replicateDocument(Kind.CONFLICT, key, createSibling(key, base));
+      replicateDocument(Kind.CONFLICT, key, createReplicatedEdit(key, base));
     } else if (choice < 40) {
       int otherKey = keys.selectWriteKey(random);
       client.sendRequest(
@@ -96,7 +102,11 @@ final class DocumentClient {
           "/_bulk_docs",
           Map.of("docs", List.of(createBody(key).put("_rev", winner), createBody(otherKey))));
     } else {
-      putDocument(key, createBody(key).put("_rev", choice < 50 ? anyLeaf : winner));
+      ObjectNode body = createBody(key).put("_rev", choice < 50 ? anyLeaf : winner);
+      if (choice >= 70 && base.has("_attachments")) {
+        body.set("_attachments", base.required("_attachments"));
+      }
+      putDocument(key, body);
     }
   }
 
@@ -106,7 +116,19 @@ final class DocumentClient {
       return null;
     }
     keys.addReadDocument(key, exchange.response());
+    downloadAttachments(key, exchange.response());
     return exchange.response();
+  }
+
+  /** Downloads each attachment of {@code document} with a probability of one half. */
+  private void downloadAttachments(int key, JsonNode document) {
+    String id = KeySpace.formatId(key);
+    for (String name : document.path("_attachments").propertyNames()) {
+      if (random.nextBoolean()) {
+        String suffix = "/" + id + "/" + name + "?rev=" + document.required("_rev").stringValue();
+        client.sendRequest(Kind.ATTACHMENT, List.of(id), "GET", suffix, null);
+      }
+    }
   }
 
   private void putDocument(int key, JsonNode body) {
@@ -129,17 +151,36 @@ final class DocumentClient {
   }
 
   private ObjectNode createBody(int key) {
-    return JsonMapper.shared()
-        .createObjectNode()
-        .put("_id", KeySpace.formatId(key))
-        .put("write", "client" + client.clientIndex() + "write" + writeCount++)
-        .put("group", KeySpace.formatGroupTerm(key));
+    String writeId = "client" + client.clientIndex() + "write" + writeCount++;
+    ObjectNode body = KeySpace.createBody(key, writeId);
+    if (random.nextInt(4) == 0) {
+      putData(body.putObject("_attachments").putObject(writeId), writeId);
+    }
+    return body;
   }
 
-  private ObjectNode createSibling(int key, JsonNode document) {
+  /** Returns {@code document} with the data of its attachments, as a replicator sends it. */
+  private static JsonNode replaceStubs(JsonNode document) {
+    JsonNode copy = document.deepCopy();
+    copy.path("_attachments").forEachEntry((name, stub) -> putData((ObjectNode) stub, name));
+    return copy;
+  }
+
+  private static void putData(ObjectNode attachment, String name) {
+    attachment.remove("stub");
+    attachment.put("data", JsonMapper.shared().writeValueAsBytes(Attachment.createContent(name)));
+  }
+
+  /** Returns a sibling or a child of {@code document}, as a device would create it offline. */
+  private ObjectNode createReplicatedEdit(int key, JsonNode document) {
     String hash = HexFormat.of().toHexDigits(random.nextLong()).repeat(2);
-    JsonNode revisions = document.required("_revisions").deepCopy();
-    revisions.withArray("/ids").set(0, hash);
+    ObjectNode revisions = (ObjectNode) document.required("_revisions").deepCopy();
+    if (random.nextInt(3) == 0) {
+      revisions.put("start", revisions.required("start").intValue() + 1);
+      revisions.withArray("/ids").insert(0, hash);
+    } else {
+      revisions.withArray("/ids").set(0, hash);
+    }
     return createBody(key)
         .put("_rev", new Revision(revisions.required("start").intValue(), hash).toString())
         .set("_revisions", revisions);

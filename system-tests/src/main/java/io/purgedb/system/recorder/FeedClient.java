@@ -3,11 +3,15 @@ package io.purgedb.system.recorder;
 import io.purgedb.system.history.Exchange;
 import io.purgedb.system.history.Exchange.Kind;
 import java.util.List;
+import java.util.Locale;
 import java.util.random.RandomGenerator;
 import tools.jackson.databind.JsonNode;
 
 /** Follows the change feed. It takes each page from a random URL, and may resume inside a page. */
 final class FeedClient {
+  private static final List<Kind> KINDS =
+      List.of(Kind.CHANGES, Kind.CHANGES, Kind.LONGPOLL, Kind.CONTINUOUS);
+
   private final List<RecordingClient> clients;
   private final RandomGenerator random;
   private String token = "0";
@@ -20,9 +24,14 @@ final class FeedClient {
   /** Returns whether the page ended at the head of the feed. */
   boolean readPage() {
     RecordingClient client = clients.get(random.nextInt(clients.size()));
-    int limit = random.nextBoolean() ? random.nextInt(1, 8) : 200;
+    Kind kind = KINDS.get(random.nextInt(KINDS.size()));
+    // Under load, only its limit ends a continuous feed.
+    int limit = random.nextBoolean() ? random.nextInt(1, 8) : kind == Kind.CONTINUOUS ? 30 : 200;
     String suffix = "/_changes?style=all_docs&include_docs=true&limit=" + limit + "&since=" + token;
-    Exchange page = client.sendRequest(Kind.CHANGES, List.of(), "GET", suffix, null);
+    if (kind != Kind.CHANGES) {
+      suffix += "&timeout=200&feed=" + kind.name().toLowerCase(Locale.ROOT);
+    }
+    Exchange page = client.sendRequest(kind, List.of(), "GET", suffix, null);
     if (page.status() != 200) {
       return false;
     }

@@ -8,6 +8,8 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * The keys that all clients contend for, and the documents that they have read.
@@ -17,6 +19,10 @@ import tools.jackson.databind.JsonNode;
  */
 final class KeySpace {
   static final int GROUP_SIZE = 8;
+
+  /** The keys below this one are written only by {@link RaceClient}. */
+  static final int RACE_KEY_COUNT = GROUP_SIZE;
+
   private static final int WINDOW_SIZE = 12;
   private static final int WRITES_PER_KEY = 40;
 
@@ -37,12 +43,20 @@ final class KeySpace {
     return IntStream.range(firstKey, firstKey + GROUP_SIZE).mapToObj(KeySpace::formatId).toList();
   }
 
+  static ObjectNode createBody(int key, String writeId) {
+    return JsonMapper.shared()
+        .createObjectNode()
+        .put("_id", formatId(key))
+        .put("write", writeId)
+        .put("group", formatGroupTerm(key));
+  }
+
   synchronized int getKeyCount() {
-    return writeCount / WRITES_PER_KEY + WINDOW_SIZE;
+    return RACE_KEY_COUNT + writeCount / WRITES_PER_KEY + WINDOW_SIZE;
   }
 
   synchronized int selectWriteKey(RandomGenerator random) {
-    return writeCount++ / WRITES_PER_KEY + random.nextInt(WINDOW_SIZE);
+    return RACE_KEY_COUNT + writeCount++ / WRITES_PER_KEY + random.nextInt(WINDOW_SIZE);
   }
 
   /** Selects within the window, just behind it, or among all keys. */

@@ -3,15 +3,18 @@ package io.purgedb.system.recorder;
 import io.purgedb.system.check.Promise;
 import io.purgedb.system.harness.HttpEndpoint;
 import io.purgedb.system.harness.Polling;
+import io.purgedb.system.harness.Reply;
 import io.purgedb.system.history.Exchange;
 import io.purgedb.system.history.History;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Records a history in a database that is empty except for the text index. */
@@ -23,6 +26,9 @@ public final class Recorder {
   private static final Duration FEED_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration FINAL_ROUND_DELAY = Duration.ofSeconds(3);
+  private static final Duration ERASURE_POLL_PERIOD = Duration.ofMillis(500);
+  private static final Duration ERASURE_TIMEOUT = Duration.ofMinutes(2);
+  private static final int NO_CLIENT_INDEX = -1;
   private static final Executor VIRTUAL_THREADS = Thread::startVirtualThread;
 
   private final List<HttpEndpoint> endpoints;
@@ -31,12 +37,24 @@ public final class Recorder {
   private final KeySpace keys = new KeySpace();
   private final List<FeedClient> feedClients = new ArrayList<>();
   private final List<CompletableFuture<Void>> clientTasks = new ArrayList<>();
+  private final RaceClient raceClient;
+  private final ErasureClient erasureClient;
+  private final PurgeFeedClient purgeFeedClient;
   private volatile boolean isStopped;
 
-  private Recorder(List<HttpEndpoint> endpoints, String databaseName, HistoryFile file) {
+  private Recorder(
+      List<HttpEndpoint> endpoints,
+      String databaseName,
+      HistoryFile file,
+      SplittableRandom random) {
     this.endpoints = endpoints;
     this.databaseName = databaseName;
     this.file = file;
+    raceClient = new RaceClient(createClients(NO_CLIENT_INDEX, REQUEST_TIMEOUT));
+    erasureClient =
+        new ErasureClient(createClients(NO_CLIENT_INDEX, FEED_TIMEOUT), keys, random.split());
+    purgeFeedClient =
+        new PurgeFeedClient(createClients(NO_CLIENT_INDEX, FEED_TIMEOUT), random.split());
   }
 
   /**
@@ -51,19 +69,52 @@ public final class Recorder {
       Path outputFile,
       int clientCount,
       long seed,
-      Runnable faultPhase) {
+      Consumer<Recorder> faultPhase) {
     try (HistoryFile file = new HistoryFile(outputFile)) {
-      Recorder recorder = new Recorder(endpoints, databaseName, file);
-      recorder.startClients(Math.max(clientCount, endpoints.size()), new SplittableRandom(seed));
+      SplittableRandom random = new SplittableRandom(seed);
+      Recorder recorder = new Recorder(endpoints, databaseName, file, random);
+      recorder.createJsonIndex();
+      recorder.startClients(Math.max(clientCount, endpoints.size()), random);
       try {
-        faultPhase.run();
+        faultPhase.accept(recorder);
       } finally {
         recorder.isStopped = true;
         recorder.clientTasks.forEach(CompletableFuture::join);
       }
+      recorder.finishErasure();
       recorder.readFinalState();
     }
     return History.readFile(outputFile);
+  }
+
+  /** Runs rounds of concurrent updates. The caller guarantees that the cluster is healthy. */
+  public void runRaces(int raceCount) {
+    IntStream.range(0, raceCount).forEach(_ -> raceClient.runRace());
+  }
+
+  private void createJsonIndex() {
+    Object definition =
+        Map.of("ddoc", History.JSON_INDEX_ID, "index", Map.of("fields", List.of("group")));
+    Polling.waitUntil(
+            "the JSON index",
+            () ->
+                endpoints
+                    .getFirst()
+                    .sendRequest("POST", "/" + databaseName + "/_index", definition),
+            Reply::isDefinite)
+        .expectStatus(200);
+  }
+
+  /** The checker reports an order that is still unfinished after the timeout. */
+  private void finishErasure() {
+    long deadlineNanos = System.nanoTime() + ERASURE_TIMEOUT.toNanos();
+    do {
+      Polling.sleepFor(ERASURE_POLL_PERIOD);
+      Polling.waitUntil(
+          "the head of the purge feed", purgeFeedClient::readBatch, isAtHead -> isAtHead);
+    } while (!erasureClient.pollAllReceipts() && System.nanoTime() < deadlineNanos);
+    Polling.waitUntil(
+        "the removal of the consumer", purgeFeedClient::unregisterConsumer, isRemoved -> isRemoved);
   }
 
   private void startClients(int clientCount, SplittableRandom random) {
@@ -73,14 +124,12 @@ public final class Recorder {
       startLoop(new DocumentClient(client, keys, random.split())::runOperation, THINK_TIME);
     }
     for (int index : IntStream.range(clientCount, clientCount + FEED_CLIENT_COUNT).toArray()) {
-      List<RecordingClient> clients =
-          endpoints.stream()
-              .map(endpoint -> createClient(endpoint, index, 0, FEED_TIMEOUT))
-              .toList();
-      FeedClient feedClient = new FeedClient(clients, random.split());
+      FeedClient feedClient = new FeedClient(createClients(index, FEED_TIMEOUT), random.split());
       feedClients.add(feedClient);
       startLoop(feedClient::readPage, FEED_PERIOD);
     }
+    startLoop(erasureClient::runOperation, FEED_PERIOD);
+    startLoop(purgeFeedClient::readBatch, FEED_PERIOD);
   }
 
   private void startLoop(Runnable operation, Duration delay) {
@@ -100,7 +149,7 @@ public final class Recorder {
     for (int round : IntStream.rangeClosed(1, MAX_FINAL_ROUND_COUNT).toArray()) {
       List<CompletableFuture<List<Exchange>>> tasks =
           endpoints.stream()
-              .map(endpoint -> createClient(endpoint, -1, round, REQUEST_TIMEOUT))
+              .map(endpoint -> createClient(endpoint, NO_CLIENT_INDEX, round, REQUEST_TIMEOUT))
               .map(
                   client ->
                       CompletableFuture.supplyAsync(() -> readAllKeys(client), VIRTUAL_THREADS))
@@ -123,11 +172,18 @@ public final class Recorder {
     for (int key = 0; key < keys.getKeyCount() && exchanges.getLast().status() < 500; key++) {
       if (key % KeySpace.GROUP_SIZE == 0) {
         exchanges.add(client.searchGroup(key));
+        exchanges.add(client.findGroup(key));
         exchanges.add(client.listGroup(key));
       }
       exchanges.add(client.readDocument(key));
     }
     return exchanges;
+  }
+
+  private List<RecordingClient> createClients(int clientIndex, Duration timeout) {
+    return endpoints.stream()
+        .map(endpoint -> createClient(endpoint, clientIndex, 0, timeout))
+        .toList();
   }
 
   private RecordingClient createClient(

@@ -8,9 +8,11 @@ import io.purgedb.system.history.Exchange.Kind;
 import io.purgedb.system.history.History;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Sends requests for one database to one URL, and records them. It repeats no request. */
 record RecordingClient(
@@ -36,6 +38,34 @@ record RecordingClient(
     return sendRequest(Kind.ALL_DOCS, ids, "GET", suffix, null);
   }
 
+  Exchange readLeaves(int key) {
+    String id = KeySpace.formatId(key);
+    return sendRequest(
+        Kind.OPEN_REVS, List.of(id), "GET", "/" + id + "?open_revs=all&revs=true", null);
+  }
+
+  Exchange readGroupLeaves(int key) {
+    List<String> ids = KeySpace.listGroupIds(key);
+    Object body = Map.of("docs", ids.stream().map(id -> Map.of("id", id)).toList());
+    return sendRequest(Kind.BULK_GET, ids, "POST", "/_bulk_get?revs=true", body);
+  }
+
+  Exchange findGroup(int key) {
+    Object body =
+        Map.of(
+            "selector",
+            Map.of("group", KeySpace.formatGroupTerm(key)),
+            "use_index",
+            History.JSON_INDEX_ID);
+    return sendRequest(Kind.FIND_INDEXED, KeySpace.listGroupIds(key), "POST", "/_find", body);
+  }
+
+  Exchange findRange(int key) {
+    List<String> ids = KeySpace.listGroupIds(key);
+    Object selector = Map.of("_id", Map.of("$gte", ids.getFirst(), "$lte", ids.getLast()));
+    return sendRequest(Kind.FIND_RANGE, ids, "POST", "/_find", Map.of("selector", selector));
+  }
+
   Exchange searchGroup(int key) {
     return searchTerm(Kind.SEARCH_GROUP, KeySpace.listGroupIds(key), KeySpace.formatGroupTerm(key));
   }
@@ -49,7 +79,15 @@ record RecordingClient(
       Kind kind, List<String> ids, String method, String suffix, @Nullable Object body) {
     JsonNode request = JsonMapper.shared().valueToTree(body);
     long startMicros = file.getElapsedMicros();
-    Reply reply = endpoint.sendRequest(method, databasePath + suffix, body, timeout);
+    Reply reply =
+        endpoint.sendRequest(
+            method,
+            databasePath + suffix,
+            body,
+            timeout,
+            kind == Kind.CONTINUOUS
+                ? RecordingClient::parseFeedLines
+                : JsonMapper.shared()::readTree);
     Exchange exchange =
         new Exchange(
             kind,
@@ -69,5 +107,14 @@ record RecordingClient(
       Polling.sleepFor(FAILURE_BACKOFF);
     }
     return exchange;
+  }
+
+  /** Returns the last line of a continuous feed, with the other lines as its {@code results}. */
+  private static JsonNode parseFeedLines(byte[] body) {
+    List<JsonNode> lines =
+        JsonMapper.shared().readerFor(JsonNode.class).<JsonNode>readValues(body).readAll();
+    ObjectNode page = (ObjectNode) lines.getLast();
+    page.putArray("results").addAll(lines.subList(0, lines.size() - 1));
+    return page;
   }
 }

@@ -2,6 +2,7 @@ package io.purgedb.system.scenario;
 
 import io.purgedb.system.harness.Launcher;
 import io.purgedb.system.harness.Polling;
+import io.purgedb.system.harness.Reply;
 import io.purgedb.system.harness.TestCluster;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -65,8 +66,7 @@ record ClusterAdmin(TestCluster cluster) {
    * Expires the checkpoints that the reachable nodes keep for the node, and returns their count.
    */
   int expirePeer(int nodeIndex) {
-    return expireCheckpoints(
-        (nodeIndex + 1) % cluster.getNodes().size(), "consumer_node=" + nodeIndex);
+    return expireCheckpoints(nodeIndex == 0 ? 1 : 0, "consumer_node=" + nodeIndex);
   }
 
   /** Expires the checkpoints of the node's indexes, and returns their count. */
@@ -74,7 +74,7 @@ record ClusterAdmin(TestCluster cluster) {
     return listIndexConsumers().stream()
         .map(consumer -> consumer.required("consumer").stringValue())
         .distinct()
-        .mapToInt(name -> expireCheckpoints(nodeIndex, "node=" + nodeIndex + "&consumer=" + name))
+        .mapToInt(name -> expireCheckpoints(0, "node=" + nodeIndex + "&consumer=" + name))
         .sum();
   }
 
@@ -88,12 +88,12 @@ record ClusterAdmin(TestCluster cluster) {
   }
 
   private int expireCheckpoints(int coordinatorIndex, String filter) {
-    return cluster
-        .getNode(coordinatorIndex)
-        .sendUntilDefinite("POST", "/_cluster/checkpoints/expire?" + filter, Map.of())
-        .expectStatus(200)
-        .required("expired_count")
-        .intValue();
+    Reply reply =
+        cluster
+            .getNode(coordinatorIndex)
+            .sendUntilDefinite("POST", "/_cluster/checkpoints/expire?" + filter, Map.of());
+    // A node that is joining or leaving may have no checkpoint.
+    return reply.status() == 404 ? 0 : reply.expectStatus(200).required("expired_count").intValue();
   }
 
   private JsonNode getStatus() {

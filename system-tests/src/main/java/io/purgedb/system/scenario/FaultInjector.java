@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
-import java.util.stream.IntStream;
 
 /**
  * Injects a seeded sequence of faults. It stays within the fault model of docs/guarantees.md: a
@@ -39,10 +38,17 @@ final class FaultInjector {
 
   private final TestCluster cluster;
   private final TestDatabase database;
+  private final Membership membership;
   private final Random random;
   private final Consumer<String> log;
 
-  FaultInjector(TestCluster cluster, TestDatabase database, Random random, Consumer<String> log) {
+  FaultInjector(
+      TestCluster cluster,
+      TestDatabase database,
+      Membership membership,
+      Random random,
+      Consumer<String> log) {
+    this.membership = membership;
     this.cluster = cluster;
     this.database = database;
     this.random = random;
@@ -55,11 +61,16 @@ final class FaultInjector {
       List<Fault> faults = new ArrayList<>(List.of(Fault.values()));
       Collections.shuffle(faults, random);
       waitRandomly();
-      cluster.getNodes().forEach(FaultInjector::saveBackup);
+      membership.listMembers().forEach(TestNode::saveBackup);
       for (Fault fault : faults) {
-        int nodeCount = cluster.getNodes().size();
-        int nodeIndex = random.nextInt(nodeCount);
-        int peerIndex = (nodeIndex + random.nextInt(1, nodeCount)) % nodeCount;
+        membership.startChangeIfStable();
+        if (fault == Fault.WIPE || fault == Fault.ROLL_BACK) {
+          membership.prepareDiskLoss();
+        }
+        List<Integer> candidates = new ArrayList<>(membership.getMemberIndexes());
+        Collections.shuffle(candidates, random);
+        int nodeIndex = candidates.get(0);
+        int peerIndex = candidates.get(1);
         log.accept("%s of node%d, with peer node%d".formatted(fault, nodeIndex, peerIndex));
         if (random.nextInt(3) == 0) {
           // The fault may hit a compaction. The request may fail, since nodes are still catching
@@ -69,17 +80,18 @@ final class FaultInjector {
         injectFault(fault, nodeIndex, peerIndex);
         waitRandomly();
         cluster.getNetwork().healLinks();
-        cluster.restoreNodes();
+        membership.restoreMembers();
         Polling.sleepFor(Duration.ofMillis(random.nextInt(1_000)));
       }
     }
+    membership.finishChange();
   }
 
   private void injectFault(Fault fault, int nodeIndex, int peerIndex) {
     TestNode node = cluster.getNode(nodeIndex);
     switch (fault) {
       case KILL -> node.killProcess();
-      case KILL_ALL -> cluster.getNodes().parallelStream().forEach(TestNode::killProcess);
+      case KILL_ALL -> membership.listMembers().parallelStream().forEach(TestNode::killProcess);
       case PAUSE -> node.pauseProcess();
       case ISOLATE -> cluster.getNetwork().isolateNodes(List.of(nodeIndex));
       case BLOCK_SENDING ->
@@ -101,7 +113,8 @@ final class FaultInjector {
       case EXPIRE_INDEXES ->
           log.accept(new ClusterAdmin(cluster).expireIndexes(nodeIndex) + " checkpoints expired");
       case REBOOT -> rebootNode(node);
-      case REBOOT_ALL -> cluster.getNodes().parallelStream().forEach(FaultInjector::rebootNode);
+      case REBOOT_ALL ->
+          membership.listMembers().parallelStream().forEach(FaultInjector::rebootNode);
       case WIPE -> loseDisk(nodeIndex, peerIndex, node.getFiles()::deleteData);
       case ROLL_BACK -> loseDisk(nodeIndex, peerIndex, node.getFiles()::restoreBackup);
     }
@@ -124,15 +137,13 @@ final class FaultInjector {
     cluster.getNetwork().healPair(nodeIndex, peerIndex);
     node.startProcess();
     // The fault lasts until the node answers clients, so that it can give a wrong answer.
-    Polling.waitUntil(
-        node + " to answer",
-        () -> node.sendRequest("GET", "/", null),
-        reply -> reply.status() <= 503);
+    node.waitUntilListening();
     waitRandomly();
   }
 
   private void forEachPeer(int nodeIndex, IntConsumer action) {
-    IntStream.range(0, cluster.getNodes().size())
+    membership.getMemberIndexes().stream()
+        .mapToInt(Integer::intValue)
         .filter(index -> index != nodeIndex)
         .forEach(action);
   }
@@ -140,12 +151,6 @@ final class FaultInjector {
   private static void rebootNode(TestNode node) {
     node.killProcess();
     node.getFiles().deleteMarkers();
-  }
-
-  private static void saveBackup(TestNode node) {
-    node.pauseProcess();
-    node.getFiles().saveBackup();
-    node.resumeProcess();
   }
 
   private void waitRandomly() {

@@ -1,11 +1,20 @@
 package io.purgedb.system.scenario;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.purgedb.system.check.HistoryReport;
+import io.purgedb.system.harness.Polling;
 import io.purgedb.system.harness.TestCluster;
 import io.purgedb.system.harness.TestDatabase;
+import io.purgedb.system.harness.TestNode;
+import io.purgedb.system.history.History;
 import io.purgedb.system.recorder.Recorder;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -13,6 +22,10 @@ import picocli.CommandLine.Option;
     name = "faults",
     description = "Records a history under random faults, and checks every promise.")
 final class FaultsScenario extends ClusterScenario {
+  private static final int RACE_COUNT = 50;
+  private static final int ADDED_NODES_PER_ROUND = 6;
+  private static final Pattern WRITE_MEMBER = Pattern.compile("\"write\":\"(\\w+)\"");
+
   @Option(
       names = "--rounds",
       description = "A round injects each kind of fault once, in about a minute.")
@@ -26,6 +39,14 @@ final class FaultsScenario extends ClusterScenario {
 
   @Option(names = "--clients", description = "Concurrent clients; at least one per node.")
   private int clientCount = 12;
+
+  @Option(names = "--moves", description = "Adds, replaces and removes nodes during the faults.")
+  private boolean changesNodes;
+
+  @Override
+  int getSpareNodeCount() {
+    return changesNodes ? ADDED_NODES_PER_ROUND * roundCount : 0;
+  }
 
   @Override
   int getNodeCount() {
@@ -41,16 +62,51 @@ final class FaultsScenario extends ClusterScenario {
   @Override
   void runScenario(TestCluster cluster) {
     TestDatabase database = TestDatabase.createDatabase(cluster);
+    Membership membership = new Membership(cluster, getSpareNodeCount(), this::printProgress);
     FaultInjector injector =
-        new FaultInjector(cluster, database, new Random(seed), this::printProgress);
-    HistoryReport.assertPromises(
+        new FaultInjector(cluster, database, membership, new Random(seed), this::printProgress);
+    ClusterAdmin admin = new ClusterAdmin(cluster);
+    History history =
         Recorder.recordHistory(
             cluster.getEndpoints(),
             database.getName(),
             cluster.getDirectory().resolve("history.jsonl"),
             clientCount,
             seed,
-            () -> injector.runRounds(roundCount)));
-    new ClusterAdmin(cluster).assertCopiesIdentical();
+            recorder -> {
+              recorder.runRaces(RACE_COUNT);
+              injector.runRounds(roundCount);
+              admin.waitUntilCaughtUp();
+              recorder.runRaces(RACE_COUNT);
+            });
+    HistoryReport.assertPromises(history);
+    admin.assertCopiesIdentical();
+    assertPurgedBodiesErased(membership.listMembers(), history);
+  }
+
+  /** Requires that the files hold bodies, but none that a saved purge certainly covers. */
+  private void assertPurgedBodiesErased(List<TestNode> nodes, History history) {
+    Set<String> purgedWriteIds = HistoryReport.findPurgedWriteIds(history);
+    assertThat(purgedWriteIds).as("purged bodies").isNotEmpty();
+    assertThat(findBodies(nodes, _ -> true)).as("bodies in the nodes' files").isNotEmpty();
+    Polling.waitUntil(
+        "the erasure of purged bodies",
+        () -> findBodies(nodes, purgedWriteIds::contains),
+        List::isEmpty);
+    printProgress("No file holds any of %,d purged bodies".formatted(purgedWriteIds.size()));
+  }
+
+  private static List<String> findBodies(List<TestNode> nodes, Predicate<String> writeIdFilter) {
+    return nodes.stream()
+        .flatMap(node -> node.getFiles().readAllFiles().entrySet().stream())
+        .flatMap(
+            file ->
+                WRITE_MEMBER
+                    .matcher(file.getValue())
+                    .results()
+                    .map(match -> match.group(1))
+                    .filter(writeIdFilter)
+                    .map(writeId -> writeId + " in " + file.getKey()))
+        .toList();
   }
 }

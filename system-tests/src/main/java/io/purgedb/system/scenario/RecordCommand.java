@@ -45,6 +45,11 @@ final class RecordCommand implements Runnable {
   @Option(names = "--seed", description = "Selects the clients' operations.")
   private long seed = 1;
 
+  @Option(
+      names = "--races",
+      description = "Rounds of concurrent updates at the start, which need a healthy cluster.")
+  private int raceCount;
+
   @Option(names = "--output", description = "The file for the history.")
   private Path outputFile = Path.of("history.jsonl");
 
@@ -69,7 +74,8 @@ final class RecordCommand implements Runnable {
             outputFile,
             clientCount,
             seed,
-            () -> {
+            recorder -> {
+              recorder.runRaces(raceCount);
               Polling.sleepFor(Duration.ofSeconds(seconds));
               System.out.println("Waiting for every URL to serve");
               endpoints.forEach(this::waitUntilUp);

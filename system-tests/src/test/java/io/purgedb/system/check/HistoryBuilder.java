@@ -1,5 +1,6 @@
 package io.purgedb.system.check;
 
+import io.purgedb.system.history.Attachment;
 import io.purgedb.system.history.Exchange;
 import io.purgedb.system.history.Exchange.Kind;
 import io.purgedb.system.history.History;
@@ -35,21 +36,36 @@ final class HistoryBuilder {
   }
 
   HistoryBuilder addPut(String writeId, String parent, int status, String revision) {
+    return addPut(Kind.PUT, writeId, parent, status, revision);
+  }
+
+  /** Adds an update of 1-a in a healthy cluster. */
+  HistoryBuilder addRacingPut(String writeId, int status, String revision) {
+    return addPut(Kind.RACING_PUT, writeId, "1-a", status, revision);
+  }
+
+  private HistoryBuilder addPut(
+      Kind kind, String writeId, String parent, int status, String revision) {
     Map<String, Object> body = new HashMap<>(Map.of("_id", ID, "write", writeId));
     if (parent != null) {
       body.put("_rev", parent);
     }
     return addExchange(
-        Kind.PUT, "", body, status, revision == null ? Map.of() : Map.of("rev", revision));
+        kind, "", body, status, revision == null ? Map.of() : Map.of("rev", revision));
   }
 
   HistoryBuilder addDelete(String parent, int failureStatus) {
     return addExchange(Kind.DELETE, "?rev=" + parent, null, failureStatus, Map.of());
   }
 
-  HistoryBuilder addPurge(String revision, int status) {
+  HistoryBuilder addPurge(String revision, int status, String... removed) {
     Object body = Map.of(ID, revision.equals("*") ? revision : List.of(revision));
-    return addExchange(Kind.PURGE, "", body, status, Map.of("remaining", Map.of(ID, List.of())));
+    return addExchange(
+        Kind.PURGE,
+        "",
+        body,
+        status,
+        Map.of("purged", Map.of(ID, removed), "remaining", Map.of(ID, List.of())));
   }
 
   HistoryBuilder addRead(String winner, String writeId, String... conflicts) {
@@ -69,32 +85,114 @@ final class HistoryBuilder {
   HistoryBuilder addQuery(Kind kind, String... revisions) {
     Object rows =
         Arrays.stream(revisions)
-            .map(revision -> Map.of("id", ID, "rev", revision, "value", Map.of("rev", revision)))
+            .map(
+                revision ->
+                    Map.of(
+                        "id",
+                        ID,
+                        "rev",
+                        revision,
+                        "_rev",
+                        revision,
+                        "value",
+                        Map.of("rev", revision)))
             .toList();
     return addExchange(
-        kind, "", null, 200, Map.of("rows", rows, "hits", rows, "total_hits", revisions.length));
+        kind,
+        "",
+        null,
+        200,
+        Map.of(
+            kind == Kind.ALL_DOCS ? "rows" : "docs",
+            rows,
+            "hits",
+            rows,
+            "total_hits",
+            revisions.length));
   }
 
   /** Adds a page that ends at the head. It starts with a row of the design document. */
   HistoryBuilder addChanges(String since, String lastToken, String... revisions) {
+    return addChanges(Kind.CHANGES, since, lastToken, revisions);
+  }
+
+  HistoryBuilder addChanges(Kind kind, String since, String lastToken, String... revisions) {
     List<Object> rows =
         new ArrayList<>(List.of(createChange(History.DESIGN_ID, FIRST_ROW_TOKEN, "1-d")));
     Arrays.stream(revisions).forEach(revision -> rows.add(createChange(ID, lastToken, revision)));
     return addExchange(
-        Kind.CHANGES,
+        kind,
         "?since=" + since,
         null,
         200,
         Map.of("results", rows, "last_seq", lastToken, "pending", 0));
   }
 
-  HistoryBuilder addDatabaseInfo(int documentCount) {
-    return addExchange(Kind.DATABASE_INFO, "", null, 200, Map.of("doc_count", documentCount));
+  /** Adds {@code open_revs=all} or {@code _bulk_get}. */
+  HistoryBuilder addLeaves(Kind kind, String... revisions) {
+    Object rows =
+        Arrays.stream(revisions).map(revision -> Map.of("ok", Map.of("_rev", revision))).toList();
+    return addExchange(
+        kind,
+        "",
+        null,
+        200,
+        kind == Kind.OPEN_REVS ? rows : Map.of("results", List.of(Map.of("id", ID, "docs", rows))));
   }
 
-  /** A final round that reads no document implies that only the design document exists. */
+  /** Adds a download of "scan" from 1-a, with the content of the attachment {@code contentName}. */
+  HistoryBuilder addDownload(int status, String contentName) {
+    return addExchange(
+        Kind.ATTACHMENT, "/scan?rev=1-a", null, status, Attachment.createContent(contentName));
+  }
+
+  /** Adds a replication of 1-a, with a row for each error. */
+  HistoryBuilder addReplay(String... errors) {
+    Object rows = Arrays.stream(errors).map(error -> Map.of("error", error)).toList();
+    return addExchange(Kind.REPLAY, "", Map.of("docs", List.of(Map.of("_rev", "1-a"))), 201, rows);
+  }
+
+  /** Adds a replication of 2-b, a child of 1-a, with a row for each error. */
+  HistoryBuilder addReplicatedChild(String... errors) {
+    Object rows = Arrays.stream(errors).map(error -> Map.of("error", error)).toList();
+    Object body = Map.of("write", "w2", "_revisions", Map.of("start", 2, "ids", List.of("b", "a")));
+    return addExchange(Kind.CONFLICT, "", Map.of("docs", List.of(body)), 201, rows);
+  }
+
+  HistoryBuilder addErasureOrder() {
+    return addExchange(Kind.ERASURE_ORDER, "", null, 202, Map.of("id", "order"));
+  }
+
+  HistoryBuilder addReceipt(String state) {
+    return addExchange(Kind.RECEIPT, "/order", null, 200, Map.of("state", state));
+  }
+
+  HistoryBuilder addFeedRegistration() {
+    return addExchange(Kind.FEED_REGISTER, "", null, 201, Map.of());
+  }
+
+  HistoryBuilder addFeedBatch(boolean hasId, boolean hasMore) {
+    return addExchange(
+        Kind.FEED_READ,
+        "",
+        null,
+        200,
+        Map.of("ids", hasId ? List.of(ID) : List.of(), "has_more", hasMore));
+  }
+
+  /** {@code documentCount} excludes the design documents. */
+  HistoryBuilder addDatabaseInfo(int documentCount) {
+    return addExchange(
+        Kind.DATABASE_INFO,
+        "",
+        null,
+        200,
+        Map.of("doc_count", documentCount + History.DESIGN_IDS.size()));
+  }
+
+  /** A final round that reads no document implies that only the design documents exist. */
   HistoryBuilder addDatabaseInfoIfRoundIsEmpty() {
-    return exchanges.getLast().finalRound() == 0 ? addDatabaseInfo(1) : this;
+    return exchanges.getLast().finalRound() == 0 ? addDatabaseInfo(0) : this;
   }
 
   private static Object createChange(String id, String token, String revision) {

@@ -1,12 +1,17 @@
 package io.purgedb.system.check;
 
+import static io.purgedb.system.check.Promise.ATTACHMENT_STAYS_WITH_LEAF;
 import static io.purgedb.system.check.Promise.CHANGE_FEED_SKIPS_NOTHING;
 import static io.purgedb.system.check.Promise.CONTENT_MATCHES_WRITE;
 import static io.purgedb.system.check.Promise.EDIT_OF_PURGED_REVISION_IS_REFUSED;
+import static io.purgedb.system.check.Promise.ERASURE_ORDER_COMPLETES;
 import static io.purgedb.system.check.Promise.NODES_CONVERGE;
+import static io.purgedb.system.check.Promise.ONE_CONCURRENT_UPDATE_IS_SAVED;
 import static io.purgedb.system.check.Promise.PURGED_REVISION_NEVER_RETURNS;
+import static io.purgedb.system.check.Promise.PURGE_FEED_SKIPS_NOTHING;
 import static io.purgedb.system.check.Promise.READS_ARE_MONOTONIC;
 import static io.purgedb.system.check.Promise.REFUSED_WRITE_IS_NOT_STORED;
+import static io.purgedb.system.check.Promise.REPLAY_OF_PURGED_REVISION_IS_REFUSED;
 import static io.purgedb.system.check.Promise.RESPONSES_FOLLOW_API;
 import static io.purgedb.system.check.Promise.SAVED_WRITE_IS_REFLECTED;
 import static io.purgedb.system.check.Promise.SUPERSEDED_REVISION_NEVER_RETURNS;
@@ -197,6 +202,129 @@ class PromiseTest {
               history -> history.addChanges("t1", "t2"),
               history -> history.addChanges(HistoryBuilder.FIRST_ROW_TOKEN, "t2")),
           new Case(
+              PURGED_REVISION_NEVER_RETURNS,
+              "open_revs",
+              PURGE,
+              history -> history.addLeaves(Kind.OPEN_REVS),
+              history -> history.addLeaves(Kind.OPEN_REVS, "1-a")),
+          new Case(
+              PURGED_REVISION_NEVER_RETURNS,
+              "_find",
+              PURGE,
+              history -> history.addQuery(Kind.FIND_INDEXED),
+              history -> history.addQuery(Kind.FIND_INDEXED, "1-a")),
+          new Case(
+              PURGED_REVISION_NEVER_RETURNS,
+              "continuous feed",
+              PURGE,
+              history -> history.addChanges(Kind.CONTINUOUS, "0", "t1"),
+              history -> history.addChanges(Kind.CONTINUOUS, "0", "t1", "1-a")),
+          new Case(
+              PURGED_REVISION_NEVER_RETURNS,
+              "attachment",
+              PURGE,
+              history -> history.addDownload(404, "scan"),
+              history -> history.addDownload(200, "scan")),
+          new Case(
+              PURGED_REVISION_NEVER_RETURNS,
+              "erasure order",
+              HistoryBuilder::addErasureOrder,
+              history -> history.addReceipt("running").addRead("1-a", "w1").addReceipt("erased"),
+              history -> history.addReceipt("saved").addRead("1-a", "w1").addReceipt("erased")),
+          new Case(
+              EDIT_OF_PURGED_REVISION_IS_REFUSED,
+              "replicated child",
+              history -> history.addPurge("1-a", 201, "1-a"),
+              history -> history.addReplicatedChild("forbidden"),
+              history -> history.addReplicatedChild()),
+          new Case(
+              REPLAY_OF_PURGED_REVISION_IS_REFUSED,
+              "no row",
+              history -> history.addPurge("1-a", 201, "1-a"),
+              history -> history.addReplay("forbidden"),
+              history -> history.addReplay()),
+          new Case(
+              SAVED_WRITE_IS_REFLECTED,
+              "_bulk_get",
+              _ -> {},
+              history -> history.addLeaves(Kind.BULK_GET, "1-a"),
+              history -> history.addLeaves(Kind.BULK_GET)),
+          new Case(
+              SAVED_WRITE_IS_REFLECTED,
+              "_find",
+              _ -> {},
+              history -> history.addQuery(Kind.FIND_RANGE, "1-a"),
+              history -> history.addQuery(Kind.FIND_RANGE)),
+          new Case(
+              SAVED_WRITE_IS_REFLECTED,
+              "id created after its erasure order",
+              history ->
+                  history.addErasureOrder().addReceipt("erased").addPut("w2", null, 201, "1-b"),
+              history -> history.addRead("1-b", "w2"),
+              HistoryBuilder::addMissingRead),
+          new Case(
+              ONE_CONCURRENT_UPDATE_IS_SAVED,
+              "two are saved",
+              history -> history.addRacingPut("w2", 201, "2-b").overlapPrevious(),
+              history -> history.addRacingPut("w3", 409, null),
+              history -> history.addRacingPut("w3", 201, "2-c")),
+          new Case(
+              ONE_CONCURRENT_UPDATE_IS_SAVED,
+              "none is saved",
+              history -> history.addRacingPut("w2", 409, null).overlapPrevious(),
+              history -> history.addRacingPut("w3", 201, "2-c"),
+              history -> history.addRacingPut("w3", 409, null)),
+          new Case(
+              ATTACHMENT_STAYS_WITH_LEAF,
+              "wrong content",
+              _ -> {},
+              history -> history.addDownload(200, "scan"),
+              history -> history.addDownload(200, "other")),
+          new Case(
+              ATTACHMENT_STAYS_WITH_LEAF,
+              "missing",
+              _ -> {},
+              history -> history.addPut("w2", "1-a", 503, null).addDownload(404, "scan"),
+              history -> history.addDownload(404, "scan")),
+          new Case(
+              CHANGE_FEED_SKIPS_NOTHING,
+              "longpoll",
+              _ -> {},
+              history -> history.addChanges(Kind.LONGPOLL, "0", "t1", "1-a"),
+              history -> history.addChanges(Kind.LONGPOLL, "0", "t1")),
+          new Case(
+              PURGE_FEED_SKIPS_NOTHING,
+              "gap",
+              history -> history.addFeedRegistration().addPurge("*", 201),
+              history ->
+                  history
+                      .addFeedBatch(/* hasId= */ false, /* hasMore= */ true)
+                      .addFeedBatch(/* hasId= */ true, /* hasMore= */ false),
+              history -> history.addFeedBatch(/* hasId= */ false, /* hasMore= */ false)),
+          new Case(
+              PURGE_FEED_SKIPS_NOTHING,
+              "second purge of an id",
+              history ->
+                  history
+                      .addFeedRegistration()
+                      .addPurge("*", 201)
+                      .addFeedBatch(/* hasId= */ true, /* hasMore= */ false)
+                      .addPurge("*", 201),
+              history -> history.addFeedBatch(/* hasId= */ true, /* hasMore= */ false),
+              history -> history.addFeedBatch(/* hasId= */ false, /* hasMore= */ false)),
+          new Case(
+              ERASURE_ORDER_COMPLETES,
+              "never erased",
+              history -> history.addErasureOrder().addReceipt("saved"),
+              history -> history.addReceipt("erased"),
+              history -> history.addReceipt("saved")),
+          new Case(
+              ERASURE_ORDER_COMPLETES,
+              "state goes back",
+              history -> history.addErasureOrder().addReceipt("saved"),
+              history -> history.addReceipt("saved").addReceipt("erased"),
+              history -> history.addReceipt("running").addReceipt("erased")),
+          new Case(
               RESPONSES_FOLLOW_API,
               "status",
               _ -> {},
@@ -219,8 +347,8 @@ class PromiseTest {
               NODES_CONVERGE,
               "count",
               history -> history.startFinalRound().addRead("1-a", "w1"),
-              history -> history.addDatabaseInfo(2),
-              history -> history.addDatabaseInfo(3)));
+              history -> history.addDatabaseInfo(1),
+              history -> history.addDatabaseInfo(2)));
 
   @ParameterizedTest
   @FieldSource("CASES")

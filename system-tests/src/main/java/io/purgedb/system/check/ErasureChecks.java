@@ -1,0 +1,102 @@
+package io.purgedb.system.check;
+
+import io.purgedb.system.history.DocumentHistory;
+import io.purgedb.system.history.Exchange;
+import io.purgedb.system.history.Exchange.Kind;
+import io.purgedb.system.history.History;
+import io.purgedb.system.history.Purge;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** The promises of docs/erasure.md. One client sends the orders, and one follows the purge feed. */
+final class ErasureChecks {
+  private static final List<String> RECEIPT_STATES = List.of("running", "saved", "erased");
+
+  private ErasureChecks() {}
+
+  /** The state of an accepted order never goes back, and is {@code erased} in the end. */
+  static void checkOrders(History history, Consumer<String> violations) {
+    for (Exchange order : history.getExchanges()) {
+      if (order.kind() != Kind.ERASURE_ORDER || order.status() != 202) {
+        continue;
+      }
+      List<Exchange> receipts =
+          history.listReceipts(order).stream().filter(receipt -> receipt.status() == 200).toList();
+      List<Integer> stateIndexes =
+          receipts.stream()
+              .map(receipt -> RECEIPT_STATES.indexOf(receipt.response().path("state").asString()))
+              .toList();
+      if (stateIndexes.contains(-1)
+          || !stateIndexes.equals(stateIndexes.stream().sorted().toList())) {
+        violations.accept("the receipts of " + order + " have the state indexes " + stateIndexes);
+      } else if (!stateIndexes.contains(RECEIPT_STATES.size() - 1)) {
+        violations.accept(
+            order
+                + " was never erased; last receipt: "
+                + (receipts.isEmpty() ? null : receipts.getLast().response()));
+      }
+    }
+  }
+
+  /**
+   * A consumer that reaches the head has received each id that was purged since its registration,
+   * in a batch that ended after the start of that purge.
+   */
+  static void checkPurgeFeed(History history, Consumer<String> violations) {
+    List<List<Exchange>> registrations = new ArrayList<>();
+    for (Exchange exchange : history.getExchanges()) {
+      if (exchange.kind() == Kind.FEED_REGISTER && exchange.status() == 201) {
+        registrations.add(new ArrayList<>(List.of(exchange)));
+      } else if (exchange.kind() == Kind.FEED_READ && exchange.status() == 200) {
+        registrations.getLast().add(exchange);
+      }
+    }
+    for (List<Exchange> exchanges : registrations) {
+      checkRegistration(
+          history, exchanges.getFirst(), exchanges.subList(1, exchanges.size()), violations);
+    }
+  }
+
+  private static void checkRegistration(
+      History history, Exchange registration, List<Exchange> batches, Consumer<String> violations) {
+    Map<String, List<Exchange>> batchesById = new HashMap<>();
+    for (Exchange batch : batches) {
+      batch
+          .response()
+          .required("ids")
+          .forEach(
+              id ->
+                  batchesById.computeIfAbsent(id.stringValue(), _ -> new ArrayList<>()).add(batch));
+    }
+    List<Exchange> headBatches =
+        batches.stream()
+            .filter(batch -> !batch.response().required("has_more").booleanValue())
+            .toList();
+    for (DocumentHistory document : history.getDocuments()) {
+      List<Exchange> deliveries = batchesById.getOrDefault(document.getId(), List.of());
+      for (Purge purge : document.getPurges()) {
+        // A purge by revision that removes nothing may repeat an earlier one, and add no record.
+        if (!registration.precedes(purge.exchange())
+            || (purge.removed().isEmpty() && !purge.isWildcard())) {
+          continue;
+        }
+        headBatches.stream()
+            .filter(purge::isSavedBefore)
+            .findFirst()
+            .filter(
+                head ->
+                    deliveries.stream()
+                        .noneMatch(
+                            batch -> !batch.precedes(purge.exchange()) && !head.precedes(batch)))
+            .ifPresent(
+                head ->
+                    violations.accept(
+                        "%s: the purge feed reached its head in %s without %s"
+                            .formatted(document.getId(), head, purge.exchange())));
+      }
+    }
+  }
+}

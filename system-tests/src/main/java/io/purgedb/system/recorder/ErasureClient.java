@@ -1,0 +1,73 @@
+package io.purgedb.system.recorder;
+
+import io.purgedb.system.history.Exchange;
+import io.purgedb.system.history.Exchange.Kind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/** Submits erasure orders and polls their receipts, each request through a random URL. */
+final class ErasureClient {
+  private final List<RecordingClient> clients;
+  private final KeySpace keys;
+  private final RandomGenerator random;
+  private final List<String> unfinishedOrderIds = new ArrayList<>();
+
+  ErasureClient(List<RecordingClient> clients, KeySpace keys, RandomGenerator random) {
+    this.clients = clients;
+    this.keys = keys;
+    this.random = random;
+  }
+
+  /** Prefers the newest order, so that the history bounds the time of its purges closely. */
+  void runOperation() {
+    if (unfinishedOrderIds.isEmpty() || random.nextInt(10) == 0) {
+      submitOrder();
+    } else {
+      int orderCount = unfinishedOrderIds.size();
+      String orderId =
+          unfinishedOrderIds.get(
+              random.nextBoolean() ? orderCount - 1 : random.nextInt(orderCount));
+      if (isErased(orderId)) {
+        unfinishedOrderIds.remove(orderId);
+      }
+    }
+  }
+
+  /** Reads the receipt of each unfinished order, and returns whether all are erased. */
+  boolean pollAllReceipts() {
+    unfinishedOrderIds.removeIf(this::isErased);
+    return unfinishedOrderIds.isEmpty();
+  }
+
+  private void submitOrder() {
+    List<String> ids =
+        IntStream.range(0, 2)
+            .mapToObj(_ -> KeySpace.formatId(keys.selectWriteKey(random)))
+            .distinct()
+            .toList();
+    Exchange order =
+        selectClient()
+            .sendRequest(
+                Kind.ERASURE_ORDER,
+                ids,
+                "POST",
+                "/_erasures",
+                Map.of("ids", ids, "reference", "recorder"));
+    if (order.status() == 202) {
+      unfinishedOrderIds.add(order.response().required("id").stringValue());
+    }
+  }
+
+  private boolean isErased(String orderId) {
+    Exchange receipt =
+        selectClient().sendRequest(Kind.RECEIPT, List.of(), "GET", "/_erasures/" + orderId, null);
+    return receipt.response().path("state").asString().equals("erased");
+  }
+
+  private RecordingClient selectClient() {
+    return clients.get(random.nextInt(clients.size()));
+  }
+}

@@ -1,0 +1,133 @@
+package io.purgedb.system.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.purgedb.system.harness.Polling;
+import io.purgedb.system.harness.TestCluster;
+import io.purgedb.system.harness.TestNode;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * The members of a cluster, and a cycle of changes that adds, replaces and removes one more node.
+ * The initial nodes stay, because the clients use them.
+ */
+final class Membership {
+  private enum Change {
+    ADD,
+    REPLACE_LOST,
+    REPLACE,
+    REMOVE
+  }
+
+  private final TestCluster cluster;
+  private final int maxAddedCount;
+  private final Consumer<String> log;
+  private final List<Integer> memberIndexes = new ArrayList<>();
+  private int changeCount;
+  private int addedCount;
+  private @Nullable Integer leavingIndex;
+
+  /** Whether the current change overlaps the loss of a disk, whose recovery only its end proves. */
+  private boolean hasLostDisk;
+
+  Membership(TestCluster cluster, int maxAddedCount, Consumer<String> log) {
+    this.cluster = cluster;
+    this.maxAddedCount = maxAddedCount;
+    this.log = log;
+    IntStream.range(0, cluster.getNodes().size()).forEach(memberIndexes::add);
+  }
+
+  /** Includes a node that is joining or leaving. */
+  List<Integer> getMemberIndexes() {
+    return memberIndexes;
+  }
+
+  List<TestNode> listMembers() {
+    return memberIndexes.stream().map(cluster::getNode).toList();
+  }
+
+  /** Restarts or resumes the members, and waits until those that are not leaving serve. */
+  void restoreMembers() {
+    listMembers().forEach(TestNode::restoreProcess);
+    memberIndexes.stream()
+        .filter(index -> !index.equals(leavingIndex))
+        .map(cluster::getNode)
+        .forEach(TestNode::waitUntilUp);
+  }
+
+  /** Starts the next change if the previous one is complete, and does not wait for its moves. */
+  void startChangeIfStable() {
+    if (addedCount == maxAddedCount || !isStable(readTopology())) {
+      return;
+    }
+    finishChange();
+    Change change = Change.values()[changeCount++ % Change.values().length];
+    int lastIndex = memberIndexes.getLast();
+    Map<String, Object> request = new HashMap<>();
+    if (change == Change.REPLACE_LOST) {
+      cluster.getNode(lastIndex).killProcess();
+      memberIndexes.removeLast();
+      hasLostDisk = true;
+      request.putAll(Map.of("remove", List.of(lastIndex), "lost", true));
+    } else if (change != Change.ADD) {
+      leavingIndex = lastIndex;
+      request.put("remove", List.of(lastIndex));
+    }
+    if (change != Change.REMOVE) {
+      request.put("add", List.of(startNode()));
+    }
+    log.accept(change + " " + request);
+    // 404 and 409 follow an attempt that took effect without a verdict.
+    TestNode entryNode = cluster.getNode(0);
+    int status = entryNode.sendRequest("POST", "/_cluster/nodes", request).status();
+    if (status != 202) {
+      assertThat(status).as("status of the change %s", request).isGreaterThanOrEqualTo(500);
+      assertThat(entryNode.sendUntilDefinite("POST", "/_cluster/nodes", request).status())
+          .isIn(202, 404, 409);
+    }
+  }
+
+  /** Waits until a further loss of a disk is within the fault model. */
+  void prepareDiskLoss() {
+    if (hasLostDisk) {
+      finishChange();
+    }
+    hasLostDisk = changeCount > 0;
+  }
+
+  /** Waits for the end of the current change, and stops the node that it removed. */
+  void finishChange() {
+    Polling.waitUntil("the end of the moves", this::readTopology, Membership::isStable);
+    if (leavingIndex != null) {
+      cluster.getNode(leavingIndex).killProcess();
+      memberIndexes.remove(/* element */ leavingIndex);
+      leavingIndex = null;
+    }
+    hasLostDisk = false;
+  }
+
+  private JsonNode startNode() {
+    addedCount++;
+    JsonNode element = cluster.startSpareNode(memberIndexes);
+    memberIndexes.add(element.required("id").intValue());
+    TestNode node = cluster.getNodes().getLast();
+    node.waitUntilListening();
+    node.saveBackup();
+    return element;
+  }
+
+  private static boolean isStable(JsonNode topology) {
+    return topology.required("stable").booleanValue();
+  }
+
+  private JsonNode readTopology() {
+    return cluster.getNode(0).sendUntilDefinite("GET", "/_cluster/nodes", null).expectStatus(200);
+  }
+}
