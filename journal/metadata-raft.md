@@ -48,6 +48,21 @@ ignored if outcomes since then have been dropped. Failures are remembered too, o
 could succeed after the client saw a 4xx. The read that supplies the version also refuses commands
 that would fail, so the common "create if absent" costs no log entry.
 
+## A log that lost committed entries
+
+If one voter is declared lost and another has an empty disk, the third may lack committed entries that
+other nodes have cached. Its group would reuse their versions, which are database ids, so a new
+database could adopt the copies of a lost one. Skipping versions avoids that, but still erases the lost
+database. Instead the declaration spreads the newest cache to all reachable nodes, and a new leader
+whose log does not lead to its cache commits that state under an unused version.
+
+## Deleted hash keys
+
+The log kept the key of a deleted database for up to 64 entries. Calling MicroRaft's `takeSnapshot`
+passed the scripted test, but with a call after a third of the commands, 161 of 800 fault runs failed
+with a stale read or no leader, and its log lookups threw; the cause was not isolated. The leader
+instead appends 64 empty entries, which causes the regular snapshot.
+
 ## Evidence
 
 1,500 seeds of `MetadataFaultTest` pass. With one mechanism removed:
@@ -73,5 +88,5 @@ On 3 nodes, a command submitted as the leader stopped took 3.8 s.
 ## Open
 
 - Every change sends the whole state to every node. At 600 nodes and several megabytes, send deltas.
-- If all voters are restored to an old state of the same cluster, other nodes keep their newer
-  caches and versions are reused. A restore must assign a new cluster id.
+- If all voters are restored to an old state of the same cluster, or the only node with a newer cache
+  is unreachable when a loss is declared, versions are reused. A restore must assign a new cluster id.

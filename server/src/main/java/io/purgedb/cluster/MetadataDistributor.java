@@ -55,6 +55,20 @@ final class MetadataDistributor {
     return broadcasts.requestRun();
   }
 
+  /** Completes once every node that answers has the newest state of all of them. Never fails. */
+  CompletableFuture<Void> synchronizeAllNodes() {
+    ClusterMetadata current = cache.getCurrent();
+    return CompletableFuture.allOf(
+            current.nodes().keySet().stream()
+                .map(
+                    nodeId ->
+                        rpc.call(nodeId, POLL, current.version(), POLL_PERIOD_NANOS)
+                            .thenCompose(state -> cache.advanceTo(state.orElse(current))))
+                .toArray(CompletableFuture<?>[]::new))
+        .exceptionally(_ -> null)
+        .thenCompose(_ -> broadcastState());
+  }
+
   /** Polls the next voter, and schedules the next poll. */
   void pollVoter() {
     ClusterMetadata current = cache.getCurrent();

@@ -3,12 +3,21 @@ package io.purgedb.cluster;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.purgedb.cluster.MetadataCommand.CreateDatabase;
+import io.purgedb.cluster.MetadataCommand.DeleteDatabase;
+import io.purgedb.cluster.MetadataCommand.SetIndexes;
+import io.purgedb.cluster.raft.Codecs;
 import io.purgedb.cluster.raft.ReplicatedState;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Encoding;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.SequencedMap;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The state that the voters replicate: the metadata, and the outcomes of the latest proposals.
@@ -19,32 +28,36 @@ import java.util.function.BooleanSupplier;
 final class MetadataStateMachine implements ReplicatedState {
   static final int MAX_OUTCOME_COUNT = 1024;
 
+  private static final Logger LOGGER = LoggerFactory.getLogger(MetadataStateMachine.class);
   private static final int NO_OPERATION = 0;
   private static final int INITIALIZE = 1;
   private static final int PROPOSE = 2;
+  private static final int RESTORE = 3;
   private static final Outcome UNKNOWN_OUTCOME =
       Outcome.createFailure(
           DatabaseException.createUnavailable("The outcome of the metadata change is unknown."));
 
   private final ClusterMetadata initialState;
-  private final BooleanSupplier hasCachedState;
+  private final Supplier<ClusterMetadata> cachedState;
   private final Runnable onChange;
 
   /** One entry for each of the latest versions, because a failed proposal takes a version too. */
   private final SequencedMap<Long, Outcome> outcomes = new LinkedHashMap<>();
 
   private ClusterMetadata state;
+  private boolean needsSnapshot;
 
   /**
    * Creates the state machine at version 0.
    *
    * @param initialState the state that this node proposes if it is the first leader: version 1, or
    *     the version that ended the previous voter epoch
+   * @param cachedState returns the newest committed state that this node has seen
    */
   MetadataStateMachine(
-      ClusterMetadata initialState, BooleanSupplier hasCachedState, Runnable onChange) {
+      ClusterMetadata initialState, Supplier<ClusterMetadata> cachedState, Runnable onChange) {
     this.initialState = initialState;
-    this.hasCachedState = hasCachedState;
+    this.cachedState = cachedState;
     this.onChange = onChange;
     this.state = MetadataRules.createEmpty(0, "", initialState.nodes().values());
   }
@@ -77,6 +90,10 @@ final class MetadataStateMachine implements ReplicatedState {
       case NO_OPERATION -> {}
       case INITIALIZE -> state = state.version() == 0 ? MetadataCodec.readState(buffer) : state;
       case PROPOSE -> applyProposal(Proposal.read(buffer));
+      case RESTORE -> {
+        state = MetadataCodec.readState(buffer);
+        outcomes.clear();
+      }
       default -> throw new IllegalArgumentException("unknown metadata operation type " + type);
     }
     onChange.run();
@@ -84,6 +101,7 @@ final class MetadataStateMachine implements ReplicatedState {
 
   @Override
   public byte[] createSnapshot() {
+    needsSnapshot = false;
     ByteBuf buffer = Unpooled.buffer();
     MetadataCodec.writeState(buffer, state);
     Encoding.writeList(
@@ -96,6 +114,7 @@ final class MetadataStateMachine implements ReplicatedState {
   @Override
   public void installSnapshot(byte[] snapshot) {
     ByteBuf buffer = Unpooled.wrappedBuffer(snapshot);
+    needsSnapshot = false;
     state = MetadataCodec.readState(buffer);
     outcomes.clear();
     for (int count = Encoding.readVarInt(buffer); count > 0; count--) {
@@ -105,9 +124,25 @@ final class MetadataStateMachine implements ReplicatedState {
   }
 
   @Override
-  public byte[] createNewTermOperation() {
+  public boolean needsSnapshot() {
+    return needsSnapshot;
+  }
+
+  @Override
+  public byte[] createNoOperation() {
+    return new byte[] {NO_OPERATION};
+  }
+
+  @Override
+  public byte[] createNewTermOperation(List<byte[]> unappliedOperations) {
     ByteBuf buffer = Unpooled.buffer();
-    if (state.version() == 0) {
+    ClusterMetadata restored = findStateToRestore(unappliedOperations);
+    if (restored != null) {
+      LOGGER.warn(
+          "The metadata log has lost committed changes; restoring them from the cache as version {}",
+          restored.version());
+      MetadataCodec.writeState(buffer.writeByte(RESTORE), restored);
+    } else if (state.version() == 0) {
       MetadataCodec.writeState(buffer.writeByte(INITIALIZE), initialState);
     } else {
       buffer.writeByte(NO_OPERATION);
@@ -117,17 +152,56 @@ final class MetadataStateMachine implements ReplicatedState {
 
   @Override
   public boolean hasEvidenceOfCommit() {
-    return hasCachedState.getAsBoolean();
+    return cachedState.get().version() > initialState.voterEpoch();
+  }
+
+  /**
+   * Returns the cached state under an unused version if the log does not lead to it, and otherwise
+   * null. That needs the loss of a majority of the voters' disks. Continuing from the log would
+   * reuse versions, which are the ids of databases and indexes.
+   */
+  private @Nullable ClusterMetadata findStateToRestore(List<byte[]> unappliedOperations) {
+    ClusterMetadata cached = cachedState.get();
+    if (cached.version() <= state.version() || cached.voterEpoch() != initialState.voterEpoch()) {
+      return null;
+    }
+    MetadataStateMachine replay = new MetadataStateMachine(initialState, cachedState, () -> {});
+    replay.state = state;
+    replay.outcomes.putAll(outcomes);
+    for (byte[] operation : unappliedOperations) {
+      replay.apply(operation);
+      if (replay.state.version() == cached.version() && hasEqualContent(replay.state, cached)) {
+        return null;
+      }
+    }
+    if (!replay.state.clusterId().equals(cached.clusterId())) {
+      return null;
+    }
+    ClusterMetadata restored = MetadataRules.incrementVersion(cached);
+    while (restored.version() <= replay.state.version()) {
+      restored = MetadataRules.incrementVersion(restored);
+    }
+    return restored;
+  }
+
+  private static boolean hasEqualContent(ClusterMetadata first, ClusterMetadata second) {
+    return Arrays.equals(
+        Codecs.encode(MetadataCodec::writeState, first),
+        Codecs.encode(MetadataCodec::writeState, second));
   }
 
   private void applyProposal(Proposal proposal) {
     boolean mayBeForgotten = proposal.baseVersion() < state.version() - outcomes.size();
     if (hasEpochEnded() || mayBeForgotten || outcomes.containsKey(proposal.id())) {
+      // A late attempt may hold the hash key of a database that has since been deleted.
+      needsSnapshot |= proposal.command() instanceof CreateDatabase;
       return;
     }
     try {
       state = MetadataRules.apply(state, proposal.command(), proposal.hashKey());
       outcomes.put(proposal.id(), Outcome.SUCCESS);
+      needsSnapshot |=
+          proposal.command() instanceof DeleteDatabase || proposal.command() instanceof SetIndexes;
     } catch (DatabaseException exception) {
       state = MetadataRules.incrementVersion(state);
       outcomes.put(proposal.id(), Outcome.createFailure(exception));

@@ -158,7 +158,13 @@ public final class RaftMetadataService implements MetadataService {
 
   @Override
   public CompletableFuture<Boolean> declareLost(int nodeId) {
-    return CompletableFuture.supplyAsync(() -> group.voter().declareLost(nodeId), loop);
+    if (getVoterState() != VoterState.RECOVERING) {
+      return CompletableFuture.completedFuture(false);
+    }
+    // The next leader restores from its cache whatever only the lost logs held.
+    return CompletableFuture.supplyAsync(distributor::synchronizeAllNodes, loop)
+        .thenCompose(synchronization -> synchronization)
+        .thenApplyAsync(_ -> group.voter().declareLost(nodeId), loop);
   }
 
   private CompletableFuture<ClusterMetadata> runOnLoop(
@@ -247,8 +253,7 @@ public final class RaftMetadataService implements MetadataService {
   private Group startGroup(ClusterMetadata initialState) throws IOException {
     long epoch = initialState.voterEpoch();
     MetadataStateMachine stateMachine =
-        new MetadataStateMachine(
-            initialState, () -> getCurrent().version() > epoch, this::publishAppliedState);
+        new MetadataStateMachine(initialState, this::getCurrent, this::publishAppliedState);
     return new Group(
         epoch, stateMachine, voterHost.startEpoch(epoch, getCurrent().getVoterIds(), stateMachine));
   }

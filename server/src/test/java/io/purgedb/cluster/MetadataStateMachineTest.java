@@ -20,9 +20,32 @@ final class MetadataStateMachineTest {
 
   @BeforeEach
   void createDatabase() {
-    machine.apply(machine.createNewTermOperation());
+    machine.apply(machine.createNewTermOperation(List.of()));
     submit(new CreateDatabase("patients", 8));
     databaseId = getDatabase().id();
+  }
+
+  @Test
+  void newLeaderRestoresCachedStateOnlyIfItsLogDoesNotLeadToIt() {
+    byte[] snapshot = machine.createSnapshot();
+    byte[] committed =
+        MetadataStateMachine.encodeOperation(createProposal(new CreateDatabase("saved", 8)));
+    byte[] uncommitted =
+        MetadataStateMachine.encodeOperation(createProposal(new CreateDatabase("unsaved", 8)));
+    machine.apply(committed);
+    ClusterMetadata cached = machine.getState();
+
+    for (List<byte[]> log : List.of(List.of(committed), List.of(uncommitted), List.<byte[]>of())) {
+      MetadataStateMachine leader = new MetadataStateMachine(cached, () -> cached, () -> {});
+      leader.installSnapshot(snapshot);
+      byte[] newTermOperation = leader.createNewTermOperation(log);
+      log.forEach(leader::apply);
+      leader.apply(newTermOperation);
+
+      assertThat(leader.getState().databases()).containsOnlyKeys("patients", "saved");
+      assertThat(leader.getState().version())
+          .isEqualTo(cached.version() + (log.contains(committed) ? 0 : 1));
+    }
   }
 
   @Test
@@ -122,7 +145,9 @@ final class MetadataStateMachineTest {
 
   private static MetadataStateMachine createMachine() {
     return new MetadataStateMachine(
-        new InMemoryMetadataService(3).getCurrent(), () -> false, () -> {});
+        new InMemoryMetadataService(3).getCurrent(),
+        () -> MetadataRules.createEmpty(0, "", List.of()),
+        () -> {});
   }
 
   private static IndexDefinition createIndex(String name, String field) {

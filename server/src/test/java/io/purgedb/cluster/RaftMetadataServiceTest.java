@@ -232,6 +232,47 @@ final class RaftMetadataServiceTest {
     assertThat(group.createDatabase(0, "third").databases()).containsKeys("first", "third");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void declaredLossKeepsChangeThatOnlyNonVoterHasCached(int laggingId) {
+    int wipedId = (laggingId + 1) % 3;
+    int lostId = (laggingId + 2) % 3;
+    SimulatedMetadataGroup group = startGroup(4);
+    group.createDatabase(3, "first");
+    group.killNode(laggingId);
+    DatabaseInfo second = group.createDatabase(3, "second").databases().get("second");
+    group.killNode(lostId);
+    group.killNode(wipedId);
+    group.replaceDisk(wipedId);
+    group.network.isolate(3);
+    group.startNode(laggingId);
+    group.startNode(wipedId);
+    group.scheduler.runFor(Duration.ofSeconds(10));
+    group.network.heal();
+
+    assertThat(group.scheduler.await(group.services[wipedId].declareLost(lostId))).isTrue();
+    ClusterMetadata state = group.createDatabase(laggingId, "third");
+
+    assertThat(state.databases()).containsOnlyKeys("first", "second", "third");
+    assertThat(state.databases().get("second")).usingRecursiveComparison().isEqualTo(second);
+    assertThat(state.databases().get("third").id()).isGreaterThan(second.id());
+    assertThat(group.services[3].getCurrent()).usingRecursiveComparison().isEqualTo(state);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 9})
+  void deletedDatabaseLeavesEveryFile(int nodeCount) {
+    SimulatedMetadataGroup group = startGroup(nodeCount);
+    group.createDatabase(0, "patients");
+    assertThat(group.disks[0].findFilesContaining("patients")).hasSize(2);
+
+    group.submit(0, new MetadataCommand.DeleteDatabase("patients"));
+    group.scheduler.runFor(Duration.ofSeconds(3));
+
+    assertThat(group.disks)
+        .allSatisfy(disk -> assertThat(disk.findFilesContaining("patients")).isEmpty());
+  }
+
   @Test
   void nodeWithFullDiskStillFollows() {
     SimulatedMetadataGroup group = startGroup(4);

@@ -28,6 +28,8 @@ import org.slf4j.LoggerFactory;
 
 /** Builds a MicroRaft node that takes its thread, time and randomness from an event loop. */
 final class RaftNodeFactory {
+  static final int SNAPSHOT_INTERVAL_ENTRY_COUNT = 64;
+
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftNodeFactory.class);
 
   /**
@@ -41,7 +43,7 @@ final class RaftNodeFactory {
           .setLeaderElectionTimeoutMillis(150)
           .setLeaderHeartbeatPeriodSecs(1)
           .setLeaderHeartbeatTimeoutSecs(3)
-          .setCommitCountToTakeSnapshot(64)
+          .setCommitCountToTakeSnapshot(SNAPSHOT_INTERVAL_ENTRY_COUNT)
           .setAppendEntriesRequestBatchSize(64)
           // Far above RaftVoter's limit, because a new leader with a full log can never commit.
           .setMaxPendingLogEntryCount(4096)
@@ -69,9 +71,21 @@ final class RaftNodeFactory {
   }
 
   /** Stops the node if {@code state} throws, which MicroRaft would only log. */
-  private record StateAdapter(EventLoop loop, ReplicatedState state) implements StateMachine {
+  private static final class StateAdapter implements StateMachine {
+    private final EventLoop loop;
+    private final VoterStore store;
+    private final ReplicatedState state;
+    private long appliedIndex;
+
+    StateAdapter(EventLoop loop, VoterStore store, ReplicatedState state) {
+      this.loop = loop;
+      this.store = store;
+      this.state = state;
+    }
+
     @Override
     public Object runOperation(long commitIndex, Object operation) {
+      appliedIndex = commitIndex;
       runOrHalt(() -> state.apply((byte[]) operation));
       return commitIndex;
     }
@@ -83,12 +97,17 @@ final class RaftNodeFactory {
 
     @Override
     public void installSnapshot(long commitIndex, List<Object> chunks) {
+      appliedIndex = commitIndex;
       runOrHalt(() -> state.installSnapshot((byte[]) chunks.getFirst()));
     }
 
     @Override
     public Object getNewTermOperation() {
-      return state.createNewTermOperation();
+      return state.createNewTermOperation(
+          store.getImage().entries().stream()
+              .filter(entry -> entry.getIndex() > appliedIndex)
+              .map(entry -> (byte[]) entry.getOperation())
+              .toList());
     }
 
     private void runOrHalt(Runnable task) {
@@ -112,7 +131,7 @@ final class RaftNodeFactory {
             .setConfig(CONFIG)
             .setExecutor(new LoopExecutor(loop, store))
             .setTransport(transport)
-            .setStateMachine(new StateAdapter(loop, state))
+            .setStateMachine(new StateAdapter(loop, store, state))
             .setStore(store)
             .setRaftNodeReportListener(RaftNodeFactory::logLeadership)
             .setClock(createMonotonicClock(loop))

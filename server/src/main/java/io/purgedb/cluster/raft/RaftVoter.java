@@ -2,18 +2,21 @@ package io.purgedb.cluster.raft;
 
 import io.microraft.QueryPolicy;
 import io.microraft.RaftEndpoint;
+import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.statemachine.NoOp;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.transport.Transport;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
+import io.purgedb.runtime.Futures;
 import io.purgedb.transport.Rpc;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +40,7 @@ public final class RaftVoter {
   private @Nullable VoterRecovery recovery;
   private volatile boolean isVoting;
   private int pendingOperationCount;
+  private boolean isPaddingLog;
   private boolean isStopped;
 
   RaftVoter(EventLoop loop, Rpc rpc, VoterStore store, long epoch, ReplicatedState state) {
@@ -137,11 +141,32 @@ public final class RaftVoter {
     return action
         .apply(node)
         .handleAsync((_, failure) -> failure == null, loop)
+        .whenComplete((_, _) -> padLogIfNeeded())
         .thenCompose(
             isSuccessful ->
                 isSuccessful
                     ? revealWhenDurable(query.get())
                     : CompletableFuture.failedFuture(createUnavailableError()));
+  }
+
+  /**
+   * Makes every voter take a snapshot, by appending one snapshot interval of entries. MicroRaft's
+   * {@code takeSnapshot} is unsafe; see journal/metadata-raft.md.
+   */
+  private void padLogIfNeeded() {
+    RaftNodeImpl leader = node;
+    if (leader == null
+        || leader.state().role() != RaftRole.LEADER
+        || isPaddingLog
+        || !state.needsSnapshot()) {
+      return;
+    }
+    isPaddingLog = true;
+    Futures.collectAll(
+            Stream.generate(() -> leader.replicate(state.createNoOperation()))
+                .limit(RaftNodeFactory.SNAPSHOT_INTERVAL_ENTRY_COUNT)
+                .toList())
+        .whenComplete((_, _) -> isPaddingLog = false);
   }
 
   private boolean isVoter() {
@@ -184,6 +209,7 @@ public final class RaftVoter {
   CompletableFuture<Boolean> receiveMessage(RaftMessage message) {
     if (node != null && !store.isBacklogged()) {
       guard.deliver(node, message);
+      padLogIfNeeded();
     }
     return CompletableFuture.completedFuture(true);
   }

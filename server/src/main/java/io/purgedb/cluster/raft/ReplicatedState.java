@@ -1,5 +1,7 @@
 package io.purgedb.cluster.raft;
 
+import java.util.List;
+
 /** The deterministic state machine of a Raft group. */
 public interface ReplicatedState {
   /** Applies the next committed operation. After a restart, operations are replayed. */
@@ -10,8 +12,20 @@ public interface ReplicatedState {
   /** Replaces the state with the result of {@link #createSnapshot} on any voter. */
   void installSnapshot(byte[] snapshot);
 
-  /** Returns the operation that a new leader appends first. */
-  byte[] createNewTermOperation();
+  /**
+   * Returns whether the operations since the last snapshot hold data that the state has dropped.
+   */
+  boolean needsSnapshot();
+
+  /** Returns an operation that changes nothing. */
+  byte[] createNoOperation();
+
+  /**
+   * Returns the operation that a new leader appends first.
+   *
+   * @param unappliedOperations the rest of the leader's log, which is applied before the result
+   */
+  byte[] createNewTermOperation(List<byte[]> unappliedOperations);
 
   /** Returns whether the node has evidence, outside the Raft log, of a committed operation. */
   boolean hasEvidenceOfCommit();

@@ -176,7 +176,17 @@ final class RaftMessageGuardTest {
     public void installSnapshot(byte[] snapshot) {}
 
     @Override
-    public byte[] createNewTermOperation() {
+    public boolean needsSnapshot() {
+      return false;
+    }
+
+    @Override
+    public byte[] createNoOperation() {
+      return new byte[0];
+    }
+
+    @Override
+    public byte[] createNewTermOperation(List<byte[]> unappliedOperations) {
       return new byte[0];
     }
 
