@@ -1,6 +1,6 @@
 'use strict';
 
-// PurgeDB's replication protocol where it goes beyond conformance.test.js or differs from CouchDB.
+// PurgeDB's replication protocol where it goes beyond the tests in api/ or differs from CouchDB.
 
 const assert = require('node:assert/strict');
 const { test } = require('node:test');
