@@ -12,6 +12,7 @@ import io.purgedb.http.auth.MemberDocuments;
 import io.purgedb.http.auth.SecurityObject;
 import io.purgedb.http.auth.UserDocuments;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Document;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -81,7 +82,7 @@ final class AccessRules {
     if (segments.size() < 2 || method.equals(HttpMethod.GET) || method.equals(HttpMethod.HEAD)) {
       return false;
     }
-    boolean isSlashEncoded = segments.get(1).startsWith(MemberDocuments.DESIGN_PREFIX);
+    boolean isSlashEncoded = segments.get(1).startsWith(Document.DESIGN_PREFIX);
     if (!isSlashEncoded && !segments.get(1).equals("_design")) {
       return false;
     }

@@ -37,7 +37,7 @@ public final class JsonAnalyzer implements Analyzer {
     if (winner == null
         || winner.isDeleted()
         || document.isLocal()
-        || TextAnalyzer.isDesign(document.id())) {
+        || Document.isDesignId(document.id())) {
       return null;
     }
     if (paths.isEmpty()) {

@@ -3,7 +3,6 @@ package io.purgedb.index;
 import io.purgedb.model.Document;
 import io.purgedb.model.Leaf;
 import io.purgedb.storage.ShardStore;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 
@@ -12,7 +11,6 @@ import java.util.List;
  * names from the root, arrays are transparent, and a selected path includes everything below it.
  */
 final class TextAnalyzer implements Analyzer {
-  private static final byte[] DESIGN_PREFIX = "_design/".getBytes(StandardCharsets.UTF_8);
   private static final long ROOT_HASH = 0xCBF29CE484222325L;
   private static final int IS_SELECTED = 1;
   private static final int IS_OBJECT = 2;
@@ -37,7 +35,10 @@ final class TextAnalyzer implements Analyzer {
   @Override
   public boolean analyze(Document document, TermList terms) {
     Leaf winner = document.getWinner();
-    if (winner == null || winner.isDeleted() || document.isLocal() || isDesign(document.id())) {
+    if (winner == null
+        || winner.isDeleted()
+        || document.isLocal()
+        || Document.isDesignId(document.id())) {
       return false;
     }
     tokenizeObject(winner.content().body(), terms);
@@ -88,11 +89,6 @@ final class TextAnalyzer implements Analyzer {
 
   private static long extendHash(long hash, int codePoint) {
     return Long.rotateLeft((hash ^ codePoint) * 0x9E3779B97F4A7C15L, 29);
-  }
-
-  static boolean isDesign(byte[] id) {
-    int length = DESIGN_PREFIX.length;
-    return id.length >= length && Arrays.equals(id, 0, length, DESIGN_PREFIX, 0, length);
   }
 
   @Override

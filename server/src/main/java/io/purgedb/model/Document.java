@@ -25,6 +25,9 @@ public record Document(
   /** The digest of a key that a copy knows nothing about. */
   public static final long ABSENT_DIGEST = 0;
 
+  public static final String DESIGN_PREFIX = "_design/";
+
+  private static final byte[] DESIGN_PREFIX_BYTES = DESIGN_PREFIX.getBytes(StandardCharsets.UTF_8);
   private static final byte[] NO_ID = {};
   private static final byte[] LOCAL_PREFIX = "_local/".getBytes(StandardCharsets.UTF_8);
   private static final Comparator<Leaf> WINNER_FIRST =
@@ -76,8 +79,16 @@ public record Document(
   }
 
   public static boolean isLocalId(byte[] id) {
-    int length = LOCAL_PREFIX.length;
-    return id.length >= length && Arrays.equals(id, 0, length, LOCAL_PREFIX, 0, length);
+    return hasPrefix(id, LOCAL_PREFIX);
+  }
+
+  public static boolean isDesignId(byte[] id) {
+    return hasPrefix(id, DESIGN_PREFIX_BYTES);
+  }
+
+  static boolean hasPrefix(byte[] id, byte[] prefix) {
+    return id.length >= prefix.length
+        && Arrays.equals(id, 0, prefix.length, prefix, 0, prefix.length);
   }
 
   /** Returns whether every leaf's {@link Archive} is loaded. */

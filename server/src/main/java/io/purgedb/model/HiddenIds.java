@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 
 /**
  * The ids of the server's own documents: {@code _local/}, the byte 0xFF, and a name. They are not
@@ -30,7 +29,6 @@ public final class HiddenIds {
   }
 
   public static boolean isHidden(byte[] id) {
-    return id.length >= PREFIX.length
-        && Arrays.equals(id, 0, PREFIX.length, PREFIX, 0, PREFIX.length);
+    return Document.hasPrefix(id, PREFIX);
   }
 }

@@ -43,6 +43,9 @@ public final class SimulatedNetwork {
     }
   }
 
+  private static final long MIN_DELAY_NANOS = 50_000;
+  private static final long MAX_DELAY_NANOS = 500_000;
+
   private final Scheduler scheduler;
   private final SplittableRandom random;
   private final Map<Address, Endpoint> endpoints = new LinkedHashMap<>();
@@ -50,8 +53,6 @@ public final class SimulatedNetwork {
   private final List<Runnable> heldDeliveries = new ArrayList<>();
   private MessageFilter holdFilter = (_, _, _) -> true;
   private MessageFilter filter = (_, _, _) -> true;
-  private long minDelayNanos = 50_000;
-  private long maxDelayNanos = 500_000;
   private long maxReorderDelayNanos;
   private double lossRate;
   private double duplicationRate;
@@ -69,11 +70,6 @@ public final class SimulatedNetwork {
     endpoints.put(endpoint.address, endpoint);
     loop.getProcess().addCrashListener(() -> reportCrash(endpoint.address));
     return endpoint;
-  }
-
-  public void setDelay(Duration minDelay, Duration maxDelay) {
-    minDelayNanos = minDelay.toNanos();
-    maxDelayNanos = maxDelay.toNanos();
   }
 
   public void setLossRate(double lossRate) {
@@ -168,7 +164,7 @@ public final class SimulatedNetwork {
   }
 
   private long drawDelayNanos() {
-    return random.nextLong(minDelayNanos, maxDelayNanos + 1);
+    return random.nextLong(MIN_DELAY_NANOS, MAX_DELAY_NANOS + 1);
   }
 
   private final class Endpoint implements Network {

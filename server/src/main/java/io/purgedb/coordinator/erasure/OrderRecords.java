@@ -168,16 +168,7 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
 
   private static CompletableFuture<List<Document>> readRows(
       RangeReader reader, List<Document> rows) {
-    if (reader.isFinished()) {
-      return completedFuture(rows);
-    }
-    return reader
-        .readBatch()
-        .thenCompose(
-            batch -> {
-              rows.addAll(batch);
-              return readRows(reader, rows);
-            });
+    return reader.forEachDocument(rows::add).thenApply(_ -> rows);
   }
 
   private CompletableFuture<EditResult> createDocument(byte[] id, Object body) {

@@ -6,8 +6,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.query.ChangeFeed;
 import io.purgedb.coordinator.query.ChangeFilter;
-import io.purgedb.coordinator.query.DesignDocuments;
 import io.purgedb.coordinator.query.QueryService;
+import io.purgedb.model.Document;
 import io.purgedb.runtime.Futures;
 import io.purgedb.selector.Selector;
 import java.util.ArrayList;
@@ -61,7 +61,7 @@ record TargetFinder(DatabaseInfo database, QueryService queries) {
                 readCandidates(
                     rows.stream()
                         .map(row -> row.document().id())
-                        .filter(id -> !DesignDocuments.isDesignId(id))
+                        .filter(id -> !Document.isDesignId(id))
                         .map(id -> new String(id, UTF_8))
                         .toList(),
                     selector))

@@ -12,7 +12,6 @@ import io.purgedb.selector.JsonTrees;
 import io.purgedb.selector.SortField;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -24,7 +23,7 @@ import tools.jackson.databind.node.MissingNode;
 
 /** Derives index definitions from design documents. Such a definition has the id 0. */
 public final class DesignDocuments {
-  private static final byte[] PREFIX = "_design/".getBytes(StandardCharsets.UTF_8);
+  private static final byte[] PREFIX = Document.DESIGN_PREFIX.getBytes(StandardCharsets.UTF_8);
 
   /** Every design document id: {@code 0} is the character after the slash. */
   public static final IdRange RANGE =
@@ -34,11 +33,6 @@ public final class DesignDocuments {
   private static final int MAX_DEFINITION_BYTES = 16 << 10;
 
   private DesignDocuments() {}
-
-  public static boolean isDesignId(byte[] id) {
-    return id.length >= PREFIX.length
-        && Arrays.equals(id, 0, PREFIX.length, PREFIX, 0, PREFIX.length);
-  }
 
   static boolean storesValidationFunction(Edit edit) {
     Content content =

@@ -3,7 +3,6 @@ package io.purgedb.coordinator.query;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.model.DatabaseException;
-import io.purgedb.model.Document;
 import io.purgedb.runtime.EventLoop;
 import java.nio.charset.StandardCharsets;
 import java.util.Iterator;
@@ -80,24 +79,15 @@ final class IndexAuditor {
   /** Leaves in {@code suspectIds} the design documents that differ from the metadata. */
   private static CompletableFuture<Void> compareDocuments(
       DatabaseInfo database, RangeReader reader, SortedSet<String> suspectIds) {
-    if (reader.isFinished()) {
-      return CompletableFuture.completedFuture(null);
-    }
-    return reader
-        .readBatch()
-        .thenCompose(
-            documents -> {
-              for (Document document : documents) {
-                String id = new String(document.id(), StandardCharsets.UTF_8);
-                if (DesignDocuments.hasIndexes(
-                    database, id, DesignDocuments.getDefinitions(document))) {
-                  suspectIds.remove(id);
-                } else {
-                  suspectIds.add(id);
-                }
-              }
-              return compareDocuments(database, reader, suspectIds);
-            });
+    return reader.forEachDocument(
+        document -> {
+          String id = new String(document.id(), StandardCharsets.UTF_8);
+          if (DesignDocuments.hasIndexes(database, id, DesignDocuments.getDefinitions(document))) {
+            suspectIds.remove(id);
+          } else {
+            suspectIds.add(id);
+          }
+        });
   }
 
   /** Repairs one design document at a time; one that the metadata refuses blocks no other. */

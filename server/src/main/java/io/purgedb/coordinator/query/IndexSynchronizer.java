@@ -40,7 +40,7 @@ final class IndexSynchronizer implements DocumentService {
 
   @Override
   public CompletableFuture<EditResult> edit(DatabaseInfo database, Edit edit) {
-    if (!DesignDocuments.isDesignId(edit.id())) {
+    if (!Document.isDesignId(edit.id())) {
       return documents.edit(database, edit);
     }
     if (DesignDocuments.storesValidationFunction(edit)) {

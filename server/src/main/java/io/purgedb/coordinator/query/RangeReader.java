@@ -6,6 +6,7 @@ import io.purgedb.index.IdRange;
 import io.purgedb.model.Document;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +63,19 @@ public final class RangeReader {
     return unfetchedIds.isEmpty() && range != null
         ? scanPage(range).thenCompose(_ -> fetchRows())
         : fetchRows();
+  }
+
+  /** Passes each remaining document to {@code action}, in order. */
+  public CompletableFuture<Void> forEachDocument(Consumer<Document> action) {
+    if (isFinished()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return readBatch()
+        .thenCompose(
+            documents -> {
+              documents.forEach(action);
+              return forEachDocument(action);
+            });
   }
 
   private CompletableFuture<Void> scanPage(IdRange range) {

@@ -6,12 +6,10 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
-import java.nio.charset.StandardCharsets;
 import java.util.concurrent.CompletableFuture;
 
 /** The documents as a member may use them: an edit of a design document fails with status 403. */
 public record MemberDocuments(DocumentService documents) implements DocumentService {
-  public static final String DESIGN_PREFIX = "_design/";
 
   public static DatabaseException createDesignError() {
     return DatabaseException.createForbidden("Only an admin may change a design document.");
@@ -25,8 +23,7 @@ public record MemberDocuments(DocumentService documents) implements DocumentServ
 
   @Override
   public CompletableFuture<EditResult> edit(DatabaseInfo database, Edit edit) {
-    byte[] id = edit.id();
-    return id[0] == '_' && new String(id, StandardCharsets.UTF_8).startsWith(DESIGN_PREFIX)
+    return Document.isDesignId(edit.id())
         ? CompletableFuture.failedFuture(createDesignError())
         : documents.edit(database, edit);
   }

@@ -11,7 +11,6 @@ import io.purgedb.http.Request;
 import io.purgedb.http.Response;
 import io.purgedb.http.Route;
 import io.purgedb.http.RouteTable;
-import io.purgedb.http.auth.MemberDocuments;
 import io.purgedb.model.Attachment;
 import io.purgedb.model.Content;
 import io.purgedb.model.DatabaseException;
@@ -211,7 +210,7 @@ final class AttachmentRoutes {
   private static byte[] getId(Request request) {
     List<String> segments = request.getSegments();
     String id = String.join("/", segments.subList(1, getNameIndex(segments)));
-    if (id.startsWith("_") && !id.startsWith(MemberDocuments.DESIGN_PREFIX)) {
+    if (id.startsWith("_") && !id.startsWith(Document.DESIGN_PREFIX)) {
       throw DatabaseException.createNotFound("No endpoint has this path.");
     }
     return DocumentIds.encode(id);

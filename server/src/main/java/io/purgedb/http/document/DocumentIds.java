@@ -1,6 +1,7 @@
 package io.purgedb.http.document;
 
 import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Document;
 import java.nio.charset.StandardCharsets;
 import java.util.UUID;
 
@@ -8,14 +9,13 @@ import java.util.UUID;
 public final class DocumentIds {
   public static final int MAX_SIZE_BYTES = 2048;
 
-  static final String DESIGN_PREFIX = "_design/";
   private static final String LOCAL_PREFIX = "_local/";
 
   private DocumentIds() {}
 
   /** Returns the UTF-8 form of an id that a document may have, or throws status 400. */
   public static byte[] encode(String id) {
-    if (id.startsWith("_") && !hasName(id, DESIGN_PREFIX) && !hasName(id, LOCAL_PREFIX)) {
+    if (id.startsWith("_") && !hasName(id, Document.DESIGN_PREFIX) && !hasName(id, LOCAL_PREFIX)) {
       throw createError("Only reserved document ids may start with underscore.");
     }
     return encodeAllowingReserved(id);

@@ -12,6 +12,7 @@ import io.purgedb.model.Leaf;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
 
 /** The ids that {@code _all_docs}, {@code _design_docs} or {@code _local_docs} lists. */
 enum IdScope {
@@ -25,7 +26,7 @@ enum IdScope {
     return winner != null
         && switch (this) {
           case ALL -> !document.isLocal();
-          case DESIGN -> DesignDocuments.isDesignId(document.id());
+          case DESIGN -> Document.isDesignId(document.id());
           case LOCAL -> document.isLocal() && !winner.isDeleted();
         };
   }
@@ -64,16 +65,14 @@ enum IdScope {
     }
     IdRange range = restrict(new IdRange(null, true, null, true, false, false));
     if (this == DESIGN) {
-      return countRows(queries.openRange(database, range, 0, Long.MAX_VALUE, false), 0);
+      LongAdder rowCount = new LongAdder();
+      return queries
+          .openRange(database, range, 0, Long.MAX_VALUE, false)
+          .forEachDocument(_ -> rowCount.increment())
+          .thenApply(_ -> rowCount.sum());
     }
     RangeReader reader = queries.openRange(database, range, 0, 0, false);
     return reader.readBatch().thenApply(_ -> reader.getDocumentCount());
-  }
-
-  private static CompletableFuture<Long> countRows(RangeReader reader, long rowCount) {
-    return reader.isFinished()
-        ? CompletableFuture.completedFuture(rowCount)
-        : reader.readBatch().thenCompose(rows -> countRows(reader, rowCount + rows.size()));
   }
 
   private static byte[] clampId(byte[] id, byte[] lowest, byte[] highest) {

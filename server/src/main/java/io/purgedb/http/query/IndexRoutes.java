@@ -16,7 +16,6 @@ import io.purgedb.http.RouteTable;
 import io.purgedb.http.document.DocumentIds;
 import io.purgedb.model.Content;
 import io.purgedb.model.DatabaseException;
-import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
 import io.purgedb.model.Leaf;
 import io.purgedb.selector.JsonTrees;
@@ -90,21 +89,13 @@ final class IndexRoutes {
   }
 
   private static CompletableFuture<Void> collectIndexes(RangeReader reader, ArrayNode indexes) {
-    if (reader.isFinished()) {
-      return CompletableFuture.completedFuture(null);
-    }
-    return reader
-        .readBatch()
-        .thenCompose(
-            documents -> {
-              for (Document document : documents) {
-                String designId = new String(document.id(), UTF_8);
-                JsonNode body = JsonTrees.parse(document.leaves().getFirst().content().body());
-                JsonViews.parseViews(JsonViews.getViews(body), _ -> {})
-                    .forEach((name, fields) -> indexes.add(formatIndex(designId, name, fields)));
-              }
-              return collectIndexes(reader, indexes);
-            });
+    return reader.forEachDocument(
+        document -> {
+          String designId = new String(document.id(), UTF_8);
+          JsonNode body = JsonTrees.parse(document.leaves().getFirst().content().body());
+          JsonViews.parseViews(JsonViews.getViews(body), _ -> {})
+              .forEach((name, fields) -> indexes.add(formatIndex(designId, name, fields)));
+        });
   }
 
   private CompletableFuture<Response> createIndex(Request request) {

@@ -2,13 +2,13 @@ package io.purgedb.http.query;
 
 import io.purgedb.http.Request;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Document;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** An object in the body of {@code _find} or {@code _index}. Errors have CouchDB's names. */
 record MangoOptions(JsonNode object) {
-  private static final String DESIGN_PREFIX = "_design/";
 
   static MangoOptions readBody(Request request, Set<String> knownNames) {
     request.requireJsonContentType();
@@ -27,7 +27,7 @@ record MangoOptions(JsonNode object) {
 
   /** Returns the id of the design document {@code name}, which may have the prefix already. */
   static String toDesignId(String name) {
-    return name.startsWith(DESIGN_PREFIX) ? name : DESIGN_PREFIX + name;
+    return name.startsWith(Document.DESIGN_PREFIX) ? name : Document.DESIGN_PREFIX + name;
   }
 
   JsonNode getRequired(String name) {

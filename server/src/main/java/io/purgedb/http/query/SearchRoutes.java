@@ -43,7 +43,7 @@ final class SearchRoutes {
   }
 
   private CompletableFuture<Response> getIndexInfo(Request request) {
-    String designId = "_design/" + request.getSegments().get(2);
+    String designId = Document.DESIGN_PREFIX + request.getSegments().get(2);
     String name = request.getSegments().get(4);
     return queries
         .readIndexInfo(request.getDatabase(), designId, name)
@@ -71,7 +71,7 @@ final class SearchRoutes {
     CompletableFuture<SearchHits> search =
         queries.search(
             request.getDatabase(),
-            "_design/" + segments.get(2),
+            Document.DESIGN_PREFIX + segments.get(2),
             segments.get(4),
             text,
             parameters.getInt("limit", DEFAULT_HIT_COUNT, 0, MAX_HIT_COUNT),
