@@ -219,6 +219,7 @@
                   <transformer implementation="org.apache.maven.plugins.shade.resource.ManifestResourceTransformer">
                     <mainClass>${main.class}</mainClass>
                     <manifestEntries>
+                      <Implementation-Version>${project.version}</Implementation-Version>
                       <Multi-Release>true</Multi-Release>
                       <Enable-Native-Access>ALL-UNNAMED</Enable-Native-Access>
                       <Implementation-Version>${project.version}</Implementation-Version>

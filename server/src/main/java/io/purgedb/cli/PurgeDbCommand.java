@@ -41,15 +41,21 @@ public final class PurgeDbCommand {
       description = "Show this help.")
   boolean isHelpRequested;
 
+  @CommandLine.Option(names = "--version", versionHelp = true, description = "Show the version.")
+  boolean isVersionRequested;
+
   private PurgeDbCommand() {}
 
   public static void main(String[] arguments) {
     CommandLine commandLine = new CommandLine(new PurgeDbCommand());
+    commandLine
+        .getCommandSpec()
+        .version("PurgeDB " + PurgeDbCommand.class.getPackage().getImplementationVersion());
     // bin/purgedb runs the load generator from its own jar.
     commandLine
         .getCommandSpec()
         .usageMessage()
-        .footer("  bench   Run the checked main workload against a CouchDB-compatible URL.");
+        .footer("  bench            Run the checked main workload against a cluster.");
     System.exit(
         commandLine.setExecutionExceptionHandler(PurgeDbCommand::reportFailure).execute(arguments));
   }
