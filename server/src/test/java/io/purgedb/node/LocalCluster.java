@@ -47,6 +47,7 @@ final class LocalCluster implements AutoCloseable {
   private final List<Integer> ports = new ArrayList<>();
   private final List<Node> nodes = new ArrayList<>();
   private final List<Throwable> haltCauses = new CopyOnWriteArrayList<>();
+  private Worker.Config workerConfig = Tuning.DEFAULT.worker();
 
   record Reply(HttpResponse<String> response) {
     int getStatus() {
@@ -130,7 +131,25 @@ final class LocalCluster implements AutoCloseable {
 
   void startNode(int nodeId) throws IOException {
     Path configFile = getConfigFile(nodeId);
-    nodes.add(Node.start(NodeConfigFile.read(configFile), configFile.getParent(), haltCauses::add));
+    NodeConfig file = NodeConfigFile.read(configFile);
+    Tuning tuning = new Tuning(file.tuning().source(), workerConfig, file.tuning().writeRouting());
+    NodeConfig config =
+        new NodeConfig(
+            file.nodeId(),
+            file.dataDirectory(),
+            file.pidFile(),
+            file.http(),
+            file.admin(),
+            file.cluster(),
+            file.security(),
+            tuning);
+    nodes.add(Node.start(config, configFile.getParent(), haltCauses::add));
+  }
+
+  /** Sets the limits of the nodes that start afterwards. */
+  LocalCluster withWorkerConfig(Worker.Config config) {
+    workerConfig = config;
+    return this;
   }
 
   LocalCluster startNodes() throws Exception {

@@ -1,0 +1,125 @@
+package io.purgedb.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.purgedb.index.IndexConfig;
+import io.purgedb.storage.StoreConfig;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Opens the data directories of a three-node cluster that each released version has written. */
+@Timeout(300)
+final class FormatCompatibilityTest {
+  private static final int CLUSTER_SIZE = 3;
+  private static final Path MODULE = Path.of(System.getProperty("purgedb.home"), "server");
+
+  /** Limits so small that the sample fills several log segments and index segments. */
+  private static final Worker.Config SMALL_LIMITS = createSmallLimits();
+
+  @TempDir private Path directory;
+
+  static List<Path> listReleasedArchives() throws IOException {
+    try (Stream<Path> archives = Files.list(MODULE.resolve("src/test/data-directories"))) {
+      return archives.sorted().toList();
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("listReleasedArchives")
+  void opensDataDirectoriesOfRelease(Path archive) throws Exception {
+    checkArchive(archive);
+  }
+
+  /** Leaves the archive that a release checks in; see docs/testing.md. */
+  @Test
+  void opensDataDirectoriesOfThisVersion() throws Exception {
+    Path source = directory.resolve("source");
+    try (LocalCluster cluster = new LocalCluster(source, CLUSTER_SIZE)) {
+      new SampleData(cluster.withWorkerConfig(SMALL_LIMITS).startNodes()).writeAll();
+    }
+    Path archive = MODULE.resolve("target/data-directories.zip");
+    Files.deleteIfExists(archive);
+    try (FileSystem zip = FileSystems.newFileSystem(archive, Map.of("create", true))) {
+      copyDataDirectories(source, zip.getPath("/"));
+    }
+
+    checkArchive(archive);
+  }
+
+  private void checkArchive(Path archive) throws Exception {
+    Path target = directory.resolve("target");
+    try (FileSystem zip = FileSystems.newFileSystem(archive)) {
+      copyDataDirectories(zip.getPath("/"), target);
+    }
+    // An unreadable index or cache is rebuilt, which only the log reveals.
+    ByteArrayOutputStream log = new ByteArrayOutputStream();
+    PrintStream standardError = System.err;
+    System.setErr(new PrintStream(log, true, UTF_8));
+    try (LocalCluster cluster = new LocalCluster(target, CLUSTER_SIZE)) {
+      SampleData sample = new SampleData(cluster.startNodes());
+      sample.checkAll();
+      sample.checkEdits();
+    } finally {
+      System.setErr(standardError);
+      standardError.print(log.toString(UTF_8));
+    }
+    assertThat(log.toString(UTF_8))
+        .contains("Voting in the metadata group")
+        .doesNotContain("Rebuilding index", " ERROR ");
+  }
+
+  /** Omits the nodes' configuration and keys. */
+  private static void copyDataDirectories(Path source, Path target) throws IOException {
+    for (int nodeId = 0; nodeId < CLUSTER_SIZE; nodeId++) {
+      try (Stream<Path> paths = Files.walk(source.resolve("node" + nodeId, "data"))) {
+        for (Path file : paths.filter(Files::isRegularFile).toList()) {
+          Path copy = target.resolve(source.relativize(file).toString());
+          Files.createDirectories(copy.getParent());
+          Files.copy(file, copy);
+        }
+      }
+    }
+  }
+
+  private static Worker.Config createSmallLimits() {
+    StoreConfig store = StoreConfig.DEFAULT;
+    IndexConfig index = IndexConfig.DEFAULT;
+    return new Worker.Config(
+        new StoreConfig(
+            16 << 10,
+            16 << 10,
+            store.commitIntervalNanos(),
+            store.maintenancePeriodNanos(),
+            store.snapshotIntervalBytes(),
+            store.minFreeBytes(),
+            store.maxUnsyncedBytes(),
+            store.compactionBytesPerSecond()),
+        Worker.Config.DEFAULT.replication(),
+        new IndexConfig(
+            index.erasureDeadlineNanos(),
+            index.pollIntervalNanos(),
+            index.pollIntervalNanos(),
+            index.pollIntervalNanos(),
+            index.bufferBudgetBytes(),
+            8,
+            index.maxBatchDocumentCount(),
+            index.maxInlineBytes(),
+            index.mergeFactor(),
+            index.blockSizeBytes(),
+            index.maxAwaitedBuildCount()));
+  }
+}

@@ -1,0 +1,170 @@
+package io.purgedb.node;
+
+import static io.purgedb.node.LocalCluster.ADMIN;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * The content of the archives of {@link FormatCompatibilityTest}. Released archives never change,
+ * so a check of added content must skip those that predate it.
+ */
+record SampleData(LocalCluster cluster) {
+  private static final int SHARD_COUNT = 2;
+  private static final int RECORD_COUNT = 60;
+  private static final int REVS_LIMIT = 50;
+  private static final int UPDATE_COUNT = 150;
+  private static final String CHUNKED_ATTACHMENT = "0123456789".repeat(2_000);
+  private static final String INLINE_ATTACHMENT = "A short note";
+  private static final Map<String, String> MEMBER = LocalCluster.createBasicHeader("ann", "ann");
+
+  void writeAll() throws Exception {
+    cluster.createDatabase("_users");
+    cluster.createUser("ann", "clinic");
+    cluster.send(0, ADMIN, "PUT", "/sample?q=" + SHARD_COUNT, "").expectStatus(201);
+    send("PUT", "_security", "{'members':{'roles':['clinic']}}", 200);
+    send("PUT", "_revs_limit", String.valueOf(REVS_LIMIT), 200);
+    send("PUT", "_design/search", "{'nouveau':{'text':{'fields':['*']}}}", 201);
+    send("POST", "_index", "{'index':{'fields':['rank']},'ddoc':'find','name':'rank'}", 200);
+    String cursor = send("PUT", "_purge_consumers/mirror", "", 201).path("cursor").asString();
+    send("PUT", "_local/mirror", "{'cursor':'%s'}".formatted(cursor), 201);
+    for (int rank = 0; rank < RECORD_COUNT; rank++) {
+      send("PUT", "record" + rank, "{'rank':%d,'text':'Zoë word%d'}".formatted(rank, rank), 201);
+    }
+    for (String id : List.of("conflicted", "partly-purged")) {
+      storeLeaf(id, "ba", 201);
+      storeLeaf(id, "ca", 201);
+    }
+    storeLeaf("purged", "ba", 201);
+    storeLeaf("recreated", "ba", 201);
+    storeLeaf("deleted", "a", 201);
+    send("DELETE", "deleted?rev=" + createRevision("a"), "", 200);
+    String revision = send("PUT", "stemmed", "{}", 201).path("rev").asString();
+    for (int count = 1; count <= UPDATE_COUNT; count++) {
+      revision =
+          send("PUT", "stemmed?rev=" + revision, "{'count':%d}".formatted(count), 201)
+              .path("rev")
+              .asString();
+    }
+    revision = send("PUT", "attached/chunked", CHUNKED_ATTACHMENT, 201).path("rev").asString();
+    send("PUT", "attached/inline?rev=" + revision, INLINE_ATTACHMENT, 201);
+    send(
+        "POST",
+        "_purge",
+        "{'partly-purged':['%s'],'purged':['%s'],'recreated':'*','record0':'*'}"
+            .formatted(createRevision("ca"), createRevision("ba")),
+        201);
+    send("PUT", "recreated", "{'text':'again'}", 201);
+    // The purge consumer keeps this order at the state "saved".
+    send("POST", "_erasures", "{'ids':['record1'],'reference':'case 17'}", 202);
+    while (!read("_erasures").at("/erasures/0/state").asString().equals("saved")) {
+      Thread.sleep(20);
+    }
+    checkAll();
+  }
+
+  void checkAll() throws Exception {
+    cluster.sendGet(0, MEMBER, "/sample/record2").expectStatus(200);
+    assertThat(read("_revs_limit").asInt()).isEqualTo(REVS_LIMIT);
+    assertThat(read("").path("doc_del_count").asInt()).isEqualTo(1);
+    assertThat(read("_all_docs?include_docs=true").path("rows")).hasSize(RECORD_COUNT + 5);
+    assertThat(read("_changes").path("results")).hasSize(RECORD_COUNT + 6);
+
+    assertThat(read("conflicted?conflicts=true").at("/_conflicts/0").asString())
+        .isEqualTo(createRevision("ba"));
+    assertThat(read("partly-purged?open_revs=all").findValuesAsString("_rev"))
+        .containsExactly(createRevision("ba"));
+    assertThat(send("GET", "deleted", "", 404).path("reason").asString()).isEqualTo("deleted");
+    assertThat(send("GET", "purged", "", 404).path("reason").asString()).isEqualTo("missing");
+    assertThat(read("recreated").path("text").asString()).isEqualTo("again");
+    JsonNode history = read("stemmed?revs=true").path("_revisions");
+    assertThat(history.path("start").asInt()).isEqualTo(UPDATE_COUNT + 1);
+    assertThat(history.path("ids").size()).isBetween(REVS_LIMIT, UPDATE_COUNT);
+    assertThat(cluster.sendGet(1, ADMIN, "/sample/attached/chunked").response().body())
+        .isEqualTo(CHUNKED_ATTACHMENT);
+    assertThat(cluster.sendGet(2, ADMIN, "/sample/attached/inline").response().body())
+        .isEqualTo(INLINE_ATTACHMENT);
+
+    assertThat(read("_design/search/_nouveau/text?q=zo%C3%AB").path("total_hits").asInt())
+        .isEqualTo(RECORD_COUNT - 2);
+    assertThat(
+            send("POST", "_find", "{'selector':{'rank':{'$lt':4}},'sort':['rank']}", 200)
+                .findValuesAsString("_id"))
+        .containsExactly("record2", "record3");
+
+    assertThat(read("_erasures").at("/erasures/0/reference").asString()).isEqualTo("case 17");
+    String cursor = read("_local/mirror").path("cursor").asString();
+    assertThat(
+            read("_purge_consumers/mirror/purges?cursor=" + cursor)
+                .path("ids")
+                .valueStream()
+                .map(JsonNode::asString))
+        .contains("partly-purged", "purged", "recreated", "record0", "record1");
+    verifyCopies();
+  }
+
+  /** Checks that the stored covers and histories still decide edits. */
+  void checkEdits() throws Exception {
+    storeLeaf("partly-purged", "ca", 403);
+    storeLeaf("purged", "dba", 403);
+    storeLeaf("recreated", "ba", 403);
+    send("PUT", "stemmed?rev=" + read("stemmed").path("_rev").asString(), "{'text':'later'}", 201);
+    assertThat(read("_design/search/_nouveau/text?q=later").findValuesAsString("id"))
+        .containsExactly("stemmed");
+    cluster.createDatabase("later");
+  }
+
+  /** Reads every stored record and index of every copy. */
+  private void verifyCopies() throws Exception {
+    for (int nodeId = 0; nodeId < 3; nodeId++) {
+      for (int shardIndex = 0; shardIndex < SHARD_COUNT; shardIndex++) {
+        JsonNode step =
+            send(
+                "POST", "_verify?shard=%d&node=%d&cursor=0".formatted(shardIndex, nodeId), "", 200);
+        assertThat(step.path("checked_count").asInt()).isPositive();
+        assertThat(step.path("differences")).isEmpty();
+        assertThat(step.path("next_cursor").isNull()).isTrue();
+      }
+    }
+  }
+
+  /** {@code digits} has the hexadecimal digit that each revision's hash repeats, newest first. */
+  private static String createRevision(String digits) {
+    return digits.length() + "-" + digits.substring(0, 1).repeat(32);
+  }
+
+  private void storeLeaf(String id, String digits, int expectedStatus) throws Exception {
+    String hashes =
+        IntStream.range(0, digits.length())
+            .mapToObj(index -> digits.substring(index, index + 1).repeat(32))
+            .collect(Collectors.joining("','"));
+    send(
+        "PUT",
+        id + "?new_edits=false",
+        "{'_rev':'%s','_revisions':{'start':%d,'ids':['%s']}}"
+            .formatted(createRevision(digits), digits.length(), hashes),
+        expectedStatus);
+  }
+
+  private JsonNode read(String path) throws Exception {
+    return send("GET", path, "", 200);
+  }
+
+  /** Sends {@code body} with double quotes for its single ones. Repeats a query after a 503. */
+  private JsonNode send(String method, String path, String body, int expectedStatus)
+      throws Exception {
+    boolean isQuery = method.equals("GET") || path.equals("_find") || path.startsWith("_verify");
+    while (true) {
+      LocalCluster.Reply reply =
+          cluster.send(0, ADMIN, method, "/sample/" + path, body.replace('\'', '"'));
+      if (!isQuery || reply.getStatus() != 503) {
+        return reply.expectStatus(expectedStatus);
+      }
+      Thread.sleep(20);
+    }
+  }
+}
