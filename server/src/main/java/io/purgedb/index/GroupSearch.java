@@ -23,7 +23,8 @@ final class GroupSearch {
   }
 
   /** Returns a result for each copy, which is null if that copy cannot answer. */
-  CompletableFuture<List<@Nullable SearchResult>> start(long nowNanos) {
+  CompletableFuture<List<@Nullable SearchResult>> start(IndexResources resources) {
+    long nowNanos = resources.loop.getNanos();
     pendingCount = 1;
     for (int position = 0; position < copies.size(); position++) {
       FedCopy copy = copies.get(position);
@@ -33,7 +34,7 @@ final class GroupSearch {
       }
     }
     countDown();
-    return current.thenCompose(_ -> searchCopies());
+    return current.thenCompose(_ -> resources.submitQuery(this::searchCopies));
   }
 
   private void awaitCopy(FedCopy copy, int position, long nowNanos) {

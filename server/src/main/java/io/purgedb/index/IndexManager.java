@@ -152,7 +152,7 @@ public final class IndexManager {
     for (ShardStore copy : copies) {
       searched.add(findCopy(copy, request.indexId()));
     }
-    return new GroupSearch(searched, request).start(resources.loop.getNanos());
+    return new GroupSearch(searched, request).start(resources);
   }
 
   /** Does {@link #awaitCurrent}, then returns the first {@code limit} ids of {@code range}. */

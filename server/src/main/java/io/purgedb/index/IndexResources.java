@@ -6,9 +6,12 @@ import io.purgedb.runtime.FileSystem;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** What the indexes of one worker share: their environment, memory budget and task limits. */
 final class IndexResources {
+  private static final int MAX_QUEUED_QUERY_COUNT = 50_000;
+
   final EventLoop loop;
   final FileSystem fileSystem;
   final IndexConfig config;
@@ -26,6 +29,9 @@ final class IndexResources {
   /** Limits opening indexes, erasing dropped ones and writing manifests. */
   final TaskLimiter fileTasks = new TaskLimiter(4);
 
+  /** Limits the queries that read segments, each of which may copy the bitmaps of a whole index. */
+  private final TaskLimiter queries = new TaskLimiter(8);
+
   final Set<SegmentIndex> openIndexes = new LinkedHashSet<>();
 
   /** The total size of the buffers that accept documents. */
@@ -40,6 +46,15 @@ final class IndexResources {
     this.config = config;
     this.cachedReader = new CachedRegionReader(loop);
     this.pacer = new BatchPacer(loop, config.maxBatchDocumentCount());
+  }
+
+  /** Runs {@code query} in its turn, or fails with status 503 if too many wait already. */
+  <T> CompletableFuture<T> submitQuery(Supplier<CompletableFuture<T>> query) {
+    return queries.getQueuedCount() < MAX_QUEUED_QUERY_COUNT
+        ? queries.submitTask(query)
+        : CompletableFuture.failedFuture(
+            DatabaseException.createUnavailable(
+                MAX_QUEUED_QUERY_COUNT + " index queries are waiting."));
   }
 
   /** Flushes the largest buffers until the others fit the budget. */

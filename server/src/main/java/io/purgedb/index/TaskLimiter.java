@@ -15,6 +15,10 @@ final class TaskLimiter {
     this.maxRunningCount = maxRunningCount;
   }
 
+  int getQueuedCount() {
+    return queue.size();
+  }
+
   boolean isIdle() {
     return runningCount == 0;
   }
