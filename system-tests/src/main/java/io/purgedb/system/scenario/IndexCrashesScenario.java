@@ -182,14 +182,20 @@ final class IndexCrashesScenario extends ClusterScenario {
       for (int first = 0; first < batchCount.get(); first += BATCHES_PER_QUERY) {
         String query =
             formatQuery(IntStream.range(first, first + BATCHES_PER_QUERY).boxed().toList());
-        assertThat(nodeClient.searchIndex("search", query, 10_000))
+        assertThat(searchWithoutBookmark(nodeClient, "search", query))
             .as("the hits of %s via %s", query, node)
-            .isEqualTo(nodeClient.searchIndex("rebuilt", query, 10_000));
+            .isEqualTo(searchWithoutBookmark(nodeClient, "rebuilt", query));
       }
     }
     printProgress(
         "The index equals a rebuild through every node, with %,d documents"
             .formatted(expectedCount));
+  }
+
+  /** A bookmark names its index, so it differs between two indexes with the same content. */
+  private static JsonNode searchWithoutBookmark(
+      BulkClient client, String designName, String query) {
+    return client.searchIndex(designName, query, 10_000).asObject().without("bookmark");
   }
 
   private static String formatQuery(List<Integer> batches) {
