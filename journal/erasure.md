@@ -10,7 +10,7 @@
 | One hidden local document (chosen) | |
 
 The id has the byte 0xFF, so it is not UTF-8 and no route needs a check. The order's own purge goes
-through the same audit as its targets. `total_rows` of `_local_docs` still counts hidden documents.
+through the same audit as its targets.
 
 ## Resuming safely
 

@@ -3,8 +3,10 @@ package io.purgedb.cluster;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.purgedb.cluster.MetadataCommand.BeginRestore;
 import io.purgedb.cluster.MetadataCommand.CreateDatabase;
 import io.purgedb.cluster.MetadataCommand.DeleteDatabase;
+import io.purgedb.cluster.MetadataCommand.FinishRestore;
 import io.purgedb.cluster.MetadataCommand.SetIndexes;
 import io.purgedb.cluster.raft.Codecs;
 import io.purgedb.cluster.raft.ReplicatedState;
@@ -194,14 +196,18 @@ final class MetadataStateMachine implements ReplicatedState {
     boolean mayBeForgotten = proposal.baseVersion() < state.version() - outcomes.size();
     if (hasEpochEnded() || mayBeForgotten || outcomes.containsKey(proposal.id())) {
       // A late attempt may hold the hash key of a database that has since been deleted.
-      needsSnapshot |= proposal.command() instanceof CreateDatabase;
+      needsSnapshot |=
+          proposal.command() instanceof CreateDatabase
+              || proposal.command() instanceof BeginRestore;
       return;
     }
     try {
       state = MetadataRules.apply(state, proposal.command(), proposal.hashKey());
       outcomes.put(proposal.id(), Outcome.SUCCESS);
       needsSnapshot |=
-          proposal.command() instanceof DeleteDatabase || proposal.command() instanceof SetIndexes;
+          proposal.command() instanceof DeleteDatabase
+              || proposal.command() instanceof FinishRestore
+              || proposal.command() instanceof SetIndexes;
     } catch (DatabaseException exception) {
       state = MetadataRules.incrementVersion(state);
       outcomes.put(proposal.id(), Outcome.createFailure(exception));

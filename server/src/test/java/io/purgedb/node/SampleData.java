@@ -29,7 +29,7 @@ record SampleData(LocalCluster cluster) {
     send("PUT", "_security", "{'members':{'roles':['clinic']}}", 200);
     send("PUT", "_revs_limit", String.valueOf(REVS_LIMIT), 200);
     send("PUT", "_design/search", "{'nouveau':{'text':{'fields':['*']}}}", 201);
-    send("POST", "_index", "{'index':{'fields':['rank']},'ddoc':'find','name':'rank'}", 200);
+    send("POST", "_index", "{'index':{'fields':['rank','text']},'ddoc':'find','name':'rank'}", 200);
     String cursor = send("PUT", "_purge_consumers/mirror", "", 201).path("cursor").asString();
     send("PUT", "_local/mirror", "{'cursor':'%s'}".formatted(cursor), 201);
     for (int rank = 0; rank < RECORD_COUNT; rank++) {
@@ -97,6 +97,12 @@ record SampleData(LocalCluster cluster) {
         .containsExactly("record2", "record3");
 
     assertThat(read("_erasures").at("/erasures/0/reference").asString()).isEqualTo("case 17");
+    for (String query : List.of("", "?limit=1", "?descending=true")) {
+      JsonNode listing = read("_local_docs" + query);
+      assertThat(listing.findValuesAsString("id")).containsExactly("_local/mirror");
+      assertThat(List.of(listing.path("total_rows").asInt(), listing.path("offset").asInt()))
+          .containsExactly(1, 0);
+    }
     String cursor = read("_local/mirror").path("cursor").asString();
     assertThat(
             read("_purge_consumers/mirror/purges?cursor=" + cursor)

@@ -6,6 +6,7 @@ import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.cluster.Move;
+import io.purgedb.cluster.RestoreRules;
 import io.purgedb.coordinator.admin.WorkerParts;
 import io.purgedb.model.ShardId;
 import io.purgedb.runtime.Futures;
@@ -26,7 +27,7 @@ record ClusterAudit(List<WorkerParts> workers, MetadataService metadata) {
     ClusterMetadata cluster = metadata.getCurrent();
     DatabaseInfo database = cluster.getCurrentState(ordered);
     List<CompletableFuture<List<Obligation>>> reports = new ArrayList<>();
-    reports.add(completedFuture(listMoves(database, receipt)));
+    reports.add(completedFuture(listTransfers(cluster, database, receipt)));
     for (int nodeId : cluster.nodes().keySet()) {
       for (int workerIndex = 0; workerIndex < workers.size(); workerIndex++) {
         reports.add(auditWorker(cluster, database, receipt, nodeId, workerIndex));
@@ -46,7 +47,7 @@ record ClusterAudit(List<WorkerParts> workers, MetadataService metadata) {
                       latest -> {
                         DatabaseInfo current = latest.getCurrentState(ordered);
                         return sumGenerations(current, receipt) == sumGenerations(database, receipt)
-                            ? completedFuture(listMoves(current, receipt))
+                            ? completedFuture(listTransfers(latest, current, receipt))
                             : collectObligations(current, receipt);
                       });
             });
@@ -95,7 +96,9 @@ record ClusterAudit(List<WorkerParts> workers, MetadataService metadata) {
                         Stream.concat(heldShards.stream(), otherShards.stream()).toList())));
   }
 
-  private static List<Obligation> listMoves(DatabaseInfo database, Receipt receipt) {
+  /** Returns the unfinished moves and restores, whose extra copies no audit covers. */
+  private static List<Obligation> listTransfers(
+      ClusterMetadata cluster, DatabaseInfo database, Receipt receipt) {
     List<Obligation> owed = new ArrayList<>();
     for (int shard : receipt.shards()) {
       Move move = database.moves().get(shard);
@@ -104,6 +107,15 @@ record ClusterAudit(List<WorkerParts> workers, MetadataService metadata) {
             new Obligation(move.sourceNodeId(), Obligation.Task.FINISH_MOVE, null, List.of(shard)));
         owed.add(
             new Obligation(move.targetNodeId(), Obligation.Task.FINISH_MOVE, null, List.of(shard)));
+      }
+    }
+    for (DatabaseInfo staging : RestoreRules.listStagingDatabases(cluster)) {
+      if (RestoreRules.getSurvivorId(staging) == database.id()) {
+        for (int shard : receipt.shards()) {
+          for (int nodeId : staging.placement().get(shard % staging.getShardCount())) {
+            owed.add(new Obligation(nodeId, Obligation.Task.FINISH_RESTORE, null, List.of(shard)));
+          }
+        }
       }
     }
     return Obligation.mergeShards(owed);

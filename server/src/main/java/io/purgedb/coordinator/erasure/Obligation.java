@@ -33,7 +33,9 @@ public record Obligation(int node, Task task, @Nullable String consumer, List<In
     /** The checkpoint of a consumer retains purge records, which hold ids. */
     AWAIT_CONSUMER,
     /** The purge records are released, but their ids are not overwritten yet. */
-    ERASE_PURGE_RECORDS
+    ERASE_PURGE_RECORDS,
+    /** The node holds a staging copy of an unfinished restore, which the purges did not reach. */
+    FINISH_RESTORE
   }
 
   private static final Comparator<Obligation> GROUP_ORDER =

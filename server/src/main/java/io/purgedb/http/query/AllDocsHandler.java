@@ -49,15 +49,17 @@ final class AllDocsHandler implements Handler {
       boolean startsUnbounded = range.startId() == null && range.endId() == null && skipCount == 0;
       Function<Integer, CompletableFuture<Long>> countDocuments =
           firstBatchSize -> {
-            if (scope != IdScope.DESIGN) {
+            if (scope == IdScope.ALL) {
               return CompletableFuture.completedFuture(reader.getDocumentCount());
             }
-            // The reader counts a whole namespace, of which the design documents are a part.
+            // The reader counts a whole namespace, of which the scope is a part.
             return startsUnbounded && reader.isFinished() && firstBatchSize < limit
                 ? CompletableFuture.completedFuture((long) firstBatchSize)
                 : scope.countDocuments(queries, database);
           };
-      return RowStream.createResponse(new RangeRenderer(reader, renderer, countDocuments));
+      return RowStream.createResponse(
+          new RangeRenderer(
+              reader, renderer, countDocuments, scope == IdScope.LOCAL && range.isDescending()));
     }
     if (!keys.isArray()) {
       throw DatabaseException.createBadRequest("`keys` member must be an array.");
@@ -148,13 +150,16 @@ final class AllDocsHandler implements Handler {
     private final RangeReader reader;
     private final @Nullable DocumentRenderer renderer;
     private final Function<Integer, CompletableFuture<Long>> countDocuments;
+    private final boolean followsHiddenIds;
     private boolean hasHeader;
 
     RangeRenderer(
         RangeReader reader,
         @Nullable DocumentRenderer renderer,
-        Function<Integer, CompletableFuture<Long>> countDocuments) {
+        Function<Integer, CompletableFuture<Long>> countDocuments,
+        boolean followsHiddenIds) {
       this.countDocuments = countDocuments;
+      this.followsHiddenIds = followsHiddenIds;
       this.reader = reader;
       this.renderer = renderer;
     }
@@ -172,9 +177,14 @@ final class AllDocsHandler implements Handler {
                           .thenApply(
                               count -> {
                                 hasHeader = true;
-                                writeHeader(writer, count, reader.getOffset());
+                                writeHeader(writer, count, computeOffset(count));
                                 return writeRows(writer, documents);
                               }));
+    }
+
+    private long computeOffset(long totalRowCount) {
+      long hiddenCount = followsHiddenIds ? reader.getDocumentCount() - totalRowCount : 0;
+      return Math.max(0, reader.getOffset() - hiddenCount);
     }
 
     private boolean writeRows(JsonWriter writer, List<Document> documents) {

@@ -71,8 +71,10 @@ enum IdScope {
           .forEachDocument(_ -> rowCount.increment())
           .thenApply(_ -> rowCount.sum());
     }
-    RangeReader reader = queries.openRange(database, range, 0, 0, false);
-    return reader.readBatch().thenApply(_ -> reader.getDocumentCount());
+    // The hidden ids follow all other local ids, so their offset is the count of the others.
+    IdRange hiddenRange = new IdRange(range.endId(), true, null, true, false, true);
+    RangeReader reader = queries.openRange(database, hiddenRange, 0, 0, false);
+    return reader.readBatch().thenApply(_ -> reader.getOffset());
   }
 
   private static byte[] clampId(byte[] id, byte[] lowest, byte[] highest) {

@@ -3,6 +3,9 @@ package io.purgedb.simulator.scenario;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.MetadataCommand;
+import io.purgedb.cluster.MetadataService;
 import io.purgedb.cluster.Move;
 import io.purgedb.coordinator.erasure.ErasureService;
 import io.purgedb.coordinator.erasure.Obligation;
@@ -17,6 +20,7 @@ import io.purgedb.selector.Selector;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -53,6 +57,32 @@ class ErasureOrderTest {
     assertThat(fixture.findNodesWithMarker(BODY_MARKER)).containsExactly(2);
 
     fixture.network.heal();
+    assertErased();
+  }
+
+  @SeededTest
+  void unfinishedRestoreKeepsTheOrderSaved(long seed) {
+    startCluster(seed);
+    DatabaseInfo database = fixture.getDatabase();
+    MetadataService metadata = fixture.cluster.metadata;
+    metadata
+        .submit(
+            new MetadataCommand.BeginRestore(
+                database.name(),
+                database.getShardCount(),
+                database.hashKey(),
+                database.revsLimit(),
+                Map.of(),
+                true))
+        .join();
+    submitOrder(new ErasureService.IdScope(ids));
+    fixture.runForSeconds(60);
+    Receipt receipt = readReceipt();
+    assertThat(receipt.state()).isEqualTo(State.SAVED);
+    assertThat(receipt.owed())
+        .contains(new Obligation(0, Task.FINISH_RESTORE, null, receipt.shards()));
+
+    metadata.submit(new MetadataCommand.DeleteDatabase("_restore/" + database.name())).join();
     assertErased();
   }
 
