@@ -2,7 +2,7 @@
 
 ## The registry is part of the document's state
 
-The starting design has three structures: revision trees, a purge log, and a registry on disk behind
+The first design has three structures: revision trees, a purge log, and a registry on disk behind
 a filter. Keeping the covers in the same record and index slot as the leaves gives one merge
 function, one digest for quorum reads, and no second lookup on a write. A wholly purged document is
 an entry with covers and no leaves. It also has an update sequence, so the ordinary change scan
@@ -13,7 +13,7 @@ would take about 2 B. The alternative is to spill old entries to sorted files; i
 
 ## Pull instead of push
 
-The starting design has the source pull the target's purges, push its own, and push documents, with
+The first design has the source pull the target's purges, push its own, and push documents, with
 cursors at the receiver. Every step already needs the receiver's cursor, so the receiver drives the
 round here. "Pull the target's purges before pushing" becomes per document: the fetch request
 carries the target's covers, and the source applies them before it reads the body. The same round
@@ -27,7 +27,7 @@ needs a reset: disk D is rolled back, runs as incarnation 2, and then D's newer 
 Its tail lies below a cursor from incarnation 2. A peer therefore resets a cursor whose incarnation
 is newer than the base of the new one, and whenever it missed an incarnation.
 
-## A hole in the starting design: when may an empty copy serve?
+## A hole in the first design: when may an empty copy serve?
 
 "Two copies that confirm a shard's creation may start it" does not say how a copy tells a new shard
 from a lost disk. Here a store keeps a horizon, a metadata version at or above all that the node has

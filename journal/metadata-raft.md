@@ -75,7 +75,7 @@ instead appends 64 empty entries, which causes the regular snapshot.
 | The check for a repeated proposal | Not run | 20 |
 
 One run of a temporary harness: all nodes in one JVM on loopback TCP and real files, on a 32-core
-machine that other builds were using, creating 100 databases with `q=128`.
+machine under other load, creating 100 databases with `q=128`.
 
 | Nodes | First start | Create, median | Linearizable read, median | Idle loop CPU per node, median / max |
 |---|---|---|---|---|

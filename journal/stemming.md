@@ -1,4 +1,4 @@
-# Stemming without false conflicts (I9)
+# Stemming without false conflicts
 
 ## Problem
 

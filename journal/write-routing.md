@@ -2,10 +2,10 @@
 
 ## Problem
 
-The starting design forwards every write to the document's first reachable copy, which serializes
+The first design forwards every write to the document's first reachable copy, which serializes
 it. On three nodes, two of three writes then pay one more round trip and one more transfer of the
 body, and the coordinator has to bypass a slow first copy, which opens the late-execution hazards.
-I10 also demands that two copies agree before anything is stored.
+Two copies must also agree before anything is stored.
 
 ## Options
 
