@@ -82,8 +82,8 @@ public final class BenchCommand implements Callable<Integer> {
   }
 
   private static @Nullable String readCredentials() {
-    String user = System.getenv("PURGEDB_ADMIN_USER");
+    String user = System.getenv().getOrDefault("PURGEDB_ADMIN_USER", "admin");
     String password = System.getenv("PURGEDB_ADMIN_PASSWORD");
-    return user == null || password == null ? null : user + ":" + password;
+    return password == null ? null : user + ":" + password;
   }
 }
