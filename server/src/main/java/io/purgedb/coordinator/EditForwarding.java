@@ -128,6 +128,8 @@ final class EditForwarding implements HedgeTimer.Operation {
     }
     if (error.getStatus() < 500) {
       result.completeExceptionally(error);
+    } else if (Refusals.isUnknownOutcome(error)) {
+      result.completeExceptionally(DatabaseException.createUnavailable(error.getReason()));
     } else {
       mayBeStored |= !Refusals.isDefinite(error);
       bypassTarget(error);

@@ -155,7 +155,7 @@ final class EditAdmission {
     }
     Verdict verdict = evaluate(document);
     if (verdict instanceof Verdict.Refused(DatabaseException error)) {
-      fail(error);
+      fail(mayBeStored ? Refusals.createUnknownOutcome(error.getReason()) : error);
     } else if (!isAssumptionValid(document)) {
       requestResend(document);
     } else if (verdict instanceof Verdict.Unchanged(EditResult result)) {
@@ -181,7 +181,7 @@ final class EditAdmission {
   /** A create that may have been stored and then removed must not create the document again. */
   private void requestResend(Document document) {
     if (mayBeStored && request.edit() instanceof Edit.Update) {
-      fail(DatabaseException.createUnavailable("The document was deleted or purged."));
+      fail(Refusals.createUnknownOutcome("The document was deleted or purged."));
     } else {
       response.complete(new EditProtocol.Resend(document.computeRemovalDigest()));
     }

@@ -5,6 +5,7 @@ import io.purgedb.model.DatabaseException;
 /** The errors with which a copy declines a request, which prove that it stored nothing. */
 public final class Refusals {
   private static final String COPY_UNAVAILABLE = "copy_unavailable";
+  private static final String OUTCOME_UNKNOWN = "outcome_unknown";
   private static final int DISK_FULL_STATUS = 507;
 
   private Refusals() {}
@@ -27,6 +28,19 @@ public final class Refusals {
         DISK_FULL_STATUS,
         "insufficient_storage",
         "The disk of node " + nodeId + " is full. Reads and purges still work.");
+  }
+
+  /**
+   * Returns the error for an edit that a quorum's state refuses, although an earlier attempt may
+   * have stored it. Every other copy would give the same verdict, so it is not retried.
+   */
+  static DatabaseException createUnknownOutcome(String reason) {
+    return new DatabaseException(
+        503, OUTCOME_UNKNOWN, "The outcome of the request is unknown. " + reason);
+  }
+
+  public static boolean isUnknownOutcome(DatabaseException error) {
+    return error.getError().equals(OUTCOME_UNKNOWN);
   }
 
   public static boolean isDiskFull(DatabaseException error) {

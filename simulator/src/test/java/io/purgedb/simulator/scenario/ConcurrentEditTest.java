@@ -50,6 +50,22 @@ class ConcurrentEditTest {
   }
 
   @SeededTest
+  void conflictAfterABypassIsAnsweredWithoutRetries(long seed) {
+    Scenario scenario = createForwardingScenario(seed);
+    KnownRevision parent = scenario.saveUpdate(scenario.second, null);
+    KnownRevision child = scenario.saveUpdate(scenario.second, parent);
+    scenario.awaitEqualCopies();
+    scenario.first.getProcess().pause();
+    CompletableFuture<EditRequest> update =
+        scenario.client.sendEdit(scenario.second, scenario.createUpdate(ID, parent));
+    // Retries would last until the request timeout of 2 simulated seconds.
+    scenario.runForSeconds(1);
+    assertThat(update).isCompletedWithValueMatching(request -> request.status == 503);
+    scenario.first.getProcess().resume();
+    scenario.assertConvergesTo(child);
+  }
+
+  @SeededTest
   void latePurgeDoesNotEraseARecreatedDocument(long seed) {
     Scenario scenario = createForwardingScenario(seed);
     scenario.saveUpdate(scenario.second, null);
