@@ -9,7 +9,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
 
 /** The promises of docs/erasure.md. One client sends the orders, and one follows the purge feed. */
 final class ErasureChecks {
@@ -19,10 +24,7 @@ final class ErasureChecks {
 
   /** The state of an accepted order never goes back, and is {@code erased} in the end. */
   static void checkOrders(History history, Consumer<String> violations) {
-    for (Exchange order : history.getExchanges()) {
-      if (order.kind() != Kind.ERASURE_ORDER || order.status() != 202) {
-        continue;
-      }
+    for (Exchange order : listAcceptedOrders(history)) {
       List<Exchange> receipts =
           history.listReceipts(order).stream().filter(receipt -> receipt.status() == 200).toList();
       List<Integer> stateIndexes =
@@ -39,6 +41,54 @@ final class ErasureChecks {
                 + (receipts.isEmpty() ? null : receipts.getLast().response()));
       }
     }
+  }
+
+  /** After a receipt says {@code erased}, no file holds a body that was saved before the order. */
+  static void checkFiles(History history, Consumer<String> violations) {
+    List<Exchange> searches = history.listExchanges(Kind.FILE_SEARCH);
+    List<Exchange> rollbacks = history.listExchanges(Kind.DISK_ROLLBACK);
+    for (Exchange order : listAcceptedOrders(history)) {
+      Set<String> writeIds =
+          history.getDocuments().stream()
+              .filter(document -> order.ids().contains(document.getId()))
+              .flatMap(document -> document.getEdits().stream())
+              .filter(
+                  edit ->
+                      edit.outcome() == Exchange.Outcome.SAVED && edit.exchange().precedes(order))
+              .flatMap(edit -> Stream.ofNullable(edit.writeId()))
+              .collect(Collectors.toSet());
+      Optional<Exchange> receipt =
+          history.listReceipts(order).stream()
+              .filter(exchange -> exchange.response().path("state").asString().equals("erased"))
+              .findFirst();
+      for (Exchange search : searches) {
+        // No erasure reaches a backup.
+        boolean hasOldDisk =
+            rollbacks.stream()
+                .anyMatch(
+                    rollback ->
+                        rollback.url().equals(search.url())
+                            && !rollback.precedes(order)
+                            && !search.precedes(rollback));
+        if (!hasOldDisk && receipt.isPresent() && receipt.get().precedes(search)) {
+          search
+              .response()
+              .valueStream()
+              .map(JsonNode::stringValue)
+              .filter(writeIds::contains)
+              .forEach(
+                  writeId ->
+                      violations.accept(
+                          "%s finds %s after %s".formatted(search, writeId, receipt.get())));
+        }
+      }
+    }
+  }
+
+  private static List<Exchange> listAcceptedOrders(History history) {
+    return history.listExchanges(Kind.ERASURE_ORDER).stream()
+        .filter(order -> order.status() == 202)
+        .toList();
   }
 
   /**

@@ -11,8 +11,9 @@ import java.util.stream.Collectors;
 public final class HistoryReport {
   private static final int MAX_EXAMPLE_COUNT = 5;
 
-  /** Races need a healthy period, which the {@code record} command does not assume. */
-  private static final Set<Exchange.Kind> OPTIONAL_KINDS = Set.of(Exchange.Kind.RACING_PUT);
+  /** The {@code record} command assumes no healthy period, and has no access to files. */
+  private static final Set<Exchange.Kind> OPTIONAL_KINDS =
+      Set.of(Exchange.Kind.RACING_PUT, Exchange.Kind.FILE_SEARCH, Exchange.Kind.DISK_ROLLBACK);
 
   private HistoryReport() {}
 

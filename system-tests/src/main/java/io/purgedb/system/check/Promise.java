@@ -23,6 +23,7 @@ public enum Promise {
   CHANGE_FEED_SKIPS_NOTHING,
   PURGE_FEED_SKIPS_NOTHING,
   ERASURE_ORDER_COMPLETES,
+  ERASED_BODY_IS_IN_NO_FILE,
   RESPONSES_FOLLOW_API,
   NODES_CONVERGE;
 
@@ -45,6 +46,7 @@ public enum Promise {
       case ATTACHMENT_STAYS_WITH_LEAF -> checkDocuments(history, WriteChecks::checkAttachments);
       case PURGE_FEED_SKIPS_NOTHING -> checkHistory(history, ErasureChecks::checkPurgeFeed);
       case ERASURE_ORDER_COMPLETES -> checkHistory(history, ErasureChecks::checkOrders);
+      case ERASED_BODY_IS_IN_NO_FILE -> checkHistory(history, ErasureChecks::checkFiles);
       case RESPONSES_FOLLOW_API -> checkHistory(history, ResponseChecks::checkFormats);
       case NODES_CONVERGE -> checkHistory(history, ResponseChecks::checkFinalRound);
     };

@@ -95,7 +95,7 @@ final class WriteChecks {
     for (Exchange download : document.getDownloads()) {
       Revision revision = Revision.parse(download.getParameter("rev"));
       if (download.status() == 200
-          && !download.response().equals(Attachment.createContent(download.getLastSegment()))) {
+          && !download.response().equals(Attachment.createContent(download.parseLastSegment()))) {
         violations.accept(download + " has the wrong content for " + download.path());
       }
       if (download.status() == 404 && document.isCertainlyLeaf(revision, download)) {

@@ -71,7 +71,11 @@ public record Exchange(
     FEED_UNREGISTER(200, 404),
     /** The next batch of the purge feed. */
     FEED_READ(200, 404, 410),
-    FEED_COMMIT(200, 404, 410);
+    FEED_COMMIT(200, 404, 410),
+    /** Not a request: the members {@code write} of the bodies in the files of a node. */
+    FILE_SEARCH(200),
+    /** Not a request: an old copy of its data directory replaced that of a node. */
+    DISK_ROLLBACK(200);
 
     @SuppressWarnings("ImmutableEnumChecker") // Never modified or exposed.
     private final int[] statuses;
@@ -127,7 +131,7 @@ public record Exchange(
   }
 
   /** Returns the part of the path between its last slash and the query. */
-  public String getLastSegment() {
+  public String parseLastSegment() {
     return path.replaceFirst("\\?.*", "").replaceFirst(".*/", "");
   }
 

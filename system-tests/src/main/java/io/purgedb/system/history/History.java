@@ -34,9 +34,8 @@ public final class History {
   public History(List<Exchange> exchanges) {
     this.exchanges = exchanges;
     receiptsByOrderId =
-        exchanges.stream()
-            .filter(exchange -> exchange.kind() == Kind.RECEIPT)
-            .collect(Collectors.groupingBy(Exchange::getLastSegment));
+        listExchanges(Kind.RECEIPT).stream()
+            .collect(Collectors.groupingBy(Exchange::parseLastSegment));
     exchanges.forEach(this::addExchange);
     documentById.values().forEach(DocumentHistory::resolveCreators);
   }
@@ -55,6 +54,10 @@ public final class History {
 
   public Collection<DocumentHistory> getDocuments() {
     return documentById.values();
+  }
+
+  public List<Exchange> listExchanges(Kind kind) {
+    return exchanges.stream().filter(exchange -> exchange.kind() == kind).toList();
   }
 
   /** Returns the requests for the receipt of an accepted order, in the order of their sending. */
@@ -119,7 +122,14 @@ public final class History {
       case ERASURE_ORDER -> addErasureOrder(exchange);
       case REPLAY -> getDocument(exchange.ids().getFirst()).addReplay(exchange);
       // These show no revision.
-      case DATABASE_INFO, RECEIPT, FEED_REGISTER, FEED_UNREGISTER, FEED_READ, FEED_COMMIT -> {}
+      case DATABASE_INFO,
+          RECEIPT,
+          FEED_REGISTER,
+          FEED_UNREGISTER,
+          FEED_READ,
+          FEED_COMMIT,
+          FILE_SEARCH,
+          DISK_ROLLBACK -> {}
     }
   }
 

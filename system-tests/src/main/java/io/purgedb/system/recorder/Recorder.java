@@ -4,6 +4,7 @@ import io.purgedb.system.check.Promise;
 import io.purgedb.system.harness.HttpEndpoint;
 import io.purgedb.system.harness.Polling;
 import io.purgedb.system.harness.Reply;
+import io.purgedb.system.harness.TestNode;
 import io.purgedb.system.history.Exchange;
 import io.purgedb.system.history.History;
 import java.nio.file.Path;
@@ -15,7 +16,12 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.NullNode;
 
 /** Records a history in a database that is empty except for the text index. */
 public final class Recorder {
@@ -29,6 +35,7 @@ public final class Recorder {
   private static final Duration ERASURE_POLL_PERIOD = Duration.ofMillis(500);
   private static final Duration ERASURE_TIMEOUT = Duration.ofMinutes(2);
   private static final int NO_CLIENT_INDEX = -1;
+  private static final Pattern WRITE_MEMBER = Pattern.compile("\"write\":\"(\\w+)\"");
   private static final Executor VIRTUAL_THREADS = Thread::startVirtualThread;
 
   private final List<HttpEndpoint> endpoints;
@@ -90,6 +97,35 @@ public final class Recorder {
   /** Runs rounds of concurrent updates. The caller guarantees that the cluster is healthy. */
   public void runRaces(int raceCount) {
     IntStream.range(0, raceCount).forEach(_ -> raceClient.runRace());
+  }
+
+  /** Runs and records an action on the files of {@code node}, with its result as the response. */
+  public void recordFileAction(Exchange.Kind kind, TestNode node, Supplier<Object> action) {
+    long startMicros = file.getElapsedMicros();
+    JsonNode result = JsonMapper.shared().valueToTree(action.get());
+    file.appendExchange(
+        new Exchange(
+            kind,
+            NO_CLIENT_INDEX,
+            0,
+            startMicros,
+            file.getElapsedMicros(),
+            node.getUrl(),
+            List.of(),
+            "",
+            "",
+            NullNode.getInstance(),
+            200,
+            result));
+  }
+
+  /** Returns the member {@code write} of each body in the files of {@code node}. */
+  public static List<String> findStoredWriteIds(TestNode node) {
+    return node.getFiles().readAllFiles().values().stream()
+        .flatMap(content -> WRITE_MEMBER.matcher(content).results())
+        .map(match -> match.group(1))
+        .distinct()
+        .toList();
   }
 
   private void createJsonIndex() {

@@ -4,6 +4,8 @@ import io.purgedb.system.harness.Polling;
 import io.purgedb.system.harness.TestCluster;
 import io.purgedb.system.harness.TestDatabase;
 import io.purgedb.system.harness.TestNode;
+import io.purgedb.system.history.Exchange.Kind;
+import io.purgedb.system.recorder.Recorder;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -39,6 +41,7 @@ final class FaultInjector {
   private final TestCluster cluster;
   private final TestDatabase database;
   private final Membership membership;
+  private final Recorder recorder;
   private final Random random;
   private final Consumer<String> log;
 
@@ -46,9 +49,11 @@ final class FaultInjector {
       TestCluster cluster,
       TestDatabase database,
       Membership membership,
+      Recorder recorder,
       Random random,
       Consumer<String> log) {
     this.membership = membership;
+    this.recorder = recorder;
     this.cluster = cluster;
     this.database = database;
     this.random = random;
@@ -79,6 +84,7 @@ final class FaultInjector {
         }
         injectFault(fault, nodeIndex, peerIndex);
         waitRandomly();
+        searchFiles();
         cluster.getNetwork().healLinks();
         membership.restoreMembers();
         Polling.sleepFor(Duration.ofMillis(random.nextInt(1_000)));
@@ -116,7 +122,7 @@ final class FaultInjector {
       case REBOOT_ALL ->
           membership.listMembers().parallelStream().forEach(FaultInjector::rebootNode);
       case WIPE -> loseDisk(nodeIndex, peerIndex, node.getFiles()::deleteData);
-      case ROLL_BACK -> loseDisk(nodeIndex, peerIndex, node.getFiles()::restoreBackup);
+      case ROLL_BACK -> loseDisk(nodeIndex, peerIndex, () -> restoreBackup(node));
     }
   }
 
@@ -139,6 +145,25 @@ final class FaultInjector {
     // The fault lasts until the node answers clients, so that it can give a wrong answer.
     node.waitUntilListening();
     waitRandomly();
+  }
+
+  private void restoreBackup(TestNode node) {
+    recorder.recordFileAction(
+        Kind.DISK_ROLLBACK,
+        node,
+        () -> {
+          node.getFiles().restoreBackup();
+          return List.of();
+        });
+  }
+
+  /** Runs before a fault ends, while a stopped or isolated node still lacks the latest purges. */
+  private void searchFiles() {
+    membership.listMembers().parallelStream()
+        .forEach(
+            node ->
+                recorder.recordFileAction(
+                    Kind.FILE_SEARCH, node, () -> Recorder.findStoredWriteIds(node)));
   }
 
   private void forEachPeer(int nodeIndex, IntConsumer action) {

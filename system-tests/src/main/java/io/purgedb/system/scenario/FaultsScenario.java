@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -24,7 +23,6 @@ import picocli.CommandLine.Option;
 final class FaultsScenario extends ClusterScenario {
   private static final int RACE_COUNT = 50;
   private static final int ADDED_NODES_PER_ROUND = 6;
-  private static final Pattern WRITE_MEMBER = Pattern.compile("\"write\":\"(\\w+)\"");
 
   @Option(
       names = "--rounds",
@@ -63,8 +61,6 @@ final class FaultsScenario extends ClusterScenario {
   void runScenario(TestCluster cluster) {
     TestDatabase database = TestDatabase.createDatabase(cluster);
     Membership membership = new Membership(cluster, getSpareNodeCount(), this::printProgress);
-    FaultInjector injector =
-        new FaultInjector(cluster, database, membership, new Random(seed), this::printProgress);
     ClusterAdmin admin = new ClusterAdmin(cluster);
     History history =
         Recorder.recordHistory(
@@ -75,7 +71,14 @@ final class FaultsScenario extends ClusterScenario {
             seed,
             recorder -> {
               recorder.runRaces(RACE_COUNT);
-              injector.runRounds(roundCount);
+              new FaultInjector(
+                      cluster,
+                      database,
+                      membership,
+                      recorder,
+                      new Random(seed),
+                      this::printProgress)
+                  .runRounds(roundCount);
               admin.waitUntilCaughtUp();
               recorder.runRaces(RACE_COUNT);
             });
@@ -98,15 +101,11 @@ final class FaultsScenario extends ClusterScenario {
 
   private static List<String> findBodies(List<TestNode> nodes, Predicate<String> writeIdFilter) {
     return nodes.stream()
-        .flatMap(node -> node.getFiles().readAllFiles().entrySet().stream())
         .flatMap(
-            file ->
-                WRITE_MEMBER
-                    .matcher(file.getValue())
-                    .results()
-                    .map(match -> match.group(1))
+            node ->
+                Recorder.findStoredWriteIds(node).stream()
                     .filter(writeIdFilter)
-                    .map(writeId -> writeId + " in " + file.getKey()))
+                    .map(writeId -> writeId + " on " + node))
         .toList();
   }
 }

@@ -167,6 +167,10 @@ final class HistoryBuilder {
     return addExchange(Kind.RECEIPT, "/order", null, 200, Map.of("state", state));
   }
 
+  HistoryBuilder addFileAction(Kind kind, String... writeIds) {
+    return addExchange(kind, "", null, 200, writeIds);
+  }
+
   HistoryBuilder addFeedRegistration() {
     return addExchange(Kind.FEED_REGISTER, "", null, 201, Map.of());
   }

@@ -4,6 +4,7 @@ import static io.purgedb.system.check.Promise.ATTACHMENT_STAYS_WITH_LEAF;
 import static io.purgedb.system.check.Promise.CHANGE_FEED_SKIPS_NOTHING;
 import static io.purgedb.system.check.Promise.CONTENT_MATCHES_WRITE;
 import static io.purgedb.system.check.Promise.EDIT_OF_PURGED_REVISION_IS_REFUSED;
+import static io.purgedb.system.check.Promise.ERASED_BODY_IS_IN_NO_FILE;
 import static io.purgedb.system.check.Promise.ERASURE_ORDER_COMPLETES;
 import static io.purgedb.system.check.Promise.NODES_CONVERGE;
 import static io.purgedb.system.check.Promise.ONE_CONCURRENT_UPDATE_IS_SAVED;
@@ -324,6 +325,28 @@ class PromiseTest {
               history -> history.addErasureOrder().addReceipt("saved"),
               history -> history.addReceipt("saved").addReceipt("erased"),
               history -> history.addReceipt("running").addReceipt("erased")),
+          new Case(
+              ERASED_BODY_IS_IN_NO_FILE,
+              "search after the receipt",
+              HistoryBuilder::addErasureOrder,
+              history -> history.addFileAction(Kind.FILE_SEARCH, "w1").addReceipt("erased"),
+              history -> history.addReceipt("erased").addFileAction(Kind.FILE_SEARCH, "w1")),
+          new Case(
+              ERASED_BODY_IS_IN_NO_FILE,
+              "old disk",
+              _ -> {},
+              history ->
+                  history
+                      .addErasureOrder()
+                      .addReceipt("erased")
+                      .addFileAction(Kind.DISK_ROLLBACK)
+                      .addFileAction(Kind.FILE_SEARCH, "w1"),
+              history ->
+                  history
+                      .addFileAction(Kind.DISK_ROLLBACK)
+                      .addErasureOrder()
+                      .addReceipt("erased")
+                      .addFileAction(Kind.FILE_SEARCH, "w1")),
           new Case(
               RESPONSES_FOLLOW_API,
               "status",
