@@ -61,7 +61,8 @@ whose log does not lead to its cache commits that state under an unused version.
 The log kept the key of a deleted database for up to 64 entries. Calling MicroRaft's `takeSnapshot`
 passed the scripted test, but with a call after a third of the commands, 161 of 800 fault runs failed
 with a stale read or no leader, and its log lookups threw; the cause was not isolated. The leader
-instead appends 64 empty entries, which causes the regular snapshot.
+instead appends 64 empty entries, which causes the regular snapshot. With that after a tenth of the
+commands, all of 400 fault runs passed.
 
 ## Evidence
 
