@@ -6,6 +6,7 @@ import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
 import io.purgedb.model.EditRules;
+import io.purgedb.model.Leaf;
 import io.purgedb.model.Mutation;
 import io.purgedb.model.Revision;
 import io.purgedb.model.Verdict;
@@ -192,7 +193,14 @@ final class EditAdmission {
     if (unresolved != null
         && unresolved.mutation() instanceof Mutation.AddCovers addCovers
         && document.covers().merge(addCovers.covers()).equals(document.covers())) {
-      return unresolved.result();
+      // The proposal may rest on a stale state, and the covers may be those of an earlier purge.
+      List<Revision> remaining = document.leaves().stream().map(Leaf::revision).toList();
+      boolean needsCurrentEpoch =
+          request.edit() instanceof Edit.PurgeAll purge
+              && purge.epoch() == Edit.PurgeAll.CURRENT_EPOCH
+              && (!remaining.isEmpty()
+                  || document.covers().watermark() != addCovers.covers().watermark());
+      return needsCurrentEpoch ? null : new EditResult(unresolved.result().revisions(), remaining);
     }
     Revision revision =
         request.edit() instanceof Edit.Update update

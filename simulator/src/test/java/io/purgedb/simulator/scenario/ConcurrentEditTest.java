@@ -134,6 +134,28 @@ class ConcurrentEditTest {
     scenario.assertConvergesTo();
   }
 
+  @SeededTest
+  void staleCopyDoesNotTakeAnEarlierPurgeForItsOwn(long seed) {
+    Scenario scenario = new Scenario(seed);
+    SimulatedNode stale = scenario.third;
+    Edit purge = new Edit.PurgeAll(ID.getBytes(UTF_8));
+    // The stale copy can answer requests, but cannot pull what it lacks.
+    scenario.network.isolate(stale.id);
+    scenario.saveUpdate(scenario.first, null);
+    scenario.saveEdit(scenario.first, purge);
+    scenario.saveUpdate(scenario.first, null);
+    scenario.network.holdMessagesUnless((sourceId, _, _) -> sourceId != stale.id);
+    scenario.network.heal();
+    scenario.first.getProcess().pause();
+    CompletableFuture<EditRequest> response = scenario.client.sendEdit(stale, purge);
+    scenario.scheduler.runFor(Duration.ofMillis(1));
+    scenario.network.releaseHeldMessages();
+    assertThat(scenario.scheduler.await(response).status).isEqualTo(201);
+    scenario.first.getProcess().resume();
+    scenario.runForSeconds(2);
+    scenario.assertConvergesTo();
+  }
+
   /** The third copy stores {@code edit}, but its responses are lost. It ends up isolated. */
   private static EditRequest storeOnThirdOnly(Scenario scenario, Edit edit) {
     scenario.awaitEqualCopies();
