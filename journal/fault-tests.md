@@ -24,3 +24,10 @@ authenticated request; a cold JVM spends about a second on the password hash.
 - The proxy first kept every connection attempt of a split and delivered it at the heal. After 19 minutes
   the nodes needed up to 12 s to reconnect, probably for that reason. An attempt that ends while its
   link is blocked is now dropped, as a lost SYN would be.
+
+**Later checkers** (replays, races, attachments, receipts and the purge feed) have been seen to fail only on
+the constructed histories of `PromiseTest`, not on a patched server.
+
+They found no wrong answer, but one history of a healthy cluster had a create that took 10 s and ended in
+"no quorum". An earlier attempt may have been stored, so the copy could not promise that its 409 stored nothing
+and answered 503, which the coordinator retried on every copy until the timeout. That answer is now final.
