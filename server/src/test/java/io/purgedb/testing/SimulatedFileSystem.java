@@ -69,6 +69,8 @@ public final class SimulatedFileSystem implements FileSystem {
   private long crashOperationNumber = -1;
   private long errorOperationNumber = -1;
   private Runnable onCrash;
+  private Runnable syncListener = () -> {};
+  private boolean hasFlippedBit;
   private boolean isCrashed;
   private int processGeneration;
   private int openHandleCount;
@@ -182,6 +184,17 @@ public final class SimulatedFileSystem implements FileSystem {
   /** Inverts one random bit of the byte at {@code offset}. */
   public void flipBit(Path path, long offset) {
     ((FileInode) tree.find(path)).flipBit(Math.toIntExact(offset), random.nextInt(Byte.SIZE));
+    hasFlippedBit = true;
+  }
+
+  /** Returns whether {@link #flipBit} was ever called. */
+  public boolean hasFlippedBit() {
+    return hasFlippedBit;
+  }
+
+  /** Runs {@code listener} after each successful {@link FileHandle#sync}. */
+  public void setSyncListener(Runnable listener) {
+    syncListener = listener;
   }
 
   @Override
@@ -335,6 +348,7 @@ public final class SimulatedFileSystem implements FileSystem {
       checkOpen();
       beginMutation();
       file.sync();
+      syncListener.run();
     }
 
     @Override

@@ -18,6 +18,8 @@ import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.simulator.history.EditRequest;
 import io.purgedb.simulator.history.KnownRevision;
 import io.purgedb.storage.ShardStore;
+import io.purgedb.storage.Store;
+import io.purgedb.storage.segment.ArchiveRecords;
 import io.purgedb.testing.SimulatedFileSystem;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -156,6 +158,43 @@ class DiskFaultTest {
     flipBitInBody(scenario.first, revision);
     assertThat(scenario.readLeaves(scenario.first)).containsExactly(revision);
     scenario.assertConvergesTo(revision);
+  }
+
+  @SeededTest
+  void writeSurvivesWhenACopyFindsADamagedArchiveAfterItsAcknowledgement(long seed) {
+    Scenario scenario = new Scenario(seed);
+    SimulatedNode second = scenario.second;
+    KnownRevision parent = null;
+    // The history has an archive, and the next update does not replace it.
+    for (int count = 0; count < 10; count++) {
+      parent = scenario.saveUpdate(scenario.first, parent);
+    }
+    scenario.runForSeconds(5);
+    Store store = getCopy(second).worker().getStore();
+    DocumentKey key = scenario.simulation.history.getDocument(ID).key;
+    ArchiveRecords archives = new ArchiveRecords(store, getCopy(second).getShard(), key);
+    assertThat(archives.hasDamagedRecord()).isFalse();
+    archives.flipBit(second.disk, Path.of("/data/worker0/store"));
+    assertThat(archives.hasDamagedRecord()).isTrue();
+    scenario.third.crashProcess();
+    Edit.Update edit = (Edit.Update) scenario.createUpdate(ID, parent);
+    String marker = KnownRevision.getMarker(edit.content());
+    scenario.network.holdMessagesUnless((sourceId, _, _) -> sourceId != second.id);
+
+    CompletableFuture<EditRequest> response = scenario.client.sendEdit(scenario.first, edit);
+    scenario.scheduler.runUntil(() -> !second.disk.findFilesContaining(marker).isEmpty());
+    scenario.scheduler.await(second.call(store::awaitSync));
+    scenario.scheduler.await(second.call(store::compact));
+    scenario.scheduler.runUntil(() -> !store.isRewriting());
+    assertThat(second.disk.findFilesContaining(marker)).isEmpty();
+    assertThat(response).isNotDone();
+    scenario.network.holdMessagesUnless((_, _, _) -> true);
+    scenario.network.releaseHeldMessages();
+
+    EditRequest request = scenario.scheduler.await(response);
+    assertThat(request.status).isEqualTo(201);
+    scenario.startNode(scenario.third);
+    scenario.assertConvergesTo(request.revision);
   }
 
   /**
