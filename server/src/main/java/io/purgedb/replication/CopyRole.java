@@ -156,6 +156,7 @@ final class CopyRole {
     }
     if (next.generation() != previous.generation()) {
       pulledLinks.forEach(PeerLink::voidRound);
+      copy.requireRoundsIfRecovering();
     }
     if (!hasTarget) {
       releaseTargetCheckpoint(move);

@@ -180,6 +180,18 @@ final class ShardCopy {
     save();
   }
 
+  /**
+   * Makes an unfinished recovery wait for both peers again, because the placement changed. A link
+   * that was released for a lost node may now lead to its successor, which may hold the only other
+   * copy of a saved change.
+   */
+  void requireRoundsIfRecovering() {
+    if (isRecovering) {
+      links.forEach(link -> link.isSyncRequired = true);
+      save();
+    }
+  }
+
   void startIncarnation(int number) {
     incarnation =
         new Incarnation(number, store.getUpdateSequence(), store.getPurgeLog().getSequence());

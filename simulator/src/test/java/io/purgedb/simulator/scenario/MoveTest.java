@@ -91,6 +91,16 @@ class MoveTest {
   }
 
   @SeededTest
+  void oldDiskWithStaleMetadataWaitsForTheSuccessorOfALostNode(long seed) {
+    assertRecoveryWaitsForSuccessor(seed, false);
+  }
+
+  @SeededTest
+  void oldDiskWaitsForTheSuccessorOfALostNodeAfterARestart(long seed) {
+    assertRecoveryWaitsForSuccessor(seed, true);
+  }
+
+  @SeededTest
   void lostNodeThatStillRunsCannotReturnAPurgedDocument(long seed) {
     createScenario(seed);
     KnownRevision revision = scenario.saveUpdate(scenario.first, null);
@@ -128,6 +138,38 @@ class MoveTest {
 
     assertThat(Sequences.getIncarnation(getCopy(target).store().getUpdateSequence(0)))
         .isGreaterThan(1 + recoveryCount);
+  }
+
+  /** With {@code isRestarted}, the new placement reaches the old disk's node while it is down. */
+  private void assertRecoveryWaitsForSuccessor(long seed, boolean isRestarted) {
+    createScenario(seed);
+    SimulatedFileSystem.Snapshot oldDisk = scenario.second.disk.createSnapshot();
+    startMove(true);
+    ClusterMetadata stateBeforeCutOver = scenario.simulation.cluster.metadata.getCurrent();
+    scenario.scheduler.runUntil(() -> getMove() == null);
+    scenario.network.isolate(scenario.third.id);
+    KnownRevision revision = scenario.saveUpdate(scenario.second, null);
+    // After the restore, the target is the only holder of the saved write.
+    target.crashProcess();
+    scenario.second.restoreDisk(oldDisk);
+    scenario.second.metadata.rollBack(stateBeforeCutOver);
+    scenario.runForSeconds(10);
+    scenario.network.heal();
+    scenario.startNode(scenario.second);
+    scenario.runForSeconds(2);
+    if (isRestarted) {
+      scenario.second.crashProcess();
+    }
+    scenario.second.metadata.setConnected(true);
+    if (isRestarted) {
+      scenario.startNode(scenario.second);
+    }
+    scenario.runForSeconds(10);
+
+    assertThat(scenario.tryRead(scenario.third)).isFalse();
+    assertThat(getState(scenario.second)).isEqualTo(State.RECOVERING);
+    scenario.startNode(target);
+    scenario.assertConvergesTo(revision);
   }
 
   private void createScenario(long seed) {
