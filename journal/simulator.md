@@ -61,3 +61,14 @@ histories.
 - An id remained in a segment although no copy had a leaf (1 in 12,000). A bypassed copy ran a create
   with an unknown outcome after the checker had listed the ids that must be gone. The checker now
   lists them anew for each search.
+
+## The long run with moves
+
+The first 225,000 seeds after moves were added had five failures. CI's few hundred seeds had shown none of them.
+
+| Seed | Finding | Fix |
+|---|---|---|
+| 85039 | **A purge with `"*"` got 201 and was never stored** (I2). A stale copy proposed the watermark of an old epoch. The proposal's outcome was unknown, the quorum held that watermark from an earlier purge, and the copy took it for its own. The document had been created again since | Such covers count only if the quorum has no leaf and exactly that watermark. The remaining leaves of any purge come from the quorum |
+| 19752, 128492 | A copy on an old disk released its link to a lost node, kept it released for that node's successor, and recovered from one peer (I3, I14) | A new placement generation during a recovery requires both rounds again |
+| 23521 | The checker was wrong. A copy synced a write, then found the document's archive record damaged and wiped the document before the response | That disk counts. Two syncs are still required |
+| 218480 | The checker was wrong. Both surviving holders had metadata from before a cut-over, so the successor could not have voted | The checker compares the cached placements |

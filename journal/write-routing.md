@@ -23,6 +23,9 @@ while its own is in flight, at most one of two concurrent proposals finds a peer
 they start on. The first copy is then not needed for correctness, so the coordinator's own copy
 admits the write (`WriteRouting.LOCAL_COPY`). `FIRST_COPY` remains as a switch.
 
+The expected saving did not show. On three nodes and 32 cores, three runs each, `LOCAL_COPY` took 89 to 102 µs per request and
+`FIRST_COPY` 89 to 105.
+
 ## Holes found on the way
 
 - **A duplicated proposal.** A peer refuses a proposal, the client gets 409, and a duplicate is

@@ -1,5 +1,6 @@
 package io.purgedb.simulator.check;
 
+import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.simulator.cluster.SimulatedCluster;
 import io.purgedb.simulator.cluster.SimulatedCopy;
 import io.purgedb.simulator.cluster.SimulatedNode;
@@ -49,11 +50,34 @@ final class UnprovenCopyAwaitsBothPeers implements Checker {
                 .getDatabase()
                 .placement()
                 .get(copy.getShard().index())
-                .contains(outage.node().id)) {
+                .contains(outage.node().id)
+            && !isUnknownToAllHolders(outage.node(), copy)) {
           throw new InvariantViolation(
               "I14", copy, "it serves without a sync from " + outage.node());
         }
       }
     }
+  }
+
+  /**
+   * Returns whether all holders that the node of {@code copy} knows, apart from one lost peer, have
+   * metadata from before the cut-over to {@code successor}. That node cannot have voted, because it
+   * needs a round with each of them, and at most one of them is on an old disk.
+   */
+  private boolean isUnknownToAllHolders(SimulatedNode successor, SimulatedCopy copy) {
+    List<SimulatedNode> holders =
+        getCachedPlacement(copy.node(), copy).stream()
+            .map(cluster.nodes::get)
+            .filter(node -> node == copy.node() || !node.isDeclaredLost())
+            .toList();
+    return holders.size() >= 2
+        && holders.stream()
+            .noneMatch(node -> getCachedPlacement(node, copy).contains(successor.id));
+  }
+
+  private List<Integer> getCachedPlacement(SimulatedNode node, SimulatedCopy copy) {
+    DatabaseInfo database =
+        node.metadata.getCurrent().databases().get(cluster.getDatabase().name());
+    return database.placement().get(copy.getShard().index());
   }
 }
