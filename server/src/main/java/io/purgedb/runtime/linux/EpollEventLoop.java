@@ -23,6 +23,7 @@ public final class EpollEventLoop implements EventLoop, AutoCloseable {
   static final int MAX_RUNNING_OFFLOAD_COUNT = 64;
 
   private static final long CLOSE_TIMEOUT_SECONDS = 2;
+  private static final long TASK_QUANTUM_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
   private final SingleThreadIoEventLoop nettyLoop;
   private final ExecutorService offloadExecutor;
@@ -39,8 +40,12 @@ public final class EpollEventLoop implements EventLoop, AutoCloseable {
    * @param haltHandler stops the node; called on any thread
    */
   public EpollEventLoop(String name, Consumer<Throwable> haltHandler) {
+    this(name, haltHandler, TASK_QUANTUM_NANOS);
+  }
+
+  EpollEventLoop(String name, Consumer<Throwable> haltHandler, long taskQuantumNanos) {
     this.haltHandler = haltHandler;
-    nettyLoop = new PacedIoEventLoop(new DefaultThreadFactory(name, true));
+    nettyLoop = new PacedIoEventLoop(new DefaultThreadFactory(name, true), taskQuantumNanos);
     offloadExecutor =
         Executors.newCachedThreadPool(new DefaultThreadFactory(name + "-offload", true));
   }
@@ -60,8 +65,8 @@ public final class EpollEventLoop implements EventLoop, AutoCloseable {
   }
 
   /**
-   * Runs {@code task} once, after this iteration's I/O events and queued tasks and before the loop
-   * polls again. Call it on the loop.
+   * Runs {@code task} once, after this iteration's I/O events and the queued tasks that fit its
+   * quantum, and before the loop polls again. Call it on the loop.
    */
   public void executeAfterIteration(Runnable task) {
     if (!isClosed) {

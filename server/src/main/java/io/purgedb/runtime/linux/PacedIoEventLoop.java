@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PacedIoEventLoop extends SingleThreadIoEventLoop {
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
-  private static final long TASK_QUANTUM_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
   private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   /** Pacing continues while the loop uses at least this share of a core. */
@@ -27,6 +27,7 @@ final class PacedIoEventLoop extends SingleThreadIoEventLoop {
 
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
+  private final long taskQuantumNanos;
   private long windowStartNanos = System.nanoTime();
   private long windowStartCpuNanos;
   private long suspendedUntilNanos = windowStartNanos;
@@ -35,8 +36,9 @@ final class PacedIoEventLoop extends SingleThreadIoEventLoop {
   private boolean isFirstTask;
   private boolean isPacing;
 
-  PacedIoEventLoop(ThreadFactory threadFactory) {
+  PacedIoEventLoop(ThreadFactory threadFactory, long taskQuantumNanos) {
     super(null, threadFactory, EpollIoHandler.newFactory());
+    this.taskQuantumNanos = taskQuantumNanos;
   }
 
   @Override
@@ -52,7 +54,7 @@ final class PacedIoEventLoop extends SingleThreadIoEventLoop {
     }
     lastPollNanos = nowNanos;
     int eventCount = super.runIo();
-    taskDeadlineNanos = System.nanoTime() + TASK_QUANTUM_NANOS;
+    taskDeadlineNanos = System.nanoTime() + taskQuantumNanos;
     isFirstTask = true;
     return eventCount;
   }

@@ -8,7 +8,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -30,20 +32,34 @@ class EpollEventLoopTest {
 
   @Test
   void runsEndOfIterationTasksAfterQueuedTasks() throws Exception {
+    assertThat(recordTaskOrder(TimeUnit.HOURS.toNanos(1)))
+        .containsExactly("first", "second", "end of iteration");
+  }
+
+  @Test
+  void endsAnIterationWhenItsQuantumExpires() throws Exception {
+    assertThat(recordTaskOrder(0)).containsExactly("end of iteration", "first", "second");
+  }
+
+  private List<String> recordTaskOrder(long taskQuantumNanos) throws Exception {
     List<String> order = new ArrayList<>();
-    CompletableFuture<Void> end = new CompletableFuture<>();
-    loop.execute(
-        () -> {
-          loop.executeAfterIteration(
-              () -> {
-                order.add("end of iteration");
-                loop.schedule(1000, () -> end.complete(null));
-              });
-          loop.execute(() -> order.add("first"));
-          loop.execute(() -> order.add("second"));
-        });
-    end.get();
-    assertThat(order).containsExactly("first", "second", "end of iteration");
+    CountDownLatch pendingTasks = new CountDownLatch(3);
+    Consumer<String> recordTask =
+        name -> {
+          order.add(name);
+          pendingTasks.countDown();
+        };
+    try (EpollEventLoop limited =
+        new EpollEventLoop("test", haltCause::complete, taskQuantumNanos)) {
+      limited.execute(
+          () -> {
+            limited.executeAfterIteration(() -> recordTask.accept("end of iteration"));
+            limited.execute(() -> recordTask.accept("first"));
+            limited.execute(() -> recordTask.accept("second"));
+          });
+      pendingTasks.await();
+    }
+    return order;
   }
 
   @Test
