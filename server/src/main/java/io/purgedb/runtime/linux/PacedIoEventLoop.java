@@ -65,7 +65,7 @@ final class PacedIoEventLoop extends SingleThreadIoEventLoop {
    */
   @Override
   protected @Nullable Runnable pollTask() {
-    if (!isFirstTask && System.nanoTime() - taskDeadlineNanos > 0) {
+    if (!isFirstTask && System.nanoTime() - taskDeadlineNanos >= 0) {
       return null;
     }
     isFirstTask = false;

@@ -43,7 +43,7 @@ class EpollEventLoopTest {
 
   private List<String> recordTaskOrder(long taskQuantumNanos) throws Exception {
     List<String> order = new ArrayList<>();
-    CountDownLatch pendingTasks = new CountDownLatch(3);
+    CountDownLatch pendingTasks = new CountDownLatch(4);
     Consumer<String> recordTask =
         name -> {
           order.add(name);
@@ -53,7 +53,11 @@ class EpollEventLoopTest {
         new EpollEventLoop("test", haltCause::complete, taskQuantumNanos)) {
       limited.execute(
           () -> {
-            limited.executeAfterIteration(() -> recordTask.accept("end of iteration"));
+            limited.executeAfterIteration(
+                () -> {
+                  recordTask.accept("end of iteration");
+                  limited.schedule(1000, pendingTasks::countDown);
+                });
             limited.execute(() -> recordTask.accept("first"));
             limited.execute(() -> recordTask.accept("second"));
           });
