@@ -1,14 +1,17 @@
 package io.purgedb.simulator.check;
 
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.model.ShardId;
 import io.purgedb.simulator.cluster.SimulatedCluster;
 import io.purgedb.simulator.cluster.SimulatedCopy;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.simulator.history.InvariantViolation;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * I14: after a power loss or with an empty disk, a copy does not serve while a peer stays down,
@@ -18,9 +21,13 @@ final class UnprovenCopyAwaitsBothPeers implements Checker {
   /** A crashed process, which stays the node's latest until the node restarts. */
   private record Outage(SimulatedNode node, Object process) {}
 
+  /** A copy of {@code shard} that was entitled to finish its recovery during {@code outage}. */
+  private record Exemption(ShardId shard, Outage outage) {}
+
   private final SimulatedCluster cluster;
   private final int[] unprovenDiskCounts;
   private final Map<SimulatedNode, List<Outage>> outagesAtLoss = new HashMap<>();
+  private final Map<SimulatedNode, Set<Exemption>> exemptionsSinceLoss = new HashMap<>();
   private List<Outage> previousOutages = List.of();
 
   UnprovenCopyAwaitsBothPeers(SimulatedCluster cluster) {
@@ -35,6 +42,7 @@ final class UnprovenCopyAwaitsBothPeers implements Checker {
       if (unprovenDiskCounts[node.id] != node.getUnprovenDiskCount()) {
         unprovenDiskCounts[node.id] = node.getUnprovenDiskCount();
         outagesAtLoss.put(node, previousOutages);
+        exemptionsSinceLoss.put(node, new HashSet<>());
       }
       if (!node.isRunning()) {
         outages.add(new Outage(node, node.getProcess()));
@@ -50,12 +58,19 @@ final class UnprovenCopyAwaitsBothPeers implements Checker {
                 .getDatabase()
                 .placement()
                 .get(copy.getShard().index())
-                .contains(outage.node().id)
-            && !isUnknownToAllHolders(outage.node(), copy)) {
-          throw new InvariantViolation(
-              "I14", copy, "it serves without a sync from " + outage.node());
+                .contains(outage.node().id)) {
+          checkExemption(copy, outage);
         }
       }
+    }
+  }
+
+  /** Decides on the first sample in which {@code copy} serves; later metadata cannot undo that. */
+  private void checkExemption(SimulatedCopy copy, Outage outage) {
+    boolean isFirstSample =
+        exemptionsSinceLoss.get(copy.node()).add(new Exemption(copy.getShard(), outage));
+    if (isFirstSample && !isUnknownToAllHolders(outage.node(), copy)) {
+      throw new InvariantViolation("I14", copy, "it serves without a sync from " + outage.node());
     }
   }
 

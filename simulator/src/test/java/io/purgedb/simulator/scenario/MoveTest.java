@@ -101,6 +101,32 @@ class MoveTest {
   }
 
   @SeededTest
+  void copyThatRecoveredBeforeAnyHolderKnewOfTheCutOverKeepsServing(long seed) {
+    createScenario(seed);
+    KnownRevision revision = scenario.saveUpdate(scenario.first, null);
+    scenario.network.isolate(target.id);
+    scenario.first.crashProcess();
+    startMove(true);
+    scenario.first.declareLost();
+    Stream.of(scenario.second, scenario.third).forEach(node -> node.metadata.setConnected(false));
+    target.crashProcess();
+    DatabaseInfo database = scenario.simulation.cluster.getDatabase();
+    scenario.simulation.cluster.metadata.submit(
+        new AdvanceMoves(List.of(new AdvanceMoves.Step(database.id(), getMove()))));
+    assertThat(getMove().isCutOver()).isTrue();
+    scenario.runForSeconds(1);
+    scenario.second.cutPower();
+    scenario.startNode(scenario.second);
+    scenario.scheduler.runUntil(() -> getCopy(scenario.second).isServing());
+    scenario.runForSeconds(1);
+
+    Stream.of(scenario.second, scenario.third).forEach(node -> node.metadata.setConnected(true));
+    scenario.runForSeconds(1);
+
+    assertThat(scenario.readLeaves(scenario.second)).containsExactly(revision);
+  }
+
+  @SeededTest
   void lostNodeThatStillRunsCannotReturnAPurgedDocument(long seed) {
     createScenario(seed);
     KnownRevision revision = scenario.saveUpdate(scenario.first, null);
