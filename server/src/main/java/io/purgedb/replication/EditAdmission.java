@@ -55,6 +55,8 @@ final class EditAdmission {
   /** The latest proposed verdict whose mutation a copy may have stored. */
   private Verdict.@Nullable Admitted unresolved;
 
+  private @Nullable Proposal unresolvedProposal;
+
   EditAdmission(
       Services services, ReplicaSet replicaSet, ShardCopy copy, EditProtocol.Request request) {
     this.services = services;
@@ -109,18 +111,20 @@ final class EditAdmission {
     if (fetch != null) {
       context.handleOutcome(fetch, _ -> restart(), this::fail);
     } else if (services.locks().tryLock(request.key(), this::restart)) {
-      new Proposal(services, replicaSet, copy, document, admitted.mutation())
-          .start(outcome -> handleOutcome(admitted, outcome));
+      Proposal proposal = new Proposal(services, replicaSet, copy, document, admitted.mutation());
+      proposal.start(outcome -> handleOutcome(admitted, proposal, outcome));
     }
   }
 
-  private void handleOutcome(Verdict.Admitted admitted, Proposal.Outcome outcome) {
+  private void handleOutcome(
+      Verdict.Admitted admitted, Proposal proposal, Proposal.Outcome outcome) {
     switch (outcome) {
       case Proposal.Saved _ -> succeed(admitted.result());
       case Proposal.Failed(DatabaseException cause, boolean isStoredSomewhere) -> {
         if (isStoredSomewhere) {
           mayBeStored = true;
           unresolved = admitted;
+          unresolvedProposal = proposal;
           mayHaveStoredWatermark |=
               admitted.mutation() instanceof Mutation.AddCovers addCovers
                   && addCovers.covers().watermark() != 0;
@@ -200,7 +204,12 @@ final class EditAdmission {
               && purge.epoch() == Edit.PurgeAll.CURRENT_EPOCH
               && (!remaining.isEmpty()
                   || document.covers().watermark() != addCovers.covers().watermark());
-      return needsCurrentEpoch ? null : new EditResult(unresolved.result().revisions(), remaining);
+      // Only a peer's match shows that the proposal's leaves were current and that it removed them.
+      List<Revision> purged =
+          unresolvedProposal != null && unresolvedProposal.hasMatch()
+              ? unresolved.result().revisions()
+              : List.of();
+      return needsCurrentEpoch ? null : new EditResult(purged, remaining);
     }
     Revision revision =
         request.edit() instanceof Edit.Update update

@@ -45,6 +45,7 @@ final class Proposal implements HedgeTimer.Operation {
   private int diskFullCount;
   private boolean isLocked = true;
   private boolean mayBeStored;
+  private boolean hasMatch;
   private boolean hasMismatch;
   private boolean isFinished;
 
@@ -95,6 +96,11 @@ final class Proposal implements HedgeTimer.Operation {
     context.hedgeTimer().watch(this, context.loop().getNanos());
   }
 
+  /** Returns whether a peer has applied the mutation, even after the outcome was reported. */
+  boolean hasMatch() {
+    return hasMatch;
+  }
+
   @Override
   public boolean isFinished() {
     return isFinished;
@@ -141,8 +147,11 @@ final class Proposal implements HedgeTimer.Operation {
 
   private void receiveMatch(StoreResponse response) {
     mayBeStored = true;
-    if (isLocked && localVote.formsQuorumWith(response.vote())) {
-      applyLocally();
+    if (localVote.formsQuorumWith(response.vote())) {
+      hasMatch = true;
+      if (isLocked) {
+        applyLocally();
+      }
     }
   }
 

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.coordinator.WriteRouting;
 import io.purgedb.model.Edit;
+import io.purgedb.model.EditResult;
 import io.purgedb.simulator.cluster.ClusterConfig;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.simulator.history.EditRequest;
@@ -154,6 +155,62 @@ class ConcurrentEditTest {
     scenario.first.getProcess().resume();
     scenario.runForSeconds(2);
     scenario.assertConvergesTo();
+  }
+
+  @SeededTest
+  void staleCopyDoesNotListALeafThatAnEarlierPurgeRemoved(long seed) {
+    Scenario scenario = new Scenario(seed);
+    SimulatedNode stale = scenario.third;
+    KnownRevision parent = scenario.saveUpdate(scenario.first, null);
+    scenario.awaitEqualCopies();
+    scenario.network.isolate(stale.id);
+    scenario.saveEdit(scenario.first, createPurge(scenario.saveUpdate(scenario.first, parent)));
+    scenario.network.holdMessagesUnless((sourceId, _, _) -> sourceId != stale.id);
+    scenario.network.heal();
+    scenario.first.getProcess().pause();
+
+    // The stale copy proposes to remove the parent, and never learns the paused copy's answer.
+    CompletableFuture<EditResult> response =
+        stale.call(
+            () ->
+                stale
+                    .getDocuments()
+                    .edit(scenario.simulation.cluster.getDatabase(), createPurge(parent)));
+    scenario.scheduler.runFor(Duration.ofMillis(1));
+    scenario.network.releaseHeldMessages();
+
+    assertThat(scenario.scheduler.await(response)).isEqualTo(new EditResult(List.of(), List.of()));
+  }
+
+  @SeededTest
+  void lateWatermarkSparesALaterUpdateOfThePurgedLeaf(long seed) {
+    Scenario scenario = new Scenario(seed);
+    KnownRevision parent = scenario.saveUpdate(scenario.first, null);
+    storeOnThirdOnly(scenario, createPurge(parent));
+
+    scenario.assertConvergesTo(scenario.saveUpdate(scenario.first, parent));
+  }
+
+  @SeededTest
+  void lateWatermarkSparesADocumentThatIsCreatedAfterTheRetry(long seed) {
+    Scenario scenario = new Scenario(seed);
+    KnownRevision purged =
+        scenario.saveUpdate(scenario.first, scenario.saveUpdate(scenario.first, null));
+    storeOnThirdOnly(scenario, createPurge(purged));
+    scenario.saveEdit(scenario.first, createPurge(purged));
+
+    scenario.assertConvergesTo(scenario.saveUpdate(scenario.first, null));
+  }
+
+  @SeededTest
+  void lateWatermarkRemovesOnlyConflictsOfNoHigherGeneration(long seed) {
+    Scenario scenario = new Scenario(seed);
+    KnownRevision purged = scenario.saveUpdate(scenario.first, null);
+    storeOnThirdOnly(scenario, createPurge(purged));
+    scenario.saveEdit(scenario.first, scenario.createBranch(null));
+    KnownRevision root = scenario.saveEdit(scenario.first, scenario.createBranch(null));
+
+    scenario.assertConvergesTo(scenario.saveUpdate(scenario.first, root));
   }
 
   /** The third copy stores {@code edit}, but its responses are lost. It ends up isolated. */
