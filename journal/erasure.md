@@ -46,6 +46,42 @@ created.
 - A record is delivered only once a peer has it. Otherwise the consumer could read the document again
   from the other two copies, and never hear of the purge again. For the same reason the first cursor
   is at the floors, not the heads.
-- Known gap: an id is lost without a 410 if its purge reached the other copies only by key, and the
-  one copy with the id then rolls back to an old disk, or loses its disk before the consumer has any
-  position on it.
+- A peer "has" a record once it reports so in a pull. Its checkpoint was used first, but a reseed
+  sets that before the peer has merged anything.
+
+## An id that only one copy recorded
+
+A purge can reach two copies by key alone. If the third then lost its disk, all three were read to
+their heads without the id, and the feed went on. `PurgeFeedTest` reproduces that with an old and
+with an empty disk.
+
+| Option | Why not |
+|---|---|
+| Look up each record without an id on the peers, and answer 410 if none has it | A rebuilt copy logs its whole registry without ids, including purges that were delivered long ago |
+| 410 whenever every copy lacks some id | That also happens when no disk is lost |
+| 410 whenever a required copy has a new incarnation | Each replaced disk or reboot would reseed every consumer |
+| **The last two conditions together** | Chosen |
+
+One copy that has every id from the cursor to its head proves completeness alone, whatever happened
+to the others. That also removed the 410 for a required copy that was unreadable while the third had
+the id. The cursor grew by four numbers for each shard. A reboot counts as a loss, because a copy
+cannot tell them apart.
+
+## A purge with an unknown outcome
+
+A copy whose proposal has an unknown outcome may find its covers in the quorum. It listed the leaves
+of its own state as `purged`, although that state could be stale and the covers those of an earlier
+purge. It now lists them only if a peer reported a match.
+
+The watermark of a purge that ended in 5xx can wait on a cut-off copy. It was examined for a breach of I4:
+
+- A peer applies it only to a state equal to the proposer's. Each write that was saved before the
+  purge began is on one of the two, so the purge named that write or a descendant.
+- A later update of the longest branch is above the watermark. A document created after a successful
+  retry is in the next epoch. `ConcurrentEditTest` has both.
+- What it can remove is a later conflict of no higher generation. It removes the same conflict when the purge is
+  merely slow, and a request with a 5xx answer has no known end. So this is the ordinary unknown outcome.
+
+Excluding that case needs a durable intent before each proposal, and a proposer that refuses writes
+of the document until the silent peer answers: one more sync for each purge, and no writes with one
+node down.

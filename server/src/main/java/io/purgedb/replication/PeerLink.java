@@ -39,6 +39,12 @@ final class PeerLink {
   /** The synced value of {@link #purgeCursor}, which becomes the checkpoint on the peer. */
   long durablePurgeCursor;
 
+  /**
+   * The local purge sequence through which the peer last reported durable progress. Its checkpoint
+   * is no such proof, because a reseed sets that before the peer has merged anything.
+   */
+  long acknowledgedPurgeSequence;
+
   /** Increases when the cursors are reset, which voids the round in flight. */
   int resetCount;
 

@@ -7,10 +7,10 @@ import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.ShardId;
 import io.purgedb.runtime.EventLoop;
-import io.purgedb.storage.PurgeCheckpoint;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.storage.Store;
 import io.purgedb.transport.Rpc;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -220,13 +220,14 @@ public final class Replication implements ChangeCursors {
    */
   public boolean isPurgeReplicated(ShardId shard, long sequence) {
     ShardCopy copy = getCopy(shard);
-    for (PeerLink link : copy.links) {
-      PurgeCheckpoint checkpoint = copy.store.getPurgeLog().findCheckpoint(link.consumer);
-      if (checkpoint != null && checkpoint.sequence() >= sequence) {
-        return true;
-      }
-    }
-    return copy.links.isEmpty();
+    return copy.links.isEmpty()
+        || copy.links.stream().anyMatch(link -> link.acknowledgedPurgeSequence >= sequence);
+  }
+
+  /** Returns the latest known incarnation of each copy index, or none without a local copy. */
+  public List<Integer> getIncarnations(ShardId shard) {
+    ShardCopy copy = copies.findCopy(shard);
+    return copy == null ? List.of() : Arrays.stream(copy.getVote().incarnations()).boxed().toList();
   }
 
   @Override

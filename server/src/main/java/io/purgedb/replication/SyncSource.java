@@ -116,6 +116,7 @@ final class SyncSource {
         || !log.advanceCheckpoint(link.consumer, position.checkpoint())) {
       return completedFuture(new SyncProtocol.ReseedRequired(copy.getIncarnation()));
     }
+    link.acknowledgedPurgeSequence = position.checkpoint();
     if (position.purgeCursor() >= log.getSequence()) {
       return completedFuture(createPage(copy, position, List.of(), request));
     }

@@ -277,6 +277,15 @@ final class SyncTarget {
               ? store.load(key, false).thenApply(Document::toRegistryEntry)
               : completedFuture(Document.createAbsent(key)));
     }
-    return Futures.collectAll(entries);
+    // A peer must not get covers by key alone whose record, with the id, a crash can still remove.
+    return Futures.collectAll(entries)
+        .thenCompose(
+            loaded ->
+                Futures.collectAll(
+                        loaded.stream()
+                            .filter(entry -> !entry.covers().isEmpty())
+                            .map(entry -> store.awaitSync(entry.key()))
+                            .toList())
+                    .thenApply(_ -> loaded));
   }
 }

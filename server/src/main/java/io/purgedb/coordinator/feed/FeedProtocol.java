@@ -27,6 +27,7 @@ final class FeedProtocol {
    * @param sequence the position after {@code ids}; for a commit, the lowest readable position
    * @param lacksIds whether a record had no id
    * @param peerCursors if {@code isAtHead}, how far the copy had applied the log of each copy index
+   * @param incarnations if the status is OK, the latest that the copy knew of each copy index
    */
   record Page(
       Status status,
@@ -34,12 +35,13 @@ final class FeedProtocol {
       long sequence,
       boolean lacksIds,
       boolean isAtHead,
-      List<Long> peerCursors) {
-    static final Page UNAVAILABLE = createEmpty(Status.UNAVAILABLE, 0);
-    static final Page GONE = createEmpty(Status.GONE, 0);
+      List<Long> peerCursors,
+      List<Integer> incarnations) {
+    static final Page UNAVAILABLE = createEmpty(Status.UNAVAILABLE, 0, List.of());
+    static final Page GONE = createEmpty(Status.GONE, 0, List.of());
 
-    static Page createEmpty(Status status, long sequence) {
-      return new Page(status, List.of(), sequence, false, false, List.of());
+    static Page createEmpty(Status status, long sequence, List<Integer> incarnations) {
+      return new Page(status, List.of(), sequence, false, false, List.of(), incarnations);
     }
   }
 

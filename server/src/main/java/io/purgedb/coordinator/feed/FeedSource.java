@@ -19,7 +19,9 @@ import io.purgedb.storage.PurgeRecord;
 import io.purgedb.storage.ShardStore;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -65,6 +67,10 @@ public final class FeedSource {
         request.positions().stream()
             .map(position -> new ShardId(request.databaseId(), position.shard()))
             .toList();
+    // The barrier delivers every purge that an incarnation before these left on another copy.
+    Map<ShardId, List<Integer>> incarnationsByShard = new HashMap<>();
+    shards.forEach(
+        shard -> incarnationsByShard.put(shard, parts.replication().getIncarnations(shard)));
     return parts
         .replication()
         .getBarrier()
@@ -76,7 +82,11 @@ public final class FeedSource {
                   request,
                   (copy, position) ->
                       passed.contains(copy.getShard())
-                          ? readPage(request, copy, position)
+                          ? readPage(
+                              request,
+                              copy,
+                              position,
+                              Objects.requireNonNull(incarnationsByShard.get(copy.getShard())))
                           : completedFuture(Page.UNAVAILABLE));
             });
   }
@@ -102,7 +112,11 @@ public final class FeedSource {
         .thenCompose(results -> parts.store().awaitSync().thenApply(_ -> new Response(results)));
   }
 
-  private CompletableFuture<Page> readPage(Request request, ShardStore copy, Position position) {
+  private CompletableFuture<Page> readPage(
+      Request request, ShardStore copy, Position position, List<Integer> incarnations) {
+    if (!incarnations.equals(parts.replication().getIncarnations(copy.getShard()))) {
+      return completedFuture(Page.UNAVAILABLE);
+    }
     long start = position.sequence();
     if (getCheckpoint(request, copy).isExpired()
         || start < ConsumerCheckpoints.computeMinSequence(copy, request.registration())
@@ -125,7 +139,8 @@ public final class FeedSource {
                       .map(id -> new String(id, UTF_8))
                       .toList();
               boolean lacksIds = records.stream().anyMatch(record -> record.id().length == 0);
-              Page page = new Page(Status.OK, ids, end, lacksIds, reachesHead, peerCursors);
+              Page page =
+                  new Page(Status.OK, ids, end, lacksIds, reachesHead, peerCursors, incarnations);
               return records.isEmpty()
                   ? completedFuture(page)
                   : awaitReplication(copy.getShard(), page, MAX_REPLICATION_POLL_COUNT);
@@ -162,7 +177,9 @@ public final class FeedSource {
       log.registerCheckpoint(checkpoint.consumer(), sequence);
     }
     return Page.createEmpty(
-        Status.OK, ConsumerCheckpoints.computeMinSequence(copy, request.registration()));
+        Status.OK,
+        ConsumerCheckpoints.computeMinSequence(copy, request.registration()),
+        parts.replication().getIncarnations(copy.getShard()));
   }
 
   /** Returns false for a sequence of an earlier holder of this copy index, or of a lost disk. */

@@ -127,24 +127,35 @@ public final class PurgeFeed {
         new FeedCursor(
             registration,
             database.placement().stream()
-                .map(nodeIds -> new ShardCursor(0, 0, Collections.nCopies(nodeIds.size(), 0L)))
+                .map(
+                    nodeIds ->
+                        ShardCursor.createComplete(
+                            Collections.nCopies(nodeIds.size(), 0L),
+                            Collections.nCopies(nodeIds.size(), 0)))
                 .toList());
     return commitCursor(database, origin)
         .thenApply(
             pages -> {
-              Map<Integer, List<Long>> sequencesByShard = new TreeMap<>();
+              Map<Integer, List<Page>> pagesByShard = new TreeMap<>();
               pages.forEach(
                   (position, page) ->
-                      sequencesByShard
+                      pagesByShard
                           .computeIfAbsent(position.shard(), _ -> new ArrayList<>())
-                          .add(page.sequence()));
+                          .add(page));
               return new FeedCursor(
                       registration,
-                      sequencesByShard.values().stream()
-                          .map(sequences -> new ShardCursor(0, 0, sequences))
-                          .toList())
+                      pagesByShard.values().stream().map(PurgeFeed::createFirstPosition).toList())
                   .formatText();
             });
+  }
+
+  /** {@code pages} are the answers of one shard's copies to the first commit, by copy index. */
+  private static ShardCursor createFirstPosition(List<Page> pages) {
+    List<Integer> incarnations = Collections.nCopies(pages.size(), 0);
+    for (Page page : pages) {
+      incarnations = ShardCursor.mergeIncarnations(incarnations, page);
+    }
+    return ShardCursor.createComplete(pages.stream().map(Page::sequence).toList(), incarnations);
   }
 
   private CompletableFuture<Map<Position, Page>> commitCursor(
@@ -272,7 +283,10 @@ public final class PurgeFeed {
     private final FeedCursor start;
     private final int maxCount;
     private final List<ShardCursor> ends;
-    private final int[] goneCounts;
+
+    /** For each shard, one bit for each copy index that answered {@link Status#GONE}. */
+    private final int[] goneCopies;
+
     private final Set<String> ids = new LinkedHashSet<>();
     private boolean hasMore;
 
@@ -281,7 +295,7 @@ public final class PurgeFeed {
       this.start = start;
       this.maxCount = maxCount;
       this.ends = new ArrayList<>(start.shards());
-      this.goneCounts = new int[ends.size()];
+      this.goneCopies = new int[ends.size()];
     }
 
     CompletableFuture<Batch> start() {
@@ -301,7 +315,7 @@ public final class PurgeFeed {
         ShardCursor cursor = ends.get(shard);
         int copyCount = cursor.sequences().size();
         if (roundIndex == copyCount) {
-          throw 2 * goneCounts[shard] > copyCount
+          throw 2 * Integer.bitCount(goneCopies[shard]) > copyCount
               ? createTruncatedError(shard)
               : createUnavailableError(shard);
         }
@@ -327,13 +341,17 @@ public final class PurgeFeed {
       int shard = position.shard();
       ShardCursor cursor = ends.get(shard);
       if (page.status() == Status.GONE) {
-        if (cursor.isRequired(position.copyIndex())) {
+        goneCopies[shard] |= 1 << position.copyIndex();
+        if (cursor.dependsOn(goneCopies[shard])) {
           throw createTruncatedError(shard);
         }
-        goneCounts[shard]++;
       }
       if (page.status() != Status.OK) {
         return false;
+      }
+      if (cursor.mayHaveLostId(position.copyIndex(), page)) {
+        throw createGoneError(
+            "A copy of shard " + shard + " may have lost the only record of a purged id.");
       }
       ShardCursor next = cursor.advancePast(position.copyIndex(), page);
       ends.set(shard, next);

@@ -1,12 +1,22 @@
 package io.purgedb.simulator.scenario;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.purgedb.coordinator.feed.PurgeFeed;
+import io.purgedb.model.Edit;
+import io.purgedb.simulator.cluster.SimulatedCopy;
+import io.purgedb.simulator.cluster.SimulatedNode;
+import io.purgedb.storage.PurgeLog;
+import io.purgedb.testing.SimulatedFileSystem;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
 
 /** The purge feed under faults. */
 class PurgeFeedTest {
@@ -102,6 +112,80 @@ class PurgeFeedTest {
   }
 
   @SeededTest
+  void lossOfTheOnlyIdOnAnOldDiskIsGone(long seed) {
+    assertLossOfTheOnlyIdIsGone(seed, false);
+  }
+
+  @SeededTest
+  void lossOfTheOnlyIdOnAnEmptyDiskIsGone(long seed) {
+    assertLossOfTheOnlyIdIsGone(seed, true);
+  }
+
+  @SeededTest
+  void idsAreCollectedFromAllCopiesIfEachLacksOne(long seed) {
+    startCluster(seed, 1);
+    for (int nodeId = 0; nodeId < 3; nodeId++) {
+      purgeWithIdOnOneCopy(nodeId, "qzonly" + nodeId);
+    }
+
+    consumeFeed(0);
+
+    assertThat(deliveredIds).contains("qzonly0", "qzonly1", "qzonly2");
+    fixture.runForSeconds(10);
+    assertThat(countRetainedRecords()).isZero();
+  }
+
+  @SeededTest
+  void feedContinuesAfterADiskLossIfOneCopyHasEveryId(long seed) {
+    startCluster(seed, 1);
+    List<Integer> nodeIds = fixture.getDatabase().placement().getFirst();
+    purgeWithIdOnOneCopy(nodeIds.getLast(), "qzonly");
+    fixture.getNode(nodeIds.get(1)).eraseDisk();
+    fixture.restartNode(nodeIds.get(1));
+    fixture.waitForEqualCopies();
+
+    consumeFeed(0);
+
+    assertThat(deliveredIds).containsOnly("qzonly");
+  }
+
+  @SeededTest
+  void purgeThatOnlyOneCopyHoldsIsNotDeliveredDuringAPeersReseed(long seed) {
+    startCluster(seed, 1);
+    List<Integer> nodeIds = fixture.getDatabase().placement().getFirst();
+    SimulatedNode holder = fixture.getNode(nodeIds.getFirst());
+    SimulatedNode proposer = fixture.getNode(nodeIds.get(1));
+    storeProposalOnOneCopy(holder.id, proposer, "qzonly");
+    fixture.expireCheckpoints(holder.id, "peer/1");
+    fixture.network.heal();
+    fixture.network.isolate(nodeIds.getLast());
+    PurgeLog log = Scenario.getPurgeLog(holder);
+    fixture.scheduler.runUntil(() -> !log.findCheckpoint("peer/1").isExpired());
+    proposer.getProcess().pause();
+
+    assertThat(Scenario.getPurgeLog(proposer).getRecordCount(0)).isZero();
+    SimulatedCopy copy = Scenario.getCopy(holder);
+    assertThat(copy.worker().getReplication().isPurgeReplicated(copy.getShard(), log.getSequence()))
+        .isFalse();
+  }
+
+  @SeededTest
+  void cursorOfVersion1Continues(long seed) {
+    startCluster(seed, 1);
+    // The token, followed by zeros for the issuer, the required copies and three sequences.
+    ByteBuffer bytes = ByteBuffer.allocate(21).put(Base64.getUrlDecoder().decode(cursor), 0, 9);
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes.put(0, (byte) 1).array(), 0, 17);
+    cursor =
+        Base64.getUrlEncoder().encodeToString(bytes.putInt(17, (int) checksum.getValue()).array());
+    List<String> ids = purgeNewDocuments(0, "qzfirst");
+
+    consumeFeed(0);
+
+    assertThat(deliveredIds).containsExactlyInAnyOrderElementsOf(ids);
+  }
+
+  @SeededTest
   void expiredConsumerMustReseed(long seed) {
     startCluster(seed, 3);
     purgeNewDocuments(0, "missed");
@@ -143,6 +227,50 @@ class PurgeFeedTest {
     assertReadFails(410);
     cursor = firstCursor.substring(4);
     assertReadFails(400);
+  }
+
+  private void assertLossOfTheOnlyIdIsGone(long seed, boolean isDiskEmpty) {
+    startCluster(seed, 1);
+    SimulatedNode holder = fixture.getNode((int) (seed % 3));
+    SimulatedFileSystem.Snapshot oldDisk = holder.disk.createSnapshot();
+    purgeWithIdOnOneCopy(holder.id, "qzonly");
+    if (isDiskEmpty) {
+      holder.eraseDisk();
+    } else {
+      holder.restoreDisk(oldDisk);
+    }
+    fixture.restartNode(holder.id);
+    fixture.waitForEqualCopies();
+    assertThat(fixture.findNodesWithMarker("qzonly")).isEmpty();
+
+    assertThatThrownBy(() -> consumeFeed(0)).hasFieldOrPropertyWithValue("status", 410);
+  }
+
+  /**
+   * Only the node {@code holderId} stores the proposal of a purge of {@code id}. The proposer
+   * learns its key in a reseed, and the third copy from the proposer.
+   */
+  private void purgeWithIdOnOneCopy(int holderId, String id) {
+    SimulatedNode proposer = fixture.getNode((holderId + 1) % 3);
+    int thirdId = (holderId + 2) % 3;
+    storeProposalOnOneCopy(holderId, proposer, id);
+    fixture.expireCheckpoints(holderId, "peer/" + Scenario.getCopy(proposer).status().copyIndex());
+    fixture.network.heal();
+    fixture.network.block(holderId, thirdId);
+    fixture.waitForEqualCopies();
+    fixture.network.heal();
+    fixture.runForSeconds(10);
+    assertThat(fixture.findNodesWithMarker(id)).containsExactly(holderId);
+  }
+
+  /** Leaves the network partitioned. */
+  private void storeProposalOnOneCopy(int holderId, SimulatedNode proposer, String id) {
+    fixture.network.isolate(3 - holderId - proposer.id);
+    fixture.network.blockOneWay(holderId, proposer.id);
+    Edit purge = new Edit.PurgeAll(id.getBytes(UTF_8));
+    CompletableFuture<?> response =
+        proposer.call(() -> proposer.getDocuments().edit(fixture.getDatabase(), purge));
+    fixture.scheduler.runUntil(response::isDone);
   }
 
   private void startCluster(long seed, int shardCount) {
