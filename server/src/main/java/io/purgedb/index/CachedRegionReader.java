@@ -2,7 +2,6 @@ package io.purgedb.index;
 
 import io.purgedb.runtime.EventLoop;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 
 /** Reads on the event loop, from the page cache only and within a budget for each task. */
 final class CachedRegionReader implements RegionReader {
@@ -23,7 +22,7 @@ final class CachedRegionReader implements RegionReader {
   private static final int MAX_REGION_BYTES = 512 << 10;
 
   private final EventLoop loop;
-  private ByteBuffer buffer = ByteBuffer.allocateDirect(0);
+
   private int usedBytes;
 
   CachedRegionReader(EventLoop loop) {
@@ -40,14 +39,10 @@ final class CachedRegionReader implements RegionReader {
       loop.execute(() -> usedBytes = 0);
     }
     usedBytes += regionLength + READ_COST_BYTES;
-    if (buffer.capacity() < regionLength) {
-      buffer = ByteBuffer.allocateDirect(Integer.highestOneBit(regionLength) * 2);
-    }
-    if (!segment.file.tryReadCached(buffer.clear().limit(regionLength), offset)) {
+    byte[] region = new byte[length + Bytes.PADDING];
+    if (!segment.file.tryReadCached(region, regionLength, offset)) {
       throw new WouldBlockException();
     }
-    byte[] region = new byte[length + Bytes.PADDING];
-    buffer.get(0, region, 0, regionLength);
     return RegionReader.verifyRegion(segment.path, region, offset, length);
   }
 }

@@ -13,12 +13,12 @@ public interface FileHandle extends Closeable {
   void read(ByteBuffer target, long offset) throws IOException;
 
   /**
-   * Fills the direct buffer {@code target} if that needs no disk access. Never blocks, so an event
-   * loop may call it.
+   * Fills the first {@code length} bytes of {@code target} from {@code offset} if that needs no
+   * disk access. Never blocks, so an event loop may call it.
    *
-   * @return false, with the position of {@code target} unchanged, if {@link #read} is needed
+   * @return false if {@link #read} is needed
    */
-  boolean tryReadCached(ByteBuffer target, long offset);
+  boolean tryReadCached(byte[] target, int length, long offset);
 
   /** Writes all remaining bytes of {@code source} at {@code offset}. Blocks. */
   void write(ByteBuffer source, long offset) throws IOException;

@@ -51,7 +51,7 @@ public abstract class FileSystemContract {
     file.close();
     assertThatThrownBy(() -> file.write(ByteBuffer.allocate(1), 0))
         .isInstanceOf(ClosedChannelException.class);
-    assertThat(file.tryReadCached(ByteBuffer.allocateDirect(1), 0)).isFalse();
+    assertThat(file.tryReadCached(new byte[1], 1, 0)).isFalse();
   }
 
   @Test

@@ -318,10 +318,8 @@ public final class SimulatedFileSystem implements FileSystem {
     }
 
     @Override
-    public boolean tryReadCached(ByteBuffer target, long offset) {
-      if (!target.isDirect()) {
-        throw new IllegalArgumentException("target must be a direct buffer in a read of " + path);
-      }
+    public boolean tryReadCached(byte[] bytes, int length, long offset) {
+      ByteBuffer target = ByteBuffer.wrap(bytes, 0, length);
       if (isClosed || !isInFile(target, offset) || random.nextDouble() < cacheMissRate) {
         return false;
       }

@@ -5,6 +5,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.file.Path;
@@ -13,7 +14,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 /** One file descriptor. Heap buffers are copied through native memory in bounded chunks. */
 sealed class LinuxFileHandle implements FileHandle permits MappedFileHandle {
   private static final int CLOSED = -1;
-  private static final long MAX_CHUNK_BYTES = 64 * 1024;
+  private static final int MAX_CHUNK_BYTES = 64 * 1024;
   private static final ThreadLocal<MemorySegment> STAGING_BUFFER =
       ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(MAX_CHUNK_BYTES));
 
@@ -42,16 +43,15 @@ sealed class LinuxFileHandle implements FileHandle permits MappedFileHandle {
   }
 
   @Override
-  public boolean tryReadCached(ByteBuffer target, long offset) {
-    if (!target.isDirect() || target.isReadOnly()) {
-      throw new IllegalArgumentException("target must be a writable direct buffer: " + target);
+  public boolean tryReadCached(byte[] target, int length, long offset) {
+    MemorySegment staging = STAGING_BUFFER.get();
+    for (int start = 0; start < length; start += MAX_CHUNK_BYTES) {
+      MemorySegment chunk = staging.asSlice(0, Math.min(length - start, MAX_CHUNK_BYTES));
+      if (Libc.preadWithoutWaiting(descriptor.get(), chunk, offset + start) != chunk.byteSize()) {
+        return false;
+      }
+      MemorySegment.copy(chunk, ValueLayout.JAVA_BYTE, 0, target, start, (int) chunk.byteSize());
     }
-    long byteCount =
-        Libc.preadWithoutWaiting(descriptor.get(), MemorySegment.ofBuffer(target), offset);
-    if (byteCount != target.remaining()) {
-      return false;
-    }
-    target.position(target.limit());
     return true;
   }
 

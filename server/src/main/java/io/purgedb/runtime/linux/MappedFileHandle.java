@@ -3,7 +3,7 @@ package io.purgedb.runtime.linux;
 import io.purgedb.runtime.FileHandle;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
-import java.nio.ByteBuffer;
+import java.lang.foreign.ValueLayout;
 import java.nio.file.Path;
 
 /**
@@ -28,20 +28,18 @@ final class MappedFileHandle extends LinuxFileHandle {
   }
 
   @Override
-  public boolean tryReadCached(ByteBuffer target, long offset) {
-    long startNanos = System.nanoTime();
-    int length = target.remaining();
+  public boolean tryReadCached(byte[] target, int length, long offset) {
     if (offset + length > mapping.byteSize()) {
-      return super.tryReadCached(target, offset);
+      return super.tryReadCached(target, length, offset);
     }
+    long startNanos = System.nanoTime();
     if (guard.isSuspended(startNanos)) {
       // On a miss, preadv2 would reclaim memory and submit the disk read on the calling thread.
       return Libc.isResident(mapping.asSlice(offset, length))
-          && super.tryReadCached(target, offset);
+          && super.tryReadCached(target, length, offset);
     }
-    MemorySegment.copy(mapping, offset, MemorySegment.ofBuffer(target), 0, length);
+    MemorySegment.copy(mapping, ValueLayout.JAVA_BYTE, offset, target, 0, length);
     guard.recordRead(startNanos, System.nanoTime());
-    target.position(target.limit());
     return true;
   }
 

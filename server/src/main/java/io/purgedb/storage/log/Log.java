@@ -9,7 +9,6 @@ import io.purgedb.model.Encoding;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.storage.StoreConfig;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
@@ -57,7 +56,7 @@ public final class Log {
   private final SegmentFiles files;
   private final SyncMarker marker;
   private final StoreConfig config;
-  private final ByteBuffer directReadBuffer = ByteBuffer.allocateDirect(MAX_CACHED_READ_BYTES);
+
   private final byte[] readBuffer = new byte[MAX_CACHED_READ_BYTES];
   private final byte[] scanBuffer = new byte[SCAN_WINDOW_BYTES];
   private ByteBuf metadataBuffer = createBuffer();
@@ -246,12 +245,7 @@ public final class Log {
   }
 
   private boolean tryReadCached(long position, byte[] target, int length) {
-    if (files.isClosed()
-        || !files.getView().tryReadCached(position, directReadBuffer.clear().limit(length))) {
-      return false;
-    }
-    directReadBuffer.get(0, target, 0, length);
-    return true;
+    return !files.isClosed() && files.getView().tryReadCached(position, target, length);
   }
 
   /**

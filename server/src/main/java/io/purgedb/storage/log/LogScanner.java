@@ -1,7 +1,6 @@
 package io.purgedb.storage.log;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads records whose sizes are not known in advance. Blocking. Returned records stay valid. */
@@ -14,7 +13,7 @@ public final class LogScanner {
   private final SegmentView view;
   private final long limitPosition;
   private final int windowBytes;
-  private @Nullable ByteBuffer cachedReadBuffer;
+  private boolean prefersCachedReads;
   private byte[] window = {};
   private long windowPosition;
 
@@ -31,7 +30,7 @@ public final class LogScanner {
    */
   public static LogScanner createForHeaders(SegmentView view, long limitPosition) {
     LogScanner scanner = new LogScanner(view, limitPosition, HEADER_WINDOW_BYTES);
-    scanner.cachedReadBuffer = ByteBuffer.allocateDirect(HEADER_WINDOW_BYTES);
+    scanner.prefersCachedReads = true;
     return scanner;
   }
 
@@ -104,13 +103,12 @@ public final class LogScanner {
   }
 
   private byte[] readWindow(long position, int length) throws IOException {
-    if (cachedReadBuffer == null
-        || length > cachedReadBuffer.capacity()
-        || !view.tryReadCached(position, cachedReadBuffer.clear().limit(length))) {
-      return view.read(position, length);
+    if (prefersCachedReads) {
+      byte[] bytes = new byte[length];
+      if (view.tryReadCached(position, bytes, length)) {
+        return bytes;
+      }
     }
-    byte[] bytes = new byte[length];
-    cachedReadBuffer.get(0, bytes);
-    return bytes;
+    return view.read(position, length);
   }
 }

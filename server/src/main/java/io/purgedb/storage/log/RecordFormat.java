@@ -4,7 +4,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.purgedb.model.Encoding;
 import it.unimi.dsi.fastutil.HashCommon;
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,8 @@ public final class RecordFormat {
   static final int MAX_PREFIX_BYTES = 1 + 5 + 5 + 10;
 
   private static final int MAX_FIELD_BYTES = 1 << 29;
+  private static final VarHandle INT_VIEW =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
   private static final RecordType[] TYPES = RecordType.values();
 
   private RecordFormat() {}
@@ -44,7 +48,7 @@ public final class RecordFormat {
 
   /** Returns whether the range is followed by its checksum, XOR {@code mask}. */
   public static boolean hasChecksum(byte[] bytes, int offset, int length, int mask) {
-    return ByteBuffer.wrap(bytes).getInt(offset + length)
+    return (int) INT_VIEW.get(bytes, offset + length)
         == (computeChecksum(bytes, offset, length) ^ mask);
   }
 

@@ -16,7 +16,14 @@ record Segment(long basePosition, long capacityBytes, FileHandle file) {
   static final String TEMPORARY_NAME = "segment.tmp";
 
   private static final Pattern FILE_NAME = Pattern.compile("[0-7][0-9a-f]{15}\\.segment");
-  private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(256 << 10);
+
+  /**
+   * Aligned writes of this size create page cache folios of this size. Each later write and sync
+   * visits every block of its folio, so larger ones slow commits and erasure.
+   */
+  private static final int ZEROS_PER_WRITE_BYTES = 64 << 10;
+
+  private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(ZEROS_PER_WRITE_BYTES);
 
   /** Limits the dirty pages, behind which the syncs of commits would queue. */
   private static final int ZEROS_PER_SYNC_BYTES = 4 << 20;
@@ -87,12 +94,19 @@ record Segment(long basePosition, long capacityBytes, FileHandle file) {
   }
 
   void writeZeros(long fromPosition, long toPosition) throws IOException {
-    for (long position = fromPosition; position < toPosition; position += ZEROS.capacity()) {
-      if (position > fromPosition && (position - fromPosition) % ZEROS_PER_SYNC_BYTES == 0) {
+    long startOffset = toOffset(fromPosition);
+    long endOffset = toOffset(toPosition);
+    long syncOffset = startOffset + ZEROS_PER_SYNC_BYTES;
+    for (long offset = startOffset; offset < endOffset; ) {
+      if (offset >= syncOffset) {
         file.sync();
+        syncOffset = offset + ZEROS_PER_SYNC_BYTES;
       }
-      int length = (int) Math.min(ZEROS.capacity(), toPosition - position);
-      file.write(ZEROS.slice(0, length), toOffset(position));
+      int length =
+          (int)
+              Math.min(ZEROS_PER_WRITE_BYTES - offset % ZEROS_PER_WRITE_BYTES, endOffset - offset);
+      file.write(ZEROS.slice(0, length), offset);
+      offset += length;
     }
   }
 }

@@ -12,6 +12,7 @@ import java.util.List;
  */
 public final class SegmentView {
   private static final int MAX_TRANSFER_BYTES = 256 << 10;
+  private static final int BUCKETS_PER_SEGMENT = 4;
 
   private interface RangeAction {
     void apply(int segmentIndex, long fromPosition, long toPosition) throws IOException;
@@ -79,10 +80,23 @@ public final class SegmentView {
   final long salt;
   private final long[] basePositions;
 
+  /** The segment that holds the start of each equal range of positions. Replaces a search. */
+  private final int[] bucketIndexes;
+
+  private final int bucketBits;
+
   SegmentView(List<Segment> segments, long salt) {
     this.segments = List.copyOf(segments);
     this.salt = salt;
     this.basePositions = segments.stream().mapToLong(Segment::basePosition).toArray();
+    long spanBytes = segments.isEmpty() ? 0 : getEndPosition() - basePositions[0];
+    this.bucketIndexes = new int[BUCKETS_PER_SEGMENT * segments.size() + 1];
+    this.bucketBits = Long.SIZE - Long.numberOfLeadingZeros(spanBytes / bucketIndexes.length);
+    for (int bucket = 1; bucket < bucketIndexes.length; bucket++) {
+      int index =
+          Arrays.binarySearch(basePositions, basePositions[0] + ((long) bucket << bucketBits));
+      bucketIndexes[bucket] = index >= 0 ? index : -index - 2;
+    }
   }
 
   public Writer createWriter() {
@@ -120,21 +134,28 @@ public final class SegmentView {
     return target;
   }
 
-  /** Fills the direct buffer {@code target} if one file holds the range in the page cache. */
-  boolean tryReadCached(long position, ByteBuffer target) {
+  /** Fills the start of {@code target} if one file holds the range in the page cache. */
+  boolean tryReadCached(long position, byte[] target, int length) {
     int index = findIndex(position);
     if (index < 0) {
       return false;
     }
     Segment segment = segments.get(index);
-    return position + target.remaining() <= segment.getEndPosition()
-        && segment.file().tryReadCached(target, segment.toOffset(position));
+    return position + length <= segment.getEndPosition()
+        && segment.file().tryReadCached(target, length, segment.toOffset(position));
   }
 
   /** Returns the last segment that starts at or before {@code position}, or -1. */
   private int findIndex(long position) {
-    int index = Arrays.binarySearch(basePositions, position);
-    return index >= 0 ? index : -index - 2;
+    if (basePositions.length == 0 || position < basePositions[0]) {
+      return -1;
+    }
+    long bucket = (position - basePositions[0]) >>> bucketBits;
+    int index = bucketIndexes[(int) Math.min(bucket, bucketIndexes.length - 1)];
+    while (index + 1 < basePositions.length && basePositions[index + 1] <= position) {
+      index++;
+    }
+    return index;
   }
 
   private void forEachRange(long fromPosition, long toPosition, int maxBytes, RangeAction action)

@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes, reads and replays the records of documents, archives and purges, and keeps the tables of
@@ -48,16 +49,26 @@ final class DataRecords {
 
   private DataRecords() {}
 
-  /** Appends {@code document} and those of its archives that are new. */
+  /**
+   * Appends {@code document} and those of its archives that are new.
+   *
+   * @param previous the state that it replaces, or null if that is unreadable
+   */
   static void appendDocument(
-      Log log, ShardState shard, int ordinal, Document document, long previousPosition) {
+      Log log,
+      ShardState shard,
+      int ordinal,
+      @Nullable Document previous,
+      Document document,
+      long previousPosition) {
     long[] archiveIds = collectArchiveIds(document);
-    Document stored = document;
-    if (archiveIds.length > 0) {
+    // Most updates keep their archives, and then need no access to the archive table.
+    // A new key may find the archives of a lost record at its ordinal.
+    if (previous == null
+        || previous.leaves().isEmpty()
+        || !Arrays.equals(archiveIds, collectArchiveIds(previous))) {
       document.leaves().forEach(leaf -> appendArchive(log, shard, ordinal, leaf.archive()));
-      stored =
-          mapArchives(
-              document, each -> new Archive(each.id(), each.version(), each.revisionCount(), null));
+      shard.archives.retainEntries(ordinal, archiveIds);
     }
     long digest = document.computeDigest();
     int flags = computeFlags(document);
@@ -74,7 +85,7 @@ final class DataRecords {
     } else {
       writeLongs(metadata.writeByte(flags).writeLong(digest), archiveIds);
       ByteBuf payload = log.beginPayload();
-      DocumentCodec.writeDocument(payload, stored);
+      DocumentCodec.writeDocument(payload, unloadArchives(document));
       position = log.append(RecordType.DOCUMENT, previousPosition, metadata, payload);
     }
     shard.keys.setEntry(
@@ -85,7 +96,6 @@ final class DataRecords {
         flags,
         position,
         log.getSizeBytesFrom(position));
-    shard.archives.retainEntries(ordinal, archiveIds);
   }
 
   /** Appends the purge record of the shard's current purge sequence. */
@@ -181,6 +191,17 @@ final class DataRecords {
         document.covers(),
         document.version(),
         document.stemVersion());
+  }
+
+  /** Returns {@code document} as its record holds it: without the hashes of its archives. */
+  static Document unloadArchives(Document document) {
+    for (Leaf leaf : document.leaves()) {
+      if (leaf.archive().revisionCount() > 0 && leaf.archive().hashes() != null) {
+        return mapArchives(
+            document, each -> new Archive(each.id(), each.version(), each.revisionCount(), null));
+      }
+    }
+    return document;
   }
 
   /** Returns the sorted ids of the nonempty archives. */

@@ -16,9 +16,19 @@ final class Eraser {
   private static final int MAX_PURGES_PER_ROUND = 1 << 16;
   private static final int MIN_PURGES_PER_SHARD = 256;
 
+  /**
+   * A round syncs every file that it touches, so a few purges wait for more, for up to this many
+   * maintenance periods. See journal/storage-speed.md.
+   */
+  private static final int MAX_PERIODS_PER_ROUND = 3;
+
+  /** A backlog of this many purge records does not wait. */
+  private static final int MIN_IMMEDIATE_BACKLOG = 4096;
+
   private final SegmentStore store;
   private final Log log;
   private final ChainEraser chainEraser;
+  private int elapsedPeriodCount = MAX_PERIODS_PER_ROUND;
   private boolean isRunning;
 
   Eraser(SegmentStore store) {
@@ -27,14 +37,24 @@ final class Eraser {
     this.chainEraser = new ChainEraser(store);
   }
 
-  void startRound() {
+  /** Runs once in each maintenance period. */
+  void startPeriod() {
+    elapsedPeriodCount = Math.min(MAX_PERIODS_PER_ROUND, elapsedPeriodCount + 1);
+    startRound();
+  }
+
+  private void startRound() {
     if (isRunning || store.isClosing()) {
       return;
     }
     isRunning = true;
     log.haltOnFailure(
         truncatePurgeLogs()
-            .thenCompose(_ -> overwriteRecords())
+            .thenCompose(
+                _ ->
+                    isOverwriteDue()
+                        ? overwriteRecords()
+                        : CompletableFuture.completedFuture(false))
             .thenAccept(
                 hasBacklog -> {
                   isRunning = false;
@@ -54,6 +74,18 @@ final class Eraser {
       }
     }
     return store.awaitSync().thenRun(() -> truncations.forEach(Runnable::run));
+  }
+
+  private boolean isOverwriteDue() {
+    if (elapsedPeriodCount == MAX_PERIODS_PER_ROUND) {
+      return true;
+    }
+    long backlog = 0;
+    for (SegmentShard shard : store.getSegmentShards()) {
+      SegmentPurgeLog purgeLog = shard.getPurgeLog();
+      backlog += purgeLog.getRecordCount(purgeLog.erasureCursor);
+    }
+    return backlog >= MIN_IMMEDIATE_BACKLOG;
   }
 
   /** Processes a bounded number of purge records, and returns whether more remain. */
@@ -97,6 +129,7 @@ final class Eraser {
     if (groups.isEmpty()) {
       return CompletableFuture.completedFuture(false);
     }
+    elapsedPeriodCount = hasBacklog ? MAX_PERIODS_PER_ROUND : 0;
     boolean result = hasBacklog;
     return log.awaitSeal(log.getEndPosition())
         .thenCompose(_ -> chainEraser.runFirstPass(groups))

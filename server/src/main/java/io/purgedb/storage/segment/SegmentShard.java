@@ -131,7 +131,8 @@ final class SegmentShard implements ShardStore {
       DataRecords.appendPurge(log, state, id, next.toRegistryEntry(), previousPosition);
       previousPosition = LogRecord.NO_POSITION;
     }
-    appendDocument(ordinal < 0 ? keys.getOrdinalCount() : ordinal, next, previousPosition);
+    appendDocument(
+        ordinal < 0 ? keys.getOrdinalCount() : ordinal, previous, next, previousPosition);
   }
 
   @Override
@@ -310,17 +311,18 @@ final class SegmentShard implements ShardStore {
     long position =
         ordinal < keys.getOrdinalCount() ? keys.getPosition(ordinal) : LogRecord.NO_POSITION;
     if (position != LogRecord.NO_POSITION) {
-      appendDocument(ordinal, Document.createAbsent(keys.getKey(ordinal)), position);
+      appendDocument(ordinal, null, Document.createAbsent(keys.getKey(ordinal)), position);
       store.reportDamage(position + 1);
     }
   }
 
-  private void appendDocument(int ordinal, Document document, long previousPosition) {
+  private void appendDocument(
+      int ordinal, @Nullable Document previous, Document document, long previousPosition) {
     if (ordinal < keys.getOrdinalCount() && keys.getDigest(ordinal) != Document.ABSENT_DIGEST) {
       changes.remove(keys.getSequence(ordinal));
     }
     state.updateSequence = Math.max(state.updateSequence, state.baseSequence) + 1;
-    DataRecords.appendDocument(log, state, ordinal, document, previousPosition);
+    DataRecords.appendDocument(log, state, ordinal, previous, document, previousPosition);
     if (keys.getDigest(ordinal) != Document.ABSENT_DIGEST) {
       changes.add(state.updateSequence, ordinal);
     }

@@ -305,7 +305,7 @@ public final class SegmentStore implements Store {
       return;
     }
     log.haltOnFailure(log.refreshFreeSpace());
-    eraser.startRound();
+    eraser.startPeriod();
     compactor.startRound();
     snapshotter.startIfDue();
     loop.schedule(config.maintenancePeriodNanos(), this::runMaintenance);

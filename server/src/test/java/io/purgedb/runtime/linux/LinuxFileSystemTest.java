@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
@@ -25,33 +26,34 @@ class LinuxFileSystemTest extends FileSystemContract {
   }
 
   @Test
-  void cachedReadFillsTheWholeBufferOrLeavesItsPosition() throws IOException {
+  void cachedReadFillsTheWholeRangeOrFails() throws IOException {
+    byte[] content = new byte[150_000];
+    new SplittableRandom(1).nextBytes(content);
     try (FileHandle file = fileSystem.open(directory.resolve("file"))) {
-      file.write(ByteBuffer.wrap(new byte[] {1, 2, 3, 4}), 0);
-      ByteBuffer target = ByteBuffer.allocateDirect(4).position(1);
-      assertThat(file.tryReadCached(target, 2)).isFalse();
-      assertThat(target.position()).isEqualTo(1);
+      file.write(ByteBuffer.wrap(content), 1);
+      byte[] target = new byte[content.length];
+      assertThat(file.tryReadCached(target, target.length, 2)).isFalse();
       // tmpfs and some other file systems do not support RWF_NOWAIT.
-      if (!file.tryReadCached(target, 1)) {
+      if (!file.tryReadCached(target, target.length, 1)) {
         assertThat(Files.getFileStore(directory).type()).isNotIn("ext4", "xfs");
-        file.read(target, 1);
+        file.read(ByteBuffer.wrap(target), 1);
       }
-      assertThat(target.flip().getInt()).isEqualTo(0x020304);
+      assertThat(target).isEqualTo(content);
     }
   }
 
   @Test
   void mappedReadSeesLaterWritesAndFailsOutsideTheFileOrAfterClose() throws IOException {
     FileHandle file = fileSystem.openMapped(directory.resolve("file"), 4);
-    ByteBuffer target = ByteBuffer.allocateDirect(4);
+    byte[] target = new byte[4];
     try (file) {
       file.write(ByteBuffer.wrap(new byte[] {1, 2, 3, 4}), 0);
-      assertThat(file.tryReadCached(ByteBuffer.allocateDirect(4), 1)).isFalse();
+      assertThat(file.tryReadCached(new byte[4], 4, 1)).isFalse();
       file.write(ByteBuffer.wrap(new byte[] {9}), 2);
-      assertThat(file.tryReadCached(target.position(1), 1)).isTrue();
-      assertThat(target.flip().getInt()).isEqualTo(0x020904);
+      assertThat(file.tryReadCached(target, 3, 1)).isTrue();
+      assertThat(target).containsExactly(2, 9, 4, 0);
     }
-    assertThat(file.tryReadCached(target.clear(), 0)).isFalse();
+    assertThat(file.tryReadCached(target, 4, 0)).isFalse();
   }
 
   @Test
@@ -63,10 +65,10 @@ class LinuxFileSystemTest extends FileSystemContract {
       file.truncate(sizeBytes);
       file.write(ByteBuffer.wrap(new byte[] {1, 2, 3, 4}), 4094);
       file.read(ByteBuffer.allocate(4), 4094);
-      ByteBuffer target = ByteBuffer.allocateDirect(4);
-      assertThat(file.tryReadCached(target, sizeBytes - 4)).isFalse();
-      if (file.tryReadCached(target, 4094)) {
-        assertThat(target.flip().getInt()).isEqualTo(0x01020304);
+      byte[] target = new byte[4];
+      assertThat(file.tryReadCached(target, 4, sizeBytes - 4)).isFalse();
+      if (file.tryReadCached(target, 4, 4094)) {
+        assertThat(target).containsExactly(1, 2, 3, 4);
       } else {
         assertThat(Files.getFileStore(directory).type()).isNotIn("ext4", "xfs");
       }

@@ -82,6 +82,21 @@ class SegmentStoreTest {
   }
 
   @Test
+  void erasesEachOfSteadyPurgesWithinFourMaintenancePeriods() {
+    for (int index = 0; index < 12; index++) {
+      fixture.write("id" + index, "secret" + index + ".");
+      fixture.sync();
+    }
+    for (int index = 0; index < 16; index++) {
+      if (index >= 4) {
+        assertThat(fixture.fileSystem.hasSyncedText("secret" + (index - 4) + ".")).isFalse();
+      }
+      fixture.purge("id" + index);
+      fixture.scheduler.runFor(StoreFixture.MAINTENANCE_PERIOD);
+    }
+  }
+
+  @Test
   void retainsAllRecordsForCheckpointBelowFloor() {
     PurgeLog purgeLog = fixture.getShard().getPurgeLog();
     fixture.purge("a");
