@@ -6,7 +6,7 @@ import java.util.concurrent.TimeUnit;
  * The settings of one worker's store. They may change between two runs on the same files.
  *
  * @param minSegmentBytes the capacity of a new segment file while the log is small
- * @param maxSegmentBytes the capacity of a new segment file once the log is 32 times as large
+ * @param maxSegmentBytes the capacity of a new segment file once the log is 64 times as large
  * @param commitIntervalNanos the least time between the starts of two commits under load
  * @param maintenancePeriodNanos the period of erasure, purge log truncation and the checks that
  *     start compaction and snapshots
@@ -14,7 +14,8 @@ import java.util.concurrent.TimeUnit;
  *     extra bytes for each record
  * @param minFreeBytes below this free disk space, {@link Store#hasSpaceForWrites} is false
  * @param maxUnsyncedBytes above this backlog, {@link Store#isOverloaded} is true
- * @param compactionBytesPerSecond the scan rate of compaction, unless it falls behind
+ * @param compactionBytesPerSecond the scan rate of a requested compaction; others follow the write
+ *     rate
  */
 public record StoreConfig(
     int minSegmentBytes,

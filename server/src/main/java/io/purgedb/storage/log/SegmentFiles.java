@@ -19,11 +19,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SegmentFiles {
   private static final long FIRST_POSITION = 4096;
-  private static final int SEGMENTS_PER_LOG = 32;
+  private static final int SEGMENTS_PER_LOG = 64;
   private static final int RESERVE_SEGMENT_COUNT = 3;
 
-  /** A wiped segment is reused while fewer than this many are ready beyond the reserve. */
-  private static final int SURPLUS_SEGMENT_COUNT = 2;
+  /**
+   * A wiped segment is reused while fewer than this many are ready beyond the reserve. They arise
+   * only when the log shrinks, so they do not raise the peak of disk use.
+   */
+  private static final int SURPLUS_SEGMENT_COUNT = 4;
 
   /** Blocking work on the segments. */
   @FunctionalInterface
@@ -135,12 +138,11 @@ public final class SegmentFiles {
   }
 
   /**
-   * Returns the size that the ready segments may reach beyond a log that ends at {@code
+   * Returns the size of the ready segments that must exist beyond a log that ends at {@code
    * endPosition}, not counting their minimum size.
    */
   public long estimateReadyBytes(long endPosition) {
-    return (RESERVE_SEGMENT_COUNT + SURPLUS_SEGMENT_COUNT + 1)
-        * (computeCapacity(endPosition) - config.minSegmentBytes());
+    return (RESERVE_SEGMENT_COUNT + 1) * (computeCapacity(endPosition) - config.minSegmentBytes());
   }
 
   public boolean hasFreeSpace() {
@@ -261,7 +263,7 @@ public final class SegmentFiles {
     CompletableFuture<Void> step;
     if (wiped != null) {
       boolean isReusable =
-          wiped.capacityBytes() == capacityBytes
+          wiped.capacityBytes() <= capacityBytes && wiped.capacityBytes() >= capacityBytes / 2
               ? surplusBytes < SURPLUS_SEGMENT_COUNT * capacityBytes
               : surplusBytes < 0 && isDiskFull;
       step =

@@ -27,18 +27,24 @@ import java.util.concurrent.TimeUnit;
  */
 final class Compactor {
   /** These two limits bound the time for which a step occupies the event loop. */
-  private static final int STEP_BYTES = 512 << 10;
+  private static final int STEP_BYTES = 256 << 10;
 
-  private static final int MAX_STEP_RECORD_COUNT = 1024;
-  private static final int MAX_UNSYNCED_STEP_COUNT = 8;
+  private static final int MAX_STEP_RECORD_COUNT = 512;
+  private static final int MAX_UNSYNCED_STEP_COUNT = 16;
 
   private static final int WINDOW_BYTES = 256 << 10;
   private static final int STEP_OVERREAD_BYTES = 8 << 10;
 
   /** Ratios of the size of all segment files to the live bytes. */
-  private static final double START_RATIO = 1.8;
+  private static final double START_RATIO = 1.82;
 
-  private static final double UNTHROTTLED_RATIO = 1.85;
+  private static final double UNTHROTTLED_RATIO = 1.9;
+
+  /** A pass over wholly live data then lets the log grow by a sixth of the live bytes. */
+  private static final int SCANNED_BYTES_PER_WRITTEN_BYTE = 6;
+
+  /** The lowest scan rate, as a share of that of a requested compaction. */
+  private static final double MIN_RATE_SHARE = 0.25;
 
   /** A ratio of the size of the log alone to the live bytes. */
   private static final double FULL_DISK_RATIO = 1.05;
@@ -54,6 +60,11 @@ final class Compactor {
   private final TreeMap<Long, List<CompletableFuture<Void>>> wipeWaiters = new TreeMap<>();
   private final LongArrayFIFOQueue stepEndPositions = new LongArrayFIFOQueue();
   private long wipedPosition;
+
+  /** The end of the log at the start of this period, plus the bytes that were copied since. */
+  private long periodStartPosition;
+
+  private double writtenBytesPerSecond;
   private int stepRecordCount;
   private boolean isRunning;
   private boolean isThrottled;
@@ -64,6 +75,7 @@ final class Compactor {
     this.files = log.getFiles();
     this.config = config;
     this.wipedPosition = files.getStartPosition();
+    this.periodStartPosition = log.getEndPosition();
   }
 
   boolean isRunning() {
@@ -99,8 +111,18 @@ final class Compactor {
     waiters.forEach(waiter -> waiter.completeExceptionally(failure));
   }
 
+  /** Runs once in each maintenance period. */
+  void startPeriod() {
+    writtenBytesPerSecond =
+        (double) (log.getEndPosition() - periodStartPosition)
+            * TimeUnit.SECONDS.toNanos(1)
+            / config.maintenancePeriodNanos();
+    periodStartPosition = log.getEndPosition();
+    startRound();
+  }
+
   /** Starts a round if one is requested or the log holds too many obsolete bytes. */
-  void startRound() {
+  private void startRound() {
     if (isRunning || store.isClosing()) {
       return;
     }
@@ -248,7 +270,9 @@ final class Compactor {
       return false;
     }
     long position = appendCopy(record);
-    tableUpdate.setLocation(position, log.getSizeBytesFrom(position));
+    int sizeBytes = log.getSizeBytesFrom(position);
+    periodStartPosition += sizeBytes;
+    tableUpdate.setLocation(position, sizeBytes);
     return true;
   }
 
@@ -271,9 +295,16 @@ final class Compactor {
         stepEndPositions.size() < MAX_UNSYNCED_STEP_COUNT
             ? LogRecord.NO_POSITION
             : stepEndPositions.dequeueLong();
-    double seconds = isThrottled ? (double) scannedBytes / config.compactionBytesPerSecond() : 0;
+    double seconds = isThrottled ? scannedBytes / computeScanBytesPerSecond() : 0;
     return log.awaitSync(requiredPosition)
         .thenCompose(_ -> store.loop.delay((long) (seconds * TimeUnit.SECONDS.toNanos(1))));
+  }
+
+  private double computeScanBytesPerSecond() {
+    double share = isRewriting() || !files.hasFreeSpace() ? 1 : MIN_RATE_SHARE;
+    return Math.max(
+        share * config.compactionBytesPerSecond(),
+        SCANNED_BYTES_PER_WRITTEN_BYTE * writtenBytesPerSecond);
   }
 
   private void finishRound(long newStartPosition) {

@@ -306,7 +306,7 @@ public final class SegmentStore implements Store {
     }
     log.haltOnFailure(log.refreshFreeSpace());
     eraser.startPeriod();
-    compactor.startRound();
+    compactor.startPeriod();
     snapshotter.startIfDue();
     loop.schedule(config.maintenancePeriodNanos(), this::runMaintenance);
   }

@@ -51,6 +51,7 @@ public final class StoreBenchmark {
   private final int documentCount;
   private final Content content;
   private final SegmentStore store;
+  private volatile double peakDiskRatio;
 
   private StoreBenchmark(Path directory, int documentCount, int bodyBytes) throws IOException {
     this.directory = directory;
@@ -99,30 +100,36 @@ public final class StoreBenchmark {
     long startNanos = System.nanoTime();
     long startCpuNanos = getCpuNanos();
     long startReadBytes = getDiskReadBytes();
-    loop.execute(loopDelays::clear);
+    loop.execute(
+        () -> {
+          loopDelays.clear();
+          peakDiskRatio = 0;
+        });
+    long startPosition =
+        runOnLoop(() -> CompletableFuture.completedFuture(store.log.getEndPosition()));
     runOnLoop(() -> startPhase(phase, count).thenCompose(_ -> store.awaitSync()));
     double seconds = (System.nanoTime() - startNanos) / 1e9;
     double cpuMicros = (getCpuNanos() - startCpuNanos) / 1e3;
-    long liveBytes =
-        runOnLoop(
-            () ->
-                CompletableFuture.completedFuture(
-                    shards.stream().mapToLong(shard -> shard.getStatistics().liveBytes()).sum()));
+    long liveBytes = runOnLoop(() -> CompletableFuture.completedFuture(getLiveBytes()));
+    long endPosition =
+        runOnLoop(() -> CompletableFuture.completedFuture(store.log.getEndPosition()));
     try (Stream<Path> paths = Files.list(directory)) {
       long diskBytes = paths.mapToLong(path -> path.toFile().length()).sum();
       System.out.printf(
-          "%s: %.1f s, %.0f per s, %.2f us of CPU each, disk %d MiB = %.2f x live%n",
+          "%s: %.1f s, %.0f per s, %.2f us of CPU each, disk %d MiB = %.2f x live, peak %.2f%n",
           phase,
           seconds,
           count / seconds,
           cpuMicros / count,
           diskBytes >> 20,
-          (double) diskBytes / liveBytes);
+          (double) diskBytes / liveBytes,
+          peakDiskRatio);
     }
     long[] delays = runOnLoop(() -> CompletableFuture.completedFuture(loopDelays.toLongArray()));
     Arrays.sort(delays);
     System.out.printf(
-        "  %d B read from disk each; timer delay p99 %.2f ms, max %.2f ms%n",
+        "  %d B appended and %d B read from disk each; timer delay p99 %.2f ms, max %.2f ms%n",
+        (endPosition - startPosition) / count,
         (getDiskReadBytes() - startReadBytes) / count,
         delays[delays.length * 99 / 100] / 1e6,
         delays[delays.length - 1] / 1e6);
@@ -144,6 +151,10 @@ public final class StoreBenchmark {
       case "compact" -> store.compact();
       default -> throw new IllegalArgumentException("unknown phase " + phase);
     };
+  }
+
+  private long getLiveBytes() {
+    return shards.stream().mapToLong(shard -> shard.getStatistics().liveBytes()).sum();
   }
 
   private boolean arePurgeLogsEmpty() {
@@ -253,6 +264,10 @@ public final class StoreBenchmark {
         DELAY_SAMPLE_NANOS,
         () -> {
           loopDelays.add(System.nanoTime() - dueNanos);
+          peakDiskRatio =
+              Math.max(
+                  peakDiskRatio,
+                  (double) store.getDiskUsage().logBytes() / Math.max(1, getLiveBytes()));
           measureLoopDelay();
         });
   }
