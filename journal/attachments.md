@@ -30,7 +30,14 @@ anti-entropy would otherwise stop for the whole shard.
 A chunk's key is its owner's `high`, 12 bits of the owner's `low`, and 52 bits of a hash of the
 owner's key and the bytes. A random upload id would have to stay out of the revision hash, and two
 copies could then hold one revision with different chunks. Two chunks of one document collide with
-a probability of 3e-11 at 128 MiB, and of 2e-14 at 4 MiB; nothing detects that.
+a probability of 3e-11 at 128 MiB, and of 2e-14 at 4 MiB. Two of 400 million owners share
+their 76 bits with a probability of 1e-6. At first nothing detected either. Longer keys would change every table of the store, so three checks were added:
+
+- A copy that has the key compares the bytes, and refuses the upload if they differ. Trying another id
+  would need the id in backups, for an event that no user will see.
+- A copy that missed the upload may hold other bytes under the key, so the leaf has 128 more bits of
+  each hash and a download skips that copy. That costs one SHA-256 pass for each download.
+- A copy knows all owners of one `high`. If two share the 76 bits, it loads both before it erases a chunk.
 
 A late chunk names the covers that its upload saw, and a copy with other covers refuses it.
 

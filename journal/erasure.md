@@ -33,6 +33,21 @@ after the order's ids are gone. `Store.isCompacting` could stay true under load,
 The metadata does not say which node a finished move left. Once an affected shard has moved, every
 member is asked, so any stopped member delays `erased`.
 
+## Superseded revisions and selectors
+
+A selector sees leaves only. A patient's record that was deleted or corrected before the order did
+not match, its old body stayed in the log, and the receipt said `erased`.
+
+| Option | Why not |
+|---|---|
+| Test superseded records too, and purge their documents | The result would depend on when each copy last compacted, and a corrected document of another patient would be lost |
+| Test them, and zero only those that match | It reads the whole log too, and finds no index terms, which have no body to test |
+| Wait for ordinary compaction | A quiet database never compacts |
+| **Rewrite the log and the indexes** | Chosen |
+
+The test found three places: the log, index segments with replaced documents, and unused chunks. A copy
+cannot tell a running upload from the chunks of a revision that it skipped, so it gives both one minute.
+
 ## The feed's cursor
 
 It holds one sequence for each copy. Reading all three logs would deliver each id three times, so

@@ -84,6 +84,10 @@ class BackupCommand implements Callable<Integer> {
       writer.writeFrame(FrameType.OWNER_START, owner);
       for (long chunkId : chunkIds) {
         byte[] bytes = scanner.readChunk(document.key(), chunkId);
+        if (!Chunks.matchesLeaves(document, chunkId, bytes)) {
+          throw new IOException(
+              "A chunk of an attachment does not match its checksum. Run the backup through another node.");
+        }
         writer.writeFrame(
             FrameType.CHUNK,
             encodeBody(BackupProtocol.CHUNK, new BackupProtocol.Chunk(document.key(), bytes)));

@@ -82,7 +82,7 @@ record StagingDatabase(ApiClient client, long id) {
           case CHUNK -> {
             BackupProtocol.Chunk chunk = decodeBody(BackupProtocol.CHUNK, payload);
             Upload upload = Objects.requireNonNull(uploads.get(chunk.owner()));
-            long chunkId = Chunks.computeId(chunk.owner(), chunk.bytes());
+            long chunkId = Chunks.computeHash(chunk.owner(), chunk.bytes()).id();
             upload
                 .chunks()
                 .add(

@@ -13,6 +13,7 @@ import io.purgedb.replication.Replication;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 
 /** Runs each document request on the worker that owns its shard. */
 public final class DocumentCoordinator implements DocumentService, ChunkService {
@@ -54,10 +55,11 @@ public final class DocumentCoordinator implements DocumentService, ChunkService 
 
   @Override
   public CompletableFuture<byte[]> readChunk(
-      DatabaseInfo database, DocumentKey owner, long chunkId) {
+      DatabaseInfo database, DocumentKey owner, long chunkId, Predicate<byte[]> isExpected) {
     return runOnWorker(
         database.getShard(owner),
-        (worker, replicaSet) -> worker.getChunkClient().readChunk(replicaSet, owner, chunkId));
+        (worker, replicaSet) ->
+            worker.getChunkClient().readChunk(replicaSet, owner, chunkId, isExpected));
   }
 
   /** Runs {@code operation} on the loop of the worker that owns {@code shard}. */

@@ -236,8 +236,9 @@ public final class IndexManager {
   }
 
   /**
-   * Completes when no index file of the database holds what was purged before the call. It rewrites
-   * one index at a time, to bound the extra disk space and load, and continues after a failure.
+   * Completes when no index file of the database holds what was purged or superseded before the
+   * call. It rewrites one index at a time, to bound the extra disk space and load, and continues
+   * after a failure.
    */
   public CompletableFuture<Void> compact(long databaseId) {
     List<CompletableFuture<Void>> passes = new ArrayList<>();

@@ -101,7 +101,7 @@ final class ManagedIndex {
     if (nowNanos - nextErasureNanos >= 0) {
       nextErasureNanos =
           resources.drawTime(config.erasureDeadlineNanos() / 2, config.erasureDeadlineNanos() / 6);
-      handleOutcome(erasePurged());
+      handleOutcome(erasePurged(false));
     }
     if (nowNanos - nextCommitNanos >= 0 && commitLock.isIdle()) {
       nextCommitNanos = nowNanos + config.commitIntervalNanos();
@@ -109,9 +109,12 @@ final class ManagedIndex {
     }
   }
 
-  /** Like {@link #erasePurged}, but fails only with status 503. A dropped index is being erased. */
+  /**
+   * Like {@link #erasePurged}, but includes superseded revisions and fails only with status 503. A
+   * dropped index is being erased.
+   */
   CompletableFuture<Void> compact() {
-    return erasePurged()
+    return erasePurged(true)
         .exceptionally(
             failure -> {
               handleFailure(failure);
@@ -128,7 +131,7 @@ final class ManagedIndex {
    * Completes when no file holds data that was purged before the call, or data of a removed copy. A
    * copy that cannot catch up fails the result, but does not prevent the pass.
    */
-  private CompletableFuture<Void> erasePurged() {
+  private CompletableFuture<Void> erasePurged(boolean includesSuperseded) {
     if (isClosed) {
       return CompletableFuture.failedFuture(new IndexClosedException());
     }
@@ -140,7 +143,7 @@ final class ManagedIndex {
                 .toArray(CompletableFuture<?>[]::new));
     return catchUp
         .exceptionally(_ -> null)
-        .thenCompose(_ -> segments.expungePurged())
+        .thenCompose(_ -> segments.expungePurged(includesSuperseded))
         .thenCompose(_ -> commitIfChanged())
         .thenCompose(_ -> catchUp)
         .thenRun(() -> erasedAtNanos = startNanos);

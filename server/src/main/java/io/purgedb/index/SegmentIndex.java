@@ -272,9 +272,9 @@ final class SegmentIndex {
 
   /**
    * Completes when the next commit will leave no file with data of the purges applied so far, or of
-   * the members removed so far.
+   * the members removed so far, or with {@code includesSuperseded} of any superseded revision.
    */
-  CompletableFuture<Void> expungePurged() {
+  CompletableFuture<Void> expungePurged(boolean includesSuperseded) {
     // The lock makes this follow the removals that are still queued.
     return mutationLock
         .submitTask(() -> CompletableFuture.completedFuture(null))
@@ -282,7 +282,7 @@ final class SegmentIndex {
             _ ->
                 files.isClosed() || !opened.isDone()
                     ? CompletableFuture.failedFuture(new IndexClosedException())
-                    : maintenance.expungePurged());
+                    : maintenance.expungePurged(includesSuperseded));
   }
 
   /** Completes when no file is open any more. It does not commit. */

@@ -29,6 +29,9 @@ final class SegmentMaintenance {
   /** Whether the running flush began before the last call of {@link #expungePurged}. */
   private boolean isFlushOutdated;
 
+  /** Counts the calls of {@link #expungePurged} that included superseded revisions. */
+  private int supersededPassCount;
+
   private @Nullable CompletableFuture<Void> erasure;
 
   SegmentMaintenance(
@@ -57,8 +60,15 @@ final class SegmentMaintenance {
     startWork();
   }
 
-  /** Completes when no unreleased file holds data of the purges that are applied at the call. */
-  CompletableFuture<Void> expungePurged() {
+  /**
+   * Completes when no unreleased file holds data of the purges that are applied at the call, and
+   * with {@code includesSuperseded} none of the revisions that are superseded at the call.
+   */
+  CompletableFuture<Void> expungePurged(boolean includesSuperseded) {
+    if (includesSuperseded) {
+      supersededPassCount++;
+      parts.segments.forEach(SegmentMaintenance::markIfObsolete);
+    }
     parts.members.values().forEach(next -> next.erasureSequence = next.position.purgeSequence());
     parts.segments.forEach(this::markForErasure);
     isFlushOutdated = isFlushing;
@@ -66,6 +76,10 @@ final class SegmentMaintenance {
     erasure = result;
     startWork();
     return result;
+  }
+
+  private static void markIfObsolete(Segment segment) {
+    segment.needsErasure |= segment.liveCount < segment.documentCount;
   }
 
   /** Marks a file that may hold purged data, or that holds data of a removed member. */
@@ -117,18 +131,22 @@ final class SegmentMaintenance {
 
   private CompletableFuture<Void> rewriteParts(List<? extends IndexPart> inputs) {
     if (inputs.stream().allMatch(input -> input.liveCount == 0)) {
-      return CompletableFuture.runAsync(() -> replaceParts(inputs, null), resources.loop);
+      return CompletableFuture.runAsync(() -> replaceParts(inputs, null, 0), resources.loop);
     }
+    int startPassCount = supersededPassCount;
     return files
         .buildSegment(new SegmentBuilder(analyzer, inputs, parts.members.values()))
-        .thenCompose(output -> mutationLock.submitTask(() -> installSegment(inputs, output)));
+        .thenCompose(
+            output ->
+                mutationLock.submitTask(() -> installSegment(inputs, output, startPassCount)));
   }
 
-  private CompletableFuture<Void> installSegment(List<? extends IndexPart> inputs, Segment output) {
+  private CompletableFuture<Void> installSegment(
+      List<? extends IndexPart> inputs, Segment output, int startPassCount) {
     parts.assignSlot(output);
     if (output.documentCount * TRANSFER_COST_BYTES <= resources.config.maxInlineBytes()) {
       parts.transferLiveness(inputs, output);
-      replaceParts(inputs, output);
+      replaceParts(inputs, output, startPassCount);
       return CompletableFuture.completedFuture(null);
     }
     return resources
@@ -138,10 +156,11 @@ final class SegmentMaintenance {
               parts.transferLiveness(inputs, output);
               return output;
             })
-        .thenRun(() -> replaceParts(inputs, output));
+        .thenRun(() -> replaceParts(inputs, output, startPassCount));
   }
 
-  private void replaceParts(List<? extends IndexPart> inputs, @Nullable Segment output) {
+  private void replaceParts(
+      List<? extends IndexPart> inputs, @Nullable Segment output, int startPassCount) {
     if (files.isClosed()) {
       return;
     }
@@ -158,6 +177,9 @@ final class SegmentMaintenance {
       parts.segments.add(output);
       if (erasure != null) {
         markForErasure(output);
+        if (startPassCount != supersededPassCount) {
+          markIfObsolete(output);
+        }
       }
     }
   }

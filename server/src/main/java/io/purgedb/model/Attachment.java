@@ -32,8 +32,27 @@ public record Attachment(
   /** The bytes are part of the revision. */
   public record Inline(byte[] bytes) implements Location {}
 
-  /** The bytes are in {@link Chunks}, each but the last of {@code chunkSizeBytes}. */
-  public record Chunked(int chunkSizeBytes, long[] chunkIds) implements Location {}
+  /**
+   * The bytes are in {@link Chunks}, each but the last of {@code chunkSizeBytes}.
+   *
+   * @param checksums two numbers of each {@link Chunks.Hash}; none in the format of release 0.1.0
+   */
+  public record Chunked(int chunkSizeBytes, long[] chunkIds, long[] checksums) implements Location {
+    public Chunked {
+      if (checksums.length != 0 && checksums.length != 2 * chunkIds.length) {
+        throw new IllegalArgumentException(
+            "%d checksums for %d chunkIds".formatted(checksums.length, chunkIds.length));
+      }
+    }
+
+    /** Returns whether {@code hash} is that of the chunk at {@code index}. */
+    public boolean hasHash(int index, Chunks.Hash hash) {
+      return hash.id() == chunkIds[index]
+          && (checksums.length == 0
+              || (hash.checksumHigh() == checksums[2 * index]
+                  && hash.checksumLow() == checksums[2 * index + 1]));
+    }
+  }
 
   /** In a request: the bytes are those of a stored revision. */
   public record Stub() implements Location {}
@@ -95,8 +114,10 @@ public record Attachment(
     Encoding.writeVarLong(buffer.writeBoolean(attachment.hasForeignDigest), attachment.length);
     switch (attachment.location) {
       case Inline(byte[] bytes) -> Encoding.writeBytes(buffer.writeByte(0), bytes);
-      case Chunked(int sizeBytes, long[] ids) ->
-          Encoding.writeLongs(buffer.writeByte(1).writeInt(sizeBytes), ids);
+      case Chunked(int sizeBytes, long[] ids, long[] checksums) -> {
+        Encoding.writeLongs(buffer.writeByte(4).writeInt(sizeBytes), ids);
+        Encoding.writeLongs(buffer, checksums);
+      }
       case Stub _ -> buffer.writeByte(2);
       case Following(boolean isCompressed) -> buffer.writeByte(3).writeBoolean(isCompressed);
     }
@@ -117,9 +138,11 @@ public record Attachment(
     byte type = buffer.readByte();
     return switch (type) {
       case 0 -> new Inline(Encoding.readBytes(buffer));
-      case 1 -> new Chunked(buffer.readInt(), Encoding.readLongs(buffer));
+      case 1 -> new Chunked(buffer.readInt(), Encoding.readLongs(buffer), new long[0]);
       case 2 -> new Stub();
       case 3 -> new Following(buffer.readBoolean());
+      case 4 ->
+          new Chunked(buffer.readInt(), Encoding.readLongs(buffer), Encoding.readLongs(buffer));
       default -> throw new IllegalArgumentException("unknown attachment location type " + type);
     };
   }

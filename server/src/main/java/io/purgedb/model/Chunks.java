@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,8 +18,14 @@ import org.jspecify.annotations.Nullable;
  * and the <em>chunk id</em>: 12 bits of the owner's {@code low}, then 52 bits of a hash of the
  * owner's key and the bytes. So a chunk is in its owner's shard, and equal uploads yield equal
  * revisions. The digest depends on the key alone, which identifies a chunk without loading it.
+ *
+ * <p>Two chunks can have one id. A copy refuses the second, and the leaf holds 128 more bits of the
+ * hash, so a reader recognizes the other chunk on a copy that missed the upload.
  */
 public final class Chunks {
+  /** The chunk id, and the next 128 bits of the hash. */
+  public record Hash(long id, long checksumHigh, long checksumLow) {}
+
   private static final long OWNER_MASK = -1L << 52;
 
   private static final byte[] DOCUMENT_ID = HiddenIds.createId("chunk");
@@ -28,11 +35,38 @@ public final class Chunks {
 
   private Chunks() {}
 
-  public static long computeId(DocumentKey owner, byte[] bytes) {
+  public static Hash computeHash(DocumentKey owner, byte[] bytes) {
     MessageDigest sha256 = Hashing.getSha256();
     sha256.update(ByteBuffer.allocate(16).putLong(owner.high()).putLong(owner.low()).array());
-    long hash = ByteBuffer.wrap(sha256.digest(bytes)).getLong();
-    return (owner.low() & OWNER_MASK) | (hash & ~OWNER_MASK);
+    ByteBuffer hash = ByteBuffer.wrap(sha256.digest(bytes));
+    return new Hash(
+        (owner.low() & OWNER_MASK) | (hash.getLong() & ~OWNER_MASK),
+        hash.getLong(),
+        hash.getLong());
+  }
+
+  /**
+   * Returns whether {@code bytes} are right wherever a leaf of {@code owner} uses {@code chunkId}.
+   */
+  public static boolean matchesLeaves(Document owner, long chunkId, byte[] bytes) {
+    Hash hash = computeHash(owner.key(), bytes);
+    return owner.leaves().stream()
+        .flatMap(leaf -> Attachment.decodeAll(leaf.content()).stream())
+        .allMatch(
+            attachment ->
+                !(attachment.location() instanceof Attachment.Chunked chunked)
+                    || IntStream.range(0, chunked.chunkIds().length)
+                        .allMatch(
+                            index ->
+                                chunked.chunkIds()[index] != chunkId
+                                    || chunked.hasHash(index, hash)));
+  }
+
+  public static DatabaseException createCollisionError() {
+    return new DatabaseException(
+        409,
+        "chunk_collision",
+        "A chunk of the attachment has the key of another chunk of this document. Store the attachment in another document.");
   }
 
   public static DocumentKey getKey(DocumentKey owner, long chunkId) {

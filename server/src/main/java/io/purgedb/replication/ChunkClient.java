@@ -7,6 +7,7 @@ import io.purgedb.replication.ChunkProtocol.ChunkAddress;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /** Stores and reads chunks for the coordinator of one worker. */
 public final class ChunkClient {
@@ -37,20 +38,29 @@ public final class ChunkClient {
     return upload.result;
   }
 
-  /** Reads a chunk from any copy, which may not know of a purge: check the owner afterwards. */
+  /**
+   * Reads a chunk from any copy whose bytes pass {@code isExpected}. That copy may not know of a
+   * purge: check the owner afterwards.
+   */
   public CompletableFuture<byte[]> readChunk(
-      ReplicaSet replicaSet, DocumentKey owner, long chunkId) {
+      ReplicaSet replicaSet, DocumentKey owner, long chunkId, Predicate<byte[]> isExpected) {
     CompletableFuture<byte[]> result = new CompletableFuture<>();
     ChunkAddress address =
         new ChunkAddress(replicaSet.getShard(), Document.createAbsent(owner), chunkId);
     askCopy(
-        replicaSet, address, replicaSet.getLocalFirstOrder(context.loop().getNanos()), 0, result);
+        replicaSet,
+        address,
+        isExpected,
+        replicaSet.getLocalFirstOrder(context.loop().getNanos()),
+        0,
+        result);
     return result;
   }
 
   private void askCopy(
       ReplicaSet replicaSet,
       ChunkAddress address,
+      Predicate<byte[]> isExpected,
       int[] order,
       int rank,
       CompletableFuture<byte[]> result) {
@@ -68,13 +78,13 @@ public final class ChunkClient {
                 address,
                 ChunkProtocol.TIMEOUT_NANOS),
         response -> {
-          if (response.bytes().length > 0) {
+          if (response.bytes().length > 0 && isExpected.test(response.bytes())) {
             result.complete(response.bytes());
           } else {
-            askCopy(replicaSet, address, order, rank + 1, result);
+            askCopy(replicaSet, address, isExpected, order, rank + 1, result);
           }
         },
-        _ -> askCopy(replicaSet, address, order, rank + 1, result));
+        _ -> askCopy(replicaSet, address, isExpected, order, rank + 1, result));
   }
 
   /** The attempts to store one chunk. */
@@ -132,6 +142,9 @@ public final class ChunkClient {
           },
           error -> {
             lastError = error;
+            if (error.getStatus() == 409) {
+              result.completeExceptionally(error);
+            }
             finishCall(copyBit, nodeId);
           });
     }

@@ -5,9 +5,14 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.purgedb.model.Chunks;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
+import io.purgedb.runtime.Futures;
 import io.purgedb.storage.ShardStore;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,6 +21,10 @@ final class ChunkMaintenance {
   static final long PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ChunkMaintenance.class);
+
+  /** How long {@link #eraseUnusedChunks} lets running uploads and downloads finish. */
+  private static final long GRACE_PERIOD_NANOS = TimeUnit.MINUTES.toNanos(1);
+
   private static final int REPAIR_BATCH_COUNT = 32;
 
   /** A timer lets the loop serve its sockets between two steps, which a queued task does not. */
@@ -41,17 +50,55 @@ final class ChunkMaintenance {
     }
   }
 
+  /** Erases the chunks that are unused both at the call and after the grace period. */
+  CompletableFuture<Void> eraseUnusedChunks(ShardCopy copy) {
+    Map<DocumentKey, LongSet> idsByOwner = copy.chunks.collectPendingIds();
+    CompletableFuture<Void> last =
+        idsByOwner.isEmpty() ? completedFuture(null) : context.loop().delay(GRACE_PERIOD_NANOS);
+    for (Map.Entry<DocumentKey, LongSet> entry : idsByOwner.entrySet()) {
+      last =
+          last.thenComposeAsync(
+              _ ->
+                  loadOwners(copy, entry.getKey())
+                      .thenAccept(
+                          states -> {
+                            CopyWriter.checkActive(copy);
+                            copy.chunks.eraseUnusedChunks(
+                                entry.getKey(), states, entry.getValue()::contains);
+                          }),
+              context.loop());
+    }
+    return last;
+  }
+
+  /** Loads the states of {@code key} and its colliding owners, all current at the completion. */
+  private static CompletableFuture<List<Document>> loadOwners(ShardCopy copy, DocumentKey key) {
+    List<DocumentKey> others = copy.chunks.listCollidingOwners(key);
+    return Futures.collectAll(
+            Stream.concat(Stream.of(key), others.stream())
+                .map(each -> copy.store.load(each, false))
+                .toList())
+        .thenCompose(
+            states ->
+                others.equals(copy.chunks.listCollidingOwners(key))
+                        && states.stream()
+                            .allMatch(
+                                state -> copy.store.getDigest(state.key()) == state.computeDigest())
+                    ? completedFuture(states)
+                    : loadOwners(copy, key));
+  }
+
   private void eraseExpiredChunks(ShardCopy copy) {
     DocumentKey key = copy.chunks.findExpiredOwner(context.loop().getNanos());
     if (key == null || !copy.isActive()) {
       return;
     }
     context.handleOutcome(
-        copy.store.load(key, false),
-        owner -> {
+        loadOwners(copy, key),
+        states -> {
           if (copy.isActive()
               && key.equals(copy.chunks.findExpiredOwner(context.loop().getNanos()))) {
-            copy.chunks.eraseUnusedChunks(owner);
+            copy.chunks.eraseUnusedChunks(key, states, _ -> true);
             context.loop().schedule(YIELD_NANOS, () -> eraseExpiredChunks(copy));
           }
         },

@@ -14,14 +14,19 @@ import io.purgedb.storage.ShardStore;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArraySet;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +34,9 @@ import org.jspecify.annotations.Nullable;
  * The {@link Chunks} of one copy. They are not replicated by themselves: a copy stores a leaf only
  * if it holds the leaf's chunks, so it may erase every chunk that none of its own leaves uses. It
  * does so in the commit that applies a purge of their owner, and otherwise after a delay.
+ *
+ * <p>A chunk's key holds only 76 bits of its owner's key. Owners that agree in those are
+ * <em>colliding</em>: their chunks are erased in a later task, which has loaded all of them.
  *
  * <p>The durable fields are one attribute of the {@link ShardStore}: the integrity id for which no
  * leaf lacks a chunk, and the keys of the owners that may have unused chunks.
@@ -53,6 +61,12 @@ public final class ChunkTable {
   /** Includes the chunks that damage has removed from the store. */
   private final Long2ObjectMap<LongSet> idsByHigh = new Long2ObjectOpenHashMap<>();
 
+  /** For each key of {@link #idsByHigh}, the {@code low} of every owner that may use a chunk. */
+  private final Long2ObjectMap<LongSet> ownerLowsByHigh = new Long2ObjectOpenHashMap<>();
+
+  /** The colliding owners whose unused chunks are due for erasure. */
+  private final SequencedSet<DocumentKey> deferredOwners = new LinkedHashSet<>();
+
   /** The time of each owner's last change, oldest first. */
   private final LinkedHashMap<DocumentKey, Long> pendingOwners = new LinkedHashMap<>();
 
@@ -74,6 +88,16 @@ public final class ChunkTable {
     } else if (store.getOrdinalCount() == 0) {
       markComplete(store.getIntegrityId());
     }
+    for (int ordinal = 0; !idsByHigh.isEmpty() && ordinal < store.getOrdinalCount(); ordinal++) {
+      if ((store.getFlags(ordinal) & (ShardStore.HAS_LEAVES | ShardStore.IS_LOCAL))
+          == ShardStore.HAS_LEAVES) {
+        addOwner(store.getKey(ordinal));
+      }
+    }
+    pendingOwners.keySet().forEach(this::addOwner);
+    pendingOwners.keySet().stream()
+        .filter(owner -> !listCollidingOwners(owner).isEmpty())
+        .forEach(deferredOwners::add);
   }
 
   /** Returns whether {@code ordinal} holds a chunk. Memory only. */
@@ -125,6 +149,7 @@ public final class ChunkTable {
       store.put(Document.createAbsent(key), Chunks.createDocument(key, bytes), NO_BYTES);
       addKey(key);
     }
+    addOwner(owner);
     markPending(owner, nowNanos);
   }
 
@@ -133,8 +158,15 @@ public final class ChunkTable {
     if (idsByHigh.isEmpty() || !idsByHigh.containsKey(next.key().high())) {
       return;
     }
-    if (next.requiresErasureOf(previous) || findUnusedIds(next).length == 0) {
-      eraseUnusedChunks(next);
+    addOwner(next.key());
+    if (!listCollidingOwners(next.key()).isEmpty()) {
+      markPending(next.key(), clock.getAsLong());
+      if (next.requiresErasureOf(previous)) {
+        deferredOwners.add(next.key());
+      }
+    } else if (next.requiresErasureOf(previous)
+        || findUnusedIds(next.key(), List.of(next)).length == 0) {
+      eraseUnusedChunks(next.key(), List.of(next), _ -> true);
     } else {
       markPending(next.key(), clock.getAsLong());
     }
@@ -142,6 +174,9 @@ public final class ChunkTable {
 
   /** Returns an owner whose unused chunks are due for erasure, or null. */
   @Nullable DocumentKey findExpiredOwner(long nowNanos) {
+    if (!deferredOwners.isEmpty()) {
+      return deferredOwners.getFirst();
+    }
     Map.Entry<DocumentKey, Long> oldest = pendingOwners.firstEntry();
     return oldest != null
             && (pendingOwners.size() > MAX_PENDING_OWNER_COUNT
@@ -150,24 +185,65 @@ public final class ChunkTable {
         : null;
   }
 
-  /** {@code owner} is the state that is current at the end of this task. */
-  void eraseUnusedChunks(Document owner) {
-    long high = owner.key().high();
-    for (long id : findUnusedIds(owner)) {
-      if (hasChunk(owner.key(), id)) {
-        DocumentKey key = Chunks.getKey(owner.key(), id);
-        Document chunk = Chunks.createDocument(key, NO_BYTES);
-        // The hidden id keeps the purge record out of the feeds.
-        store.put(chunk, Document.createAbsent(key), chunk.id());
-      }
-      LongSet ids = idsByHigh.get(high);
-      ids.remove(id);
-      if (ids.isEmpty()) {
-        idsByHigh.remove(high);
+  boolean hasDeferredErasure() {
+    return !deferredOwners.isEmpty();
+  }
+
+  /** Returns the ids of all chunks of each owner that may have unused ones. */
+  Map<DocumentKey, LongSet> collectPendingIds() {
+    Map<DocumentKey, LongSet> idsByOwner = new LinkedHashMap<>();
+    pendingOwners
+        .keySet()
+        .forEach(
+            owner -> idsByOwner.put(owner, new LongOpenHashSet(findUnusedIds(owner, List.of()))));
+    return idsByOwner;
+  }
+
+  /** Returns the other keys whose chunks look like those of {@code owner}. */
+  List<DocumentKey> listCollidingOwners(DocumentKey owner) {
+    return ownerLowsByHigh
+        .getOrDefault(owner.high(), LongSet.of())
+        .longStream()
+        .filter(low -> low != owner.low() && Chunks.hasOwner(low, owner))
+        .mapToObj(low -> new DocumentKey(owner.high(), low))
+        .toList();
+  }
+
+  /**
+   * Erases the chunks of {@code owner} that {@code isSelected} accepts and {@code states} do not
+   * use.
+   *
+   * @param states those of {@code owner} and its colliding owners at the end of this task
+   */
+  void eraseUnusedChunks(DocumentKey owner, List<Document> states, LongPredicate isSelected) {
+    boolean hasUnusedChunk = false;
+    for (long id : findUnusedIds(owner, states)) {
+      if (isSelected.test(id)) {
+        eraseChunk(owner, id);
+      } else {
+        hasUnusedChunk = true;
       }
     }
-    if (pendingOwners.remove(owner.key()) != null) {
-      save();
+    if (!hasUnusedChunk) {
+      deferredOwners.remove(owner);
+      if (pendingOwners.remove(owner) != null) {
+        save();
+      }
+    }
+  }
+
+  private void eraseChunk(DocumentKey owner, long id) {
+    if (hasChunk(owner, id)) {
+      DocumentKey key = Chunks.getKey(owner, id);
+      Document chunk = Chunks.createDocument(key, NO_BYTES);
+      // The hidden id keeps the purge record out of the feeds.
+      store.put(chunk, Document.createAbsent(key), chunk.id());
+    }
+    LongSet ids = idsByHigh.get(owner.high());
+    ids.remove(id);
+    if (ids.isEmpty()) {
+      idsByHigh.remove(owner.high());
+      ownerLowsByHigh.remove(owner.high());
     }
   }
 
@@ -181,17 +257,24 @@ public final class ChunkTable {
     save();
   }
 
-  private long[] findUnusedIds(Document owner) {
-    LongSet usedIds = Chunks.collectIds(owner);
+  private long[] findUnusedIds(DocumentKey owner, List<Document> states) {
+    LongSet usedIds = new LongOpenHashSet();
+    states.forEach(state -> usedIds.addAll(Chunks.collectIds(state)));
     return idsByHigh
-        .getOrDefault(owner.key().high(), LongSet.of())
+        .getOrDefault(owner.high(), LongSet.of())
         .longStream()
-        .filter(id -> Chunks.hasOwner(id, owner.key()) && !usedIds.contains(id))
+        .filter(id -> Chunks.hasOwner(id, owner) && !usedIds.contains(id))
         .toArray();
   }
 
   private void addKey(DocumentKey key) {
     idsByHigh.computeIfAbsent(key.high(), _ -> new LongOpenHashSet(2)).add(key.low());
+  }
+
+  private void addOwner(DocumentKey owner) {
+    if (idsByHigh.containsKey(owner.high())) {
+      ownerLowsByHigh.computeIfAbsent(owner.high(), _ -> new LongArraySet(1)).add(owner.low());
+    }
   }
 
   private void markPending(DocumentKey owner, long nowNanos) {

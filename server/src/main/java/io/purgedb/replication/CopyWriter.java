@@ -1,5 +1,6 @@
 package io.purgedb.replication;
 
+import io.purgedb.model.Chunks;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Leaf;
@@ -98,7 +99,7 @@ final class CopyWriter {
 
   /**
    * Stores and syncs a chunk, unless a purge followed the state {@code owner}: no later purge might
-   * erase such a chunk.
+   * erase such a chunk. Fails with status 409 if its key holds other bytes.
    *
    * @return whether the chunk was stored
    */
@@ -116,8 +117,30 @@ final class CopyWriter {
               }
               checkSpace();
               checkBacklog();
+              if (chunkId == owner.key().low()) {
+                throw Chunks.createCollisionError();
+              }
+              boolean isNew = !copy.chunks.hasChunk(owner.key(), chunkId);
               copy.chunks.putChunk(owner.key(), chunkId, bytes, clock.getAsLong());
-              return copy.store.awaitSync().thenApply(_ -> true);
+              CompletableFuture<Void> sync = copy.store.awaitSync();
+              return (isNew
+                      ? sync
+                      : sync.thenCompose(
+                          _ -> checkChunk(copy, Chunks.getKey(owner.key(), chunkId), bytes)))
+                  .thenApply(_ -> true);
+            });
+  }
+
+  private static CompletableFuture<Void> checkChunk(
+      ShardCopy copy, DocumentKey key, byte[] expected) {
+    return copy.store
+        .load(key, false)
+        .thenAccept(
+            chunk -> {
+              byte[] stored = Chunks.findBytes(chunk);
+              if (stored != null && !Arrays.equals(stored, expected)) {
+                throw Chunks.createCollisionError();
+              }
             });
   }
 
@@ -191,7 +214,7 @@ final class CopyWriter {
             });
   }
 
-  private static void checkActive(ShardCopy copy) {
+  static void checkActive(ShardCopy copy) {
     if (!copy.isActive()) {
       throw Refusals.createCopyUnavailable("The copy left service during a write.");
     }

@@ -33,6 +33,7 @@ public final class Replication implements ChangeCursors {
   private final LocalCopies copies;
   private final CopyWriter writer;
   private final ChunkClient chunkClient;
+  private final ChunkMaintenance chunkMaintenance;
   private final EditGate editGate;
   private final RestoreProtocol restoreProtocol;
   private final CatchUpBudget budget;
@@ -76,9 +77,8 @@ public final class Replication implements ChangeCursors {
     new QuorumReplica(copies, writer, locks).registerMethods(rpc);
     new SyncSource(copies, writer, budget).registerMethods(rpc);
     new ChunkReplica(copies, writer).registerMethods(rpc);
-    loop.scheduleRepeatedly(
-        ChunkMaintenance.PERIOD_NANOS,
-        new ChunkMaintenance(context, copies, writer.getChunkFetcher())::checkCopies);
+    chunkMaintenance = new ChunkMaintenance(context, copies, writer.getChunkFetcher());
+    loop.scheduleRepeatedly(ChunkMaintenance.PERIOD_NANOS, chunkMaintenance::checkCopies);
     rpc.register(EditProtocol.EDIT, this::admitEdit);
     store.setDamageListener(this::handleDamage);
     loop.scheduleRepeatedly(periodNanos, this::readHorizon);
@@ -186,6 +186,16 @@ public final class Replication implements ChangeCursors {
                 editGate.hasPendingEdits()
                     ? drainEdits()
                     : CompletableFuture.completedFuture(null));
+  }
+
+  /** See {@link ChunkMaintenance#eraseUnusedChunks}. */
+  public CompletableFuture<Void> eraseUnusedChunks(ShardId shard) {
+    return chunkMaintenance.eraseUnusedChunks(getCopy(shard));
+  }
+
+  /** Returns whether the local copy still holds chunks of a purge that it has applied. */
+  public boolean hasDeferredChunkErasure(ShardId shard) {
+    return getCopy(shard).chunks.hasDeferredErasure();
   }
 
   /** See {@link Recovery#declareLost}. */

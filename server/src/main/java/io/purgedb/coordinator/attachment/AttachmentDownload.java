@@ -9,6 +9,7 @@ import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.ChunkService;
 import io.purgedb.coordinator.DocumentService;
 import io.purgedb.model.Attachment;
+import io.purgedb.model.Chunks;
 import io.purgedb.model.Covers;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
@@ -68,10 +69,14 @@ public final class AttachmentDownload {
     while (offset < endOffset && reads.size() < AttachmentService.WINDOW_CHUNK_COUNT) {
       int skippedCount = (int) (offset % chunked.chunkSizeBytes());
       int length = (int) Math.min(endOffset - offset, chunked.chunkSizeBytes() - skippedCount);
-      long chunkId = chunked.chunkIds()[(int) (offset / chunked.chunkSizeBytes())];
+      int index = (int) (offset / chunked.chunkSizeBytes());
       reads.add(
           chunks
-              .readChunk(database, origin.key(), chunkId)
+              .readChunk(
+                  database,
+                  origin.key(),
+                  chunked.chunkIds()[index],
+                  bytes -> chunked.hasHash(index, Chunks.computeHash(origin.key(), bytes)))
               .thenApply(bytes -> Unpooled.wrappedBuffer(bytes, skippedCount, length)));
       offset += length;
     }

@@ -28,6 +28,7 @@ public final class AttachmentUpload {
   private final Attachment declared;
   private final MessageDigest md5 = createMd5();
   private final LongList chunkIds = new LongArrayList();
+  private final LongList checksums = new LongArrayList();
   private final Queue<CompletableFuture<Void>> pendingStores = new ArrayDeque<>();
   private byte[] inlineBytes = {};
   private long length;
@@ -62,9 +63,11 @@ public final class AttachmentUpload {
       inlineBytes = bytes;
       return completedFuture(null);
     }
-    long chunkId = Chunks.computeId(owner.key(), bytes);
-    chunkIds.add(chunkId);
-    pendingStores.add(chunks.storeChunk(database, owner, chunkId, bytes));
+    Chunks.Hash hash = Chunks.computeHash(owner.key(), bytes);
+    chunkIds.add(hash.id());
+    checksums.add(hash.checksumHigh());
+    checksums.add(hash.checksumLow());
+    pendingStores.add(chunks.storeChunk(database, owner, hash.id(), bytes));
     return pendingStores.size() < AttachmentService.WINDOW_CHUNK_COUNT
         ? completedFuture(null)
         : pendingStores.remove();
@@ -84,7 +87,8 @@ public final class AttachmentUpload {
             length,
             chunkIds.isEmpty()
                 ? new Attachment.Inline(inlineBytes)
-                : new Attachment.Chunked(sizes.chunkSizeBytes(), chunkIds.toLongArray()));
+                : new Attachment.Chunked(
+                    sizes.chunkSizeBytes(), chunkIds.toLongArray(), checksums.toLongArray()));
     return Futures.collectAll(List.copyOf(pendingStores)).thenApply(_ -> stored);
   }
 

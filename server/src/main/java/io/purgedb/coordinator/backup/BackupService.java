@@ -38,10 +38,9 @@ public final class BackupService {
     this.metadata = metadata;
   }
 
+  /** The caller compares the bytes with their checksum. */
   public CompletableFuture<byte[]> readChunk(DatabaseInfo database, DocumentKey owner, long id) {
-    return coordinator.runOnWorker(
-        database.getShard(owner),
-        (worker, replicaSet) -> worker.getChunkClient().readChunk(replicaSet, owner, id));
+    return coordinator.readChunk(database, owner, id, _ -> true);
   }
 
   /** Merges {@code documents} into {@code staging}, after their chunks have been stored. */
@@ -77,7 +76,7 @@ public final class BackupService {
   }
 
   public CompletableFuture<Void> storeChunk(DatabaseInfo staging, DocumentKey owner, byte[] bytes) {
-    long chunkId = Chunks.computeId(owner, bytes);
+    long chunkId = Chunks.computeHash(owner, bytes).id();
     return coordinator.runOnWorker(
         staging.getShard(owner),
         (worker, replicaSet) ->

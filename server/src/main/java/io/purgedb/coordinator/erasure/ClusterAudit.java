@@ -81,7 +81,8 @@ record ClusterAudit(List<WorkerParts> workers, MetadataService metadata) {
             database.id(),
             heldShards,
             otherShards,
-            sumGenerations(database, receipt));
+            sumGenerations(database, receipt),
+            receipt.kind() != Receipt.Kind.IDS);
     return workers
         .get(workerIndex)
         .call(nodeId, ErasureAuditor.AUDIT, request, CALL_TIMEOUT_NANOS)

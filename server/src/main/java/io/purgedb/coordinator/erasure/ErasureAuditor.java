@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.coordinator.admin.WorkerParts;
 import io.purgedb.model.ShardId;
+import io.purgedb.runtime.Futures;
 import io.purgedb.storage.PurgeCheckpoint;
 import io.purgedb.storage.PurgeLog;
 import io.purgedb.storage.ShardStore;
@@ -32,13 +33,16 @@ final class ErasureAuditor {
    * @param heldShards the affected shards that the placement assigns to the node
    * @param otherShards the affected shards that the node may have held earlier
    * @param generationSum changes with the placement, and thereby starts a new audit
+   * @param includesSuperseded whether all superseded revisions must leave the files, because a
+   *     selector is tested on leaves only
    */
   record Request(
       String orderId,
       long databaseId,
       List<Integer> heldShards,
       List<Integer> otherShards,
-      long generationSum) {}
+      long generationSum,
+      boolean includesSuperseded) {}
 
   record Report(List<Obligation> owed) {}
 
@@ -48,6 +52,11 @@ final class ErasureAuditor {
   private static final class Audit {
     final Map<Integer, AppliedCopy> appliedCopies = new TreeMap<>();
     boolean areIndexesErased;
+
+    /** Whether the indexes and the unused chunks are erased, so that only the log is left. */
+    boolean isReadyForRewrite;
+
+    boolean isLogRewritten;
     boolean isAdvancing;
     long lastRequestNanos;
   }
@@ -67,6 +76,7 @@ final class ErasureAuditor {
   private final WorkerParts parts;
   private final Map<Request, Audit> audits = new HashMap<>();
   private final Map<Long, IndexPasses> passesByDatabase = new HashMap<>();
+  private boolean isRewriteRunning;
 
   ErasureAuditor(WorkerParts parts) {
     this.parts = parts;
@@ -79,11 +89,19 @@ final class ErasureAuditor {
         .removeIf(each -> nowNanos - each.lastRequestNanos > IDLE_TIMEOUT_NANOS || !isValid(each));
     Audit audit = audits.computeIfAbsent(request, _ -> new Audit());
     audit.lastRequestNanos = nowNanos;
-    if (!audit.isAdvancing && !audit.areIndexesErased) {
+    if (!audit.isAdvancing && !audit.isReadyForRewrite) {
       audit.isAdvancing = true;
       applyPurges(request, audit)
           .thenCompose(_ -> eraseIndexes(request, audit))
+          .thenCompose(_ -> eraseChunks(request, audit))
           .whenComplete((_, _) -> audit.isAdvancing = false);
+    }
+    boolean awaitsRewrite =
+        audit.isLogRewritten
+            ? !isRewriteRunning && parts.store().isRewriting()
+            : request.includesSuperseded() || parts.store().isRewriting();
+    if (request.includesSuperseded() && audit.isReadyForRewrite && !audit.isLogRewritten) {
+      startRewrite();
     }
     List<Obligation> owed = new ArrayList<>();
     for (int shard : request.heldShards()) {
@@ -91,12 +109,12 @@ final class ErasureAuditor {
       if (copy == null) {
         owed.add(createObligation(Obligation.Task.APPLY_PURGES, null, shard));
       } else {
-        owed.addAll(listObligations(copy, audit.areIndexesErased));
+        owed.addAll(listObligations(copy, audit.areIndexesErased, awaitsRewrite));
       }
     }
-    boolean isRewriting = parts.store().isRewriting();
+
     for (int shard : request.otherShards()) {
-      if (isRewriting || !audit.areIndexesErased) {
+      if (awaitsRewrite || !audit.areIndexesErased) {
         owed.add(createObligation(Obligation.Task.ERASE_FORMER_COPY, null, shard));
       }
     }
@@ -125,7 +143,7 @@ final class ErasureAuditor {
             passedShards -> {
               for (ShardId shard : passedShards) {
                 ShardStore copy = parts.store().findShard(shard);
-                if (copy != null) {
+                if (copy != null && !parts.replication().hasDeferredChunkErasure(shard)) {
                   audit.appliedCopies.put(
                       shard.index(),
                       new AppliedCopy(
@@ -140,10 +158,45 @@ final class ErasureAuditor {
         request.otherShards().stream()
             .anyMatch(
                 shard -> parts.store().findShard(new ShardId(request.databaseId(), shard)) != null);
-    if (hasFormerCopy || audit.appliedCopies.size() < request.heldShards().size()) {
+    if (audit.areIndexesErased
+        || hasFormerCopy
+        || audit.appliedCopies.size() < request.heldShards().size()) {
       return completedFuture(null);
     }
     return requestIndexPass(request.databaseId()).thenRun(() -> audit.areIndexesErased = true);
+  }
+
+  private CompletableFuture<Void> eraseChunks(Request request, Audit audit) {
+    if (!audit.areIndexesErased) {
+      return completedFuture(null);
+    }
+    List<CompletableFuture<Void>> erasures = new ArrayList<>();
+    if (request.includesSuperseded()) {
+      audit
+          .appliedCopies
+          .values()
+          .forEach(
+              copy -> erasures.add(parts.replication().eraseUnusedChunks(copy.store.getShard())));
+    }
+    return Futures.collectAll(erasures).thenRun(() -> audit.isReadyForRewrite = true);
+  }
+
+  /**
+   * Rewrites the log, unless a rewrite is running. The result counts for every audit that is ready,
+   * so a series of rewrites delays no order for longer than two of them.
+   */
+  private void startRewrite() {
+    if (isRewriteRunning) {
+      return;
+    }
+    isRewriteRunning = true;
+    List<Audit> readyAudits =
+        audits.values().stream().filter(audit -> audit.isReadyForRewrite).toList();
+    parts
+        .store()
+        .compact()
+        .thenRun(() -> readyAudits.forEach(audit -> audit.isLogRewritten = true))
+        .whenComplete((_, _) -> isRewriteRunning = false);
   }
 
   /** Returns a pass that starts after the call. All orders that wait for the next pass share it. */
@@ -165,7 +218,8 @@ final class ErasureAuditor {
     return passes.last;
   }
 
-  private List<Obligation> listObligations(AppliedCopy copy, boolean areIndexesErased) {
+  private List<Obligation> listObligations(
+      AppliedCopy copy, boolean areIndexesErased, boolean awaitsRewrite) {
     int shard = copy.store.getShard().index();
     PurgeLog log = copy.store.getPurgeLog();
     long laterRecordCount = log.getRecordCount(copy.purgeSequence);
@@ -188,9 +242,9 @@ final class ErasureAuditor {
     if (owed.isEmpty() && log.holdsIdsThrough(copy.purgeSequence)) {
       owed.add(createObligation(Obligation.Task.ERASE_PURGE_RECORDS, null, shard));
     }
-    // A rewrite removes what the eraser cannot reach: an earlier copy of the shard, or damaged
-    // records.
-    if (owed.isEmpty() && parts.store().isRewriting()) {
+    // A rewrite removes what the eraser cannot reach: an earlier copy of the shard, damaged
+    // records, or superseded revisions.
+    if (owed.isEmpty() && awaitsRewrite) {
       owed.add(createObligation(Obligation.Task.ERASE_BODIES, null, shard));
     }
     return owed;

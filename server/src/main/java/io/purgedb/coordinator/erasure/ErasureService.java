@@ -141,6 +141,7 @@ public final class ErasureService {
             new Receipt(
                 orderId,
                 reference,
+                scope instanceof IdScope ? Receipt.Kind.IDS : Receipt.Kind.SELECTOR,
                 Receipt.State.RUNNING,
                 createdAt,
                 null,

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The progress of an order, without any document id, selector or content. Times are ISO 8601.
  *
+ * @param kind null for an order that release 0.1.0 accepted
  * @param targetCount the ids to purge; for a selector, those found so far
  * @param matchedCount the targets that had a revision
  * @param purgedCount the targets whose purge is saved
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 public record Receipt(
     String id,
     String reference,
+    @Nullable Kind kind,
     State state,
     String createdAt,
     @Nullable String savedAt,
@@ -29,12 +31,21 @@ public record Receipt(
     List<Integer> shards,
     List<Obligation> owed,
     @Nullable String error) {
+  /** How an order names its documents. */
+  public enum Kind {
+    IDS,
+    SELECTOR
+  }
+
   /** An order never returns to an earlier state. */
   public enum State {
     RUNNING,
     /** Every purge is durable on two copies. */
     SAVED,
-    /** No file holds a body, term or id of a target, or the order's ids or selector. */
+    /**
+     * No file holds a body, term or id of a target, or the order's ids or selector. For a selector,
+     * no file holds a revision that was superseded before the order was saved.
+     */
     ERASED,
     /** Like {@link #ERASED} for the targets, but the selector may match further documents. */
     FAILED
@@ -47,6 +58,7 @@ public record Receipt(
     return new Receipt(
         id,
         reference,
+        kind,
         state,
         createdAt,
         savedAt,
@@ -63,6 +75,7 @@ public record Receipt(
     return new Receipt(
         id,
         reference,
+        kind,
         State.SAVED,
         createdAt,
         time,
@@ -82,6 +95,7 @@ public record Receipt(
     return new Receipt(
         id,
         reference,
+        kind,
         isFinal ? finalState : state,
         createdAt,
         savedAt,

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -50,7 +51,7 @@ final class AttachmentRoutesTest implements ChunkService {
 
   @Override
   public CompletableFuture<byte[]> readChunk(
-      DatabaseInfo database, DocumentKey owner, long chunkId) {
+      DatabaseInfo database, DocumentKey owner, long chunkId, Predicate<byte[]> isExpected) {
     return completedFuture(chunksById.get(chunkId));
   }
 

@@ -4,16 +4,23 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.purgedb.coordinator.ChunkService;
+import io.purgedb.coordinator.DocumentCoordinator;
+import io.purgedb.coordinator.WriteRouting;
 import io.purgedb.coordinator.attachment.AttachmentDownload;
 import io.purgedb.coordinator.attachment.AttachmentUpload;
 import io.purgedb.model.Attachment;
+import io.purgedb.model.Chunks;
 import io.purgedb.model.Content;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Edit;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.Revision;
+import io.purgedb.node.Worker;
 import io.purgedb.replication.ChunkTable;
+import io.purgedb.replication.EditProtocol;
 import io.purgedb.simulator.cluster.ClusterConfig;
 import io.purgedb.simulator.cluster.FaultInjector;
 import io.purgedb.simulator.cluster.SimulatedCluster;
@@ -177,6 +184,96 @@ class AttachmentTest {
     scheduler.runFor(Duration.ofMinutes(10).plusSeconds(5));
     assertErased(cluster.nodes, List.of("old", "abandoned"));
     assertEveryCopyHasItsAttachments();
+  }
+
+  @SeededTest
+  void uploadWhoseChunkIdHoldsOtherBytesIsRefused(long seed) {
+    startCluster(seed, ClusterConfig::createSingleShard);
+    storeCollidingChunk(first, "scan");
+
+    assertThat(
+            getStatus(
+                first.call(
+                    () ->
+                        first
+                            .getAttachments()
+                            .edit(
+                                cluster.getDatabase(),
+                                new Edit.Update(ID, null, createContent(createData("scan")))))))
+        .isEqualTo(409);
+    assertThat(readOwner(first).leaves()).isEmpty();
+  }
+
+  @SeededTest
+  void downloadSkipsACopyWhoseChunkIdHoldsOtherBytes(long seed) {
+    startCluster(seed, ClusterConfig::createSingleShard);
+    cluster.network.isolate(third.id);
+    storeCollidingChunk(third, "scan");
+    saveEdit(first, new Edit.Update(ID, null, createContent(createData("scan"))));
+    cluster.network.heal();
+
+    assertEveryCopyHasItsAttachments();
+    assertThat(hasBytes(third, "colliding")).isTrue();
+    Document owner = readOwner(third);
+    byte[] expected = Arrays.copyOf(createBytes("scan"), 128);
+    long chunkId = Chunks.computeHash(owner.key(), expected).id();
+    assertThat(Chunks.matchesLeaves(owner, chunkId, expected)).isTrue();
+    assertThat(Chunks.matchesLeaves(owner, chunkId, new byte[128])).isFalse();
+  }
+
+  @SeededTest
+  void purgeKeepsTheChunksOfAnOwnerWithACollidingKey(long seed) {
+    startCluster(seed, ClusterConfig::createSingleShard);
+    saveEdit(first, new Edit.Update(ID, null, createContent(createData("kept"))));
+    awaitEqualCopies();
+    first.crashProcess();
+    first.start();
+    DocumentKey ownerKey = readOwner(first).key();
+    DocumentKey collidingKey = new DocumentKey(ownerKey.high(), ownerKey.low() ^ 1);
+    byte[] bytes = createBytes("purged");
+    awaitSuccess(
+        first,
+        () ->
+            getChunks(first)
+                .storeChunk(
+                    cluster.getDatabase(),
+                    Document.createAbsent(collidingKey),
+                    Chunks.computeHash(collidingKey, bytes).id(),
+                    bytes));
+
+    // No id with such a key is known, so the purge goes to the copy by key.
+    SimulatedCopy copy = Scenario.getCopy(second);
+    EditProtocol.Request purge =
+        new EditProtocol.Request(
+            copy.getShard(), collidingKey, new Edit.PurgeAll(new byte[] {'b'}), 0, false);
+    scheduler.await(
+        copy.worker()
+            .getParts()
+            .call(second.id, EditProtocol.EDIT, purge, ERASURE_DEADLINE.toNanos()));
+
+    assertErased(cluster.nodes, List.of("purged"));
+    assertThat(cluster.nodes).allMatch(node -> hasBytes(node, "kept"));
+    assertEveryCopyHasItsAttachments();
+  }
+
+  /**
+   * Stores other bytes under the id of the first chunk of {@code name}, on the reachable copies.
+   */
+  private void storeCollidingChunk(SimulatedNode node, String name) {
+    DocumentKey key = cluster.getDatabase().computeKey(ID);
+    long chunkId = Chunks.computeHash(key, Arrays.copyOf(createBytes(name), 128)).id();
+    byte[] bytes = Arrays.copyOf(createBytes("colliding"), 128);
+    getStatus(
+        node.call(
+            () ->
+                getChunks(node)
+                    .storeChunk(
+                        cluster.getDatabase(), Document.createAbsent(key), chunkId, bytes)));
+  }
+
+  private static ChunkService getChunks(SimulatedNode node) {
+    return new DocumentCoordinator(
+        node.getWorkers().stream().map(Worker::getReplication).toList(), WriteRouting.LOCAL_COPY);
   }
 
   private void startCluster(long seed, Function<RandomGenerator, ClusterConfig> configFactory) {

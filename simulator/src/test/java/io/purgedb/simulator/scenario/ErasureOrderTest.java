@@ -7,15 +7,20 @@ import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.cluster.Move;
+import io.purgedb.coordinator.attachment.AttachmentUpload;
 import io.purgedb.coordinator.erasure.ErasureService;
 import io.purgedb.coordinator.erasure.Obligation;
 import io.purgedb.coordinator.erasure.Obligation.Task;
 import io.purgedb.coordinator.erasure.Receipt;
 import io.purgedb.coordinator.erasure.Receipt.State;
+import io.purgedb.model.Attachment;
 import io.purgedb.model.Content;
+import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
+import io.purgedb.model.Leaf;
 import io.purgedb.model.Revision;
+import io.purgedb.replication.ChunkTable;
 import io.purgedb.selector.Selector;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import java.time.Duration;
@@ -115,6 +120,57 @@ class ErasureOrderTest {
   }
 
   @SeededTest
+  void selectorOrderErasesSupersededRevisionsAndKeepsTheirDocuments(long seed) {
+    fixture = new ErasureFixture(seed, 3);
+    byte[] scan = (BODY_MARKER + " ").repeat(100).getBytes(UTF_8);
+    Attachment attachment =
+        new Attachment("scan", "a/b", 0, "", false, -1, new Attachment.Inline(scan));
+    Content matching =
+        new Content(false, BODY.getBytes(UTF_8), Attachment.encodeAll(List.of(attachment)));
+    ids = IntStream.range(0, 20).mapToObj(index -> "superseded" + index).toList();
+    ids.forEach(id -> replaceContent(id, matching));
+    // These keep most index segments and log segments too live for a merge or a compaction.
+    fixture.saveDocuments("retained", 200, "{\"notes\":\"healthy\"}");
+    fixture.runForSeconds(5);
+    Content corrected = new Content(false, "{}".getBytes(UTF_8), new byte[0]);
+    ids.forEach(id -> replaceContent(id, id.endsWith("0") ? Content.TOMBSTONE : corrected));
+    fixture.runForSeconds(5);
+    assertThat(fixture.findNodesWithMarker(BODY_MARKER)).containsExactly(0, 1, 2);
+
+    submitOrder(new ErasureService.SelectorScope(Selector.parse(BODY.getBytes(UTF_8))));
+
+    assertThat(waitForState(State.ERASED).targetCount()).isZero();
+    assertThat(fixture.findNodesWithMarker(BODY_MARKER)).isEmpty();
+    assertThat(ids).allMatch(id -> fixture.readDocument(id).leaves().size() == 1);
+  }
+
+  @SeededTest
+  void selectorOrderKeepsTheChunksOfARunningUpload(long seed) {
+    startCluster(seed);
+    SimulatedNode node = fixture.getNode(1);
+    Document owner = fixture.readDocument("uploaded");
+    Attachment declared = new Attachment("scan", "a/b", 0, "", false, -1, new Attachment.Stub());
+    AttachmentUpload upload =
+        node.getAttachments().startUpload(fixture.getDatabase(), owner, declared);
+    Attachment stored =
+        fixture.callNode(
+            1, () -> upload.appendChunk(new byte[200]).thenCompose(_ -> upload.finishUpload()));
+    assertThat(stored.location()).isInstanceOf(Attachment.Chunked.class);
+
+    submitOrder(new ErasureService.SelectorScope(Selector.parse(BODY.getBytes(UTF_8))));
+    fixture.runForSeconds(30);
+    replaceContent("uploaded", Content.TOMBSTONE.withAttachments(List.of(stored)));
+
+    assertErased();
+    Document uploaded = fixture.readDocument("uploaded");
+    assertThat(uploaded.leaves()).hasSize(1);
+    assertThat(fixture.cluster.getCopies())
+        .filteredOn(copy -> copy.getShard().equals(fixture.getDatabase().getShard(owner.key())))
+        .hasSize(3)
+        .noneMatch(copy -> ChunkTable.lacksChunk(copy.store(), uploaded));
+  }
+
+  @SeededTest
   void delayedCoordinatorSparesDocumentsThatWereCreatedAnew(long seed) {
     startCluster(seed);
     submitOrder(new ErasureService.IdScope(ids));
@@ -199,6 +255,14 @@ class ErasureOrderTest {
     fixture.saveDocument("retained", "{\"notes\":\"healthy\"}");
     fixture.runForSeconds(5);
     assertThat(fixture.findNodesWithMarker(BODY_MARKER)).containsExactly(0, 1, 2);
+  }
+
+  private void replaceContent(String id, Content content) {
+    Leaf winner = fixture.readDocument(id).getWinner();
+    Edit update =
+        new Edit.Update(id.getBytes(UTF_8), winner == null ? null : winner.revision(), content);
+    fixture.callNode(
+        1, () -> fixture.getNode(1).getAttachments().edit(fixture.getDatabase(), update));
   }
 
   private void submitOrder(ErasureService.Scope scope) {
