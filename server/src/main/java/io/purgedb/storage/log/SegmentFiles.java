@@ -263,7 +263,7 @@ public final class SegmentFiles {
     CompletableFuture<Void> step;
     if (wiped != null) {
       boolean isReusable =
-          wiped.capacityBytes() <= capacityBytes && wiped.capacityBytes() >= capacityBytes / 2
+          (wiped.capacityBytes() <= capacityBytes && wiped.capacityBytes() >= capacityBytes / 2)
               ? surplusBytes < SURPLUS_SEGMENT_COUNT * capacityBytes
               : surplusBytes < 0 && isDiskFull;
       step =
