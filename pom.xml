@@ -172,6 +172,8 @@
           <configuration>
             <compilerArgs>
               <arg>-Werror</arg>
+              <!-- The first use of each invokedynamic concatenation would stall an event loop. -->
+              <arg>-XDstringConcat=inline</arg>
             </compilerArgs>
           </configuration>
         </plugin>
@@ -268,6 +270,7 @@
             <configuration>
               <compilerArgs>
                 <arg>-Werror</arg>
+                <arg>-XDstringConcat=inline</arg>
                 <arg>-XDcompilePolicy=simple</arg>
                 <arg>--should-stop=ifError=FLOW</arg>
               </compilerArgs>

@@ -43,6 +43,8 @@ final class BarrierService implements Barrier {
     private final List<PeerSession> awaitedSessions = new ArrayList<>(2);
     private final CompletableFuture<List<ShardId>> result = new CompletableFuture<>();
 
+    private long nextCheckAgeNanos;
+
     Waiter(List<ShardId> shards) {
       candidates = new ArrayList<>(shards.size());
       for (ShardId shard : shards) {
@@ -75,7 +77,10 @@ final class BarrierService implements Barrier {
     @Override
     public void onHedgeDelay() {
       long nowNanos = context.loop().getNanos();
-      if (awaitedSessions.isEmpty() || nowNanos - startNanos >= HEDGE_DELAY_NANOS) {
+      long ageNanos = nowNanos - startNanos;
+      // Hundreds of barriers may wait for a catch-up, and each check visits all of their shards.
+      if (ageNanos >= nextCheckAgeNanos && (awaitedSessions.isEmpty() || ageNanos >= HEDGE_DELAY_NANOS)) {
+        nextCheckAgeNanos = Math.min(ageNanos + ageNanos / 4, TIMEOUT_NANOS);
         askAllPeers();
       }
       context.hedgeTimer().watch(this, nowNanos);
@@ -85,11 +90,8 @@ final class BarrierService implements Barrier {
     private void askAllPeers() {
       List<PeerSession> sessions = new ArrayList<>(2);
       for (ShardCopy copy : candidates) {
-        for (PeerLink link : copy.links) {
-          if (isOpen(copy) && isReachable(link)) {
-            addSession(sessions, link);
-          }
-        }
+        if (isOpen(copy)) {
+for (PeerLink link : copy.links) { if (isReachable(link)) { addSession(sessions, link); } } }
       }
       awaitRounds(sessions);
       completeIfSettled();
@@ -140,10 +142,18 @@ final class BarrierService implements Barrier {
 
     /** Returns whether {@code copy} has not passed, but soon may, or no other copy could sooner. */
     private boolean isOpen(ShardCopy copy) {
-      return !hasPassed(copy)
-          && copy.isServing()
-          && !(copy.isCatchingUp() && copy.links.stream().anyMatch(this::isPeerCurrent))
-          && copy.links.stream().anyMatch(this::isReachable);
+      if (hasPassed(copy) || !copy.isServing()) {
+        return false;
+      }
+      boolean isCatchingUp = copy.isCatchingUp();
+      boolean hasReachablePeer = false;
+      for (PeerLink link : copy.links) {
+        if (isCatchingUp && isPeerCurrent(link)) {
+          return false;
+        }
+        hasReachablePeer |= isReachable(link);
+      }
+      return hasReachablePeer;
     }
 
     private @Nullable PeerLink findPreferredLink(ShardCopy copy) {

@@ -49,6 +49,9 @@ final class ShardCopy {
   /** Purge records through this sequence came from a reseed, and do not count as pinned bytes. */
   long reseededPurgeSequence;
 
+  /** When a round with any peer last left nothing to pull. */
+  long lastCompleteRoundNanos;
+
   private final int copyIndex;
   private long continuityId;
   private long integrityId;
@@ -69,6 +72,7 @@ final class ShardCopy {
   ShardCopy(ShardStore store, int copyIndex, int copyCount, boolean isFresh, long nowNanos) {
     this.store = store;
     this.copyIndex = copyIndex;
+    lastCompleteRoundNanos = nowNanos - SyncTarget.GAP_NANOS;
     for (int offset = 1; offset < copyCount; offset++) {
       PeerLink link = new PeerLink(this, (copyIndex + offset) % copyCount, nowNanos);
       links.add(link);

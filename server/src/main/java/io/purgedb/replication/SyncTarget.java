@@ -37,6 +37,9 @@ final class SyncTarget {
   /** The first round after a gap is this much smaller, since it is not rate-limited. */
   private static final int PROBE_DIVISOR = 16;
 
+  /** A copy that completed no round for this long has probably missed proposals too. */
+  static final long GAP_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private static final int MAX_FETCH_COUNT = 64;
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final byte[] NO_ID = {};
@@ -244,8 +247,12 @@ final class SyncTarget {
       link.isPeerServing = page.isServing();
       link.isPeerCatchingUp = page.isCatchingUp();
       link.isLagging = !isComplete;
-      link.isBehind = !isComplete && (link.isBehind || appliedCount > getMaxRegularFetchCount());
+      long nowNanos = context.loop().getNanos();
+      // The first page after a gap repeats changes that the copy has, so it shows no lack.
+      boolean followsGap = !isCatchUp && nowNanos - link.copy.lastCompleteRoundNanos >= GAP_NANOS;
+      link.isBehind = !isComplete && (link.isBehind || followsGap || appliedCount > getMaxRegularFetchCount());
       if (isComplete) {
+        link.copy.lastCompleteRoundNanos = nowNanos;
         link.copy.releaseLink(link);
         if (page.isServing()) {
           link.barrierTicket = ticket;

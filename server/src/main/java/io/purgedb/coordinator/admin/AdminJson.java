@@ -19,6 +19,11 @@ public final class AdminJson {
           .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
           .build();
 
+  static {
+    // The first conversion loads hundreds of classes, which must precede the node's first request.
+    MAPPER.readValue(MAPPER.writeValueAsBytes(true), Boolean.class);
+  }
+
   private AdminJson() {}
 
   /** Returns the JSON string of {@code constant}, without quotes. */
@@ -31,7 +36,7 @@ public final class AdminJson {
     return new Method<>(id, createCodec(requestType), createCodec(responseType));
   }
 
-  private static <T> Codec<T> createCodec(Class<T> type) {
+  static <T> Codec<T> createCodec(Class<T> type) {
     return new Codec<>(
         (buffer, value) -> Encoding.writeBytes(buffer, MAPPER.writeValueAsBytes(value)),
         buffer -> MAPPER.readValue(Encoding.readBytes(buffer), type));

@@ -1,6 +1,8 @@
 package io.purgedb.coordinator.admin;
 
-import io.purgedb.cluster.ClusterMetadata;
+import java.util.concurrent.Callable;
+import java.util.function.Function;
+import  io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.cluster.NodeInfo;
@@ -44,26 +46,32 @@ public final class AdminService {
     workers.forEach(AdminWorker::startMonitor);
   }
 
-  public CompletableFuture<ClusterReport> collectReport() {
+  /** Applies {@code summarize} to the report of the cluster, on a background thread. */
+  public <T> CompletableFuture<T> collectReport(Function<ClusterReport, T> summarize) {
     ClusterMetadata cluster = metadata.getCurrent();
     return callNodes(cluster.nodes().keySet(), AdminWorker.GET_REPORT, true)
-        .thenApply(
-            answers -> {
+        .thenCompose(
+            answers -> runInBackground(() -> {
               SortedMap<Integer, WorkerReport> nodes = new TreeMap<>();
-              answers.byNode().forEach((id, parts) -> nodes.put(id, WorkerReport.combine(parts)));
-              return new ClusterReport(cluster, nodes);
-            });
+              answers.byNode().forEach((id, parts) -> nodes.put(id, parseNodeReport(parts)));
+              return summarize.apply(new ClusterReport(cluster, nodes));
+            }));
   }
 
   /** Returns the report of this node alone. */
   public CompletableFuture<WorkerReport> collectLocalReport() {
     return callWorkers(workers.getFirst().getLocalNodeId(), AdminWorker.GET_REPORT, true)
-        .thenApply(WorkerReport::combine);
+        .thenCompose(parts -> runInBackground(() -> parseNodeReport(parts)));
+  }
+
+  /** Runs {@code task} outside the event loops, where it would delay reads. */
+  public <T> CompletableFuture<T> runInBackground(Callable<T> task) {
+    return workers.getFirst().runInBackground(task);
   }
 
   public CompletableFuture<CheckpointListing> listCheckpoints(CheckpointFilter filter) {
     checkFilter(filter);
-    return collectReport().thenApply(report -> report.listCheckpoints(filter));
+    return collectReport(report -> report.listCheckpoints(filter));
   }
 
   /**
@@ -96,7 +104,7 @@ public final class AdminService {
 
   public CompletableFuture<StopSafety> assessStop(List<Integer> nodeIds) {
     nodeIds.forEach(this::checkMember);
-    return collectReport().thenApply(report -> StopSafety.assess(report, nodeIds));
+    return collectReport(report -> StopSafety.assess(report, nodeIds));
   }
 
   /**
@@ -149,6 +157,10 @@ public final class AdminService {
             CopyVerification.VERIFY,
             new CopyVerification.Step(shard, cursor, runId),
             VERIFY_TIMEOUT_NANOS);
+  }
+
+  private static WorkerReport parseNodeReport(List<byte[]> workerReports) {
+    return WorkerReport.combine(workerReports.stream().map(json -> AdminJson.MAPPER.readValue(json, WorkerReport.class)).toList());
   }
 
   /** Also omits the nodes that are being removed as lost. */

@@ -1,6 +1,9 @@
 package io.purgedb.coordinator.admin;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import io.purgedb.transport.Codec;
+import io.purgedb.model.Encoding;
+import java.util.concurrent.Callable;
+import  static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.Futures;
@@ -18,8 +21,10 @@ public final class AdminWorker {
   /** The copies that stopped waiting for a lost node, and whether a metadata voter did. */
   record Release(int copyCount, boolean isVoterReleased) {}
 
-  static final Method<Boolean, WorkerReport> GET_REPORT =
-      AdminJson.createMethod(64, Boolean.class, WorkerReport.class);
+  /** Answers with the JSON of a {@link WorkerReport}, which is too large to convert on a loop. */
+  static final Method<Boolean, byte[]> GET_REPORT =
+      new Method<>(64, AdminJson.createCodec(Boolean.class), new Codec<>(Encoding::writeBytes, Encoding::readBytes));
+
   static final Method<CheckpointFilter, ExpiryResult> EXPIRE_CHECKPOINTS =
       AdminJson.createMethod(65, CheckpointFilter.class, ExpiryResult.class);
 
@@ -43,7 +48,7 @@ public final class AdminWorker {
     this.parts = parts;
     this.monitor = new WorkerMonitor(parts);
     Rpc rpc = parts.rpc();
-    rpc.register(GET_REPORT, _ -> completedFuture(monitor.createReport()));
+    rpc.register(GET_REPORT, _ -> monitor.createReport().thenCompose(report -> parts.loop().offload(() -> AdminJson.MAPPER.writeValueAsBytes(report))));
     rpc.register(EXPIRE_CHECKPOINTS, this::expireCheckpoints);
     rpc.register(PING, _ -> completedFuture(true));
     rpc.register(
@@ -59,6 +64,11 @@ public final class AdminWorker {
 
   int getLocalNodeId() {
     return parts.rpc().getLocalNodeId();
+  }
+
+  /** Runs {@code task} on a background thread. Thread-safe. */
+  <T> CompletableFuture<T> runInBackground(Callable<T> task) {
+    return completedFuture(task).thenComposeAsync(parts.loop()::offload, parts.loop());
   }
 
   /** Calls the same worker of {@code nodeId}. Thread-safe. */

@@ -1,6 +1,7 @@
 package io.purgedb.coordinator.admin;
 
-import io.purgedb.coordinator.admin.WorkerReport.Task;
+import java.util.concurrent.CompletableFuture;
+import  io.purgedb.coordinator.admin.WorkerReport.Task;
 import io.purgedb.index.IndexStatus;
 import io.purgedb.model.ShardId;
 import io.purgedb.replication.CopyStatus;
@@ -26,6 +27,9 @@ final class WorkerMonitor {
 
   private static final long SAMPLE_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+  private static final int MIN_STEP_COPY_COUNT = 8;
+  private static final int MAX_STEP_COUNT = 32;
+
   private final WorkerParts parts;
   private final ConvergenceTracker convergence = new ConvergenceTracker();
   private Map<TaskKey, Task> tasks = new LinkedHashMap<>();
@@ -41,8 +45,31 @@ final class WorkerMonitor {
     parts.loop().scheduleRepeatedly(SAMPLE_PERIOD_NANOS, this::takeSample);
   }
 
-  WorkerReport createReport() {
-    List<LocalCopy> copies = takeSample();
+  /** Describes a few copies between two polls for I/O, so that a report does not delay reads. */
+  CompletableFuture<WorkerReport> createReport() {
+    List<LocalCopy> sampled = takeSample();
+    List<CopyReport> copies = new ArrayList<>();
+    List<CheckpointReport> checkpoints = new ArrayList<>();
+    int stepCopyCount = Math.max(MIN_STEP_COPY_COUNT, sampled.size() / MAX_STEP_COUNT);
+    CompletableFuture<Void> steps = CompletableFuture.completedFuture(null);
+    for (int start = 0; start < sampled.size(); start += stepCopyCount) {
+      List<LocalCopy> step = sampled.subList(start, Math.min(sampled.size(), start + stepCopyCount));
+      steps = steps.thenCompose(_ -> parts.loop().delay(1)).thenRun(() -> describeCopies(step, copies, checkpoints));
+    }
+    return steps.thenApply(_ -> completeReport(copies, checkpoints));
+  }
+
+  private void describeCopies(List<LocalCopy> sampled, List<CopyReport> copies, List<CheckpointReport> checkpoints) {
+    for (LocalCopy copy : sampled) {
+      // The copy may have been dropped since the sample.
+      if (copy.store().equals(parts.store().findShard(copy.status().shard()))) {
+        copies.add(describeCopy(copy));
+        checkpoints.addAll(describeCheckpoints(copy));
+      }
+    }
+  }
+
+  private WorkerReport completeReport(List<CopyReport> copies, List<CheckpointReport> checkpoints) {
     Store.DiskUsage disk = parts.store().getDiskUsage();
     return new WorkerReport(
         parts.rpc().getLocalNodeId(),
@@ -53,8 +80,7 @@ final class WorkerMonitor {
         parts.replication().countShardsWithoutQuorum(),
         TimeUnit.NANOSECONDS.toSeconds(parts.indexes().getErasureOverdueNanos()),
         convergence.getConvergence(parts.replication().getCatchUpRate()),
-        copies.stream().map(this::describeCopy).toList(),
-        copies.stream().flatMap(copy -> describeCheckpoints(copy).stream()).toList(),
+        copies, checkpoints,
         List.copyOf(tasks.values()));
   }
 

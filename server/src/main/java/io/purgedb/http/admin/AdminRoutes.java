@@ -40,7 +40,7 @@ public final class AdminRoutes {
         routes,
         HttpMethod.GET,
         "/_cluster/status",
-        _ -> service.collectReport().thenApply(ClusterStatus::create));
+        _ -> service.collectReport(ClusterStatus::create));
     addRoute(routes, HttpMethod.GET, "/_cluster/checkpoints", this::listCheckpoints);
     addRoute(routes, HttpMethod.POST, "/_cluster/checkpoints/expire", this::expireCheckpoints);
     addRoute(routes, HttpMethod.GET, "/_cluster/safe_to_stop", this::assessStop);
@@ -50,15 +50,15 @@ public final class AdminRoutes {
         routes,
         HttpMethod.GET,
         "/_membership",
-        _ -> service.collectReport().thenApply(CouchDbReports::describeMembership));
+        _ -> service.collectReport(CouchDbReports::describeMembership));
     addRoute(
         routes,
         HttpMethod.GET,
         "/_active_tasks",
-        _ -> service.collectReport().thenApply(CouchDbReports::describeTasks));
+        _ -> service.collectReport(CouchDbReports::describeTasks));
   }
 
-  private static void addRoute(
+  private void addRoute(
       RouteTable routes,
       HttpMethod method,
       String pattern,
@@ -78,12 +78,8 @@ public final class AdminRoutes {
           }
           return action
               .apply(request)
-              .thenApply(
-                  value ->
-                      Response.createJson(
-                          200,
-                          new JsonWriter()
-                              .writeRawValue(AdminJson.MAPPER.writeValueAsBytes(value))));
+              .thenCompose(value -> service.runInBackground(() -> AdminJson.MAPPER.writeValueAsBytes(value)))
+.thenApply(json -> Response.createJson(200, new JsonWriter().writeRawValue(json)));
         });
   }
 

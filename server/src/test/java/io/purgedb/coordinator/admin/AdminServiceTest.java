@@ -23,7 +23,7 @@ class AdminServiceTest {
   }
 
   private ClusterStatus getStatus() {
-    return ClusterStatus.create(cluster.await(admin.collectReport()));
+    return cluster.await(admin.collectReport(ClusterStatus::create));
   }
 
   @Test

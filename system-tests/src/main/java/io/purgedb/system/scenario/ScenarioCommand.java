@@ -16,6 +16,7 @@ import picocli.CommandLine.ScopeType;
       LongSplitScenario.class,
       IndexCrashesScenario.class,
       HealScenario.class,
+      FailoverScenario.class,
       HotDocumentScenario.class,
       TopologyScenario.class,
       RecordCommand.class,
