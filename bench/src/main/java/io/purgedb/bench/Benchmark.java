@@ -164,7 +164,11 @@ final class Benchmark {
         runSecond < 0 ? secondIndex : runSecond,
         "%,9d requests  read p99 %7.2f ms  write p99 %7.2f ms  server %5.1f cores  by URL %s"
             .formatted(
-                second.requests(), second.readP99Ms(), second.writeP99Ms(), second.serverCores(), second.readP99MsByUrl().stream().map(Math::round).toList()),
+                second.requests(),
+                second.readP99Ms(),
+                second.writeP99Ms(),
+                second.serverCores(),
+                second.readP99MsByUrl().stream().map(Math::round).toList()),
         interval);
   }
 

@@ -79,7 +79,8 @@ final class BarrierService implements Barrier {
       long nowNanos = context.loop().getNanos();
       long ageNanos = nowNanos - startNanos;
       // Hundreds of barriers may wait for a catch-up, and each check visits all of their shards.
-      if (ageNanos >= nextCheckAgeNanos && (awaitedSessions.isEmpty() || ageNanos >= HEDGE_DELAY_NANOS)) {
+      if (ageNanos >= nextCheckAgeNanos
+          && (awaitedSessions.isEmpty() || ageNanos >= HEDGE_DELAY_NANOS)) {
         nextCheckAgeNanos = Math.min(ageNanos + ageNanos / 4, TIMEOUT_NANOS);
         askAllPeers();
       }
@@ -91,7 +92,12 @@ final class BarrierService implements Barrier {
       List<PeerSession> sessions = new ArrayList<>(2);
       for (ShardCopy copy : candidates) {
         if (isOpen(copy)) {
-for (PeerLink link : copy.links) { if (isReachable(link)) { addSession(sessions, link); } } }
+          for (PeerLink link : copy.links) {
+            if (isReachable(link)) {
+              addSession(sessions, link);
+            }
+          }
+        }
       }
       awaitRounds(sessions);
       completeIfSettled();

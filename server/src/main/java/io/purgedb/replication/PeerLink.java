@@ -124,6 +124,7 @@ final class PeerLink {
     isBacklogUnknown = true;
     isBehind = false;
     pendingCount = 0;
+    copy.updateStaleness();
   }
 
   SyncProtocol.Position getPosition() {

@@ -128,7 +128,7 @@ final class Proposal implements HedgeTimer.Operation {
             acknowledge(response.vote());
           } else {
             hasMismatch = true;
-            if (!response.isCatchingUp()) {
+            if (!response.isStale()) {
               stalePeers.add(link);
               repairStalePeers();
             }

@@ -34,7 +34,7 @@ final class QuorumProtocol {
   record ReadRequest(ShardId shard, DocumentKey key, Detail detail, boolean acceptsPriorState) {}
 
   /** A synced state. {@code document} is null for {@link Detail#DIGEST}. */
-  record ReadResponse(Vote vote, boolean isCatchingUp, long digest, @Nullable Document document) {}
+  record ReadResponse(Vote vote, boolean isStale, long digest, @Nullable Document document) {}
 
   /** Asks a copy to apply {@code mutation} if its state has {@code expectedDigest}. */
   record ProposeRequest(ShardId shard, DocumentKey key, long expectedDigest, Mutation mutation) {}
@@ -42,7 +42,7 @@ final class QuorumProtocol {
   record MergeRequest(ShardId shard, Document document, byte[] id) {}
 
   /** An interim response means "applied", and a final one with {@code isStored} "synced". */
-  record StoreResponse(Vote vote, boolean isCatchingUp, boolean isStored) {}
+  record StoreResponse(Vote vote, boolean isStale, boolean isStored) {}
 
   private static final List<Detail> DETAILS = List.of(Detail.values());
 
@@ -50,7 +50,7 @@ final class QuorumProtocol {
       new Codec<>(
           (buffer, response) -> {
             Vote.write(buffer, response.vote());
-            buffer.writeBoolean(response.isCatchingUp()).writeBoolean(response.isStored());
+            buffer.writeBoolean(response.isStale()).writeBoolean(response.isStored());
           },
           buffer ->
               new StoreResponse(Vote.read(buffer), buffer.readBoolean(), buffer.readBoolean()));
@@ -76,7 +76,7 @@ final class QuorumProtocol {
               (buffer, response) -> {
                 Vote.write(buffer, response.vote());
                 Document document = response.document();
-                buffer.writeBoolean(response.isCatchingUp()).writeLong(response.digest());
+                buffer.writeBoolean(response.isStale()).writeLong(response.digest());
                 buffer.writeBoolean(document != null);
                 if (document != null) {
                   writeKeyedDocument(buffer, document);

@@ -101,7 +101,7 @@ final class QuorumRead implements HedgeTimer.Operation {
                 new ReadRequest(replicaSet.getShard(), key, requestedDetail, acceptsPriorState),
                 QuorumProtocol.TIMEOUT_NANOS),
         response -> {
-          if (response.isCatchingUp()) {
+          if (response.isStale()) {
             replicaSet.avoidCopy(copyIndex, context.loop().getNanos());
           }
           completeIfAgreed(response);

@@ -44,7 +44,7 @@ final class QuorumReplica {
       return CompletableFuture.completedFuture(
           new ReadResponse(
               copy.getVote(),
-              copy.isCatchingUp(),
+              copy.isStale(),
               synced.computeDigest(),
               request.detail() == Detail.DIGEST ? null : synced));
     }
@@ -63,7 +63,7 @@ final class QuorumReplica {
       throw copies.createRefusal(copy.getShard());
     }
     return respondAfterSync(
-        copy, key, new ReadResponse(copy.getVote(), copy.isCatchingUp(), digest, document));
+        copy, key, new ReadResponse(copy.getVote(), copy.isStale(), digest, document));
   }
 
   private CompletableFuture<StoreResponse> propose(
@@ -112,7 +112,7 @@ final class QuorumReplica {
   }
 
   private static StoreResponse createResponse(ShardCopy copy, boolean isStored) {
-    return new StoreResponse(copy.getVote(), copy.isCatchingUp(), isStored);
+    return new StoreResponse(copy.getVote(), copy.isStale(), isStored);
   }
 
   private static <R> CompletableFuture<R> respondAfterSync(

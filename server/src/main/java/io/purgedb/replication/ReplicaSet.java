@@ -108,11 +108,13 @@ public final class ReplicaSet {
 
   private int getRank(int copyIndex, long nowNanos) {
     if (localCopy != null && localCopy.getCopyIndex() == copyIndex) {
-      if (!localCopy.isServing() || localCopy.isCatchingUp()) {
+      if (!localCopy.isServing() || localCopy.isStale()) {
         return RANK_AVOIDED;
       }
     } else if (!isResponsive(copyIndex)) {
       return RANK_UNRESPONSIVE;
+    } else if (rpc.isSlow(nodeIds[copyIndex])) {
+      return RANK_AVOIDED;
     }
     return nowNanos - avoidedUntilNanos[copyIndex] < 0 ? RANK_AVOIDED : RANK_PREFERRED;
   }

@@ -63,6 +63,7 @@ final class ShardCopy {
   private List<Long> lineage = new ArrayList<>();
 
   private Vote vote = new Vote(0, new int[0]);
+  private boolean isStale;
   private boolean isDirty;
   private boolean isClosed;
 
@@ -98,6 +99,7 @@ final class ShardCopy {
       startRecovery();
     }
     updateVote();
+    updateStaleness();
   }
 
   ShardId getShard() {
@@ -135,13 +137,32 @@ final class ShardCopy {
     return isActive() && role.isMember();
   }
 
+  /**
+   * A copy that is current with one serving peer has every saved change, whatever the other holds.
+   */
   boolean isCatchingUp() {
+    boolean isBehind = false;
     for (PeerLink link : links) {
-      if (link.isBehind) {
-        return true;
+      if (link.isPeerServing && !link.isLagging && !link.isBacklogUnknown) {
+        return false;
       }
+      isBehind |= link.isBehind;
     }
-    return false;
+    return isBehind;
+  }
+
+  /** Returns whether the copy is catching up, or was cut off and has yet to learn what it lacks. */
+  boolean isStale() {
+    return isStale;
+  }
+
+  /** Call it after a change of a link's backlog. */
+  void updateStaleness() {
+    boolean isCutOff = !links.isEmpty();
+    for (PeerLink link : links) {
+      isCutOff &= link.isBacklogUnknown && (!link.isPeerServing || link.isCheckpointStateUnknown);
+    }
+    isStale = isCutOff || isCatchingUp();
   }
 
   @Nullable PeerLink findLink(int peerIndex) {

@@ -250,7 +250,8 @@ final class SyncTarget {
       long nowNanos = context.loop().getNanos();
       // The first page after a gap repeats changes that the copy has, so it shows no lack.
       boolean followsGap = !isCatchUp && nowNanos - link.copy.lastCompleteRoundNanos >= GAP_NANOS;
-      link.isBehind = !isComplete && (link.isBehind || followsGap || appliedCount > getMaxRegularFetchCount());
+      link.isBehind =
+          !isComplete && (link.isBehind || followsGap || appliedCount > getMaxRegularFetchCount());
       if (isComplete) {
         link.copy.lastCompleteRoundNanos = nowNanos;
         link.copy.releaseLink(link);
@@ -268,6 +269,7 @@ final class SyncTarget {
 
     private void finishLink(PeerLink link) {
       link.isRoundInFlight = false;
+      link.copy.updateStaleness();
       if (--pendingLinkCount == 0) {
         onFinish.run();
       }

@@ -8,6 +8,7 @@ final class PeerState {
   private static final long MAX_CALL_ID_DISTANCE = 1L << 40;
 
   final int nodeId;
+  final RoundTripProbe probe;
   private final long[] latestCallIds = new long[REPLAY_SLOT_COUNT];
 
   /** Whether a message was sent since the last one was received. */
@@ -23,8 +24,12 @@ final class PeerState {
   /** Whether it has been unreachable and silent for as long as a request would wait for it. */
   boolean isDown;
 
-  PeerState(int nodeId) {
+  /** Whether its round trip is much longer than that of most other nodes. */
+  boolean isSlow;
+
+  PeerState(int nodeId, long nowNanos) {
     this.nodeId = nodeId;
+    probe = new RoundTripProbe(nowNanos);
   }
 
   /**

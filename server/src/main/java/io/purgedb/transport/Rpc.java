@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -65,6 +66,9 @@ public final class Rpc implements Network.Listener {
   private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private static final long UNREACHABLE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** A node is slow if its round trip exceeds twice the median by this much. */
+  private static final long SLOW_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
   private final EventLoop loop;
   private final Network network;
@@ -124,7 +128,9 @@ public final class Rpc implements Network.Listener {
               method.requestCodec().writer().accept(buffer, request);
             });
     long nowNanos = loop.getNanos();
-    expectMessage(getPeer(nodeId), nowNanos);
+    PeerState peer = getPeer(nodeId);
+    expectMessage(peer, nowNanos);
+    probeIfDue(peer, nowNanos);
     if (!isQueued) {
       return CompletableFuture.failedFuture(createNoResponseError(nodeId));
     }
@@ -139,6 +145,11 @@ public final class Rpc implements Network.Listener {
   /** Returns false while {@code nodeId} is disconnected or silent. Only a hint for routing. */
   public boolean isResponsive(int nodeId) {
     return nodeId == localNodeId || !getPeer(nodeId).isUnresponsive;
+  }
+
+  /** Returns whether {@code nodeId} answers much later than most nodes. Only a hint for routing. */
+  public boolean isSlow(int nodeId) {
+    return nodeId != localNodeId && getPeer(nodeId).isSlow;
   }
 
   /** Returns false while {@code nodeId} is disconnected, or silent for too long to be only busy. */
@@ -169,7 +180,7 @@ public final class Rpc implements Network.Listener {
         }
       }
       case PING -> sendEmpty(sourceNodeId, PONG);
-      case PONG -> {}
+      case PONG -> peer.probe.recordPong(loop.getNanos());
       default -> receiveResponse(kind, callId, message);
     }
   }
@@ -265,7 +276,7 @@ public final class Rpc implements Network.Listener {
   private PeerState getPeer(int nodeId) {
     PeerState peer = peers.get(nodeId);
     if (peer == null) {
-      peer = new PeerState(nodeId);
+      peer = new PeerState(nodeId, loop.getNanos());
       peers.put(nodeId, peer);
     }
     return peer;
@@ -305,10 +316,42 @@ public final class Rpc implements Network.Listener {
         sendEmpty(peer.nodeId, PING);
       }
     }
+    markSlowPeers(nowNanos);
     if (hasSilentPeer || !pendingCalls.isEmpty()) {
       scheduleSweep();
     }
     failCalls(call -> nowNanos - call.deadlineNanos() >= 0);
+  }
+
+  private void probeIfDue(PeerState peer, long nowNanos) {
+    if (peer.probe.tryStartPing(nowNanos)) {
+      sendEmpty(peer.nodeId, PING);
+    }
+  }
+
+  /** Compares with the median, because a busy local loop lengthens every round trip. */
+  private void markSlowPeers(long nowNanos) {
+    long[] estimates = new long[peers.size()];
+    int count = 0;
+    for (PeerState peer : peers.values()) {
+      if (peer.isSlow) {
+        // It may get no call that would carry a ping.
+        probeIfDue(peer, nowNanos);
+      }
+      if (!peer.isUnreachable && peer.probe.isCurrent(nowNanos)) {
+        estimates[count++] = peer.probe.estimateNanos(nowNanos);
+      }
+    }
+    Arrays.sort(estimates, 0, count);
+    long limitNanos =
+        count == 0 ? Long.MAX_VALUE : 2 * estimates[(count - 1) / 2] + SLOW_MARGIN_NANOS;
+    for (PeerState peer : peers.values()) {
+      peer.isSlow =
+          !peer.isUnreachable
+              && peer.probe.isCurrent(nowNanos)
+              && peer.probe.estimateNanos(nowNanos)
+                  > (peer.isSlow ? limitNanos - limitNanos / 4 : limitNanos);
+    }
   }
 
   private void failCalls(Predicate<PendingCall<?>> predicate) {

@@ -1,8 +1,6 @@
 package io.purgedb.coordinator.admin;
 
-import java.util.concurrent.Callable;
-import java.util.function.Function;
-import  io.purgedb.cluster.ClusterMetadata;
+import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.cluster.NodeInfo;
@@ -16,8 +14,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,11 +51,15 @@ public final class AdminService {
     ClusterMetadata cluster = metadata.getCurrent();
     return callNodes(cluster.nodes().keySet(), AdminWorker.GET_REPORT, true)
         .thenCompose(
-            answers -> runInBackground(() -> {
-              SortedMap<Integer, WorkerReport> nodes = new TreeMap<>();
-              answers.byNode().forEach((id, parts) -> nodes.put(id, parseNodeReport(parts)));
-              return summarize.apply(new ClusterReport(cluster, nodes));
-            }));
+            answers ->
+                runInBackground(
+                    () -> {
+                      SortedMap<Integer, WorkerReport> nodes = new TreeMap<>();
+                      answers
+                          .byNode()
+                          .forEach((id, parts) -> nodes.put(id, parseNodeReport(parts)));
+                      return summarize.apply(new ClusterReport(cluster, nodes));
+                    }));
   }
 
   /** Returns the report of this node alone. */
@@ -160,7 +164,10 @@ public final class AdminService {
   }
 
   private static WorkerReport parseNodeReport(List<byte[]> workerReports) {
-    return WorkerReport.combine(workerReports.stream().map(json -> AdminJson.MAPPER.readValue(json, WorkerReport.class)).toList());
+    return WorkerReport.combine(
+        workerReports.stream()
+            .map(json -> AdminJson.MAPPER.readValue(json, WorkerReport.class))
+            .toList());
   }
 
   /** Also omits the nodes that are being removed as lost. */

@@ -1,16 +1,16 @@
 package io.purgedb.coordinator.admin;
 
-import io.purgedb.transport.Codec;
-import io.purgedb.model.Encoding;
-import java.util.concurrent.Callable;
-import  static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Encoding;
 import io.purgedb.runtime.Futures;
+import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
 import io.purgedb.transport.Rpc;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -23,7 +23,10 @@ public final class AdminWorker {
 
   /** Answers with the JSON of a {@link WorkerReport}, which is too large to convert on a loop. */
   static final Method<Boolean, byte[]> GET_REPORT =
-      new Method<>(64, AdminJson.createCodec(Boolean.class), new Codec<>(Encoding::writeBytes, Encoding::readBytes));
+      new Method<>(
+          64,
+          AdminJson.createCodec(Boolean.class),
+          new Codec<>(Encoding::writeBytes, Encoding::readBytes));
 
   static final Method<CheckpointFilter, ExpiryResult> EXPIRE_CHECKPOINTS =
       AdminJson.createMethod(65, CheckpointFilter.class, ExpiryResult.class);
@@ -48,7 +51,14 @@ public final class AdminWorker {
     this.parts = parts;
     this.monitor = new WorkerMonitor(parts);
     Rpc rpc = parts.rpc();
-    rpc.register(GET_REPORT, _ -> monitor.createReport().thenCompose(report -> parts.loop().offload(() -> AdminJson.MAPPER.writeValueAsBytes(report))));
+    rpc.register(
+        GET_REPORT,
+        _ ->
+            monitor
+                .createReport()
+                .thenCompose(
+                    report ->
+                        parts.loop().offload(() -> AdminJson.MAPPER.writeValueAsBytes(report))));
     rpc.register(EXPIRE_CHECKPOINTS, this::expireCheckpoints);
     rpc.register(PING, _ -> completedFuture(true));
     rpc.register(

@@ -1,7 +1,6 @@
 package io.purgedb.coordinator.admin;
 
-import java.util.concurrent.CompletableFuture;
-import  io.purgedb.coordinator.admin.WorkerReport.Task;
+import io.purgedb.coordinator.admin.WorkerReport.Task;
 import io.purgedb.index.IndexStatus;
 import io.purgedb.model.ShardId;
 import io.purgedb.replication.CopyStatus;
@@ -14,6 +13,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -53,13 +53,18 @@ final class WorkerMonitor {
     int stepCopyCount = Math.max(MIN_STEP_COPY_COUNT, sampled.size() / MAX_STEP_COUNT);
     CompletableFuture<Void> steps = CompletableFuture.completedFuture(null);
     for (int start = 0; start < sampled.size(); start += stepCopyCount) {
-      List<LocalCopy> step = sampled.subList(start, Math.min(sampled.size(), start + stepCopyCount));
-      steps = steps.thenCompose(_ -> parts.loop().delay(1)).thenRun(() -> describeCopies(step, copies, checkpoints));
+      List<LocalCopy> step =
+          sampled.subList(start, Math.min(sampled.size(), start + stepCopyCount));
+      steps =
+          steps
+              .thenCompose(_ -> parts.loop().delay(1))
+              .thenRun(() -> describeCopies(step, copies, checkpoints));
     }
     return steps.thenApply(_ -> completeReport(copies, checkpoints));
   }
 
-  private void describeCopies(List<LocalCopy> sampled, List<CopyReport> copies, List<CheckpointReport> checkpoints) {
+  private void describeCopies(
+      List<LocalCopy> sampled, List<CopyReport> copies, List<CheckpointReport> checkpoints) {
     for (LocalCopy copy : sampled) {
       // The copy may have been dropped since the sample.
       if (copy.store().equals(parts.store().findShard(copy.status().shard()))) {
@@ -80,7 +85,8 @@ final class WorkerMonitor {
         parts.replication().countShardsWithoutQuorum(),
         TimeUnit.NANOSECONDS.toSeconds(parts.indexes().getErasureOverdueNanos()),
         convergence.getConvergence(parts.replication().getCatchUpRate()),
-        copies, checkpoints,
+        copies,
+        checkpoints,
         List.copyOf(tasks.values()));
   }
 

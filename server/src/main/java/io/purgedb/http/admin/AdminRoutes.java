@@ -78,8 +78,9 @@ public final class AdminRoutes {
           }
           return action
               .apply(request)
-              .thenCompose(value -> service.runInBackground(() -> AdminJson.MAPPER.writeValueAsBytes(value)))
-.thenApply(json -> Response.createJson(200, new JsonWriter().writeRawValue(json)));
+              .thenCompose(
+                  value -> service.runInBackground(() -> AdminJson.MAPPER.writeValueAsBytes(value)))
+              .thenApply(json -> Response.createJson(200, new JsonWriter().writeRawValue(json)));
         });
   }
 

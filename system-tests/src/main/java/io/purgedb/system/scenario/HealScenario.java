@@ -4,14 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.system.harness.ClusterOptions;
 import io.purgedb.system.harness.TestCluster;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import tools.jackson.databind.JsonNode;
 
 /**
  * One of three zones is cut off, so every shard keeps a quorum and has a copy that must catch up.
@@ -63,7 +61,8 @@ final class HealScenario extends LatencyScenario {
     long splitMillis = System.currentTimeMillis();
     cluster
         .getNetwork()
-        .isolateNodes(IntStream.range(0, nodeCount).filter(HealScenario::isCutOff).boxed().toList());
+        .isolateNodes(
+            IntStream.range(0, nodeCount).filter(HealScenario::isCutOff).boxed().toList());
     printProgress("Split at %,d requests/s".formatted(getRequestRate(cluster)));
     bench.waitForSecond(warmupSeconds + splitSeconds);
     long healMillis = System.currentTimeMillis();
@@ -76,20 +75,29 @@ final class HealScenario extends LatencyScenario {
     long drainedMillis = healMillis + DRAIN_MILLIS;
     Timeline firstSeconds = timeline.selectSeconds(healMillis, drainedMillis);
     printPhase("Before the split", timeline.selectSeconds(0, splitMillis));
-    printPhase("Split, majority", timeline.selectSeconds(splitMillis, healMillis).selectNodes(isConnected));
+    printPhase(
+        "Split, majority",
+        timeline.selectSeconds(splitMillis, healMillis).selectNodes(isConnected));
     printPhase("First 2 s, majority", firstSeconds.selectNodes(isConnected));
     printPhase("First 2 s, returning nodes", firstSeconds.selectNodes(HealScenario::isCutOff));
     printPhase("Rest of catch-up", timeline.selectSeconds(drainedMillis, convergedMillis + 1_000));
-    printPhase("After catch-up", timeline.selectSeconds(Math.max(drainedMillis, convergedMillis + 1_000), Long.MAX_VALUE));
+    printPhase(
+        "After catch-up",
+        timeline.selectSeconds(Math.max(drainedMillis, convergedMillis + 1_000), Long.MAX_VALUE));
     printProgress("Time to converge: %.1f s".formatted((convergedMillis - healMillis) / 1e3));
     admin.assertCopiesIdentical();
     if (!isReportOnly && !isLimiterOff) {
       assertThat(convergedMillis)
           .as("the end of catch-up; raise --heal-seconds")
           .isLessThan(timeline.getEndMillis());
-      for (Timeline limited : List.of(firstSeconds.selectNodes(isConnected), timeline.selectSeconds(drainedMillis, Long.MAX_VALUE))) {
+      for (Timeline limited :
+          List.of(
+              firstSeconds.selectNodes(isConnected),
+              timeline.selectSeconds(drainedMillis, Long.MAX_VALUE))) {
         assertThat(limited.findSlowSeconds(maxReadP99Millis))
-            .as("seconds with a read p99 above %s ms after the heal at %d", maxReadP99Millis, healMillis)
+            .as(
+                "seconds with a read p99 above %s ms after the heal at %d",
+                maxReadP99Millis, healMillis)
             .isEmpty();
       }
     }
