@@ -6,6 +6,7 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.FileSystem;
+import io.purgedb.runtime.TaskLimiter;
 import io.purgedb.storage.ShardStore;
 import java.nio.file.Path;
 import java.util.ArrayList;

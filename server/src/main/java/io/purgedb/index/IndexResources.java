@@ -3,6 +3,7 @@ package io.purgedb.index;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.FileSystem;
+import io.purgedb.runtime.TaskLimiter;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;

@@ -2,6 +2,7 @@ package io.purgedb.index;
 
 import io.purgedb.index.IndexConsumer.Batch;
 import io.purgedb.index.IndexConsumer.Commit;
+import io.purgedb.runtime.TaskLimiter;
 import io.purgedb.storage.ShardStore;
 import java.io.IOException;
 import java.nio.file.Path;

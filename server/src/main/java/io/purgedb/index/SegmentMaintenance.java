@@ -2,6 +2,7 @@ package io.purgedb.index;
 
 import io.purgedb.index.Segment.Section;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.runtime.TaskLimiter;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -7,6 +7,7 @@ import io.netty.buffer.UnpooledHeapByteBuf;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Encoding;
 import io.purgedb.runtime.EventLoop;
+import io.purgedb.runtime.TaskLimiter;
 import io.purgedb.storage.StoreConfig;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -24,6 +25,9 @@ public final class Log {
   private static final int MAX_CACHED_READ_BYTES = 128 << 10;
   private static final int SCAN_WINDOW_BYTES = 64 << 10;
   private static final int MAX_RETAINED_BUFFER_BYTES = 4 << 20;
+
+  /** Leaves offload threads for commits, which must not queue behind disk reads. */
+  private static final int MAX_RUNNING_READ_COUNT = 32;
 
   /** The records of one purge. A batch with no more, and no successor, indicates a lone client. */
   private static final int IDLE_RECORD_COUNT = 2;
@@ -57,6 +61,7 @@ public final class Log {
   private final SyncMarker marker;
   private final StoreConfig config;
 
+  private final TaskLimiter readLimiter = new TaskLimiter(MAX_RUNNING_READ_COUNT);
   private final byte[] readBuffer = new byte[MAX_CACHED_READ_BYTES];
   private final byte[] scanBuffer = new byte[SCAN_WINDOW_BYTES];
   private ByteBuf metadataBuffer = createBuffer();
@@ -270,17 +275,21 @@ public final class Log {
       return CompletableFuture.completedFuture(Arrays.asList(records));
     }
     return haltOnFailure(
-        files.call(
-            view -> {
-              for (int index = 0; index < positions.length; index++) {
-                if (records[index] == null) {
-                  byte[] bytes = view.read(positions[index], sizes[index]);
-                  records[index] =
-                      RecordFormat.parseIntact(bytes, 0, bytes.length, positions[index], view.salt);
-                }
-              }
-              return Arrays.asList(records);
-            }));
+        readLimiter.submitTask(
+            () -> files.call(view -> readMissing(view, positions, sizes, records))));
+  }
+
+  /** Replaces the null elements of {@code records}. Blocks. */
+  private static List<LogRecord> readMissing(
+      SegmentView view, long[] positions, int[] sizes, LogRecord[] records) throws IOException {
+    for (int index = 0; index < positions.length; index++) {
+      if (records[index] == null) {
+        byte[] bytes = view.read(positions[index], sizes[index]);
+        records[index] =
+            RecordFormat.parseIntact(bytes, 0, bytes.length, positions[index], view.salt);
+      }
+    }
+    return Arrays.asList(records);
   }
 
   /** Durably discards and overwrites the log before the record at {@code newStartPosition}. */

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SegmentFiles {
   private static final long FIRST_POSITION = 4096;
-  private static final int SEGMENTS_PER_LOG = 64;
+  private static final int SEGMENTS_PER_LOG = 32;
   private static final int RESERVE_SEGMENT_COUNT = 3;
 
   /**

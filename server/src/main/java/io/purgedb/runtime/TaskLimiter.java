@@ -1,30 +1,30 @@
-package io.purgedb.index;
+package io.purgedb.runtime;
 
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** Runs asynchronous tasks of one event loop in order, a limited number at a time. */
-final class TaskLimiter {
+public final class TaskLimiter {
   private final ArrayDeque<Runnable> queue = new ArrayDeque<>();
   private final int maxRunningCount;
   private int runningCount;
   private boolean isDraining;
 
-  TaskLimiter(int maxRunningCount) {
+  public TaskLimiter(int maxRunningCount) {
     this.maxRunningCount = maxRunningCount;
   }
 
-  int getQueuedCount() {
+  public int getQueuedCount() {
     return queue.size();
   }
 
-  boolean isIdle() {
+  public boolean isIdle() {
     return runningCount == 0;
   }
 
   /** Runs {@code task} now if the limit allows it. The caller bounds the number of its tasks. */
-  <T> CompletableFuture<T> submitTask(Supplier<CompletableFuture<T>> task) {
+  public <T> CompletableFuture<T> submitTask(Supplier<CompletableFuture<T>> task) {
     CompletableFuture<Void> start = new CompletableFuture<>();
     CompletableFuture<T> result =
         start
