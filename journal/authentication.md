@@ -27,8 +27,17 @@ Only the last option was built.
 The price is a second for each change of a user, and a read for a user who sends a node less than one request per
 second. Creation does not wait, because absence is not cached.
 
-`_security` is in the metadata. A node that reaches a shard's quorum but no voter keeps the old object, because document
-requests never wait for the metadata group.
+`_security` is in the metadata, and document requests never wait for the metadata group. At first a node that reached
+a shard's quorum but no voter kept the old object.
+
+| Option | Verdict |
+|---|---|
+| Poll any node while no voter answers | Built, but bounds nothing: a request right after a heal is admitted first |
+| Carry the version on the data path | The node learns of the change after it has admitted the request, which is too late for a write |
+| A lease of 1 s on a poll of a majority of the voters, or else of each shard's nodes | Chosen. The change is acknowledged once it intersects both kinds of majority and older leases have expired |
+
+The administrator needs no lease. Other callers cost a map lookup and a clock read, and each active database two polls
+of the voters per second and node.
 
 ## Guessing and floods
 

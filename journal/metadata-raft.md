@@ -53,8 +53,19 @@ that would fail, so the common "create if absent" costs no log entry.
 If one voter is declared lost and another has an empty disk, the third may lack committed entries that
 other nodes have cached. Its group would reuse their versions, which are database ids, so a new
 database could adopt the copies of a lost one. Skipping versions avoids that, but still erases the lost
-database. Instead the declaration spreads the newest cache to all reachable nodes, and a new leader
-whose log does not lead to its cache commits that state under an unused version.
+database. Instead a new leader whose log does not lead to its cache commits that state under an unused
+version.
+
+At first only `declare-lost` spread the newest cache, and only among the reachable nodes. Rolling back all
+voters, which no voter can tell from a power loss, still reused versions.
+
+| Option | Verdict |
+|---|---|
+| Jump to a version derived from the clock after a recovery | Safety would depend on a clock, and the lost databases would be erased |
+| A random jump, or a new cluster id | Does not order the two histories, so an abandoned cache may win |
+| A recovering voter waits for every member's cache, unless a leader serves | Chosen. A dead node then needs `declare-lost` after a cold start, as its shards' copies already did |
+
+With all caches known, empty logs need no refusal either: the group continues from the newest cache.
 
 ## Deleted hash keys
 
@@ -89,5 +100,3 @@ On 3 nodes, a command submitted as the leader stopped took 3.8 s.
 ## Open
 
 - Every change sends the whole state to every node. At 600 nodes and several megabytes, send deltas.
-- If all voters are restored to an old state of the same cluster, or the only node with a newer cache
-  is unreachable when a loss is declared, versions are reused. A restore must assign a new cluster id.

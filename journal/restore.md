@@ -35,7 +35,8 @@ An exact cover names only the known ancestors of a purged leaf. A backup can hol
 registry entry with exact covers keeps the stem version. That can also drop an equally old leaf of
 a branch that was not purged; returning purged content would be worse.
 
-## Known gap
+## Stale copies of the replaced database
 
 A node that is cut off between the freeze and the rename keeps its frozen copies until it gets the new
-metadata. Two such copies can answer a read of the old database, as after a deletion and recreation.
+metadata, and two such copies can answer a read. So the rename, like a deletion, is acknowledged only
+once a majority of each shard's nodes has the new metadata.

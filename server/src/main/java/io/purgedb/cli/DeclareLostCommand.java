@@ -15,7 +15,7 @@ import tools.jackson.databind.JsonNode;
     description = "Let recovering copies and metadata voters continue without a node.",
     footer = {
       "A saved change is gone if it was only on that node and on a disk that was also lost.",
-      "Never start the node again with its old data directory."
+      "The node can then rejoin only with an empty data directory."
     })
 final class DeclareLostCommand extends AdminCommand<LossResult> {
   @Parameters(paramLabel = "NODE", description = "The id of the lost node.")

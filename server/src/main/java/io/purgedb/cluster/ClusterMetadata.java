@@ -4,7 +4,10 @@ import io.purgedb.model.DatabaseException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /**
  * One committed state of the metadata group.
@@ -46,6 +49,28 @@ public record ClusterMetadata(
 
   public List<NodeInfo> getActiveNodes() {
     return nodes.values().stream().filter(NodeInfo::isActive).toList();
+  }
+
+  /** Returns whether {@code nodeId} was removed, or is being removed as lost. */
+  public boolean hasDeparted(int nodeId) {
+    NodeInfo node = nodes.get(nodeId);
+    return node == null ? removedNodeIds.contains(nodeId) : node.state() == NodeInfo.State.LOST;
+  }
+
+  /** Returns the nodes that {@link #hasDeparted} is true for, as a new set. */
+  public Set<Integer> listDepartedNodeIds() {
+    Set<Integer> nodeIds = new TreeSet<>(removedNodeIds);
+    nodes.keySet().stream().filter(this::hasDeparted).forEach(nodeIds::add);
+    return nodeIds;
+  }
+
+  /** Returns the members that are not being removed as lost. */
+  public List<Integer> listRemainingNodeIds() {
+    return nodes.keySet().stream().filter(nodeId -> !hasDeparted(nodeId)).toList();
+  }
+
+  boolean hasVoterMajority(Predicate<Integer> isIncluded) {
+    return Placement.isMajority(getVoterIds(), isIncluded);
   }
 
   /** Returns whether a placement or a move names {@code nodeId}. */

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * A database and the placement of its shards.
@@ -32,6 +33,9 @@ public record DatabaseInfo(
     List<IndexDefinition> indexes,
     Map<String, String> properties) {
 
+  /** The name of the security object in {@link #properties}. */
+  public static final String SECURITY_PROPERTY = "_security";
+
   public int getShardCount() {
     return placement.size();
   }
@@ -48,6 +52,10 @@ public record DatabaseInfo(
   public boolean assignsCopiesTo(int nodeId) {
     return placement.stream().anyMatch(nodeIds -> nodeIds.contains(nodeId))
         || moves.values().stream().anyMatch(move -> move.involvesNode(nodeId));
+  }
+
+  boolean hasMajorityOfEachShard(Predicate<Integer> isIncluded) {
+    return placement.stream().allMatch(nodeIds -> Placement.isMajority(nodeIds, isIncluded));
   }
 
   DatabaseInfo withMoves(SortedMap<Integer, Move> newMoves) {

@@ -27,20 +27,29 @@ final class MetadataCache {
   private final EventLoop loop;
   private final StateFile<ClusterMetadata> file;
   private final List<Consumer<ClusterMetadata>> listeners = new CopyOnWriteArrayList<>();
+  private final LostDisks lostDisks;
+  private boolean wasCorrupt;
   private volatile ClusterMetadata current;
   private ClusterMetadata newest;
   private CompletableFuture<Void> newestPublication = CompletableFuture.completedFuture(null);
   private boolean hasReportedOtherCluster;
 
   /** Reads the cached state, or starts at version 0 with {@code nodes}. Blocks. */
-  MetadataCache(EventLoop loop, FileSystem fileSystem, Path directory, List<NodeInfo> nodes)
+  MetadataCache(
+      EventLoop loop,
+      FileSystem fileSystem,
+      Path directory,
+      List<NodeInfo> nodes,
+      LostDisks lostDisks)
       throws IOException {
     this.loop = loop;
+    this.lostDisks = lostDisks;
     file = new StateFile<>(loop, fileSystem, directory, "cache", MetadataCodec.STATE);
     ClusterMetadata stored = null;
     try {
       stored = file.read();
     } catch (StateFile.CorruptFileException exception) {
+      wasCorrupt = true;
       LOGGER.error("Fetching the metadata again because {}", exception.getMessage());
     }
     newest = stored != null ? stored : MetadataRules.createEmpty(0, "", nodes);
@@ -51,6 +60,11 @@ final class MetadataCache {
     return current;
   }
 
+  /** Returns the current version, or -1 while a corrupt file has not been replaced. */
+  long getKnownVersion() {
+    return wasCorrupt && current.version() == 0 ? -1 : current.version();
+  }
+
   synchronized void addListener(Consumer<ClusterMetadata> listener) {
     listeners.add(listener);
     listener.accept(current);
@@ -58,7 +72,7 @@ final class MetadataCache {
 
   /**
    * Takes a committed state, and returns the current state once that is at least as new. Fails with
-   * status 503 if {@code state} belongs to another cluster.
+   * status 503 if {@code state} belongs to another cluster, or declares this data directory lost.
    */
   CompletableFuture<ClusterMetadata> advanceTo(ClusterMetadata state) {
     if (state.version() > 0
@@ -66,7 +80,11 @@ final class MetadataCache {
         && !state.clusterId().equals(newest.clusterId())) {
       return CompletableFuture.failedFuture(reportOtherCluster(state));
     }
-    if (state.version() > newest.version()) {
+    if (lostDisks.stopIfLost(state, newest, wasCorrupt)) {
+      return CompletableFuture.failedFuture(
+          DatabaseException.createUnavailable("This node's data directory was declared lost."));
+    }
+    if (state.version() > newest.version() && !LostDisks.lacksDeclaration(state, newest)) {
       newest = state;
       file.write(state);
       CompletableFuture<Void> publication = new CompletableFuture<>();

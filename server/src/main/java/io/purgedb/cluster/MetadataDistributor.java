@@ -2,27 +2,37 @@ package io.purgedb.cluster;
 
 import io.netty.buffer.ByteBuf;
 import io.purgedb.cluster.raft.Codecs;
+import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
+import io.purgedb.runtime.Futures;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
 import io.purgedb.transport.Rpc;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 
 /**
  * Copies committed states between the caches of all nodes, outside Raft. The node that submitted a
- * command pushes the result, and every node polls the voters in turn for what it missed.
+ * command pushes the result, and every node polls the voters in turn for what it missed. A node
+ * that reaches no majority of the voters polls all other nodes too.
  */
 final class MetadataDistributor {
   private static final Method<ClusterMetadata, Boolean> PUSH =
       new Method<>(66, MetadataCodec.STATE, Codecs.EMPTY);
+
+  /** Takes the caller's version: 0 from an empty data directory, and -1 if its cache is corrupt. */
   private static final Method<Long, Optional<ClusterMetadata>> POLL =
       new Method<>(
           67,
           new Codec<>(ByteBuf::writeLong, ByteBuf::readLong),
           Codecs.createOptional(MetadataCodec.STATE));
+
   private static final long POLL_PERIOD_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long RETRY_DELAY_NANOS = Duration.ofMillis(100).toNanos();
   private static final long CALL_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
@@ -33,67 +43,71 @@ final class MetadataDistributor {
   private final EventLoop loop;
   private final Rpc rpc;
   private final MetadataCache cache;
-  private final SingleFlight<Void> broadcasts = new SingleFlight<>(this::pushToAllNodes);
+  private final LostDisks lostDisks;
+  private final SingleFlight<Set<Integer>> broadcasts = new SingleFlight<>(this::pushToAllNodes);
   private long pollCount;
   private boolean hasPollSucceeded;
-  private boolean hasLastPollFailed;
 
-  MetadataDistributor(EventLoop loop, Rpc rpc, MetadataCache cache) {
+  MetadataDistributor(EventLoop loop, Rpc rpc, MetadataCache cache, LostDisks lostDisks) {
     this.loop = loop;
     this.rpc = rpc;
     this.cache = cache;
-    rpc.register(PUSH, state -> cache.advanceTo(state).thenApply(_ -> true));
-    rpc.register(
-        POLL,
-        knownVersion ->
-            CompletableFuture.completedFuture(
-                Optional.of(cache.getCurrent()).filter(state -> state.version() > knownVersion)));
+    this.lostDisks = lostDisks;
+    rpc.register(PUSH, (nodeId, state, _) -> acceptState(nodeId, state).thenApply(_ -> true));
+    rpc.register(POLL, (nodeId, version, _) -> servePoll(nodeId, version));
   }
 
-  /** Completes once every node has this node's current state, or has timed out. Never fails. */
-  CompletableFuture<Void> broadcastState() {
+  /** Starts to poll. Completes once every node has answered one poll, or has timed out. */
+  CompletableFuture<?> startPolling() {
+    CompletableFuture<?> firstPolls = pollNodes(cache.getCurrent().nodes().keySet());
+    pollVoter();
+    loop.scheduleRepeatedly(
+        POLL_PERIOD_NANOS,
+        () -> {
+          ClusterMetadata current = cache.getCurrent();
+          if (!current.hasVoterMajority(rpc::isResponsive)) {
+            pollNodes(current.nodes().keySet());
+          }
+        });
+    return firstPolls;
+  }
+
+  /** Pushes this node's current state, and returns the nodes that confirmed it. Never fails. */
+  CompletableFuture<Set<Integer>> broadcastState() {
     return broadcasts.requestRun();
   }
 
-  /** Completes once every node that answers has the newest state of all of them. Never fails. */
-  CompletableFuture<Void> synchronizeAllNodes() {
-    ClusterMetadata current = cache.getCurrent();
-    return CompletableFuture.allOf(
-            current.nodes().keySet().stream()
-                .map(
-                    nodeId ->
-                        rpc.call(nodeId, POLL, current.version(), POLL_PERIOD_NANOS)
-                            .thenCompose(state -> cache.advanceTo(state.orElse(current))))
-                .toArray(CompletableFuture<?>[]::new))
-        .exceptionally(_ -> null)
-        .thenCompose(_ -> broadcastState());
+  /**
+   * Gives the voters the newest state that any member has cached. Never fails.
+   *
+   * @return the members outside {@code lostNodeIds} that did not answer, if that failed
+   */
+  CompletableFuture<List<Integer>> collectCaches(Set<Integer> lostNodeIds) {
+    List<Integer> polledIds =
+        cache.getCurrent().nodes().keySet().stream()
+            .filter(nodeId -> !lostNodeIds.contains(nodeId) && rpc.isResponsive(nodeId))
+            .toList();
+    return pollNodes(polledIds)
+        .thenCompose(
+            answeredIds -> {
+              ClusterMetadata newest = cache.getCurrent();
+              List<Integer> missingIds =
+                  newest.listRemainingNodeIds().stream()
+                      .filter(id -> !lostNodeIds.contains(id) && !answeredIds.contains(id))
+                      .toList();
+              if (!missingIds.isEmpty()) {
+                return CompletableFuture.completedFuture(missingIds);
+              }
+              List<Integer> voterIds =
+                  newest.getVoterIds().stream().filter(answeredIds::contains).toList();
+              return callNodes(voterIds, voterId -> pushState(voterId, newest))
+                  .thenApply(ids -> voterIds.stream().filter(id -> !ids.contains(id)).toList());
+            });
   }
 
-  /** Polls the next voter, and schedules the next poll. */
-  void pollVoter() {
-    ClusterMetadata current = cache.getCurrent();
-    int localNodeId = rpc.getLocalNodeId();
-    List<Integer> voterIds =
-        current.nodes().values().stream()
-            // After a failure any node may help, because the cached voters may have been removed.
-            .filter(node -> node.id() != localNodeId && (node.isVoter() || hasLastPollFailed))
-            .map(NodeInfo::id)
-            .toList();
-    if (voterIds.isEmpty()) {
-      return;
-    }
-    int voterId = voterIds.get(Math.floorMod(localNodeId + pollCount++, voterIds.size()));
-    rpc.call(voterId, POLL, current.version(), CALL_TIMEOUT_NANOS)
-        .whenComplete(
-            (state, failure) -> {
-              hasLastPollFailed = failure != null;
-              if (failure == null) {
-                hasPollSucceeded = true;
-                state.ifPresent(cache::advanceTo);
-              }
-            });
-    boolean isStarting = current.version() == 0 || !hasPollSucceeded;
-    loop.schedule(isStarting ? RETRY_DELAY_NANOS : POLL_PERIOD_NANOS, this::pollVoter);
+  /** See {@link MetadataService#readFromQuorum}. */
+  CompletableFuture<ClusterMetadata> readFromQuorum(DatabaseInfo database) {
+    return new QuorumPoll(database).start();
   }
 
   /** Sends {@code state} to one node, once. */
@@ -101,12 +115,132 @@ final class MetadataDistributor {
     return rpc.call(nodeId, PUSH, state, POLL_PERIOD_NANOS);
   }
 
-  private CompletableFuture<Void> pushToAllNodes() {
+  /** Polls the voters, and then the holders of a database's copies if no majority answers soon. */
+  private final class QuorumPoll {
+    private final DatabaseInfo database;
+    private final Set<Integer> polledIds = new TreeSet<>();
+    private final Set<Integer> answeredIds = new TreeSet<>();
+    private final CompletableFuture<ClusterMetadata> result = new CompletableFuture<>();
+    private int pendingCount;
+    private boolean includesHolders;
+
+    QuorumPoll(DatabaseInfo database) {
+      this.database = database;
+    }
+
+    CompletableFuture<ClusterMetadata> start() {
+      includesHolders = !cache.getCurrent().hasVoterMajority(rpc::isResponsive);
+      loop.schedule(
+          RETRY_DELAY_NANOS,
+          () -> {
+            includesHolders = true;
+            evaluateAnswers();
+          });
+      evaluateAnswers();
+      return result;
+    }
+
+    /** An answer may change the voters and the placement, so each uses the current state. */
+    private void evaluateAnswers() {
+      if (result.isDone()) {
+        return;
+      }
+      ClusterMetadata current = cache.getCurrent();
+      DatabaseInfo latest = current.databases().getOrDefault(database.name(), database);
+      if (current.hasVoterMajority(answeredIds::contains)
+          || (includesHolders && latest.hasMajorityOfEachShard(answeredIds::contains))) {
+        result.complete(current);
+        return;
+      }
+      Set<Integer> nodeIds = new TreeSet<>(current.getVoterIds());
+      if (includesHolders) {
+        latest.placement().forEach(nodeIds::addAll);
+      }
+      nodeIds.removeAll(polledIds);
+      polledIds.addAll(nodeIds);
+      pendingCount += nodeIds.size();
+      nodeIds.forEach(this::pollMember);
+      if (pendingCount == 0 && includesHolders) {
+        result.completeExceptionally(
+            DatabaseException.createUnavailable(
+                "The rights cannot be confirmed: this node reaches no majority of the metadata"
+                    + " voters, and no quorum of some shard."));
+      }
+    }
+
+    private void pollMember(int nodeId) {
+      pollNode(nodeId, CALL_TIMEOUT_NANOS)
+          .whenCompleteAsync(
+              (_, failure) -> {
+                pendingCount--;
+                if (failure == null) {
+                  answeredIds.add(nodeId);
+                }
+                evaluateAnswers();
+              },
+              loop);
+    }
+  }
+
+  private CompletableFuture<Optional<ClusterMetadata>> servePoll(int nodeId, long knownVersion) {
+    if (knownVersion == 0) {
+      lostDisks.removeDeclaration(nodeId);
+    }
+    ClusterMetadata current = cache.getCurrent();
+    // A lost directory may hold any version, from a history that the cluster has abandoned.
+    boolean mayBeLost =
+        LostDisks.isDeclared(current, nodeId)
+            || (LostDisks.getGeneration(current, nodeId) > 0 && knownVersion > current.version());
+    return CompletableFuture.completedFuture(
+        Optional.of(current).filter(state -> state.version() > knownVersion || mayBeLost));
+  }
+
+  private CompletableFuture<ClusterMetadata> acceptState(int sourceNodeId, ClusterMetadata state) {
+    return lostDisks.isPending(state, sourceNodeId)
+        ? CompletableFuture.completedFuture(cache.getCurrent())
+        : cache.advanceTo(state);
+  }
+
+  /** Polls the next voter, and schedules the next poll. */
+  private void pollVoter() {
+    ClusterMetadata current = cache.getCurrent();
+    int localNodeId = rpc.getLocalNodeId();
+    List<Integer> voterIds =
+        current.getVoterIds().stream().filter(nodeId -> nodeId != localNodeId).toList();
+    if (voterIds.isEmpty()) {
+      return;
+    }
+    int voterId = voterIds.get(Math.floorMod(localNodeId + pollCount++, voterIds.size()));
+    pollNode(voterId, CALL_TIMEOUT_NANOS).thenRun(() -> hasPollSucceeded = true);
+    boolean isStarting = current.version() == 0 || !hasPollSucceeded;
+    loop.schedule(isStarting ? RETRY_DELAY_NANOS : POLL_PERIOD_NANOS, this::pollVoter);
+  }
+
+  /** Returns the nodes that answered, once the cache is at least as new as theirs. */
+  private CompletableFuture<Set<Integer>> pollNodes(Collection<Integer> nodeIds) {
+    return callNodes(nodeIds, nodeId -> pollNode(nodeId, POLL_PERIOD_NANOS));
+  }
+
+  private CompletableFuture<ClusterMetadata> pollNode(int nodeId, long timeoutNanos) {
+    return rpc.call(nodeId, POLL, cache.getKnownVersion(), timeoutNanos)
+        .thenCompose(state -> acceptState(nodeId, state.orElseGet(cache::getCurrent)));
+  }
+
+  /** Returns the nodes whose call succeeded, once all calls have finished. */
+  private static CompletableFuture<Set<Integer>> callNodes(
+      Collection<Integer> nodeIds, IntFunction<CompletableFuture<?>> call) {
+    Set<Integer> answeredIds = new TreeSet<>();
+    return Futures.collectAll(
+            nodeIds.stream()
+                .map(
+                    id -> call.apply(id).handle((_, error) -> error == null && answeredIds.add(id)))
+                .toList())
+        .thenApply(_ -> answeredIds);
+  }
+
+  private CompletableFuture<Set<Integer>> pushToAllNodes() {
     ClusterMetadata state = cache.getCurrent();
-    return CompletableFuture.allOf(
-        state.nodes().keySet().stream()
-            .map(nodeId -> pushWithTimeout(nodeId, state))
-            .toArray(CompletableFuture<?>[]::new));
+    return callNodes(state.nodes().keySet(), nodeId -> pushWithTimeout(nodeId, state));
   }
 
   private CompletableFuture<Void> pushWithTimeout(int nodeId, ClusterMetadata state) {
@@ -116,10 +250,10 @@ final class MetadataDistributor {
         UNRESPONSIVE_TIMEOUT_NANOS,
         () -> {
           if (!rpc.isResponsive(nodeId)) {
-            completion.complete(null);
+            completion.cancel(false);
           }
         });
-    loop.schedule(CALL_TIMEOUT_NANOS, () -> completion.complete(null));
+    loop.schedule(CALL_TIMEOUT_NANOS, () -> completion.cancel(false));
     return completion;
   }
 

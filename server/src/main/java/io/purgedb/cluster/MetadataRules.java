@@ -214,7 +214,7 @@ final class MetadataRules {
     return new IndexDefinition(id, owner, index.name(), index.type(), List.copyOf(index.fields()));
   }
 
-  private static DatabaseInfo getDatabase(ClusterMetadata state, long databaseId) {
+  static DatabaseInfo getDatabase(ClusterMetadata state, long databaseId) {
     return state.databases().values().stream()
         .filter(database -> database.id() == databaseId)
         .findFirst()

@@ -1,6 +1,8 @@
 package io.purgedb.cluster;
 
 import io.purgedb.model.DatabaseException;
+import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -9,6 +11,9 @@ import java.util.function.Consumer;
  * service's own thread, so callbacks must not block and must pass work to their own event loop.
  */
 public interface MetadataService {
+  /** How long a {@link #readFromQuorum} may grant access, counted from its start. */
+  Duration ACCESS_LEASE = Duration.ofSeconds(1);
+
   /** A node's part in the metadata group. */
   enum VoterState {
     NON_VOTER,
@@ -40,6 +45,14 @@ public interface MetadataService {
   CompletableFuture<ClusterMetadata> readLatest();
 
   /**
+   * Makes {@link #getCurrent} as new as the caches of a majority of the voters, or else of a
+   * majority of each shard's nodes. Needs no Raft leader. A change of the security object or a
+   * deletion of {@code database} is not acknowledged until one {@link #ACCESS_LEASE} after the
+   * start of any such read that misses it. Fails with a 503 {@link DatabaseException}.
+   */
+  CompletableFuture<ClusterMetadata> readFromQuorum(DatabaseInfo database);
+
+  /**
    * Applies {@code command} at most once, and returns a state that includes it. On success every
    * reachable node has that state; the wait for other nodes is bounded. Fails with a {@link
    * DatabaseException}: a 4xx status means that nothing changed, and 503 that the outcome is
@@ -50,9 +63,16 @@ public interface MetadataService {
   VoterState getVoterState();
 
   /**
-   * Lets this node's voter finish its running recovery without the log of {@code nodeId}.
+   * Fences the data directory of {@code nodeId} durably, and lets this node's voter finish its
+   * running recovery without that node. Needs no majority of the voters.
    *
    * @return whether it was waiting for that node
    */
   CompletableFuture<Boolean> declareLost(int nodeId);
+
+  /**
+   * Returns the nodes that must exchange no document with any other: those that were removed, and
+   * those that were declared lost and have no new data directory. It may include the local node.
+   */
+  Set<Integer> listFencedNodeIds();
 }

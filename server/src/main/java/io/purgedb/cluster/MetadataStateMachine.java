@@ -164,7 +164,9 @@ final class MetadataStateMachine implements ReplicatedState {
    */
   private @Nullable ClusterMetadata findStateToRestore(List<byte[]> unappliedOperations) {
     ClusterMetadata cached = cachedState.get();
-    if (cached.version() <= state.version() || cached.voterEpoch() != initialState.voterEpoch()) {
+    if (!hasEvidenceOfCommit()
+        || cached.version() <= state.version()
+        || cached.voterEpoch() != initialState.voterEpoch()) {
       return null;
     }
     MetadataStateMachine replay = new MetadataStateMachine(initialState, cachedState, () -> {});
@@ -176,7 +178,7 @@ final class MetadataStateMachine implements ReplicatedState {
         return null;
       }
     }
-    if (!replay.state.clusterId().equals(cached.clusterId())) {
+    if (replay.state.version() > 0 && !replay.state.clusterId().equals(cached.clusterId())) {
       return null;
     }
     ClusterMetadata restored = MetadataRules.incrementVersion(cached);

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** Assigns shard copies and voter roles to nodes. Pure and deterministic. */
 public final class Placement {
@@ -23,6 +24,10 @@ public final class Placement {
   private record Candidate(NodeInfo node, int domainIndex, int rank) {}
 
   private Placement() {}
+
+  static boolean isMajority(List<Integer> nodeIds, Predicate<Integer> isIncluded) {
+    return nodeIds.stream().filter(isIncluded).count() > nodeIds.size() / 2;
+  }
 
   /** Returns the number of copies of each shard on a cluster of {@code nodeCount} nodes. */
   public static int getCopyCount(int nodeCount) {

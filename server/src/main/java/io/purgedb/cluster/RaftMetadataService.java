@@ -1,6 +1,7 @@
 package io.purgedb.cluster;
 
 import io.purgedb.cluster.raft.Codecs;
+import io.purgedb.cluster.raft.Membership;
 import io.purgedb.cluster.raft.RaftVoter;
 import io.purgedb.cluster.raft.VoterHost;
 import io.purgedb.model.DatabaseException;
@@ -16,6 +17,7 @@ import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
@@ -59,6 +61,7 @@ public final class RaftMetadataService implements MetadataService {
   private final EventLoop loop;
   private final int localNodeId;
   private final RandomGenerator secureRandom;
+  private final LostDisks lostDisks;
   private final MetadataCache cache;
   private final MetadataDistributor distributor;
   private final LeaderClient leader;
@@ -68,6 +71,7 @@ public final class RaftMetadataService implements MetadataService {
       new SingleFlight<>(this::attemptRead);
   private final Semaphore readPermits = new Semaphore(MAX_PENDING_READ_COUNT);
   private final Semaphore commandPermits = new Semaphore(MAX_PENDING_COMMAND_COUNT);
+  private final CompletableFuture<Void> firstPolls = new CompletableFuture<>();
   private volatile Group group;
   private long cleanedEpoch;
 
@@ -98,7 +102,9 @@ public final class RaftMetadataService implements MetadataService {
             secureRandom);
     loop.execute(service.voterReplacement::scheduleCheck);
     service.addListener(_ -> loop.execute(service::followVoterEpoch));
-    loop.execute(service.distributor::pollVoter);
+    loop.execute(() -> service.lostDisks.scheduleCommits(service));
+    loop.execute(
+        () -> service.distributor.startPolling().thenRun(() -> service.firstPolls.complete(null)));
     return service;
   }
 
@@ -113,10 +119,11 @@ public final class RaftMetadataService implements MetadataService {
     this.loop = loop;
     this.localNodeId = rpc.getLocalNodeId();
     this.secureRandom = secureRandom;
-    cache = new MetadataCache(loop, fileSystem, directory, nodes);
-    distributor = new MetadataDistributor(loop, rpc, cache);
+    lostDisks = new LostDisks(loop, fileSystem, directory, localNodeId);
+    cache = new MetadataCache(loop, fileSystem, directory, nodes, lostDisks);
+    distributor = new MetadataDistributor(loop, rpc, cache, lostDisks);
     leader = new LeaderClient(loop, rpc, () -> getCurrent().getVoterIds());
-    voterHost = new VoterHost(loop, rpc, fileSystem, directory);
+    voterHost = new VoterHost(loop, rpc, fileSystem, directory, new VoterMembership());
     voterReplacement = new VoterReplacement(loop, rpc.getLocalNodeId(), this, distributor);
     ClusterMetadata cached = cache.getCurrent();
     String clusterId = HexFormat.of().formatHex(createRandomBytes(CLUSTER_ID_BYTES));
@@ -125,6 +132,14 @@ public final class RaftMetadataService implements MetadataService {
             cached.voterEpoch() > 0 ? cached : MetadataRules.createEmpty(1, clusterId, nodes));
     rpc.register(READ, this::serveRead);
     rpc.register(PROPOSE, this::serveProposal);
+  }
+
+  /**
+   * Completes once the cache is as new as that of every node that answers within a second of the
+   * start. Never fails.
+   */
+  public CompletableFuture<Void> awaitFirstPolls() {
+    return firstPolls.copy();
   }
 
   @Override
@@ -143,6 +158,20 @@ public final class RaftMetadataService implements MetadataService {
   }
 
   @Override
+  public CompletableFuture<ClusterMetadata> readFromQuorum(DatabaseInfo database) {
+    return runOnLoop(
+        readPermits, () -> distributor.readFromQuorum(database).thenApply(this::checkMembership));
+  }
+
+  /** A revocation waits only for the members, so other nodes get no lease. */
+  private ClusterMetadata checkMembership(ClusterMetadata state) {
+    if (!state.nodes().containsKey(localNodeId) || state.hasDeparted(localNodeId)) {
+      throw DatabaseException.createUnavailable("Node " + localNodeId + " is not a member.");
+    }
+    return state;
+  }
+
+  @Override
   public CompletableFuture<ClusterMetadata> submit(MetadataCommand command) {
     return runOnLoop(
         commandPermits, () -> readFromLeader().thenCompose(state -> propose(state, command)));
@@ -158,13 +187,37 @@ public final class RaftMetadataService implements MetadataService {
 
   @Override
   public CompletableFuture<Boolean> declareLost(int nodeId) {
-    if (getVoterState() != VoterState.RECOVERING) {
-      return CompletableFuture.completedFuture(false);
+    return CompletableFuture.completedFuture(nodeId)
+        .thenComposeAsync(_ -> lostDisks.addDeclaration(getCurrent(), nodeId), loop)
+        .thenApply(
+            _ -> getVoterState() == VoterState.RECOVERING && group.voter().declareLost(nodeId));
+  }
+
+  @Override
+  public Set<Integer> listFencedNodeIds() {
+    ClusterMetadata current = getCurrent();
+    Set<Integer> nodeIds = current.listDepartedNodeIds();
+    nodeIds.addAll(lostDisks.listNodeIds(current));
+    return nodeIds;
+  }
+
+  private final class VoterMembership implements Membership {
+    @Override
+    public CompletableFuture<List<Integer>> collectCaches(Set<Integer> lostNodeIds) {
+      return distributor
+          .collectCaches(lostNodeIds)
+          .thenCompose(
+              missingIds ->
+                  missingIds.isEmpty()
+                      ? CompletableFuture.completedFuture(missingIds)
+                      // A leader that serves a read has every committed state.
+                      : attemptRead().handle((_, error) -> error == null ? List.of() : missingIds));
     }
-    // The next leader restores from its cache whatever only the lost logs held.
-    return CompletableFuture.supplyAsync(distributor::synchronizeAllNodes, loop)
-        .thenCompose(synchronization -> synchronization)
-        .thenApplyAsync(_ -> group.voter().declareLost(nodeId), loop);
+
+    @Override
+    public boolean isDiskLost(int nodeId) {
+      return LostDisks.isDeclared(getCurrent(), nodeId);
+    }
   }
 
   private CompletableFuture<ClusterMetadata> runOnLoop(
@@ -215,6 +268,10 @@ public final class RaftMetadataService implements MetadataService {
                     .advanceTo(reply.state())
                     .thenRun(reply.outcome()::throwIfFailed)
                     .thenCompose(_ -> distributor.broadcastState())
+                    .thenCompose(
+                        confirmedIds ->
+                            Revocations.awaitEffect(
+                                loop, command, latest, reply.state(), confirmedIds))
                     .thenApply(_ -> reply.state()));
   }
 

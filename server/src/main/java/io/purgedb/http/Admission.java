@@ -7,6 +7,7 @@ import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.cluster.RestoreRules;
+import io.purgedb.http.auth.AccessLeases;
 import io.purgedb.http.auth.Account;
 import io.purgedb.http.auth.Authenticator;
 import io.purgedb.http.auth.Caller;
@@ -29,6 +30,7 @@ public final class Admission {
   private final Authenticator authenticator;
   private final MetadataService metadata;
   private final AccessRules rules;
+  private final AccessLeases leases;
   private final CorsPolicy cors;
 
   public Admission(
@@ -40,6 +42,7 @@ public final class Admission {
     this.authenticator = authenticator;
     this.metadata = metadata;
     rules = new AccessRules(metadata);
+    leases = new AccessLeases(metadata, System::nanoTime);
     cors = new CorsPolicy(Set.copyOf(corsOrigins));
   }
 
@@ -113,21 +116,35 @@ public final class Admission {
     if (isOwnUserDocument(caller, request.getSegments())) {
       return completedFuture(routes.find(request.getMethod(), Uris.splitPath(OWN_USER_PATTERN)));
     }
-    request.database = findServingDatabase(metadata.getCurrent(), name);
+    ClusterMetadata cached = metadata.getCurrent();
+    request.database = findServingDatabase(cached, name);
     // An anonymous caller does not learn which databases exist.
     if (request.database != null || caller.account() == null) {
-      return completedFuture(authorize(route, request));
+      authorize(route, request);
+      return caller.isServerAdmin()
+          ? completedFuture(route)
+          : confirmAccess(route, request, cached.version());
     }
-    return metadata
-        .readLatest()
+    return metadata.readLatest().thenApply(latest -> authorizeAgain(route, request, latest));
+  }
+
+  /** Waits for a lease, and repeats the authorization if the metadata has a later version. */
+  private CompletableFuture<Route> confirmAccess(Route route, Request request, long version) {
+    return leases
+        .awaitLease(request.getDatabase())
         .thenApply(
-            latest -> {
-              request.database = findServingDatabase(latest, name);
-              if (request.database == null) {
-                throw createNoDatabaseError();
-              }
-              return authorize(route, request);
+            _ -> {
+              ClusterMetadata current = metadata.getCurrent();
+              return current.version() == version ? route : authorizeAgain(route, request, current);
             });
+  }
+
+  private Route authorizeAgain(Route route, Request request, ClusterMetadata state) {
+    request.database = findServingDatabase(state, request.getSegments().getFirst());
+    if (request.database == null) {
+      throw createNoDatabaseError();
+    }
+    return authorize(route, request);
   }
 
   private static @Nullable DatabaseInfo findServingDatabase(ClusterMetadata state, String name) {
@@ -156,8 +173,11 @@ public final class Admission {
             : authenticator
                 .findUnchangedAccount(admitted)
                 .thenApply(account -> new Caller(account.orElse(null), false, false));
-    return current.thenAccept(
-        caller ->
+    CompletableFuture<?> lease =
+        route.needsDatabase() ? leases.awaitLease(request.getDatabase()) : completedFuture(null);
+    return current.thenAcceptBoth(
+        lease,
+        (caller, _) ->
             rules.checkAccess(
                 caller,
                 route,

@@ -55,7 +55,8 @@ public final class Node implements AutoCloseable {
   }
 
   /**
-   * Starts a node, and returns once it listens for clients. It does not wait for other nodes.
+   * Starts a node, and returns once it listens for clients. It waits at most a second for other
+   * nodes.
    *
    * @param baseDirectory the directory that relative paths in {@code config} start at
    * @param haltHandler ends the process after a defect; called on any thread
@@ -113,8 +114,10 @@ public final class Node implements AutoCloseable {
         new TcpTransport(
             config.nodeId(), config.cluster().secret(), tls.cluster(), workerLoops, metadataLoop);
     transport.listen(resolveAddress(config.cluster().listen()));
-    MetadataService metadata = startMetadataService(metadataLoop, transport, directory);
+    RaftMetadataService metadata = startMetadataService(metadataLoop, transport, directory);
     List<Worker> workers = startWorkers(workerLoops, transport, metadata, directory);
+    // Two removed nodes with old caches would otherwise be a quorum for their first clients.
+    waitForResult(metadata.awaitFirstPolls());
     HttpServer httpServer =
         HttpApi.start(
             resolveAddress(config.http()), tls.http(), config, metadata, workerLoops, workers);
@@ -137,14 +140,14 @@ public final class Node implements AutoCloseable {
     return loop;
   }
 
-  private MetadataService startMetadataService(
+  private RaftMetadataService startMetadataService(
       EventLoop loop, TcpTransport transport, DataDirectory directory) throws IOException {
     List<NodeInfo> members =
         config.cluster().nodes().stream()
             .map(node -> new NodeInfo(node.id(), node.zone(), node.host(), node.port(), false))
             .toList();
     transport.setAddresses(collectAddresses(members));
-    MetadataService metadata =
+    RaftMetadataService metadata =
         waitForResult(
             callOnLoop(
                 loop,

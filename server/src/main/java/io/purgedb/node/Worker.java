@@ -42,7 +42,7 @@ public final class Worker {
         new Config(StoreConfig.DEFAULT, ReplicationConfig.DEFAULT, IndexConfig.DEFAULT);
   }
 
-  /** Why a node that has yet to be added, or has been removed, is unavailable. */
+  /** Why a node that has yet to be added, has been removed or was declared lost is unavailable. */
   public static final String NOT_A_MEMBER = "The node is not a member of the cluster.";
 
   private final EventLoop loop;
@@ -127,7 +127,9 @@ public final class Worker {
 
   /** Returns why this worker cannot serve all of its shards, if it cannot. */
   public Optional<String> findUnavailabilityReason() {
-    return metadataService.getCurrent().nodes().containsKey(rpc.getLocalNodeId())
+    int nodeId = rpc.getLocalNodeId();
+    return metadataService.getCurrent().nodes().containsKey(nodeId)
+            && !metadataService.listFencedNodeIds().contains(nodeId)
         ? replication.findUnavailabilityReason()
         : Optional.of(NOT_A_MEMBER);
   }

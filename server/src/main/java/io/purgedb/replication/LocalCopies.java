@@ -126,6 +126,11 @@ final class LocalCopies {
     return horizon != UNKNOWN_HORIZON && continuityId == store.getContinuityId();
   }
 
+  /** Returns whether the applied metadata is at least as new as any that this node saw before. */
+  boolean hasReachedHorizon() {
+    return hasHorizon() && appliedVersion >= horizon;
+  }
+
   /** Sets the horizon to a metadata version that was the latest after the store opened. */
   void setHorizon(long latestVersion) {
     continuityId = store.getContinuityId();

@@ -41,23 +41,36 @@ final class Recovery {
   int declareLost(int nodeId) {
     int releasedCount = 0;
     for (ShardCopy copy : copies.getCopies()) {
-      for (PeerLink link : copy.role.getPulledLinks()) {
-        if (link.nodeId == nodeId && link.isSyncRequired) {
-          copy.releaseLink(link);
-          releasedCount++;
-        }
-      }
+      releasedCount += releaseLinks(copy, List.of(nodeId));
     }
     return releasedCount;
   }
 
   void requestIncarnations() {
-    copies.getLostNodeIds().forEach(this::declareLost);
+    List<Integer> lostNodeIds = copies.getLostNodeIds();
     for (ShardCopy copy : copies.getCopies()) {
+      // A remaining peer confirms the placement. Without one, the metadata may be from an old disk,
+      // and the successors of the lost nodes may hold saved changes.
+      if (!lostNodeIds.isEmpty()
+          && (copies.hasReachedHorizon()
+              || copy.links.stream().anyMatch(link -> !lostNodeIds.contains(link.nodeId)))) {
+        releaseLinks(copy, lostNodeIds);
+      }
       if (copy.needsIncarnation() && askingCopies.add(copy)) {
         requestIncarnation(copy);
       }
     }
+  }
+
+  private static int releaseLinks(ShardCopy copy, List<Integer> nodeIds) {
+    int releasedCount = 0;
+    for (PeerLink link : copy.role.getPulledLinks()) {
+      if (nodeIds.contains(link.nodeId) && link.isSyncRequired) {
+        copy.releaseLink(link);
+        releasedCount++;
+      }
+    }
+    return releasedCount;
   }
 
   private void requestIncarnation(ShardCopy copy) {

@@ -82,6 +82,7 @@ public final class Replication implements ChangeCursors {
     rpc.register(EditProtocol.EDIT, this::admitEdit);
     store.setDamageListener(this::handleDamage);
     loop.scheduleRepeatedly(periodNanos, this::readHorizon);
+    loop.scheduleRepeatedly(periodNanos, this::updateFences);
   }
 
   /** Starts to follow the metadata. {@code listener} runs after the copies match a new state. */
@@ -198,8 +199,9 @@ public final class Replication implements ChangeCursors {
     return getCopy(shard).chunks.hasDeferredErasure();
   }
 
-  /** See {@link Recovery#declareLost}. */
+  /** See {@link Recovery#declareLost}. Call {@link MetadataService#declareLost} first. */
   public CompletableFuture<Integer> declareLost(int nodeId) {
+    updateFences();
     int releasedCount = recovery.declareLost(nodeId);
     return store.awaitSync().thenApply(_ -> releasedCount);
   }
@@ -277,7 +279,12 @@ public final class Replication implements ChangeCursors {
     updateCopies(metadataService.getCurrent());
   }
 
+  private void updateFences() {
+    context.rpc().setFencedNodeIds(metadataService.listFencedNodeIds());
+  }
+
   private void updateCopies(ClusterMetadata metadata) {
+    updateFences();
     if (copies.applyMetadata(metadata)) {
       appliedVersion = metadata.version();
       editGate.applyMetadata(metadata);

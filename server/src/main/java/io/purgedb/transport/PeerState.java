@@ -18,6 +18,10 @@ final class PeerState {
   long awaitingSinceNanos;
 
   long lastPingNanos;
+
+  /** See {@link Rpc#setFencedNodeIds}. */
+  boolean isFenced;
+
   boolean isUnresponsive;
   boolean isUnreachable;
 

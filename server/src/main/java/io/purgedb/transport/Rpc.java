@@ -11,6 +11,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -76,6 +77,7 @@ public final class Rpc implements Network.Listener {
   private final @Nullable Registration<?, ?>[] registrations = new Registration<?, ?>[256];
   private final Long2ObjectMap<PendingCall<?>> pendingCalls = new Long2ObjectLinkedOpenHashMap<>();
   private final Int2ObjectMap<PeerState> peers = new Int2ObjectOpenHashMap<>();
+  private Set<Integer> fencedNodeIds = Set.of();
   private long nextCallId;
   private boolean isSweepScheduled;
 
@@ -120,15 +122,16 @@ public final class Rpc implements Network.Listener {
       return invoke(registration, nodeId, request, onInterim);
     }
     long callId = nextCallId++;
-    boolean isQueued =
-        network.send(
-            nodeId,
-            buffer -> {
-              buffer.writeByte(REQUEST).writeLong(callId).writeByte(method.id());
-              method.requestCodec().writer().accept(buffer, request);
-            });
-    long nowNanos = loop.getNanos();
     PeerState peer = getPeer(nodeId);
+    boolean isQueued =
+        !peer.isFenced
+            && network.send(
+                nodeId,
+                buffer -> {
+                  buffer.writeByte(REQUEST).writeLong(callId).writeByte(method.id());
+                  method.requestCodec().writer().accept(buffer, request);
+                });
+    long nowNanos = loop.getNanos();
     expectMessage(peer, nowNanos);
     probeIfDue(peer, nowNanos);
     if (!isQueued) {
@@ -140,6 +143,18 @@ public final class Rpc implements Network.Listener {
         new PendingCall<>(
             nodeId, method.responseCodec(), future, onInterim, nowNanos + timeoutNanos));
     return future;
+  }
+
+  /**
+   * Sends no request to {@code nodeIds} and drops their messages, so that they appear to be down.
+   * If the set has the local node, that applies to all other nodes.
+   */
+  public void setFencedNodeIds(Set<Integer> nodeIds) {
+    if (!nodeIds.equals(fencedNodeIds)) {
+      LOGGER.info("The nodes {} are removed or declared lost, and exchange no documents", nodeIds);
+      fencedNodeIds = nodeIds;
+      peers.values().forEach(this::updateFence);
+    }
   }
 
   /** Returns false while {@code nodeId} is disconnected or silent. Only a hint for routing. */
@@ -167,6 +182,9 @@ public final class Rpc implements Network.Listener {
   @Override
   public void onMessage(int sourceNodeId, ByteBuf message) {
     PeerState peer = getPeer(sourceNodeId);
+    if (peer.isFenced) {
+      return;
+    }
     peer.isAwaitingMessage = false;
     peer.isUnresponsive = false;
     peer.isUnreachable = false;
@@ -277,9 +295,14 @@ public final class Rpc implements Network.Listener {
     PeerState peer = peers.get(nodeId);
     if (peer == null) {
       peer = new PeerState(nodeId, loop.getNanos());
+      updateFence(peer);
       peers.put(nodeId, peer);
     }
     return peer;
+  }
+
+  private void updateFence(PeerState peer) {
+    peer.isFenced = fencedNodeIds.contains(peer.nodeId) || fencedNodeIds.contains(localNodeId);
   }
 
   private void expectMessage(PeerState peer, long nowNanos) {

@@ -3,6 +3,7 @@ package io.purgedb.cluster;
 import io.purgedb.model.DatabaseException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -39,6 +40,16 @@ public final class InMemoryMetadataService implements MetadataService {
         .join()
         .databases()
         .get(name);
+  }
+
+  @Override
+  public CompletableFuture<ClusterMetadata> readFromQuorum(DatabaseInfo database) {
+    return readLatest();
+  }
+
+  @Override
+  public Set<Integer> listFencedNodeIds() {
+    return state.listDepartedNodeIds();
   }
 
   @Override

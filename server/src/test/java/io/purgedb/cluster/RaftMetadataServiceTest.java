@@ -1,6 +1,8 @@
 package io.purgedb.cluster;
 
 import static io.purgedb.cluster.SimulatedMetadataGroup.DIRECTORY;
+import static io.purgedb.cluster.SimulatedMetadataGroup.assertUnavailable;
+import static io.purgedb.cluster.SimulatedMetadataGroup.startGroup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,7 +13,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -192,17 +193,27 @@ final class RaftMetadataServiceTest {
   }
 
   @Test
-  void onlyVoterWithoutLogDoesNotCreateNewCluster() throws Exception {
+  void onlyVoterWithoutLogContinuesItsClusterFromTheCache() throws Exception {
     SimulatedMetadataGroup group = startGroup(1);
-    group.createDatabase(0, "patients");
+    ClusterMetadata previous = group.createDatabase(0, "patients");
     group.killNode(0);
     group.disks[0].delete(DIRECTORY.resolve("raft"));
 
     group.startNode(0);
 
-    assertUnavailable(() -> group.readLatest(0));
-    assertThat(group.disks[0].exists(DIRECTORY.resolve("raft"))).isFalse();
-    assertThat(group.services[0].getCurrent().databases()).containsOnlyKeys("patients");
+    assertContinues(group.readLatest(0), previous);
+  }
+
+  @Test
+  void votersWithEmptyDisksContinueTheClusterFromTheCacheOfANonVoter() {
+    SimulatedMetadataGroup group = startGroup(4);
+    ClusterMetadata previous = group.createDatabase(0, "patients");
+    IntStream.range(0, 3).forEach(group::killNode);
+    IntStream.range(0, 3).forEach(group::replaceDisk);
+
+    group.startAllNodes();
+
+    assertContinues(group.readLatest(0), previous);
   }
 
   @Test
@@ -211,9 +222,11 @@ final class RaftMetadataServiceTest {
     group.createDatabase(0, "patients");
     IntStream.range(0, 3).forEach(group::killNode);
     IntStream.range(0, 3).forEach(group::replaceDisk);
+    group.network.isolate(3);
     group.startAllNodes();
     group.createDatabase(0, "first");
     group.createDatabase(0, "second");
+    group.network.heal();
 
     assertUnavailable(() -> group.readLatest(3));
     assertThat(group.services[3].getCurrent().databases()).containsOnlyKeys("patients");
@@ -298,15 +311,8 @@ final class RaftMetadataServiceTest {
     assertThat(group.disks[0].getOperationCount()).isEqualTo(operationCount);
   }
 
-  private static SimulatedMetadataGroup startGroup(int nodeCount) {
-    SimulatedMetadataGroup group = new SimulatedMetadataGroup(1, nodeCount);
-    group.startAllNodes();
-    return group;
-  }
-
-  private static void assertUnavailable(ThrowingCallable action) {
-    assertThatThrownBy(action)
-        .isInstanceOfSatisfying(
-            DatabaseException.class, failure -> assertThat(failure.getStatus()).isEqualTo(503));
+  private static void assertContinues(ClusterMetadata state, ClusterMetadata previous) {
+    assertThat(state.version()).isGreaterThan(previous.version());
+    assertThat(state).usingRecursiveComparison().ignoringFields("version").isEqualTo(previous);
   }
 }

@@ -1,5 +1,9 @@
 package io.purgedb.cluster;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.purgedb.model.DatabaseException;
 import io.purgedb.testing.Scheduler;
 import io.purgedb.testing.SimulatedEventLoop;
 import io.purgedb.testing.SimulatedFileSystem;
@@ -11,6 +15,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 
 /** The metadata services of a cluster, on simulated time, disks and network. */
 final class SimulatedMetadataGroup {
@@ -84,5 +89,17 @@ final class SimulatedMetadataGroup {
 
   ClusterMetadata readLatest(int nodeId) {
     return scheduler.await(services[nodeId].readLatest());
+  }
+
+  static SimulatedMetadataGroup startGroup(int nodeCount) {
+    SimulatedMetadataGroup group = new SimulatedMetadataGroup(1, nodeCount);
+    group.startAllNodes();
+    return group;
+  }
+
+  static void assertUnavailable(ThrowingCallable action) {
+    assertThatThrownBy(action)
+        .isInstanceOfSatisfying(
+            DatabaseException.class, failure -> assertThat(failure.getStatus()).isEqualTo(503));
   }
 }

@@ -3,6 +3,7 @@ package io.purgedb.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.cluster.ClusterMetadata;
+import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.InMemoryMetadataService;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.MetadataService;
@@ -13,6 +14,7 @@ import io.purgedb.model.DatabaseException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
@@ -30,6 +32,16 @@ final class ServerRoutesTest {
   /** Caches the state that the cluster had before any database was created. */
   private final class StaleMetadataService implements MetadataService {
     private final ClusterMetadata initialState = cluster.getCurrent();
+
+    @Override
+    public CompletableFuture<ClusterMetadata> readFromQuorum(DatabaseInfo database) {
+      return readLatest();
+    }
+
+    @Override
+    public Set<Integer> listFencedNodeIds() {
+      return getCurrent().listDepartedNodeIds();
+    }
 
     @Override
     public VoterState getVoterState() {

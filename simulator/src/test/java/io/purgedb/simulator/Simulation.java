@@ -67,13 +67,14 @@ public final class Simulation {
   /** Checks that the copies converge and erase, and that every kind of request succeeds. */
   public void checkConvergence() {
     checkers.checkFinalState();
-    for (SimulatedNode node : cluster.nodes) {
+    for (SimulatedNode node : cluster.listUnfencedNodes()) {
       awaitSuccess(() -> client.listDocuments(node));
       awaitSuccess(() -> client.searchAll(node));
       awaitSuccess(() -> client.followChanges(node, Long.MAX_VALUE));
     }
     for (DocumentHistory document : history.getDocuments()) {
-      awaitSuccess(() -> client.readDocument(cluster.nodes.getLast(), document, true));
+      awaitSuccess(
+          () -> client.readDocument(cluster.listUnfencedNodes().getLast(), document, true));
     }
   }
 

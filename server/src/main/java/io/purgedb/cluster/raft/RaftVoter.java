@@ -33,6 +33,7 @@ public final class RaftVoter {
   private final EventLoop loop;
   private final Rpc rpc;
   private final ReplicatedState state;
+  private final Membership membership;
   private final VoterStore store;
   private final long epoch;
   private final RaftMessageGuard guard = new RaftMessageGuard();
@@ -43,7 +44,14 @@ public final class RaftVoter {
   private boolean isPaddingLog;
   private boolean isStopped;
 
-  RaftVoter(EventLoop loop, Rpc rpc, VoterStore store, long epoch, ReplicatedState state) {
+  RaftVoter(
+      EventLoop loop,
+      Rpc rpc,
+      VoterStore store,
+      long epoch,
+      ReplicatedState state,
+      Membership membership) {
+    this.membership = membership;
     this.loop = loop;
     this.rpc = rpc;
     this.store = store;
@@ -73,6 +81,7 @@ public final class RaftVoter {
               () -> isStopped,
               store.getImage(),
               state::hasEvidenceOfCommit,
+              membership,
               image -> {
                 store.adoptImage(image);
                 store.runWhenDurable(this::startNode);
@@ -86,9 +95,7 @@ public final class RaftVoter {
     return isVoting;
   }
 
-  /**
-   * Stops waiting for the log of {@code nodeId}, and returns whether a recovery did wait for it.
-   */
+  /** Stops waiting for {@code nodeId}, and returns whether a recovery did wait for it. */
   public boolean declareLost(int nodeId) {
     return recovery != null && recovery.declareLost(nodeId);
   }

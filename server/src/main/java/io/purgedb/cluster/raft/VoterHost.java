@@ -39,15 +39,23 @@ public final class VoterHost {
   private final Rpc rpc;
   private final FileSystem fileSystem;
   private final Path directory;
+  private final Membership membership;
   private @Nullable RaftVoter voter;
   private long epoch;
 
-  public VoterHost(EventLoop loop, Rpc rpc, FileSystem fileSystem, Path directory) {
+  public VoterHost(
+      EventLoop loop, Rpc rpc, FileSystem fileSystem, Path directory, Membership membership) {
+    this.membership = membership;
     this.loop = loop;
     this.rpc = rpc;
     this.fileSystem = fileSystem;
     this.directory = directory;
-    rpc.register(DELIVER, sent -> getVoter(sent.epoch()).receiveMessage(sent.message()));
+    rpc.register(
+        DELIVER,
+        (nodeId, sent, _) ->
+            membership.isDiskLost(nodeId)
+                ? CompletableFuture.completedFuture(true)
+                : getVoter(sent.epoch()).receiveMessage(sent.message()));
     rpc.register(FETCH_IMAGE, requestedEpoch -> getVoter(requestedEpoch).revealImage());
   }
 
@@ -64,7 +72,7 @@ public final class VoterHost {
     }
     epoch = newEpoch;
     VoterStore store = new VoterStore(loop, fileSystem, directory, getFileName(), voterIds);
-    voter = new RaftVoter(loop, rpc, store, newEpoch, state);
+    voter = new RaftVoter(loop, rpc, store, newEpoch, state, membership);
     loop.execute(voter::start);
     return voter;
   }

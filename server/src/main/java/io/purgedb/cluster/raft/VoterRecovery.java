@@ -22,6 +22,9 @@ import org.slf4j.LoggerFactory;
  * <p>Whatever the voter promised was durable on the candidate or leader that asked for it, so all
  * other voters are needed, not a majority. Recovering voters answer too, so a cold start completes;
  * the first start of a cluster is a cold start with empty logs.
+ *
+ * <p>The logs may all be older than a node's cache. A group that continued from them would reuse
+ * versions, so the recovery also waits for the caches of all members, unless a leader is serving.
  */
 final class VoterRecovery {
 
@@ -30,15 +33,20 @@ final class VoterRecovery {
   private static final long RETRY_DELAY_NANOS = Duration.ofMillis(100).toNanos();
   private static final long LOG_PERIOD_NANOS = Duration.ofSeconds(10).toNanos();
 
+  /** Exceeds the terms that a lost voter may have reached unseen, so that its log never wins. */
+  private static final int LOST_VOTER_TERM_GAP = 1 << 16;
+
   private final EventLoop loop;
   private final Rpc rpc;
   private final long epoch;
   private final BooleanSupplier isCanceled;
   private final RaftImage localImage;
   private final BooleanSupplier hasEvidenceOfCommit;
+  private final Membership membership;
   private final Consumer<RaftImage> onRecovered;
   private final Map<Integer, RaftImage> images = new TreeMap<>();
   private final Set<Integer> lostVoterIds = new HashSet<>();
+  private final Set<Integer> lostNodeIds = new HashSet<>();
   private long lastLogNanos;
 
   VoterRecovery(
@@ -48,7 +56,9 @@ final class VoterRecovery {
       BooleanSupplier isCanceled,
       RaftImage localImage,
       BooleanSupplier hasEvidenceOfCommit,
+      Membership membership,
       Consumer<RaftImage> onRecovered) {
+    this.membership = membership;
     this.loop = loop;
     this.rpc = rpc;
     this.epoch = epoch;
@@ -73,14 +83,18 @@ final class VoterRecovery {
   }
 
   /**
-   * Stops waiting for {@code voterId} if it is missing and the other voters are still a majority. A
-   * majority of intact disks holds every committed entry.
+   * Stops waiting for the cache of {@code nodeId}, and for its log if the other voters are still a
+   * majority. A majority of intact disks holds every committed entry.
    */
-  boolean declareLost(int voterId) {
-    int voterCount = getVoterIds().size();
-    return getMissingVoterIds().contains(voterId)
-        && voterCount - lostVoterIds.size() - 1 > voterCount / 2
-        && lostVoterIds.add(voterId);
+  boolean declareLost(int nodeId) {
+    if (getMissingVoterIds().contains(nodeId)) {
+      int voterCount = getVoterIds().size();
+      if (voterCount - lostVoterIds.size() - 1 <= voterCount / 2) {
+        return false;
+      }
+      lostVoterIds.add(nodeId);
+    }
+    return lostNodeIds.add(nodeId);
   }
 
   private void mergeImages() {
@@ -93,16 +107,31 @@ final class VoterRecovery {
       return;
     }
     RaftImage best = getMostAdvancedImage();
-    if (best.isLogEmpty() && hasEvidenceOfCommit.getAsBoolean()) {
-      images.keySet().retainAll(Set.of(rpc.getLocalNodeId()));
-      retry("every voter has an empty log, although this node has cached the cluster's metadata");
-    } else if (best.isLogEmpty()
+    if (best.isLogEmpty()
         && images.values().stream().map(RaftImage::getVoterIds).distinct().count() > 1) {
       images.keySet().retainAll(Set.of(rpc.getLocalNodeId()));
       retry("the voters are configured with different member lists");
-    } else {
+      return;
+    }
+    membership
+        .collectCaches(Set.copyOf(lostNodeIds))
+        .thenAcceptAsync(
+            missingNodeIds -> {
+              boolean isFirstStart = best.isLogEmpty() && !hasEvidenceOfCommit.getAsBoolean();
+              if (missingNodeIds.isEmpty() || isFirstStart) {
+                finishRecovery(best);
+              } else {
+                retry("the nodes " + missingNodeIds + " have not sent their cached metadata");
+              }
+            },
+            loop);
+  }
+
+  private void finishRecovery(RaftImage best) {
+    if (!isCanceled.getAsBoolean()) {
       int term = images.values().stream().mapToInt(RaftImage::term).max().orElseThrow();
-      onRecovered.accept(best.withTerm(term, new Endpoint(rpc.getLocalNodeId())));
+      int gap = lostVoterIds.isEmpty() ? 0 : LOST_VOTER_TERM_GAP;
+      onRecovered.accept(best.withTerm(term + gap, new Endpoint(rpc.getLocalNodeId())));
     }
   }
 

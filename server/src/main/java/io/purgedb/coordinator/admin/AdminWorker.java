@@ -115,8 +115,14 @@ public final class AdminWorker {
   private CompletableFuture<Release> declareLost(int nodeId) {
     LOGGER.warn("An operator declared node {} lost", nodeId);
     return parts
-        .replication()
+        .metadata()
         .declareLost(nodeId)
-        .thenCombineAsync(parts.metadata().declareLost(nodeId), Release::new, parts.loop());
+        .thenComposeAsync(
+            isVoterReleased ->
+                parts
+                    .replication()
+                    .declareLost(nodeId)
+                    .thenApply(copyCount -> new Release(copyCount, isVoterReleased)),
+            parts.loop());
   }
 }

@@ -14,7 +14,7 @@ import tools.jackson.databind.JsonNode;
  */
 public record SecurityObject(Group admins, Group members) {
   /** The key in {@link DatabaseInfo#properties}. */
-  public static final String PROPERTY_NAME = "_security";
+  public static final String PROPERTY_NAME = DatabaseInfo.SECURITY_PROPERTY;
 
   private static final String PUBLIC_ROLE = "_public";
   private static final String DEFAULT_JSON =

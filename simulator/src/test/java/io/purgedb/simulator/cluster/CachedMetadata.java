@@ -1,11 +1,14 @@
 package io.purgedb.simulator.cluster;
 
 import io.purgedb.cluster.ClusterMetadata;
+import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.model.DatabaseException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -13,6 +16,7 @@ import java.util.function.Consumer;
 public final class CachedMetadata implements MetadataService {
   private final MetadataService group;
   private final List<Consumer<ClusterMetadata>> listeners = new ArrayList<>();
+  private final Set<Integer> declaredNodeIds = new TreeSet<>();
   private ClusterMetadata current;
   private boolean isConnected = true;
 
@@ -59,12 +63,25 @@ public final class CachedMetadata implements MetadataService {
   }
 
   @Override
+  public CompletableFuture<ClusterMetadata> readFromQuorum(DatabaseInfo database) {
+    return readLatest();
+  }
+
+  @Override
+  public Set<Integer> listFencedNodeIds() {
+    Set<Integer> nodeIds = current.listDepartedNodeIds();
+    nodeIds.addAll(declaredNodeIds);
+    return nodeIds;
+  }
+
+  @Override
   public VoterState getVoterState() {
     return group.getVoterState();
   }
 
   @Override
   public CompletableFuture<Boolean> declareLost(int nodeId) {
+    declaredNodeIds.add(nodeId);
     return group.declareLost(nodeId);
   }
 

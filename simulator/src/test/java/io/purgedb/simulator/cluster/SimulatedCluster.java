@@ -48,6 +48,11 @@ public final class SimulatedCluster {
     return metadata.getCurrent().databases().get(DATABASE_NAME);
   }
 
+  /** Returns the nodes that have not been removed, and may therefore coordinate requests. */
+  public List<SimulatedNode> listUnfencedNodes() {
+    return nodes.stream().filter(node -> !metadata.getCurrent().hasDeparted(node.id)).toList();
+  }
+
   /** Returns the copies of all running nodes. */
   public List<SimulatedCopy> getCopies() {
     List<SimulatedCopy> copies = new ArrayList<>();

@@ -87,12 +87,15 @@ public final class SimulatedNode {
     isDeclaredLost = true;
     for (SimulatedNode survivor : cluster.nodes) {
       survivor.execute(
-          () -> survivor.workers.forEach(worker -> worker.getReplication().declareLost(id)));
+          () -> {
+            survivor.metadata.declareLost(id);
+            survivor.workers.forEach(worker -> worker.getReplication().declareLost(id));
+          });
     }
   }
 
   /** Records that the metadata declares this node lost. */
-  void markLost() {
+  public void markLost() {
     isDeclaredLost = true;
   }
 

@@ -60,6 +60,12 @@ public enum RemovedRule {
   PLACEMENT_GENERATION(
       "MoveTest#oldDiskWithStaleMetadataDoesNotRecoverFromTheFormerHolder",
       new Patch("replication/CopyRole", "return assignment.generation();", "return 0;")),
+  CURRENT_PLACEMENT_WITHOUT_PEERS(
+      "MoveTest#oldDiskWhoseMetadataMarksBothPeersLostDoesNotRecoverAlone",
+      new Patch("replication/Recovery", "copies.hasReachedHorizon()", "true")),
+  LOST_NODE_FENCE(
+      "MoveTest#lostNodeThatStillRunsIsNoPartOfAQuorum",
+      new Patch("transport/Rpc", "fencedNodeIds = nodeIds;", "")),
   STEM_VERSION(
       "LaggingCopyTest#stemmedAncestorDoesNotReturnWhenTheTipIsPurgedAfterTheHeal",
       new Patch("model/DocumentMerger", "leaf.version() > other.stemVersion()", "true")),

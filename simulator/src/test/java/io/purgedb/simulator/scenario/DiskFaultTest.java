@@ -151,6 +151,23 @@ class DiskFaultTest {
   }
 
   @SeededTest
+  void declaredNodeThatStartsAgainAnswersNothingAndReceivesNoWrite(long seed) {
+    Scenario scenario = new Scenario(seed);
+    KnownRevision revision = scenario.saveUpdate(scenario.first, null);
+    scenario.awaitEqualCopies();
+    scenario.third.crashProcess();
+    scenario.third.declareLost();
+    scenario.runForSeconds(1);
+    scenario.startNode(scenario.third);
+    KnownRevision update = scenario.saveUpdate(scenario.first, revision);
+    scenario.runForSeconds(5);
+    assertThat(scenario.tryRead(scenario.third)).isFalse();
+    assertThat(Scenario.hasMarker(scenario.third, update)).isFalse();
+    scenario.second.crashProcess();
+    assertThat(scenario.tryRead(scenario.first)).isFalse();
+  }
+
+  @SeededTest
   void flippedBitIsNeverServedAndIsRepairedFromPeers(long seed) {
     Scenario scenario = new Scenario(seed);
     KnownRevision revision = scenario.saveUpdate(scenario.first, null);

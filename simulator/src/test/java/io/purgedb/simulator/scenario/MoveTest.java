@@ -14,6 +14,7 @@ import io.purgedb.cluster.Move;
 import io.purgedb.cluster.NodeInfo;
 import io.purgedb.replication.CopyStatus.State;
 import io.purgedb.simulator.cluster.ClusterConfig;
+import io.purgedb.simulator.cluster.SimulatedCluster;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.simulator.history.KnownRevision;
 import io.purgedb.storage.Sequences;
@@ -127,6 +128,78 @@ class MoveTest {
   }
 
   @SeededTest
+  void oldDiskWhoseMetadataMarksBothPeersLostDoesNotRecoverAlone(long seed) {
+    createScenario(seed, 2);
+    SimulatedCluster cluster = scenario.simulation.cluster;
+    SimulatedNode otherTarget = cluster.nodes.get(3);
+    SimulatedFileSystem.Snapshot oldDisk = scenario.second.disk.createSnapshot();
+    List<SimulatedNode> lostNodes = List.of(scenario.first, scenario.third);
+    lostNodes.forEach(SimulatedNode::crashProcess);
+    List<NodeInfo> added =
+        Stream.of(target, otherTarget)
+            .map(node -> new NodeInfo(node.id, "", node.toString(), 1, false))
+            .toList();
+    ClusterMetadata stateBeforeCutOver =
+        cluster
+            .metadata
+            .submit(new ChangeNodes(added, List.of(scenario.first.id, scenario.third.id), true))
+            .join();
+    scenario.scheduler.runUntil(() -> getMove() == null);
+    scenario.network.isolate(otherTarget.id);
+    KnownRevision revision = scenario.saveUpdate(scenario.second, null);
+    // After the restore, the target is the only holder of the saved write.
+    target.crashProcess();
+    scenario.second.restoreDisk(oldDisk);
+    scenario.second.metadata.rollBack(stateBeforeCutOver);
+    scenario.runForSeconds(10);
+    scenario.network.heal();
+    scenario.startNode(scenario.second);
+    scenario.runForSeconds(2);
+    scenario.second.metadata.setConnected(true);
+    scenario.runForSeconds(10);
+    assertThat(scenario.tryRead(otherTarget)).isFalse();
+    assertThat(getState(scenario.second)).isEqualTo(State.RECOVERING);
+    scenario.startNode(target);
+    lostNodes.forEach(SimulatedNode::start);
+    scenario.assertConvergesTo(revision);
+  }
+
+  @SeededTest
+  void copyWhosePeersAreBothLostRecoversOnceItsMetadataIsCurrent(long seed) {
+    createScenario(seed, 2);
+    SimulatedCluster cluster = scenario.simulation.cluster;
+    // The write is saved without the third copy, so the second has synced it.
+    scenario.third.crashProcess();
+    KnownRevision revision = scenario.saveUpdate(scenario.second, null);
+    List<SimulatedNode> lostNodes = List.of(scenario.first, scenario.third);
+    scenario.first.crashProcess();
+    lostNodes.forEach(SimulatedNode::markLost);
+    scenario.second.cutPower();
+    List<NodeInfo> added =
+        List.of(new NodeInfo(3, "", "n3", 1, false), new NodeInfo(4, "", "n4", 1, false));
+    cluster
+        .metadata
+        .submit(new ChangeNodes(added, List.of(scenario.first.id, scenario.third.id), true))
+        .join();
+    scenario.startNode(scenario.second);
+    scenario.scheduler.runUntil(() -> getMove() == null);
+    assertThat(scenario.readLeaves(target)).containsExactly(revision);
+  }
+
+  @SeededTest
+  void lostNodeThatStillRunsIsNoPartOfAQuorum(long seed) {
+    createScenario(seed);
+    scenario.saveUpdate(scenario.first, null);
+    scenario.first.metadata.setConnected(false);
+    target.crashProcess();
+    startMove(true);
+    scenario.third.crashProcess();
+    scenario.runForSeconds(1);
+    assertThat(scenario.tryRead(scenario.first)).isFalse();
+    assertThat(scenario.tryRead(scenario.second)).isFalse();
+  }
+
+  @SeededTest
   void lostNodeThatStillRunsCannotReturnAPurgedDocument(long seed) {
     createScenario(seed);
     KnownRevision revision = scenario.saveUpdate(scenario.first, null);
@@ -199,12 +272,17 @@ class MoveTest {
   }
 
   private void createScenario(long seed) {
+    createScenario(seed, 1);
+  }
+
+  private void createScenario(long seed, int spareCount) {
     scenario =
         new Scenario(
             seed,
             random -> {
               ClusterConfig base = ClusterConfig.createSingleShard(random);
-              return new ClusterConfig(3, 1, 1, 1, base.revsLimit(), base.routing(), base.worker());
+              return new ClusterConfig(
+                  3, spareCount, 1, 1, base.revsLimit(), base.routing(), base.worker());
             });
     target = scenario.simulation.cluster.nodes.getLast();
   }

@@ -158,11 +158,13 @@ final class Scenario implements HistoryListener {
     scheduler.runUntil(() -> simulation.cluster.findDivergence() == null);
   }
 
-  /** Heals the network, runs the final checks, and checks the leaves through every node. */
+  /**
+   * Heals the network, runs the final checks, and checks the leaves through every unfenced node.
+   */
   void assertConvergesTo(KnownRevision... expectedLeaves) {
     network.heal();
     simulation.checkConvergence();
-    for (SimulatedNode node : simulation.cluster.nodes) {
+    for (SimulatedNode node : simulation.cluster.listUnfencedNodes()) {
       assertThat(readLeaves(node)).containsExactlyInAnyOrder(expectedLeaves);
     }
   }

@@ -1,0 +1,63 @@
+package io.purgedb.cluster;
+
+import io.purgedb.model.DatabaseException;
+import io.purgedb.runtime.EventLoop;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Delays the result of a command that withdraws access to a database, until no node can grant that
+ * access from an older cache. The nodes that confirm the new state must intersect every quorum of
+ * {@link MetadataService#readFromQuorum} and of each shard, and older leases must expire.
+ */
+final class Revocations {
+  /** The margin covers different clock rates of the nodes. */
+  private static final long DELAY_NANOS = MetadataService.ACCESS_LEASE.toNanos() * 51 / 50;
+
+  private Revocations() {}
+
+  /**
+   * Completes once {@code command} is in effect for every request, or fails with status 503.
+   *
+   * @param previous a state before {@code command}
+   * @param state a state that includes {@code command}, and that {@code confirmedIds} have cached
+   */
+  static CompletableFuture<Void> awaitEffect(
+      EventLoop loop,
+      MetadataCommand command,
+      ClusterMetadata previous,
+      ClusterMetadata state,
+      Set<Integer> confirmedIds) {
+    DatabaseInfo database = findAffectedDatabase(previous, command);
+    List<Integer> missingIds =
+        state.listRemainingNodeIds().stream().filter(id -> !confirmedIds.contains(id)).toList();
+    if (database == null || missingIds.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    if (state.hasVoterMajority(missingIds::contains)
+        || !database.hasMajorityOfEachShard(nodeId -> !missingIds.contains(nodeId))) {
+      return CompletableFuture.failedFuture(
+          DatabaseException.createUnavailable(
+              "The change is committed, but the nodes %s form a quorum and have not confirmed it."
+                  .formatted(missingIds)));
+    }
+    return loop.delay(DELAY_NANOS);
+  }
+
+  private static @Nullable DatabaseInfo findAffectedDatabase(
+      ClusterMetadata state, MetadataCommand command) {
+    return switch (command) {
+      case MetadataCommand.DeleteDatabase(String name) when !RestoreRules.isStagingName(name) ->
+          state.databases().get(name);
+      case MetadataCommand.FinishRestore(long stagingId) ->
+          RestoreRules.findSurvivor(
+              state, RestoreRules.getStagingDatabase(state, stagingId).hashKey());
+      case MetadataCommand.SetDatabaseProperty set
+          when set.name().equals(DatabaseInfo.SECURITY_PROPERTY) ->
+          MetadataRules.getDatabase(state, set.databaseId());
+      default -> null;
+    };
+  }
+}

@@ -1,0 +1,84 @@
+package io.purgedb.http.auth;
+
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.MetadataService;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+
+/**
+ * Limits how long the cached {@code _security} of a database grants access: for one {@link
+ * MetadataService#ACCESS_LEASE} from the start of a {@link MetadataService#readFromQuorum}.
+ * Thread-safe.
+ */
+public final class AccessLeases {
+  private static final long LEASE_NANOS = MetadataService.ACCESS_LEASE.toNanos();
+  private static final CompletableFuture<?> VALID = CompletableFuture.completedFuture(null);
+
+  private final MetadataService metadata;
+  private final LongSupplier nanoClock;
+  private final Map<Long, Lease> leasesByDatabaseId = new ConcurrentHashMap<>();
+
+  public AccessLeases(MetadataService metadata, LongSupplier nanoClock) {
+    this.metadata = metadata;
+    this.nanoClock = nanoClock;
+    metadata.addListener(
+        state ->
+            leasesByDatabaseId
+                .keySet()
+                .retainAll(
+                    state.databases().values().stream()
+                        .map(DatabaseInfo::id)
+                        .collect(Collectors.toSet())));
+  }
+
+  /**
+   * Completes once {@link MetadataService#getCurrent} reflects every revocation for {@code
+   * database} that was acknowledged before this call. Fails with status 503 without a quorum.
+   */
+  public CompletableFuture<?> awaitLease(DatabaseInfo database) {
+    long nowNanos = nanoClock.getAsLong();
+    Lease lease = leasesByDatabaseId.get(database.id());
+    if (lease == null) {
+      lease = leasesByDatabaseId.computeIfAbsent(database.id(), _ -> new Lease(nowNanos));
+    }
+    long ageNanos = nowNanos - lease.startNanos;
+    if (ageNanos < LEASE_NANOS / 2) {
+      return VALID;
+    }
+    // Renewing early keeps the requests to an active database from waiting.
+    CompletableFuture<?> renewal = lease.requestRenewal(database, nowNanos);
+    return ageNanos < LEASE_NANOS ? VALID : renewal;
+  }
+
+  private final class Lease {
+    /** The start of the latest read that succeeded. */
+    volatile long startNanos;
+
+    private long renewalStartNanos;
+    private CompletableFuture<?> renewal = VALID;
+
+    /** Creates an expired lease. */
+    Lease(long nowNanos) {
+      startNanos = nowNanos - 2 * LEASE_NANOS;
+      renewalStartNanos = startNanos;
+    }
+
+    /** Returns a read that started less than half a lease before {@code nowNanos}. */
+    synchronized CompletableFuture<?> requestRenewal(DatabaseInfo database, long nowNanos) {
+      if (nowNanos - renewalStartNanos >= LEASE_NANOS / 2) {
+        renewalStartNanos = nowNanos;
+        renewal = metadata.readFromQuorum(database).thenRun(() -> extendTo(nowNanos));
+      }
+      return renewal;
+    }
+
+    private synchronized void extendTo(long readStartNanos) {
+      if (readStartNanos - startNanos > 0) {
+        startNanos = readStartNanos;
+      }
+    }
+  }
+}

@@ -1,0 +1,142 @@
+package io.purgedb.cluster;
+
+import static io.purgedb.cluster.SimulatedMetadataGroup.assertUnavailable;
+import static io.purgedb.cluster.SimulatedMetadataGroup.startGroup;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.purgedb.cluster.MetadataCommand.DeleteDatabase;
+import io.purgedb.cluster.MetadataCommand.SetDatabaseProperty;
+import io.purgedb.http.auth.AccessLeases;
+import io.purgedb.testing.SimulatedFileSystem;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Caches that are older or newer than the voters' logs. The voters are the nodes 0 to 2. */
+final class StaleCacheTest {
+  private static final String REVOKED = "{}";
+
+  private final SimulatedMetadataGroup group = startGroup(6);
+
+  @Test
+  void rolledBackVotersWaitForTheNewestCacheAndReuseNoVersion() {
+    DatabaseInfo second = rollBackVotersWhileOnlyNode5HasSecondDatabase();
+
+    assertUnavailable(() -> group.createDatabase(0, "third"));
+    group.startNode(5);
+    ClusterMetadata state = group.createDatabase(0, "third");
+
+    assertThat(state.databases().get("second")).usingRecursiveComparison().isEqualTo(second);
+    assertThat(state.databases().get("third").id()).isGreaterThan(second.id());
+    assertThat(group.services[5].getCurrent()).usingRecursiveComparison().isEqualTo(state);
+  }
+
+  @Test
+  void rolledBackVotersContinueOnceTheMissingNodeIsDeclaredLost() {
+    rollBackVotersWhileOnlyNode5HasSecondDatabase();
+
+    for (int voterId = 0; voterId < 3; voterId++) {
+      assertThat(group.scheduler.await(group.services[voterId].declareLost(5))).isTrue();
+    }
+
+    assertThat(group.createDatabase(0, "third").databases()).containsOnlyKeys("first", "third");
+  }
+
+  @Test
+  void oneRebootedVoterDoesNotWaitForANonVoter() {
+    group.createDatabase(0, "first");
+    group.killNode(5);
+    group.losePower(0);
+
+    group.startNode(0);
+    group.scheduler.runFor(Duration.ofSeconds(15));
+
+    assertThat(group.services[0].getVoterState()).isEqualTo(MetadataService.VoterState.VOTING);
+  }
+
+  @Test
+  void nodeWithoutVotersLearnsFromAnyOtherNode() {
+    group.createDatabase(0, "first");
+    IntStream.range(0, 4).forEach(nodeId -> group.network.block(5, nodeId));
+    group.network.block(5, 4);
+    group.createDatabase(0, "second");
+    group.scheduler.runFor(Duration.ofSeconds(10));
+    IntStream.range(0, 4).forEach(group::killNode);
+
+    group.network.heal();
+    group.scheduler.runFor(Duration.ofSeconds(2));
+
+    assertThat(group.services[5].getCurrent().databases()).containsKey("second");
+  }
+
+  @Test
+  void leaseOfAnIsolatedNodeExpiresBeforeARevocationIsAcknowledged() {
+    DatabaseInfo database = createDatabaseOnTheNonVoters();
+    AccessLeases leases = new AccessLeases(group.services[5], group.scheduler::getNanos);
+    group.scheduler.await(leases.awaitLease(database));
+    group.network.isolate(5);
+
+    group.submit(0, createRevocation(database));
+
+    assertUnavailable(() -> group.scheduler.await(leases.awaitLease(database)));
+  }
+
+  @Test
+  void leaseNeedsNoVoterAndAppliesTheRevocationOfAQuorumPeer() {
+    DatabaseInfo database = createDatabaseOnTheNonVoters();
+    AccessLeases leases = new AccessLeases(group.services[5], group.scheduler::getNanos);
+    group.network.isolate(5);
+    group.submit(0, createRevocation(database));
+    IntStream.range(0, 4).forEach(group::killNode);
+    assertThat(getSecurity(5)).isNull();
+
+    group.network.heal();
+    group.scheduler.await(leases.awaitLease(database));
+
+    assertThat(getSecurity(5)).isEqualTo(REVOKED);
+  }
+
+  @Test
+  void revocationAndDeletionAreNotAcknowledgedWhileAStaleQuorumExists() {
+    DatabaseInfo database = createDatabaseOnTheNonVoters();
+    IntStream.range(0, 4)
+        .forEach(id -> IntStream.of(4, 5).forEach(cut -> group.network.block(id, cut)));
+
+    assertUnavailable(() -> group.submit(0, createRevocation(database)));
+    assertThat(getSecurity(3)).isEqualTo(REVOKED);
+    assertUnavailable(() -> group.submit(0, new DeleteDatabase(database.name())));
+    assertThat(group.submit(0, new DeleteDatabase("first")).databases()).isEmpty();
+  }
+
+  private DatabaseInfo rollBackVotersWhileOnlyNode5HasSecondDatabase() {
+    group.createDatabase(0, "first");
+    group.scheduler.runFor(Duration.ofSeconds(5));
+    List<SimulatedFileSystem.Snapshot> oldDisks =
+        IntStream.range(0, 3).mapToObj(id -> group.disks[id].createSnapshot()).toList();
+    IntStream.of(3, 4).forEach(group::killNode);
+    DatabaseInfo second = group.createDatabase(0, "second").databases().get("second");
+    IntStream.of(0, 1, 2, 5).forEach(group::killNode);
+    IntStream.range(0, 3).forEach(id -> group.disks[id].restore(oldDisks.get(id)));
+    IntStream.range(0, 5).forEach(group::startNode);
+    group.scheduler.runFor(Duration.ofSeconds(5));
+    return second;
+  }
+
+  private DatabaseInfo createDatabaseOnTheNonVoters() {
+    group.submit(0, new MetadataCommand.CreateDatabase("first", 1));
+    DatabaseInfo database =
+        group.submit(0, new MetadataCommand.CreateDatabase("second", 1)).databases().get("second");
+    assertThat(database.placement().getFirst()).containsExactlyInAnyOrder(3, 4, 5);
+    return database;
+  }
+
+  private static MetadataCommand createRevocation(DatabaseInfo database) {
+    return new SetDatabaseProperty(database.id(), DatabaseInfo.SECURITY_PROPERTY, REVOKED);
+  }
+
+  private String getSecurity(int nodeId) {
+    DatabaseInfo database = group.services[nodeId].getCurrent().databases().get("second");
+    return database.properties().get(DatabaseInfo.SECURITY_PROPERTY);
+  }
+}
