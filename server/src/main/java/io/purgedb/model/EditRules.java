@@ -19,9 +19,20 @@ public final class EditRules {
 
   private EditRules() {}
 
-  /** Returns whether {@link #evaluate} needs the document's archives for {@code edit}. */
+  /** Returns whether {@link #evaluate} may need the document's archives for {@code edit}. */
   public static boolean needsFullHistory(Edit edit) {
     return edit instanceof Edit.Replicate || edit instanceof Edit.Purge;
+  }
+
+  /** Returns whether {@link #evaluate} needs an archive that {@code document} has not loaded. */
+  public static boolean needsMoreHistory(Document document, Edit.Purge purge) {
+    return !document.hasFullHistory() && !namesOnlyLeaf(document, purge);
+  }
+
+  private static boolean namesOnlyLeaf(Document document, Edit.Purge purge) {
+    return document.leaves().size() == 1
+        && purge.revisions().size() == 1
+        && document.findLeaf(purge.revisions().getFirst()) != null;
   }
 
   public static Verdict evaluate(Document document, Edit edit, int revsLimit) {
@@ -146,6 +157,9 @@ public final class EditRules {
   }
 
   private static Covers computeCovers(Document document, Edit.Purge purge) {
+    if (namesOnlyLeaf(document, purge)) {
+      return new Covers(document.leaves().getFirst().getPosition(), List.of());
+    }
     Set<Revision> named = new HashSet<>(purge.revisions());
     boolean namesEveryLeaf =
         document.leaves().stream().allMatch(leaf -> named.contains(leaf.revision()));

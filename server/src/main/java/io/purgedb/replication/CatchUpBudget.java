@@ -21,6 +21,12 @@ final class CatchUpBudget {
   private static final double BYTES_PER_UNIT = 4096;
   private static final double UNITS_PER_DOCUMENT = 0.5;
   private static final double UNITS_PER_PURGE = 0.25;
+
+  /**
+   * Sending or comparing a purge record. In a burst, nearly all were applied by their proposals.
+   */
+  private static final double UNITS_PER_PURGE_RECORD = 0.01;
+
   private static final double UNITS_PER_CHANGE = 0.004;
 
   private final EventLoop loop;
@@ -64,8 +70,13 @@ final class CatchUpBudget {
     }
   }
 
-  void chargePage(int purgeCount, int changeCount) {
-    debt += purgeCount * UNITS_PER_PURGE + changeCount * UNITS_PER_CHANGE;
+  void chargePage(int purgeRecordCount, int changeCount) {
+    debt += purgeRecordCount * UNITS_PER_PURGE_RECORD + changeCount * UNITS_PER_CHANGE;
+  }
+
+  /** Charges purges that the receiver applies, or that the sender loads from its registry. */
+  void chargePurges(int purgeCount) {
+    debt += purgeCount * UNITS_PER_PURGE;
   }
 
   void recordReadLatency(long latencyNanos) {

@@ -69,7 +69,7 @@ final class EditAdmission {
   }
 
   CompletableFuture<EditProtocol.Response> start() {
-    loadAndEvaluate(EditRules.needsFullHistory(request.edit()));
+    loadAndEvaluate(request.edit() instanceof Edit.Replicate);
     return response;
   }
 
@@ -89,6 +89,9 @@ final class EditAdmission {
       fail(
           Refusals.createCopyUnavailable(
               "The copy of shard " + request.shard() + " left service."));
+    } else if (request.edit() instanceof Edit.Purge purge
+        && EditRules.needsMoreHistory(document, purge)) {
+      restart();
     } else if (!isAssumptionValid(document)
         || !(evaluate(document) instanceof Verdict.Admitted admitted)) {
       readQuorum(null);
@@ -188,7 +191,7 @@ final class EditAdmission {
     if (mayBeStored && request.edit() instanceof Edit.Update) {
       fail(Refusals.createUnknownOutcome("The document was deleted or purged."));
     } else {
-      response.complete(new EditProtocol.Resend(document.computeRemovalDigest()));
+      response.complete(new EditProtocol.Resend(document.computeAssumedDigest(request.edit())));
     }
   }
 
@@ -222,13 +225,13 @@ final class EditAdmission {
     return EditRules.evaluate(document, request.edit(), copy.revsLimit);
   }
 
-  /** The other edits name their revisions, so running them late is harmless. */
+  /** The other edits name their revisions or their epoch, so running them late is harmless. */
   private boolean isAssumptionValid(Document document) {
     Edit edit = request.edit();
     boolean hasAssumption =
-        edit instanceof Edit.PurgeAll
+        (edit instanceof Edit.PurgeAll purge && purge.epoch() == Edit.PurgeAll.CURRENT_EPOCH)
             || (edit instanceof Edit.Update update && update.parent() == null);
-    return !hasAssumption || document.computeRemovalDigest() == request.removalDigest();
+    return !hasAssumption || document.computeAssumedDigest(edit) == request.removalDigest();
   }
 
   private void succeed(EditResult result) {

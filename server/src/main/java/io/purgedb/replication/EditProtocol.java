@@ -21,7 +21,7 @@ public final class EditProtocol {
   /**
    * One attempt of an edit.
    *
-   * @param removalDigest the {@link io.purgedb.model.Document#computeRemovalDigest} that a create
+   * @param removalDigest the {@link io.purgedb.model.Document#computeAssumedDigest} that a create
    *     or a purge of all revisions assumes, so that it does nothing if it runs much later
    * @param mayBeStored whether an earlier attempt has an unknown outcome
    */

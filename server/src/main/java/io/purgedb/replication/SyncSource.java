@@ -198,7 +198,8 @@ final class SyncSource {
               }
               return keys.size() < maxCount && ++scannedCount[0] < maxCount * REGISTRY_SCAN_FACTOR;
             });
-    budget.chargePage(keys.size(), scannedCount[0]);
+    budget.chargePage(0, scannedCount[0]);
+    budget.chargePurges(keys.size());
     List<CompletableFuture<PurgeRecord>> records = new ArrayList<>(keys.size());
     for (DocumentKey key : keys) {
       records.add(

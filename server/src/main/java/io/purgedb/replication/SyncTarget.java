@@ -165,6 +165,9 @@ final class SyncTarget {
           purges.add(writer.merge(link.copy, entry, record.id()));
         }
       }
+      if (isCatchUp) {
+        budget.chargePurges(purges.size());
+      }
       context.handleOutcome(
           Futures.collectAll(purges),
           _ -> applyChanges(link, resetCount, page, purges.size()),

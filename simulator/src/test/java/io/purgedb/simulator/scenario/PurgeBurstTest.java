@@ -1,0 +1,108 @@
+package io.purgedb.simulator.scenario;
+
+import static io.purgedb.simulator.scenario.Scenario.ID;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.purgedb.coordinator.WriteRouting;
+import io.purgedb.model.Content;
+import io.purgedb.model.Edit;
+import io.purgedb.model.EditResult;
+import io.purgedb.model.Revision;
+import io.purgedb.model.ShardId;
+import io.purgedb.node.Worker;
+import io.purgedb.replication.ReplicationConfig;
+import io.purgedb.simulator.cluster.ClusterConfig;
+import io.purgedb.simulator.cluster.SimulatedCluster;
+import io.purgedb.simulator.cluster.SimulatedCopy;
+import io.purgedb.simulator.cluster.SimulatedNode;
+import io.purgedb.testing.Scheduler;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** The cost of purges, in catch-up budget and in messages. */
+class PurgeBurstTest {
+  private final Scheduler scheduler = new Scheduler(1);
+  private SimulatedCluster cluster;
+  private SimulatedNode node;
+
+  @Test
+  void barrierPassesDuringABurstAtTheFloorOfTheCatchUpRate() {
+    startCluster();
+    // 100 purges per second overflow a round. Applying them would take twice the whole budget.
+    for (int index = 0; index < 2000; index++) {
+      Edit purge = new Edit.PurgeAll((ID + index).getBytes(UTF_8));
+      scheduler.schedule(Duration.ofSeconds(index / 100).toNanos(), () -> sendEdit(purge));
+    }
+    scheduler.runFor(Duration.ofSeconds(10));
+    SimulatedCopy copy = Scenario.getCopy(node);
+
+    List<ShardId> passedShards =
+        scheduler.await(
+            node.call(
+                () -> copy.worker().getReplication().getBarrier().await(List.of(copy.getShard()))));
+
+    assertThat(passedShards).containsExactly(copy.getShard());
+  }
+
+  @Test
+  void purgeOfATombstoneNeedsNoQuorumRead() {
+    startCluster();
+    byte[] id = ID.getBytes(UTF_8);
+    Revision tombstone =
+        scheduler
+            .await(sendEdit(new Edit.Update(id, null, Content.TOMBSTONE)))
+            .revisions()
+            .getFirst();
+    scheduler.runFor(Duration.ofSeconds(1));
+    // A read names only the key, so it would be the first message with the key but not the id.
+    String key =
+        new String(
+            ByteBuffer.allocate(8).putLong(cluster.getDatabase().computeKey(id).high()).array(),
+            ISO_8859_1);
+    List<String> messages = new ArrayList<>();
+    cluster.network.setFilter((_, _, message) -> messages.add(new String(message, ISO_8859_1)));
+
+    assertThat(scheduler.await(sendEdit(new Edit.PurgeAll(id))).revisions())
+        .containsExactly(tombstone);
+
+    assertThat(messages)
+        .filteredOn(message -> message.contains(key))
+        .first()
+        .asString()
+        .contains(ID);
+  }
+
+  private void startCluster() {
+    Worker.Config small = ClusterConfig.createSingleShard(scheduler.createRandom()).worker();
+    ReplicationConfig replication =
+        new ReplicationConfig(
+            Duration.ofSeconds(10),
+            Duration.ofMillis(200),
+            8,
+            new ReplicationConfig.CatchUp(12, 12, Duration.ofMillis(10)),
+            ReplicationConfig.DEFAULT.expiry());
+    cluster =
+        new SimulatedCluster(
+            scheduler,
+            new ClusterConfig(
+                3,
+                1,
+                1,
+                4,
+                WriteRouting.LOCAL_COPY,
+                new Worker.Config(small.store(), replication, small.index())),
+            null);
+    node = cluster.nodes.getFirst();
+    scheduler.runUntil(() -> cluster.findDivergence() == null);
+  }
+
+  private CompletableFuture<EditResult> sendEdit(Edit edit) {
+    return node.call(() -> node.getDocuments().edit(cluster.getDatabase(), edit));
+  }
+}
