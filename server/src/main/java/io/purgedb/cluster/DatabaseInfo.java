@@ -58,6 +58,13 @@ public record DatabaseInfo(
     return placement.stream().allMatch(nodeIds -> Placement.isMajority(nodeIds, isIncluded));
   }
 
+  /** Returns whether {@code nodeId} holds copy 0 of a shard, or is part of a move of that copy. */
+  public boolean hasFirstCopyOn(int shardIndex, int nodeId) {
+    Move move = moves.get(shardIndex);
+    return placement.get(shardIndex).getFirst() == nodeId
+        || (move != null && move.copyIndex() == 0 && move.involvesNode(nodeId));
+  }
+
   DatabaseInfo withMoves(SortedMap<Integer, Move> newMoves) {
     return withPlacement(placement, generations, newMoves);
   }

@@ -5,30 +5,37 @@ import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Limits the documents that a worker's indexes read between two polls of its sockets. An event loop
- * runs all queued tasks before it polls, so many copies that catch up together would delay reads.
- * Indexes that are far behind also get as much time as the loop spent on other work, or a bulk load
- * would outrun them.
+ * Divides one kind of index work into event loop tasks of about {@code maxDocumentCount} documents.
+ * Usually one such task is queued at a time, behind the loop's other work. Work that is behind gets
+ * as many tasks as take the time that the last one waited, or a busy loop would outrun it.
  */
 final class BatchPacer {
   private static final long DOCUMENT_COST_NANOS = 10_000;
-  private static final int MAX_BACKLOG_ALLOWANCE = 2048;
+  private static final int MAX_TASK_COUNT = 32;
 
   private final EventLoop loop;
   private final int maxDocumentCount;
+  private final boolean isUrgent;
 
-  /** Each index has at most one entry in these queues. */
-  private final ArrayDeque<CompletableFuture<Void>> urgentTurns = new ArrayDeque<>();
+  /** Each index, and each running query, has at most one entry. */
+  private final ArrayDeque<CompletableFuture<Void>> turns = new ArrayDeque<>();
 
-  private final ArrayDeque<CompletableFuture<Void>> backgroundTurns = new ArrayDeque<>();
+  /** The work since the start of the last task. */
   private int documentCount;
-  private int backlogAllowance;
-  private boolean isDrainPending;
-  private boolean prefersBackground;
 
-  BatchPacer(EventLoop loop, int maxDocumentCount) {
+  private boolean hasBacklog;
+  private int queuedTaskCount;
+  private long queuedAtNanos;
+  private long waitNanos;
+
+  /**
+   * Urgent work, which a query awaits, starts in the current task if that has had little, and is
+   * behind whenever it has to wait. Other work also waits for a poll for I/O between its tasks.
+   */
+  BatchPacer(EventLoop loop, int maxDocumentCount, boolean isUrgent) {
     this.loop = loop;
     this.maxDocumentCount = maxDocumentCount;
+    this.isUrgent = isUrgent;
   }
 
   /** Runs {@code task} after the loop's next poll for I/O, which a timer waits for. */
@@ -36,45 +43,52 @@ final class BatchPacer {
     loop.schedule(1, task);
   }
 
-  /** Completes in a later task, when a batch may be read. */
-  CompletableFuture<Void> awaitTurn(boolean isUrgent) {
+  /** Completes when the next step may run. */
+  CompletableFuture<Void> awaitTurn() {
     CompletableFuture<Void> turn = new CompletableFuture<>();
-    (isUrgent ? urgentTurns : backgroundTurns).add(turn);
-    if (!isDrainPending) {
-      isDrainPending = true;
-      loop.execute(this::drainTurns);
+    if (isUrgent && turns.isEmpty() && documentCount < maxDocumentCount) {
+      documentCount++;
+      turn.complete(null);
+    } else {
+      turns.add(turn);
+    }
+    if (queuedTaskCount == 0) {
+      queueTasks(1);
     }
     return turn;
   }
 
+  /** Adds the work of the current turn. */
   void countDocuments(int count, boolean isBacklog) {
-    int allowedCount = isBacklog ? Math.min(count, backlogAllowance) : 0;
-    backlogAllowance -= allowedCount;
-    documentCount += count - allowedCount;
+    documentCount += count;
+    hasBacklog |= isBacklog;
   }
 
-  private void drainTurns() {
-    while (documentCount < maxDocumentCount) {
-      // Every other interval prefers background batches, so that queries cannot starve them.
-      boolean isBackground =
-          urgentTurns.isEmpty() || (prefersBackground && !backgroundTurns.isEmpty());
-      CompletableFuture<Void> turn = (isBackground ? backgroundTurns : urgentTurns).poll();
-      if (turn == null) {
-        isDrainPending = false;
-        return;
+  private void queueTasks(int count) {
+    queuedTaskCount = count;
+    queuedAtNanos = loop.getNanos();
+    waitNanos = -1;
+    for (int index = 0; index < count; index++) {
+      if (isUrgent) {
+        loop.execute(this::runTurns);
+      } else {
+        runAfterPoll(loop, this::runTurns);
       }
-      documentCount++;
-      turn.complete(null);
     }
-    long pauseStartNanos = loop.getNanos();
-    runAfterPoll(
-        loop,
-        () -> {
-          documentCount = 0;
-          long pauseNanos = loop.getNanos() - pauseStartNanos;
-          backlogAllowance = Math.clamp(pauseNanos / DOCUMENT_COST_NANOS, 0, MAX_BACKLOG_ALLOWANCE);
-          prefersBackground = !prefersBackground;
-          drainTurns();
-        });
+  }
+
+  private void runTurns() {
+    waitNanos = waitNanos < 0 ? loop.getNanos() - queuedAtNanos : waitNanos;
+    documentCount = 0;
+    while (documentCount < maxDocumentCount && !turns.isEmpty()) {
+      documentCount++;
+      turns.remove().complete(null);
+    }
+    if (--queuedTaskCount == 0 && documentCount > 0) {
+      boolean isBehind = !turns.isEmpty() && (isUrgent || hasBacklog);
+      hasBacklog = false;
+      long taskNanos = DOCUMENT_COST_NANOS * maxDocumentCount;
+      queueTasks(isBehind ? Math.clamp(waitNanos / taskNanos, 1, MAX_TASK_COUNT) : 1);
+    }
   }
 }

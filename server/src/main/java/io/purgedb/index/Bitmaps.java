@@ -31,6 +31,14 @@ final class Bitmaps {
     return count + countInLastWord(words, endIndex) - countInLastWord(words, startIndex);
   }
 
+  /** Clears the bits from {@code startIndex} up to, not including, {@code endIndex}. */
+  static void clearRange(long[] words, int startIndex, int endIndex) {
+    for (int index = startIndex; index < endIndex; index = (index | 63) + 1) {
+      long below = endIndex >>> 6 == index >>> 6 ? ~(-1L << endIndex) : -1L;
+      words[index >>> 6] &= ~(-1L << index & below);
+    }
+  }
+
   private static int countInLastWord(long[] words, int endIndex) {
     return (endIndex & 63) == 0 ? 0 : Long.bitCount(words[endIndex >>> 6] & ~(-1L << endIndex));
   }

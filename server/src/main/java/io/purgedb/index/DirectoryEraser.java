@@ -44,7 +44,7 @@ final class DirectoryEraser {
   }
 
   private static boolean isIndexDirectory(Path path) {
-    return path.getFileName().toString().matches("-?\\d+(\\.\\d+)?-(ids|-?\\d+)");
+    return path.getFileName().toString().matches("-?\\d+(\\.\\d+)?-(ids|-?\\d+)(-first)?");
   }
 
   /** Calls {@code closer} now, and erases {@code path} when its result completes. */

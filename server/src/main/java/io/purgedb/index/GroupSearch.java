@@ -3,31 +3,42 @@ package io.purgedb.index;
 import io.purgedb.index.ManagedIndex.FedCopy;
 import io.purgedb.index.TextSearch.SectionHits;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Waits until some copies of one text index are current, and then searches them together. */
 final class GroupSearch {
-  /** A copy that cannot answer is replaced by null. */
-  private final List<@Nullable FedCopy> copies;
-
+  private final ManagedIndex index;
   private final SearchRequest request;
+  private final @Nullable SearchResult[] results;
+
+  /** By position in {@link #results}. A copy that cannot answer is replaced by null. */
+  private final @Nullable FedCopy[] copies;
+
   private final CompletableFuture<Void> current = new CompletableFuture<>();
   private int pendingCount;
 
-  GroupSearch(List<@Nullable FedCopy> copies, SearchRequest request) {
-    this.copies = copies;
+  GroupSearch(ManagedIndex index, SearchRequest request, @Nullable SearchResult[] results) {
+    this.index = index;
     this.request = request;
+    this.results = results;
+    this.copies = new FedCopy[results.length];
   }
 
-  /** Returns a result for each copy, which is null if that copy cannot answer. */
-  CompletableFuture<List<@Nullable SearchResult>> start(IndexResources resources) {
+  /** Adds {@code copy}, or returns false if it belongs to another index. */
+  boolean tryAdd(int position, FedCopy copy) {
+    boolean isMember = copy.index().equals(index);
+    copies[position] = isMember ? copy : null;
+    return isMember;
+  }
+
+  /** Completes when the result of each copy that can answer is stored at its position. */
+  CompletableFuture<Void> start(IndexResources resources) {
     long nowNanos = resources.loop.getNanos();
     pendingCount = 1;
-    for (int position = 0; position < copies.size(); position++) {
-      FedCopy copy = copies.get(position);
+    for (int position = 0; position < copies.length; position++) {
+      FedCopy copy = copies[position];
       if (copy != null) {
         pendingCount++;
         awaitCopy(copy, position, nowNanos);
@@ -44,7 +55,7 @@ final class GroupSearch {
             nowNanos,
             refusal -> {
               if (refusal != null) {
-                copies.set(position, null);
+                copies[position] = null;
               }
               countDown();
             });
@@ -56,20 +67,11 @@ final class GroupSearch {
     }
   }
 
-  private CompletableFuture<List<@Nullable SearchResult>> searchCopies() {
-    removeInvalidCopies();
-    List<IndexMember> members = new ArrayList<>(copies.size());
-    ManagedIndex openIndex = null;
-    for (FedCopy copy : copies) {
-      if (copy != null) {
-        members.add(copy.member());
-        openIndex = copy.index();
-      }
+  private CompletableFuture<Void> searchCopies() {
+    List<IndexMember> members = removeInvalidCopies();
+    if (members.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
     }
-    if (openIndex == null) {
-      return CompletableFuture.completedFuture(Collections.nCopies(copies.size(), null));
-    }
-    ManagedIndex index = openIndex;
     TextSearch search = new TextSearch(request, members);
     CompletableFuture<List<List<SectionHits>>> read = search.searchParts(index.segments);
     boolean isOffloaded = !read.isDone();
@@ -77,21 +79,33 @@ final class GroupSearch {
         (segmentHits, failure) -> {
           if (failure != null) {
             index.handleFailure(failure);
-            return Collections.nCopies(copies.size(), null);
+            return null;
           }
           if (isOffloaded) {
             removeInvalidCopies();
           }
           search.addSegmentHits(segmentHits);
-          List<@Nullable SearchResult> results = new ArrayList<>(copies.size());
-          for (FedCopy copy : copies) {
-            results.add(copy == null ? null : search.createResult(copy.member().shard));
+          for (int position = 0; position < copies.length; position++) {
+            FedCopy copy = copies[position];
+            if (copy != null) {
+              results[position] = search.createResult(copy.member().shard);
+            }
           }
-          return results;
+          return null;
         });
   }
 
-  private void removeInvalidCopies() {
-    copies.replaceAll(copy -> copy != null && copy.feeder().checkIntegrity() ? copy : null);
+  /** Returns the members of the remaining copies. */
+  private List<IndexMember> removeInvalidCopies() {
+    List<IndexMember> members = new ArrayList<>(copies.length);
+    for (int position = 0; position < copies.length; position++) {
+      FedCopy copy = copies[position];
+      if (copy != null && copy.feeder().checkIntegrity()) {
+        members.add(copy.member());
+      } else {
+        copies[position] = null;
+      }
+    }
+    return members;
   }
 }

@@ -25,9 +25,10 @@ final class IdAnalyzer implements Analyzer {
   }
 
   static void appendTerm(boolean isLocal, byte[] id, TermList terms) {
+    int offset = terms.content.size;
     terms.content.appendVarLong(getNamespace(isLocal));
     terms.content.append(id, 0, id.length);
-    terms.finishTerm(terms.content.size);
+    terms.addExternal(offset);
   }
 
   @Override

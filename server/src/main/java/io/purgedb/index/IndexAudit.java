@@ -150,12 +150,13 @@ public final class IndexAudit {
   }
 
   private static long sumDistinctHashes(TermList terms) {
+    terms.expandWords();
     LongOpenHashSet hashes = new LongOpenHashSet(terms.count);
     long sum = 0;
     for (int index = 0; index < terms.count; index++) {
       long hash =
           Bytes.computeHash(
-              terms.content.bytes, terms.offsets[index], terms.getLength(index), HASH_SEED);
+              terms.content.bytes, terms.getOffset(index), terms.getLength(index), HASH_SEED);
       sum += hashes.add(hash) ? hash : 0;
     }
     return sum;

@@ -46,6 +46,19 @@ final class IndexCheckpoint {
     return indexId == IndexManager.ID_INDEX ? "ids" : Long.toString(indexId);
   }
 
+  /**
+   * Returns whether the text index of a first copy is in the directory of the first copies. One
+   * that release 0.1.0 built stays with the other copies until it is rebuilt.
+   */
+  static boolean trySeparate(ShardStore copy, long indexId, boolean isRebuild) {
+    String name = PREFIX + formatIndexId(indexId);
+    String markerName = name + "/first";
+    if (copy.getAttribute(markerName) == null && (isRebuild || copy.getAttribute(name) == null)) {
+      copy.setAttribute(markerName, new byte[] {1});
+    }
+    return copy.getAttribute(markerName) != null;
+  }
+
   /** Removes the checkpoints of all indexes but those with the formatted ids {@code keptIds}. */
   static void removeOthers(ShardStore copy, Set<String> keptIds) {
     for (PurgeCheckpoint checkpoint : copy.getPurgeLog().getCheckpoints()) {

@@ -8,12 +8,15 @@ import java.util.concurrent.TimeUnit;
  * @param erasureDeadlineNanos the time from a purge until no index file holds its terms or id
  * @param pollIntervalNanos how often due work and retries are started
  * @param commitIntervalNanos how often a changed index commits and advances its purge checkpoints
- * @param batchIntervalNanos how often an index reads its copy's changes while no query waits
- * @param bufferBudgetBytes the total size of the memory buffers above which the largest is flushed
+ * @param batchIntervalNanos how often an index reads its copy's changes while no query waits; four
+ *     times as often unless it is a text index that searches avoid
+ * @param bufferBudgetBytes the total size of the memory buffers above which the largest is flushed;
+ *     bulk writes wait for a backlog of half as many document bytes
  * @param maxBufferDocumentCount the number of documents at which one buffer is flushed
  * @param maxBatchDocumentCount the number of documents that one event loop task loads
  * @param maxInlineBytes the document bytes that one event loop task indexes; more are offloaded
- * @param mergeFactor the number of segments of similar size that are merged
+ * @param mergeFactor the number of segments of similar size that are merged; twice as many in a
+ *     text index without first copies
  * @param blockSizeBytes the target size of a term block, which is the unit of a lookup
  * @param maxAwaitedBuildCount a query waits for a new index with at most this many changes left
  */
@@ -34,8 +37,8 @@ public record IndexConfig(
           TimeUnit.HOURS.toNanos(1),
           TimeUnit.SECONDS.toNanos(1),
           TimeUnit.SECONDS.toNanos(5),
-          TimeUnit.SECONDS.toNanos(15),
-          64L << 20,
+          TimeUnit.SECONDS.toNanos(60),
+          128L << 20,
           60_000,
           64,
           256 << 10,

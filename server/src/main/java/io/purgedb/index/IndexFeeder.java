@@ -42,8 +42,14 @@ final class IndexFeeder {
   private static final int MAX_WAITER_COUNT = 10_000;
   private static final int MAX_COLD_LOAD_COUNT = 32;
 
+  /** A copy that rarely gets queries defers this many times as long and as much. */
+  private static final int UNQUERIED_DEFERRAL_FACTOR = 4;
+
   /** A poll feeds an index with more pending changes, which bounds the wait of a first query. */
-  private static final int MAX_DEFERRED_COUNT = 2048;
+  private static final long MAX_DEFERRED_BYTES = 2 << 20;
+
+  /** A smaller document takes about as long to index as one of this size. */
+  private static final long MIN_DOCUMENT_BYTES = 1024;
 
   private static final long QUERY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long STALL_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
@@ -54,6 +60,8 @@ final class IndexFeeder {
   private final IndexCheckpoint checkpoint;
   private final Consumer<String> invalidationListener;
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+  private final long batchIntervalNanos;
+  private final long maxDeferredBytes;
   private State state;
   private Position position = new Position(0, 0);
 
@@ -76,6 +84,7 @@ final class IndexFeeder {
       ShardStore copy,
       long indexId,
       IndexConsumer consumer,
+      boolean isQueried,
       boolean isRebuild,
       Consumer<String> invalidationListener) {
     this.resources = resources;
@@ -83,6 +92,9 @@ final class IndexFeeder {
     this.consumer = consumer;
     this.checkpoint = new IndexCheckpoint(copy, indexId);
     this.invalidationListener = invalidationListener;
+    this.batchIntervalNanos =
+        resources.config.batchIntervalNanos() / (isQueried ? UNQUERIED_DEFERRAL_FACTOR : 1);
+    this.maxDeferredBytes = MAX_DEFERRED_BYTES * (isQueried ? 1 : UNQUERIED_DEFERRAL_FACTOR);
     this.state = isRebuild ? State.REBUILDING : State.OPENING;
   }
 
@@ -108,7 +120,7 @@ final class IndexFeeder {
       consumer.startBuild(buildId, position);
     }
     isOpen = true;
-    nextBatchNanos = resources.drawTime(0, resources.config.batchIntervalNanos());
+    nextBatchNanos = resources.drawTime(0, batchIntervalNanos);
     if (!acceptsQueries()) {
       failQueries(0, createRefusal());
     }
@@ -159,14 +171,27 @@ final class IndexFeeder {
     }
     boolean isDue = nowNanos - nextBatchNanos >= 0;
     if (isDue) {
-      nextBatchNanos = nowNanos + resources.config.batchIntervalNanos();
+      nextBatchNanos = nowNanos + batchIntervalNanos;
     }
     if (isDue
         || state != State.READY
         || !waiters.isEmpty()
-        || (needsBatch() && estimatePendingCount() > MAX_DEFERRED_COUNT)) {
+        || (needsBatch() && estimatePendingBytes() > maxDeferredBytes)) {
       requestBatch();
     }
+  }
+
+  /**
+   * Returns the pending bytes beyond those that may be deferred, and starts to index them. A build
+   * has no backlog, since it may take hours.
+   */
+  long startBacklog() {
+    long backlogBytes = state == State.READY ? estimatePendingBytes() - maxDeferredBytes : 0;
+    if (backlogBytes <= 0) {
+      return 0;
+    }
+    requestBatch();
+    return backlogBytes;
   }
 
   boolean isOpen() {
@@ -221,14 +246,14 @@ final class IndexFeeder {
     return isOpen && !isClosed && !isFeeding && copy.getUpdateSequence() > completeSequence;
   }
 
-  /** Feeds one batch, starting in a later task. The future never fails. */
+  /** Feeds one batch in its turn. The future never fails. */
   private CompletableFuture<Void> startBatch() {
     isFeeding = true;
+    BatchPacer pacer = waiters.isEmpty() ? resources.backgroundPacer : resources.urgentPacer;
     return handleOutcome(
-        resources
-            .pacer
-            .awaitTurn(!waiters.isEmpty())
-            .thenCompose(_ -> feedBatch())
+        pacer
+            .awaitTurn()
+            .thenCompose(_ -> feedBatch(pacer))
             .whenComplete(
                 (ignored, failure) -> {
                   isFeeding = false;
@@ -243,7 +268,7 @@ final class IndexFeeder {
                 }));
   }
 
-  private CompletableFuture<Void> feedBatch() {
+  private CompletableFuture<Void> feedBatch(BatchPacer pacer) {
     if (!checkValidity()) {
       return CompletableFuture.completedFuture(null);
     }
@@ -252,8 +277,9 @@ final class IndexFeeder {
     }
     BatchReader reader = new BatchReader(copy, consumer, resources.config.maxBatchDocumentCount());
     CompletableFuture<Batch> read = reader.readBatch(position, maxColdLoadCount);
-    resources.pacer.countDocuments(
-        reader.getCost(), !reader.isComplete() && estimatePendingCount() > 2 * MAX_DEFERRED_COUNT);
+    pacer.countDocuments(
+        reader.getCost(),
+        !reader.isComplete() && estimatePendingBytes() > maxDeferredBytes + MAX_DEFERRED_BYTES);
     return read.thenCompose(
         batch -> awaitSync(reader).thenCompose(ignored -> applyBatch(batch, reader)));
   }
@@ -340,6 +366,18 @@ final class IndexFeeder {
     return Math.min(
         copy.estimateChangeCount(position.updateSequence()),
         statistics.documentCount() + statistics.deletedCount() + statistics.registryCount());
+  }
+
+  private long estimatePendingBytes() {
+    ShardStore.Statistics statistics = copy.getStatistics();
+    long meanBytes =
+        statistics.liveBytes()
+            / Math.max(
+                1,
+                statistics.documentCount()
+                    + statistics.deletedCount()
+                    + statistics.registryCount());
+    return estimatePendingCount() * Math.max(MIN_DOCUMENT_BYTES, meanBytes);
   }
 
   State getState() {

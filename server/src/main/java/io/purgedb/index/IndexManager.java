@@ -10,6 +10,7 @@ import io.purgedb.runtime.TaskLimiter;
 import io.purgedb.storage.ShardStore;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,6 +19,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -25,9 +27,10 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The indexes of one worker's shard copies. The copies of a database share each text index, in the
- * directory {@code <database id>-<index id>}. An index in term order has one copy, and the
- * directory {@code <shard>-<index id>}. A query fails with status 503 if this worker lacks the
- * index or the index cannot answer now.
+ * directory {@code <database id>-<index id>}; the first copies of their shards, which searches
+ * prefer, have the suffix {@code -first}. An index in term order has one copy, and the directory
+ * {@code <shard>-<index id>}. A query fails with status 503 if this worker lacks the index or the
+ * index cannot answer now.
  */
 public final class IndexManager {
   /** The index id of the id-order index that every copy has. */
@@ -53,8 +56,11 @@ public final class IndexManager {
    * Opens or builds the id-order index and the defined indexes of each of {@code copies}, and
    * erases all others. A copy that is no longer listed is not used again, so it may be dropped at
    * once.
+   *
+   * @param isFirstCopy whether a copy has index 0 in its shard's placement
    */
-  public void setCopies(Map<ShardStore, List<IndexDefinition>> copies) {
+  public void setCopies(
+      Map<ShardStore, List<IndexDefinition>> copies, Predicate<ShardStore> isFirstCopy) {
     if (isClosed) {
       return;
     }
@@ -65,7 +71,9 @@ public final class IndexManager {
     }
     copies.entrySet().stream()
         .sorted(Comparator.comparing(entry -> entry.getKey().getShard()))
-        .forEach(entry -> setDefinitions(entry.getKey(), entry.getValue()));
+        .forEach(
+            entry ->
+                setDefinitions(entry.getKey(), entry.getValue(), isFirstCopy.test(entry.getKey())));
     if (!isStarted) {
       isStarted = true;
       eraser.eraseUnused(directory, indexesByPath::containsKey);
@@ -73,7 +81,8 @@ public final class IndexManager {
     }
   }
 
-  private void setDefinitions(ShardStore copy, List<IndexDefinition> definitions) {
+  private void setDefinitions(
+      ShardStore copy, List<IndexDefinition> definitions, boolean isFirstCopy) {
     Map<Long, Analyzer> analyzers = new LinkedHashMap<>();
     analyzers.put(ID_INDEX, IdAnalyzer.INSTANCE);
     for (IndexDefinition definition : definitions) {
@@ -92,20 +101,27 @@ public final class IndexManager {
       }
     }
     IndexCheckpoint.removeOthers(copy, keptIds);
-    analyzers.forEach((indexId, analyzer) -> addCopy(copy, indexId, analyzer, false));
+    analyzers.forEach((indexId, analyzer) -> addCopy(copy, indexId, analyzer, isFirstCopy, false));
   }
 
-  private void addCopy(ShardStore copy, long indexId, Analyzer analyzer, boolean isRebuild) {
+  private void addCopy(
+      ShardStore copy, long indexId, Analyzer analyzer, boolean isFirstCopy, boolean isRebuild) {
     long databaseId = copy.getShard().databaseId();
     String owner = analyzer.isOrderedByTerm() ? copy.getShard().toString() : "" + databaseId;
-    Path path = directory.resolve(owner + "-" + IndexCheckpoint.formatIndexId(indexId));
+    boolean isSeparate =
+        isFirstCopy
+            && !analyzer.isOrderedByTerm()
+            && IndexCheckpoint.trySeparate(copy, indexId, isRebuild);
+    Path path =
+        directory.resolve(
+            owner + "-" + IndexCheckpoint.formatIndexId(indexId) + (isSeparate ? "-first" : ""));
     ManagedIndex index = indexesByPath.get(path);
     if (index == null) {
       index = new ManagedIndex(resources, databaseId, indexId, analyzer, path, this::rebuildCopies);
       indexesByPath.put(path, index);
       resources.haltOnFailure(eraser.awaitErasure(path).thenRun(index::open));
     }
-    FedCopy fed = index.addCopy(copy, isRebuild);
+    FedCopy fed = index.addCopy(copy, isFirstCopy, isRebuild);
     Objects.requireNonNull(indexesByCopy.get(copy)).add(fed);
     fed.feeder().open();
   }
@@ -132,7 +148,7 @@ public final class IndexManager {
       // The callbacks of the failed queries may have rebuilt the copy already.
       if (indexesByCopy.containsKey(copy) && findCopy(copy, indexId) == null) {
         LOGGER.warn("Rebuilding index {} of shard {}: {}", indexId, copy.getShard(), reason);
-        addCopy(copy, indexId, fed.index().analyzer, true);
+        addCopy(copy, indexId, fed.index().analyzer, fed.member().isFirstCopy, true);
       }
     }
   }
@@ -149,11 +165,24 @@ public final class IndexManager {
    */
   public CompletableFuture<List<@Nullable SearchResult>> search(
       List<ShardStore> copies, SearchRequest request) {
-    List<@Nullable FedCopy> searched = new ArrayList<>(copies.size());
-    for (ShardStore copy : copies) {
-      searched.add(findCopy(copy, request.indexId()));
+    @Nullable SearchResult[] results = new SearchResult[copies.size()];
+    List<GroupSearch> groups = new ArrayList<>(2);
+    for (int position = 0; position < results.length; position++) {
+      FedCopy fed = findCopy(copies.get(position), request.indexId());
+      if (fed != null) {
+        int groupIndex = 0;
+        while (groupIndex < groups.size() && !groups.get(groupIndex).tryAdd(position, fed)) {
+          groupIndex++;
+        }
+        if (groupIndex == groups.size()) {
+          groups.add(new GroupSearch(fed.index(), request, results));
+          groups.getLast().tryAdd(position, fed);
+        }
+      }
     }
-    return new GroupSearch(searched, request).start(resources);
+    CompletableFuture<?>[] searches = new CompletableFuture<?>[groups.size()];
+    Arrays.setAll(searches, groupIndex -> groups.get(groupIndex).start(resources));
+    return CompletableFuture.allOf(searches).thenApply(_ -> Arrays.asList(results));
   }
 
   /** Does {@link #awaitCurrent}, then returns the first {@code limit} ids of {@code range}. */
@@ -223,11 +252,12 @@ public final class IndexManager {
     if (!new TextAnalyzer(definition.fields()).analyze(document, terms)) {
       return false;
     }
+    terms.expandWords();
     QueryEvaluator.TermLookup<RuntimeException> lookup =
         (term, _) -> {
           for (int index = 0; index < terms.count; index++) {
             if (term.matchesTerm(
-                terms.content.bytes, terms.offsets[index], terms.getLength(index))) {
+                terms.content.bytes, terms.getOffset(index), terms.getLength(index))) {
               return DocumentSet.wrapSorted(new int[] {0}, 1);
             }
           }
@@ -259,6 +289,17 @@ public final class IndexManager {
     return indexesByPath.values().stream()
         .mapToLong(index -> earliestAllowedNanos - index.erasedAtNanos)
         .reduce(0, Math::max);
+  }
+
+  /** Returns whether bulk writes to {@code copies} should wait for their indexes to catch up. */
+  public boolean hasBacklog(List<ShardStore> copies) {
+    long backlogBytes = 0;
+    for (ShardStore copy : copies) {
+      for (FedCopy fed : indexesByCopy.getOrDefault(copy, List.of())) {
+        backlogBytes += fed.feeder().startBacklog();
+      }
+    }
+    return backlogBytes > resources.config.bufferBudgetBytes() / 2;
   }
 
   public @Nullable IndexStatus findStatus(ShardStore copy, long indexId) {

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class IndexMember implements IndexConsumer {
   final ShardStore copy;
   final int shard;
+  final boolean isFirstCopy;
   final LocationTable locations = new LocationTable();
 
   /** Distinguishes this member's documents from those of earlier members with the same shard. */
@@ -29,7 +30,8 @@ final class IndexMember implements IndexConsumer {
   private @Nullable Commit storedCommit;
   private Optional<Commit> restoredCommit = Optional.empty();
 
-  IndexMember(SegmentIndex index, Analyzer analyzer, ShardStore copy) {
+  IndexMember(SegmentIndex index, Analyzer analyzer, ShardStore copy, boolean isFirstCopy) {
+    this.isFirstCopy = isFirstCopy;
     this.index = index;
     this.analyzer = analyzer;
     this.copy = copy;
@@ -49,6 +51,11 @@ final class IndexMember implements IndexConsumer {
                     : CompletableFuture.failedFuture(
                         new CorruptIndexException(
                             index.getPath(), storedCommit + " does not fit the copy", null)));
+  }
+
+  /** Returns false for a text index that is searched only while the first copy cannot answer. */
+  boolean isQueried() {
+    return isFirstCopy || analyzer.isOrderedByTerm();
   }
 
   /** Resumes from {@code commit}, or returns false if the copy is closed or rejects it. */

@@ -13,11 +13,15 @@ import java.util.function.Supplier;
 final class IndexResources {
   private static final int MAX_QUEUED_QUERY_COUNT = 50_000;
 
+  /** A query reads this much of the segments in the time that indexing one document takes. */
+  private static final int READ_BYTES_PER_DOCUMENT = 8 << 10;
+
   final EventLoop loop;
   final FileSystem fileSystem;
   final IndexConfig config;
   final CachedRegionReader cachedReader;
-  final BatchPacer pacer;
+  final BatchPacer urgentPacer;
+  final BatchPacer backgroundPacer;
 
   /** Scratch space for the event loop. */
   final TermList terms = new TermList();
@@ -46,16 +50,24 @@ final class IndexResources {
     this.fileSystem = fileSystem;
     this.config = config;
     this.cachedReader = new CachedRegionReader(loop);
-    this.pacer = new BatchPacer(loop, config.maxBatchDocumentCount());
+    this.urgentPacer = new BatchPacer(loop, config.maxBatchDocumentCount(), true);
+    this.backgroundPacer = new BatchPacer(loop, config.maxBatchDocumentCount(), false);
   }
 
   /** Runs {@code query} in its turn, or fails with status 503 if too many wait already. */
   <T> CompletableFuture<T> submitQuery(Supplier<CompletableFuture<T>> query) {
     return queries.getQueuedCount() < MAX_QUEUED_QUERY_COUNT
-        ? queries.submitTask(query)
+        ? queries.submitTask(() -> urgentPacer.awaitTurn().thenCompose(_ -> runQuery(query)))
         : CompletableFuture.failedFuture(
             DatabaseException.createUnavailable(
                 MAX_QUEUED_QUERY_COUNT + " index queries are waiting."));
+  }
+
+  private <T> CompletableFuture<T> runQuery(Supplier<CompletableFuture<T>> query) {
+    cachedReader.resetBudget();
+    CompletableFuture<T> result = query.get();
+    urgentPacer.countDocuments(cachedReader.getUsedBytes() / READ_BYTES_PER_DOCUMENT, false);
+    return result;
   }
 
   /** Flushes the largest buffers until the others fit the budget. */

@@ -1,7 +1,6 @@
 package io.purgedb.index;
 
 import java.util.Arrays;
-import java.util.function.IntConsumer;
 
 /** Maps the ordinals of one copy to nonzero locations; see {@link PartSet}. */
 final class LocationTable {
@@ -44,9 +43,7 @@ final class LocationTable {
     page[ordinal & PAGE_MASK] = location;
   }
 
-  /** Passes every location to {@code visitor}, and empties the table. */
-  void drainLocations(IntConsumer visitor) {
-    Arrays.stream(pages).flatMapToInt(Arrays::stream).filter(next -> next != 0).forEach(visitor);
+  void clear() {
     pages = new int[0][];
     count = 0;
     usedPageCount = 0;

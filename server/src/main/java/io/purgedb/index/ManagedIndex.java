@@ -71,11 +71,17 @@ final class ManagedIndex {
     handleOutcome(segments.open());
   }
 
-  FedCopy addCopy(ShardStore copy, boolean isRebuild) {
-    IndexMember member = segments.addMember(copy);
+  FedCopy addCopy(ShardStore copy, boolean isFirstCopy, boolean isRebuild) {
+    IndexMember member = segments.addMember(copy, isFirstCopy);
     IndexFeeder feeder =
         new IndexFeeder(
-            resources, copy, indexId, member, isRebuild, reason -> invalidateCopy(copy, reason));
+            resources,
+            copy,
+            indexId,
+            member,
+            member.isQueried(),
+            isRebuild,
+            reason -> invalidateCopy(copy, reason));
     FedCopy added = new FedCopy(this, member, feeder);
     copies.add(added);
     return added;

@@ -58,8 +58,24 @@ final class PartSet {
   }
 
   void removeMember(IndexMember member) {
+    for (Segment segment : segments) {
+      for (Section section : segment.sections) {
+        if (member.equals(findMember(section))) {
+          segment.liveCount -= Bitmaps.countRange(segment.liveBits, section.start(), section.end());
+          Bitmaps.clearRange(segment.liveBits, section.start(), section.end());
+        }
+      }
+    }
+    for (PostingBuffer buffer : buffers) {
+      char[] shards = buffer.listShards();
+      for (int number = 0; number < buffer.documentCount; number++) {
+        if (shards[number] == member.shard && Bitmaps.isSet(buffer.liveBits, number)) {
+          markDead(buffer.slot << NUMBER_BITS | number);
+        }
+      }
+    }
     members.remove(member.shard);
-    member.locations.drainLocations(this::markDead);
+    member.locations.clear();
   }
 
   void removeOrdinal(IndexMember member, int ordinal) {

@@ -12,9 +12,11 @@ import java.util.function.IntPredicate;
 final class PostingBlocks {
   static final int POSTINGS_PER_BLOCK = 16;
 
+  static final int PADDING = 3;
+
   private static final int BLOCK_LENGTH = 4;
   private static final int MAX_CHUNK_BLOCK_COUNT = 32;
-  private static final int PAGE_BITS = 14;
+  private static final int PAGE_BITS = 16;
   private static final int PAGE_LENGTH = 1 << PAGE_BITS;
 
   /** The first page grows up to the length of the others. */
@@ -57,6 +59,27 @@ final class PostingBlocks {
     }
   }
 
+  /**
+   * Follows the links of {@code count} terms side by side, to overlap their cache misses. It
+   * overwrites both arrays.
+   */
+  void prefetchChunks(int[] addresses, int[] blockCounts, int count) {
+    for (int activeCount = count; activeCount > 0; ) {
+      int nextCount = 0;
+      for (int index = 0; index < activeCount; index++) {
+        addresses[nextCount] = addresses[index];
+        int blockCount = blockCounts[index];
+        blockCounts[nextCount] = getFirstBlockIndex(blockCount - 1);
+        nextCount += -blockCount >>> 31;
+      }
+      activeCount = nextCount;
+      for (int index = 0; index < activeCount; index++) {
+        addresses[index] =
+            (int) pages[addresses[index] >>> PAGE_BITS][addresses[index] % PAGE_LENGTH];
+      }
+    }
+  }
+
   /** Returns a test of whether the {@code blockCount} blocks of a term hold a document number. */
   IntPredicate createProbe(int address, int blockCount) {
     IntArrayList chunks = new IntArrayList();
@@ -92,9 +115,14 @@ final class PostingBlocks {
     return (char) (source[offset + (index >>> 2)] >>> (index << 4));
   }
 
+  /** {@code target} must have room for {@link #PADDING} more elements. */
   static void unpackPostings(long[] source, int offset, int count, int[] target, int start) {
-    for (int index = 0; index < count; index++) {
-      target[start + index] = getPosting(source, offset, index);
+    for (int index = 0; index < count; index += 4) {
+      long packed = source[offset + (index >>> 2)];
+      target[start + index] = (char) packed;
+      target[start + index + 1] = (char) (packed >>> 16);
+      target[start + index + 2] = (char) (packed >>> 32);
+      target[start + index + 3] = (char) (packed >>> 48);
     }
   }
 

@@ -22,7 +22,7 @@ final class PostingList {
 
   PostingList(int documentCount, int inputDocumentCount) {
     this.documentCount = documentCount;
-    this.numbers = new int[inputDocumentCount + 1];
+    this.numbers = new int[inputDocumentCount + 1 + PostingBlocks.PADDING];
     this.words = new long[Bitmaps.getWordCount(documentCount)];
     this.summaryWords = new long[Bitmaps.getWordCount(words.length)];
   }
@@ -83,8 +83,11 @@ final class PostingList {
     output.size = position;
   }
 
-  /** Decodes {@code count} differences from a padded array into {@code target}. */
-  static void decodeDifferences(byte[] bytes, int offset, int count, int[] target, int start) {
+  /**
+   * Decodes {@code count} differences from a padded array into {@code target}, and returns their
+   * end offset.
+   */
+  static int decodeDifferences(byte[] bytes, int offset, int count, int[] target, int start) {
     int position = offset;
     int number = 0;
     for (int index = 0; index < count; index++) {
@@ -96,6 +99,7 @@ final class PostingList {
       number += Integer.compress(chunk, 0x7F7F7F7F);
       target[start + index] = number;
     }
+    return position;
   }
 
   private void sortByInsertion() {

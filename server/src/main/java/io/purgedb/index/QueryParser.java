@@ -115,6 +115,7 @@ final class QueryParser {
       throw createError("the term has no letter or digit");
     }
     countWords(terms.count);
+    terms.expandWords();
     List<Query> clauses = new ArrayList<>();
     for (int index = 0; index < terms.count; index++) {
       clauses.add(new TermQuery(terms, index, field, isPrefix && index == terms.count - 1));

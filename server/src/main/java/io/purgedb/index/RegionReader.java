@@ -14,6 +14,11 @@ interface RegionReader {
   /** Returns the verified payload of {@code length} bytes at the start of a padded array. */
   byte[] read(Segment segment, long offset, int length) throws IOException;
 
+  /** As {@link #read}, but the next call of this method may overwrite the array. */
+  default byte[] readTemporary(Segment segment, long offset, int length) throws IOException {
+    return read(segment, offset, length);
+  }
+
   static byte[] readRegion(Path path, FileHandle file, long offset, int length)
       throws CorruptIndexException {
     byte[] region = new byte[length + Bytes.PADDING];

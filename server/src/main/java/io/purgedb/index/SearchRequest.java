@@ -14,8 +14,9 @@ public record SearchRequest(
   @FunctionalInterface
   public interface HitLimits {
     /**
-     * Returns the limit for the shard index {@code shard} if the searched copies have {@code
-     * matchCount} matches together. A higher {@code matchCount} must not raise the limit.
+     * Returns the limit for the shard index {@code shard} if the searched copies that share its
+     * index have {@code matchCount} matches together. A higher {@code matchCount} must not raise
+     * the limit.
      */
     int getHitLimit(int shard, long matchCount);
   }

@@ -108,11 +108,12 @@ final class SegmentCursor extends TermIterator {
       }
       return DocumentSet.wrapBitmap(words);
     }
+    if (candidates != null) {
+      return candidates.selectMembers(new PostingProbe(bytes, offset, postingCount));
+    }
     int[] numbers = new int[postingCount];
     PostingList.decodeDifferences(bytes, offset, postingCount, numbers, 0);
-    return candidates == null
-        ? DocumentSet.wrapSorted(numbers, postingCount)
-        : candidates.selectMembers(number -> Arrays.binarySearch(numbers, number) >= 0);
+    return DocumentSet.wrapSorted(numbers, postingCount);
   }
 
   @Override
@@ -136,7 +137,9 @@ final class SegmentCursor extends TermIterator {
   }
 
   private byte[] readPostingBytes() throws IOException {
-    return externalLength == 0 ? block : reader.read(segment, postingsValue, externalLength);
+    return externalLength == 0
+        ? block
+        : reader.readTemporary(segment, postingsValue, externalLength);
   }
 
   private int getPostingsOffset() {

@@ -53,8 +53,13 @@ final class SegmentIndex {
   /** The share of {@link IndexResources#activeBufferBytes} that belongs to this index. */
   private long activeBufferBytes;
 
-  /** After a full buffer, the next one starts with a table of the same size. */
+  /**
+   * After a full buffer, the next one starts with a table of the same size, or a larger one if that
+   * was crowded.
+   */
   private long nextTableSizeBytes;
+
+  private long @Nullable [] nextTable;
 
   /** {@code failureListener} receives the I/O errors of background work, which is then retried. */
   SegmentIndex(
@@ -75,8 +80,8 @@ final class SegmentIndex {
   }
 
   /** Adds {@code copy}, whose shard has no open member. */
-  IndexMember addMember(ShardStore copy) {
-    IndexMember member = new IndexMember(this, analyzer, copy);
+  IndexMember addMember(ShardStore copy, boolean isFirstCopy) {
+    IndexMember member = new IndexMember(this, analyzer, copy, isFirstCopy);
     runLocked(() -> parts.members.put(member.shard, member));
     return member;
   }
@@ -124,10 +129,28 @@ final class SegmentIndex {
 
   CompletableFuture<Void> applyBatch(IndexMember member, Batch batch) {
     CompletableFuture<Void> applied =
-        mutationLock.isIdle() && isInline(batch)
+        mutationLock.isIdle() && isInline(batch) && !needsLargeTable()
             ? applyLocked(member, batch)
-            : mutationLock.submitTask(() -> applyLocked(member, batch));
+            : mutationLock.submitTask(
+                () -> prepareTable().thenCompose(_ -> applyLocked(member, batch)));
     return applied.thenRun(resources::enforceBufferBudget);
+  }
+
+  private boolean needsLargeTable() {
+    return activeBuffer == null
+        && nextTable == null
+        && nextTableSizeBytes > resources.config.maxInlineBytes();
+  }
+
+  /** Zeroing a large table takes milliseconds, so another thread allocates it. */
+  private CompletableFuture<Void> prepareTable() {
+    long sizeBytes = nextTableSizeBytes;
+    return needsLargeTable()
+        ? resources
+            .loop
+            .offload(() -> WordBuffer.allocateTable(sizeBytes))
+            .thenAccept(table -> nextTable = table)
+        : CompletableFuture.completedFuture(null);
   }
 
   private boolean isInline(Batch batch) {
@@ -159,7 +182,10 @@ final class SegmentIndex {
     PostingBuffer buffer =
         analyzer.isOrderedByTerm()
             ? new TermBuffer()
-            : new WordBuffer(resources.loop.getRandom(), nextTableSizeBytes);
+            : new WordBuffer(
+                resources.loop.getRandom(),
+                nextTable != null ? nextTable : WordBuffer.allocateTable(nextTableSizeBytes));
+    nextTable = null;
     nextTableSizeBytes = 0;
     parts.assignSlot(buffer);
     parts.buffers.add(buffer);
@@ -171,13 +197,17 @@ final class SegmentIndex {
     buffer.extendSequenceRange(member, batch.position().updateSequence());
     member.position = batch.position();
     setActiveBufferBytes(files.isClosed() ? 0 : buffer.getHeapSizeBytes());
-    if (buffer.documentCount >= resources.config.maxBufferDocumentCount()
+    boolean isCrowded = buffer instanceof WordBuffer words && words.isCrowded();
+    if (isCrowded
+        || buffer.documentCount >= resources.config.maxBufferDocumentCount()
         || (analyzer.isOrderedByTerm() && buffer.documentCount >= MAX_ORDERED_BUFFER_COUNT)
         // One frozen buffer then stays within the budget, so its flush stalls no batch.
         || activeBufferBytes > resources.config.bufferBudgetBytes() / 4 * 3) {
       if (buffer instanceof WordBuffer words) {
         nextTableSizeBytes =
-            Math.min(words.getTableSizeBytes(), resources.config.bufferBudgetBytes() / 4);
+            Math.min(
+                words.getTableSizeBytes() * (isCrowded ? 8 : 1),
+                resources.config.bufferBudgetBytes() / 8);
       }
       freezeBuffer();
     }

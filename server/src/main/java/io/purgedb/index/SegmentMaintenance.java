@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Flushes, merges and expunges the parts of one index: one flush and one merge at a time. */
 final class SegmentMaintenance {
   /** The number of document bytes that take as long to index as one location takes to update. */
-  private static final int TRANSFER_COST_BYTES = 4;
+  private static final int TRANSFER_COST_BYTES = 64;
 
   private final IndexResources resources;
   private final Analyzer analyzer;
@@ -127,7 +127,9 @@ final class SegmentMaintenance {
   }
 
   private List<Segment> selectMergeInputs() {
-    return MergePolicy.selectInputs(parts.segments, resources.config.mergeFactor());
+    boolean isQueried = parts.members.values().stream().anyMatch(IndexMember::isQueried);
+    return MergePolicy.selectInputs(
+        parts.segments, resources.config.mergeFactor() * (isQueried ? 1 : 2));
   }
 
   private CompletableFuture<Void> rewriteParts(List<? extends IndexPart> inputs) {

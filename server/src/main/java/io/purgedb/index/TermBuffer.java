@@ -19,7 +19,7 @@ final class TermBuffer extends PostingBuffer {
   void addTerms(TermList terms, int startIndex, int endIndex) {
     for (int index = startIndex; index < endIndex; index++) {
       records.addRecord(
-          terms.content.bytes, terms.offsets[index], terms.getLength(index), documentCount - 1);
+          terms.content.bytes, terms.getOffset(index), terms.getLength(index), documentCount - 1);
     }
   }
 

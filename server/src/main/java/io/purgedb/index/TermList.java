@@ -2,13 +2,22 @@ package io.purgedb.index;
 
 import java.util.Arrays;
 
-/** The terms of one document, back to back and possibly repeated. Reused for each document. */
+/**
+ * The terms of one document, possibly repeated. Reused for each document.
+ *
+ * <p>Each term has {@link #KEY_LENGTH} elements in {@link #keys}. For an <em>inline</em> term they
+ * are a zero-extended word of up to 16 bytes and its field hash. Any other term is a range of
+ * {@link #content}: its offset above its length, {@link #EXTERNAL}, and the field hash of a word.
+ */
 final class TermList {
+  static final int KEY_LENGTH = 3;
+  static final int MAX_INLINE_BYTES = 2 * Long.BYTES;
+
+  /** UTF-8 never contains the byte 0xFF. */
+  static final long EXTERNAL = -1;
+
   final ByteBuilder content = new ByteBuilder(0);
-
-  /** Term {@code i} occupies {@code offsets[i]} to {@code offsets[i + 1]} of the content. */
-  int[] offsets = new int[1];
-
+  long[] keys = new long[0];
   int count;
 
   void clear() {
@@ -16,21 +25,75 @@ final class TermList {
     count = 0;
   }
 
-  /** Makes room for {@code termCount} more terms and returns {@link #offsets}. */
-  int[] reserveOffsets(int termCount) {
-    if (count + termCount >= offsets.length) {
-      offsets = Arrays.copyOf(offsets, 2 * (count + termCount));
+  /** Makes room for {@code termCount} more terms and returns {@link #keys}. */
+  long[] reserveKeys(int termCount) {
+    if ((count + termCount) * KEY_LENGTH > keys.length) {
+      keys = Arrays.copyOf(keys, Math.multiplyExact(count + termCount, 2 * KEY_LENGTH));
     }
-    return offsets;
+    return keys;
   }
 
-  /** Completes the term whose bytes were written up to {@code endOffset}. */
-  void finishTerm(int endOffset) {
-    reserveOffsets(1)[++count] = endOffset;
-    content.size = endOffset;
+  /** Adds the term whose bytes are in {@link #content} from {@code offset} to its end. */
+  void addExternal(int offset) {
+    reserveKeys(1);
+    setExternal(count++, offset);
   }
 
+  /** Adds the word of {@code length} bytes that follows the end of {@link #content}. */
+  void addWord(int length, long fieldHash) {
+    int offset = content.size;
+    if (length > MAX_INLINE_BYTES) {
+      content.size += length;
+      appendSuffix(content, fieldHash);
+      addExternal(offset);
+      keys[KEY_LENGTH * count - 1] = fieldHash;
+      return;
+    }
+    int keyIndex = KEY_LENGTH * count;
+    reserveKeys(1)[keyIndex] = Bytes.getLeadingBytes(content.bytes, offset, length);
+    keys[keyIndex + 1] =
+        Bytes.getLeadingBytes(content.bytes, offset + Long.BYTES, Math.max(0, length - Long.BYTES));
+    keys[keyIndex + 2] = fieldHash;
+    count++;
+  }
+
+  /** Makes every term external, for a reader that needs its bytes. */
+  void expandWords() {
+    for (int index = 0; index < count; index++) {
+      if (keys[KEY_LENGTH * index + 1] != EXTERNAL) {
+        int offset = content.size;
+        appendWordPart(content, keys[KEY_LENGTH * index]);
+        appendWordPart(content, keys[KEY_LENGTH * index + 1]);
+        appendSuffix(content, keys[KEY_LENGTH * index + 2]);
+        setExternal(index, offset);
+      }
+    }
+  }
+
+  /** Returns the offset of an external term in {@link #content}. */
+  int getOffset(int termIndex) {
+    return (int) (keys[KEY_LENGTH * termIndex] >>> 32);
+  }
+
+  /** Returns the length of an external term. */
   int getLength(int termIndex) {
-    return offsets[termIndex + 1] - offsets[termIndex];
+    return (int) keys[KEY_LENGTH * termIndex];
+  }
+
+  /** Appends the nonzero bytes of {@code part}. */
+  static void appendWordPart(ByteBuilder output, long part) {
+    output.appendLong(part);
+    output.size -= Long.numberOfLeadingZeros(part) / Byte.SIZE;
+  }
+
+  /** Appends what follows the word in a term. */
+  static void appendSuffix(ByteBuilder output, long fieldHash) {
+    output.reserve(1)[output.size++] = 0;
+    output.appendLong(fieldHash);
+  }
+
+  private void setExternal(int termIndex, int offset) {
+    keys[KEY_LENGTH * termIndex] = (long) offset << 32 | (content.size - offset);
+    keys[KEY_LENGTH * termIndex + 1] = EXTERNAL;
   }
 }

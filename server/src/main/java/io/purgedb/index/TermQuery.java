@@ -15,9 +15,9 @@ final class TermQuery implements Query {
   final boolean hasField;
   final long fieldHash;
 
-  /** Takes the word of term {@code termIndex}. A null {@code field} is any field. */
+  /** Takes the word of the external term {@code termIndex}. A null {@code field} is any field. */
   TermQuery(TermList terms, int termIndex, @Nullable String field, boolean isPrefix) {
-    int offset = terms.offsets[termIndex];
+    int offset = terms.getOffset(termIndex);
     this.length = terms.getLength(termIndex) - WordTokenizer.FIELD_HASH_BYTES - (isPrefix ? 1 : 0);
     this.bytes =
         Arrays.copyOfRange(terms.content.bytes, offset, offset + length + 2 * Bytes.PADDING);

@@ -11,7 +11,12 @@ final class TermRecords {
   @FunctionalInterface
   interface PostingSource {
     void collectPostings(int value, int[] newNumbers, PostingList postings);
+
+    /** Loads into the CPU cache what the first {@code count} values stand for. */
+    default void prefetchPostings(int[] values, int count) {}
   }
+
+  private static final int PREFETCH_COUNT = 64;
 
   private static final int VALUE = 4;
   private static final int TERM = 8;
@@ -89,6 +94,7 @@ final class TermRecords {
   private final class SortedIterator extends TermIterator {
     private final PostingSource source;
     private final int[] order = sortRecords(0, count);
+    private final int[] values = new int[PREFETCH_COUNT];
     private int nextIndex;
 
     SortedIterator(PostingSource source) {
@@ -100,6 +106,13 @@ final class TermRecords {
     boolean advanceTerm() {
       if (nextIndex == order.length) {
         return false;
+      }
+      if (nextIndex % PREFETCH_COUNT == 0) {
+        int groupSize = Math.min(PREFETCH_COUNT, order.length - nextIndex);
+        for (int index = 0; index < groupSize; index++) {
+          values[index] = getValue(order[nextIndex + index]);
+        }
+        source.prefetchPostings(values, groupSize);
       }
       int record = order[nextIndex++];
       termOffset = record + TERM;

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class WordBuffer extends PostingBuffer {
   private static final int SLOT_LENGTH = 8;
+  private static final int SLOT_BYTES = SLOT_LENGTH * Long.BYTES;
   private static final int TAG = 2;
   private static final int STATE = 3;
   private static final int POSTINGS = 4;
@@ -32,8 +33,12 @@ final class WordBuffer extends PostingBuffer {
   private static final int MAX_SHORT_WORD_BYTES = 20;
   private static final int LONG_WORD_MARK = 1;
   private static final int SUFFIX_LENGTH = 1 + WordTokenizer.FIELD_HASH_BYTES;
-  private static final int GROUP_SIZE = 128;
+  private static final int GROUP_SIZE = 256;
   private static final int MIN_SLOT_COUNT = 16;
+  private static final int MIN_CROWDED_SLOT_COUNT = 1 << 15;
+
+  /** Most terms that are not in their home slot are within this many slots after it. */
+  private static final int PROBE_LENGTH = 2;
 
   /** A lookup in one field costs as much as scanning this many slots. */
   private static final int SLOTS_PER_LOOKUP = 16;
@@ -52,51 +57,126 @@ final class WordBuffer extends PostingBuffer {
 
   private final LongArrayList fieldHashes = new LongArrayList();
 
-  /** For each term of a group, the first three elements of its slot. */
+  /** The terms of a group that are not in their home slot, as indexes in their list. */
+  private final int[] displacedTerms = new int[GROUP_SIZE];
+
+  /** For each displaced term, the first three elements of its slot. */
   private final long[] groupKeys = new long[3 * GROUP_SIZE];
 
   private final int[] groupSlots = new int[GROUP_SIZE];
+  private final long[] groupTags = new long[GROUP_SIZE];
+
+  /** The slots whose block of postings became full in this group. */
+  private final int[] fullSlots = new int[GROUP_SIZE + 1];
+
+  private int fullCount;
   private long[] table;
   private int slotCount;
+  private int hashShift;
   private int termCount;
 
   /** Keeps the compiler from removing the loads that prefetch. */
   @SuppressWarnings("UnusedVariable")
   private long prefetchSum;
 
-  /** The table starts with at most {@code tableSizeBytes}, and grows as needed. */
-  WordBuffer(RandomGenerator random, long tableSizeBytes) {
-    seeds = new long[] {random.nextLong(), random.nextLong(), random.nextLong(), random.nextLong()};
-    allocateTable((int) Math.max(MIN_SLOT_COUNT, Long.highestOneBit(tableSizeBytes / 64)));
+  /** Takes a result of {@link #allocateTable}, and replaces it by a larger one as needed. */
+  WordBuffer(RandomGenerator random, long[] emptyTable) {
+    seeds = new long[] {random.nextLong(), random.nextLong(), random.nextLong() | 1};
+    setTable(emptyTable);
   }
 
+  /** Returns a table of at most {@code sizeBytes}, or of the minimum size. */
+  static long[] allocateTable(long sizeBytes) {
+    long slotCount = Math.max(MIN_SLOT_COUNT, Long.highestOneBit(sizeBytes / SLOT_BYTES));
+    return new long[Math.toIntExact(FIRST_SLOT + slotCount * SLOT_LENGTH)];
+  }
+
+  /**
+   * The table is rarely in the CPU cache. Each step is a short loop of independent accesses, which
+   * overlaps their misses.
+   */
   @Override
   void addTerms(TermList terms, int startIndex, int endIndex) {
     for (int start = startIndex; start < endIndex; start += GROUP_SIZE) {
       int count = Math.min(GROUP_SIZE, endIndex - start);
-      while (termCount + count > slotCount / 4 * 3) {
+      while (termCount + count > slotCount / 8 * 7) {
         growTable();
       }
-      computeKeys(terms, start, count);
-      prefetchSlots(count);
-      addPostings(terms, start, count);
+      computeHomeSlots(terms.keys, start, count);
+      prefetchSlots(count, 0);
+      int displacedCount = addToHomeSlots(terms.keys, start, count);
+      computeDisplacedKeys(terms, start, displacedCount);
+      prefetchSlots(displacedCount, PROBE_LENGTH);
+      for (int index = 0; index < displacedCount; index++) {
+        fullCount = addPosting(findOrInsertSlot(index, terms, displacedTerms[index]), fullCount);
+      }
+      moveFullBlocks();
     }
   }
 
-  private void computeKeys(TermList terms, int start, int count) {
-    byte[] bytes = terms.content.bytes;
-    int[] offsets = terms.offsets;
+  /** An external term gets an arbitrary slot, which it does not match. */
+  private void computeHomeSlots(long[] keys, int start, int count) {
     long fieldHash = 0;
-    int fieldNumber = 0;
+    long tag = 0;
     for (int index = 0; index < count; index++) {
-      int offset = offsets[start + index];
-      int length = offsets[start + index + 1] - offset - SUFFIX_LENGTH;
-      long nextFieldHash = Bytes.getLong(bytes, offset + length + 1);
-      if (nextFieldHash != fieldHash || fieldNumber == 0) {
-        fieldHash = nextFieldHash;
-        fieldNumber = assignFieldNumber(fieldHash);
+      int keyIndex = TermList.KEY_LENGTH * (start + index);
+      if (keys[keyIndex + 2] != fieldHash || tag == 0) {
+        fieldHash = keys[keyIndex + 2];
+        tag = (long) assignFieldNumber(fieldHash) << 32;
       }
-      computeKey(index, bytes, offset, length, fieldNumber);
+      groupSlots[index] = getHomeSlot(keys[keyIndex], keys[keyIndex + 1], tag);
+      groupTags[index] = tag;
+    }
+  }
+
+  /** Loads each of the first {@code count} {@link #groupSlots}, and the slots that follow it. */
+  private void prefetchSlots(int count, int followingCount) {
+    long[] slots = table;
+    int mask = slotCount * SLOT_LENGTH - 1;
+    long sum = 0;
+    for (int distance = 0; distance <= followingCount; distance++) {
+      int offset = distance * SLOT_LENGTH - FIRST_SLOT;
+      for (int index = 0; index < count; index++) {
+        sum += slots[FIRST_SLOT + ((groupSlots[index] + offset) & mask)];
+      }
+    }
+    prefetchSum = sum;
+  }
+
+  /** Returns the number of terms that it left in {@link #displacedTerms}. */
+  private int addToHomeSlots(long[] keys, int start, int count) {
+    long[] slots = table;
+    int displacedCount = 0;
+    int nextFullIndex = 0;
+    for (int index = 0; index < count; index++) {
+      int keyIndex = TermList.KEY_LENGTH * (start + index);
+      int slot = groupSlots[index];
+      long difference =
+          (slots[slot] ^ keys[keyIndex])
+              | (slots[slot + 1] ^ keys[keyIndex + 1])
+              | (slots[slot + TAG] ^ groupTags[index]);
+      if (difference == 0) {
+        nextFullIndex = addPosting(slot, nextFullIndex);
+      } else {
+        displacedTerms[displacedCount++] = start + index;
+      }
+    }
+    fullCount = nextFullIndex;
+    return displacedCount;
+  }
+
+  private void computeDisplacedKeys(TermList terms, int start, int displacedCount) {
+    for (int index = 0; index < displacedCount; index++) {
+      int termIndex = displacedTerms[index];
+      int keyIndex = TermList.KEY_LENGTH * termIndex;
+      long tag = groupTags[termIndex - start];
+      if (terms.keys[keyIndex + 1] == TermList.EXTERNAL) {
+        int length = terms.getLength(termIndex) - SUFFIX_LENGTH;
+        computeKey(
+            index, terms.content.bytes, terms.getOffset(termIndex), length, (int) (tag >>> 32));
+      } else {
+        setKey(index, terms.keys[keyIndex], terms.keys[keyIndex + 1], tag);
+      }
     }
   }
 
@@ -112,6 +192,10 @@ final class WordBuffer extends PostingBuffer {
     } else if (length > 16) {
       tag |= Bytes.getLeadingBytes(bytes, offset + 16, length - 16);
     }
+    setKey(index, first, second, tag);
+  }
+
+  private void setKey(int index, long first, long second, long tag) {
     groupKeys[3 * index] = first;
     groupKeys[3 * index + 1] = second;
     groupKeys[3 * index + TAG] = tag;
@@ -129,61 +213,44 @@ final class WordBuffer extends PostingBuffer {
   }
 
   private int getHomeSlot(long first, long second, long tag) {
-    long wordHash = Bytes.foldProduct(first ^ seeds[0], second ^ seeds[1]);
-    long hash = Bytes.foldProduct(wordHash ^ seeds[2], tag ^ seeds[3]);
-    return FIRST_SLOT + ((int) hash & (slotCount - 1)) * SLOT_LENGTH;
+    long hash = Bytes.foldProduct(first ^ seeds[0], second ^ seeds[1] ^ tag * seeds[2]);
+    return FIRST_SLOT + (int) ((hash * 0x9E3779B97F4A7C15L) >>> hashShift) * SLOT_LENGTH;
   }
 
   /**
-   * The table is rarely in the CPU cache; a short loop of independent loads overlaps the misses.
+   * Adds the last document to a slot, and returns the new number of {@link #fullSlots}. A repeated
+   * word rewrites its posting, which saves an unpredictable branch.
    */
-  private void prefetchSlots(int count) {
-    long[] slots = table;
-    long sum = 0;
-    for (int index = 0; index < count; index++) {
-      sum += slots[groupSlots[index] + TAG];
-    }
-    prefetchSum = sum;
-  }
-
-  private void addPostings(TermList terms, int start, int count) {
+  private int addPosting(int slot, int nextFullIndex) {
     long[] slots = table;
     long number = documentCount - 1L;
-    for (int index = 0; index < count; index++) {
-      int slot = groupSlots[index];
-      long tag = groupKeys[3 * index + TAG];
-      long difference =
-          (slots[slot] ^ groupKeys[3 * index])
-              | (slots[slot + 1] ^ groupKeys[3 * index + 1])
-              | (slots[slot + TAG] ^ tag);
-      // A long word never matches here, since its slot has a nonzero offset in element 1.
-      if (difference != 0) {
-        slot = findOrInsertSlot(index, terms, start + index);
-      }
-      // A repeated word is written too, but not counted, which saves an unpredictable branch.
-      long state = slots[slot + STATE];
-      int postingCount = (char) (state >>> 16);
-      int element = slot + POSTINGS + (postingCount >>> 2 & 3);
-      int shift = postingCount << 4;
-      slots[element] = (slots[element] & ~(0xFFFFL << shift)) | number << shift;
-      int increment = (int) (-((state ^ number) & 0xFFFF) >>> 63);
-      slots[slot + STATE] = ((state & ~0xFFFFL) | number) + (increment << 16);
-      if ((postingCount & 15) + increment == PostingBlocks.POSTINGS_PER_BLOCK) {
-        moveBlock(slot, postingCount / PostingBlocks.POSTINGS_PER_BLOCK);
-      }
-    }
+    long state = slots[slot + STATE];
+    long increment = -((state ^ number) & 0xFFFF) >>> 63;
+    state = ((state & ~0xFFFFL) | number) + (increment << 16);
+    slots[slot + STATE] = state;
+    int position = (((int) state >>> 16) - 1) & (PostingBlocks.POSTINGS_PER_BLOCK - 1);
+    int element = slot + POSTINGS + (position >>> 2);
+    int shift = position << 4;
+    slots[element] = (slots[element] & ~(0xFFFFL << shift)) | number << shift;
+    fullSlots[nextFullIndex] = slot;
+    return nextFullIndex + ((position + (int) increment) >>> 4);
   }
 
-  private void moveBlock(int slot, int blockIndex) {
-    long state = table[slot + STATE];
-    int address = blocks.appendBlock((int) (state >>> 32), blockIndex, table, slot + POSTINGS);
-    table[slot + STATE] = (long) address << 32 | (state & 0xFFFF_FFFFL);
+  private void moveFullBlocks() {
+    for (int index = 0; index < fullCount; index++) {
+      int slot = fullSlots[index];
+      long state = table[slot + STATE];
+      int blockIndex = getPostingCount(slot) / PostingBlocks.POSTINGS_PER_BLOCK - 1;
+      int address = blocks.appendBlock((int) (state >>> 32), blockIndex, table, slot + POSTINGS);
+      table[slot + STATE] = (long) address << 32 | (state & 0xFFFF_FFFFL);
+    }
   }
 
   private int findOrInsertSlot(int index, TermList terms, int termIndex) {
     byte[] bytes = terms.content.bytes;
-    int offset = terms.offsets[termIndex];
-    int length = terms.getLength(termIndex) - SUFFIX_LENGTH;
+    boolean isLong = (int) groupKeys[3 * index + TAG] == LONG_WORD_MARK;
+    int offset = isLong ? terms.getOffset(termIndex) : 0;
+    int length = isLong ? terms.getLength(termIndex) - SUFFIX_LENGTH : 0;
     int slot = findSlot(index, bytes, offset, length);
     if (table[slot + TAG] == 0) {
       termCount++;
@@ -192,7 +259,7 @@ final class WordBuffer extends PostingBuffer {
       table[slot + TAG] = groupKeys[3 * index + TAG];
       // No document has this number.
       table[slot + STATE] = MAX_DOCUMENT_COUNT;
-      if (length > MAX_SHORT_WORD_BYTES) {
+      if (isLong) {
         longWords.reserve(1)[longWords.size++] = (byte) length;
         table[slot + 1] = longWords.size;
         longWords.appendPadded(bytes, offset, length);
@@ -226,14 +293,15 @@ final class WordBuffer extends PostingBuffer {
     return slot + SLOT_LENGTH == table.length ? FIRST_SLOT : slot + SLOT_LENGTH;
   }
 
-  private void allocateTable(int newSlotCount) {
-    slotCount = newSlotCount;
-    table = new long[FIRST_SLOT + Math.multiplyExact(slotCount, SLOT_LENGTH)];
+  private void setTable(long[] emptyTable) {
+    table = emptyTable;
+    slotCount = (table.length - FIRST_SLOT) / SLOT_LENGTH;
+    hashShift = Long.numberOfLeadingZeros(slotCount - 1L);
   }
 
   private void growTable() {
     long[] old = table;
-    allocateTable(slotCount * 2);
+    setTable(allocateTable(2 * getTableSizeBytes()));
     for (int oldSlot = FIRST_SLOT; oldSlot < old.length; oldSlot += SLOT_LENGTH) {
       long tag = old[oldSlot + TAG];
       if (tag != 0) {
@@ -300,9 +368,9 @@ final class WordBuffer extends PostingBuffer {
   }
 
   private DocumentSet readDocuments(int slot) {
-    int[] numbers = new int[getPostingCount(slot)];
+    int[] numbers = new int[getPostingCount(slot) + PostingBlocks.PADDING];
     readPostings(slot, numbers, 0);
-    return DocumentSet.wrapSorted(numbers, numbers.length);
+    return DocumentSet.wrapSorted(numbers, getPostingCount(slot));
   }
 
   private int getPostingCount(int slot) {
@@ -325,16 +393,11 @@ final class WordBuffer extends PostingBuffer {
       int offset = (int) table[slot + 1];
       output.appendPadded(longWords.bytes, offset, Byte.toUnsignedInt(longWords.bytes[offset - 1]));
     } else {
-      output.appendLong(table[slot]);
-      output.appendLong(table[slot + 1]);
-      output.appendInt((int) tag);
-      output.size -=
-          Long.numberOfLeadingZeros(table[slot]) / 8
-              + Long.numberOfLeadingZeros(table[slot + 1]) / 8
-              + Integer.numberOfLeadingZeros((int) tag) / 8;
+      TermList.appendWordPart(output, table[slot]);
+      TermList.appendWordPart(output, table[slot + 1]);
+      TermList.appendWordPart(output, tag & 0xFFFF_FFFFL);
     }
-    output.reserve(1)[output.size++] = 0;
-    output.appendLong(fieldHashes.getLong((int) (tag >>> 32) - 1));
+    TermList.appendSuffix(output, fieldHashes.getLong((int) (tag >>> 32) - 1));
   }
 
   @Override
@@ -348,11 +411,33 @@ final class WordBuffer extends PostingBuffer {
         records.addRecord(term.bytes, 0, term.size, slot);
       }
     }
-    return records.iterateSorted(
-        (slot, newNumbers, postings) -> {
-          readPostings(slot, postings.numbers, postings.count);
-          postings.addRenumbered(getPostingCount(slot), newNumbers);
-        });
+    return records.iterateSorted(new SlotPostings());
+  }
+
+  /** The value of a term's record is its slot. */
+  private final class SlotPostings implements TermRecords.PostingSource {
+    private int[] addresses = {};
+    private int[] blockCounts = {};
+
+    @Override
+    public void prefetchPostings(int[] slots, int count) {
+      if (addresses.length < count) {
+        addresses = new int[count];
+        blockCounts = new int[count];
+      }
+      for (int index = 0; index < count; index++) {
+        long state = table[slots[index] + STATE];
+        addresses[index] = (int) (state >>> 32);
+        blockCounts[index] = (char) (state >>> 16) / PostingBlocks.POSTINGS_PER_BLOCK;
+      }
+      blocks.prefetchChunks(addresses, blockCounts, count);
+    }
+
+    @Override
+    public void collectPostings(int slot, int[] newNumbers, PostingList postings) {
+      readPostings(slot, postings.numbers, postings.count);
+      postings.addRenumbered(getPostingCount(slot), newNumbers);
+    }
   }
 
   @Override
@@ -361,7 +446,12 @@ final class WordBuffer extends PostingBuffer {
   }
 
   long getTableSizeBytes() {
-    return 8L * table.length;
+    return (long) SLOT_BYTES * slotCount;
+  }
+
+  /** Returns whether the table will soon grow, and is so large that this would stall the loop. */
+  boolean isCrowded() {
+    return slotCount >= MIN_CROWDED_SLOT_COUNT && termCount > slotCount / 4 * 3;
   }
 
   @Override
@@ -371,6 +461,6 @@ final class WordBuffer extends PostingBuffer {
         + blocks.getHeapSizeBytes()
         + longWords.bytes.length
         + 32L * fieldHashes.size()
-        + 28L * GROUP_SIZE;
+        + 44L * GROUP_SIZE;
   }
 }

@@ -28,14 +28,23 @@ final class WordTokenizer {
   /** The bytes that end a word by themselves, and are neither an escape nor the closing quote. */
   private static final boolean[] IS_PLAIN_SEPARATOR = new boolean[256];
 
-  /** The length of the longest word that {@link #tokenizeAsciiWords} takes. */
-  private static final int MAX_ASCII_WORD_BYTES = 2 * Long.BYTES;
+  /**
+   * For a code point below 0x800 that is part of a word and needs no special treatment: the length
+   * of its folded UTF-8 form, above that form. Otherwise 0.
+   */
+  private static final int[] FOLDED_CHARACTERS = new int[0x800];
 
   private static final int MAX_ASCII_WORD_COUNT = 64;
 
   static {
     for (int codePoint = 0; codePoint < CHARACTER_CLASSES.length; codePoint++) {
-      CHARACTER_CLASSES[codePoint] = classifyCharacter(codePoint);
+      int characterClass = classifyCharacter(codePoint);
+      CHARACTER_CLASSES[codePoint] = characterClass;
+      if (characterClass != 0 && characterClass < 0x800) {
+        byte[] folded = new byte[Integer.BYTES];
+        FOLDED_CHARACTERS[codePoint] =
+            writeFolded(folded, 0, characterClass) << 16 | Bytes.getInt(folded, 0);
+      }
     }
     for (int ascii = 0; ascii < 0x80; ascii++) {
       IS_PLAIN_SEPARATOR[ascii] = CHARACTER_CLASSES[ascii] == 0 && ascii != '"' && ascii != '\\';
@@ -60,40 +69,40 @@ final class WordTokenizer {
   }
 
   /**
-   * Appends words as long as they are short, alphanumeric ASCII and followed by a plain separator,
-   * and returns the offset after them. No branch depends on the length of a word.
+   * Appends words as long as they are short, alphanumeric ASCII and followed by a plain separator
+   * or the closing quote, and returns the offset after them. No branch depends on the length of a
+   * word.
    */
   private static int tokenizeAsciiWords(byte[] json, int offset, long fieldHash, TermList terms) {
-    if (offset >= json.length - MAX_ASCII_WORD_BYTES) {
-      return offset;
-    }
-    byte[] output =
-        terms.content.reserve(MAX_ASCII_WORD_COUNT * (MAX_ASCII_WORD_BYTES + 1 + FIELD_HASH_BYTES));
-    int[] offsets = terms.reserveOffsets(MAX_ASCII_WORD_COUNT);
+    long[] keys = terms.reserveKeys(MAX_ASCII_WORD_COUNT);
     int count = terms.count;
     int maxCount = count + MAX_ASCII_WORD_COUNT;
-    int end = terms.content.size;
     int position = offset;
-    while (count < maxCount && position < json.length - MAX_ASCII_WORD_BYTES) {
+    while (count < maxCount && position < json.length - TermList.MAX_INLINE_BYTES) {
       long first = Bytes.getLong(json, position);
       long second = Bytes.getLong(json, position + Long.BYTES);
-      int length = countLeadingAlphanumerics(first);
-      length += countLeadingAlphanumerics(second) & -(length >>> 3);
-      if (!IS_PLAIN_SEPARATOR[json[position + length] & 0xFF]) {
+      long firstEnds = findNonAlphanumerics(first);
+      long secondEnds = findNonAlphanumerics(second);
+      int firstBitCount = Long.numberOfTrailingZeros(firstEnds);
+      long continuation = -(firstBitCount >>> 6);
+      int length =
+          (firstBitCount + (Long.numberOfTrailingZeros(secondEnds) & (int) continuation)) >>> 3;
+      int separator = json[position + length] & 0xFF;
+      if (!IS_PLAIN_SEPARATOR[separator] && (separator != '"' || length == 0)) {
         break;
       }
-      Bytes.setLong(output, end, first | CASE_BITS);
-      Bytes.setLong(output, end + Long.BYTES, second | CASE_BITS);
-      output[end + length] = 0;
-      Bytes.setLong(output, end + length + 1, fieldHash);
-      int wordMask = -length >> 31;
-      end += (length + 1 + FIELD_HASH_BYTES) & wordMask;
-      count -= wordMask;
-      offsets[count] = end;
+      keys[TermList.KEY_LENGTH * count] = (first | CASE_BITS) & maskBytesBefore(firstEnds);
+      keys[TermList.KEY_LENGTH * count + 1] =
+          (second | CASE_BITS) & maskBytesBefore(secondEnds) & continuation;
+      keys[TermList.KEY_LENGTH * count + 2] = fieldHash;
+      count += -length >>> 31;
+      if (separator == '"') {
+        position += length;
+        break;
+      }
       position += length + 1;
     }
     terms.count = count;
-    terms.content.size = end;
     return position;
   }
 
@@ -107,6 +116,20 @@ final class WordTokenizer {
     int end = start;
     int position = offset;
     int wordFlags = 0;
+    // Characters of one or two bytes take no branch on their length.
+    while (end < start + MAX_WORD_BYTES - 2 && position + 1 < json.length) {
+      int lead = json[position];
+      int continuation = lead >> 31;
+      int codePoint =
+          lead ^ ((lead ^ ((lead & 0x1F) << 6 | (json[position + 1] & 0x3F))) & continuation);
+      int folded = FOLDED_CHARACTERS[codePoint & 0x7FF];
+      if (folded == 0 || (lead & 0xFF) >= 0xE0) {
+        break;
+      }
+      Bytes.setChar(output, end, folded);
+      end += folded >>> 16;
+      position += 1 - continuation;
+    }
     while (json[position] != '"' && (wordFlags & IS_WHOLE_WORD) == 0) {
       int decoded = JsonStrings.decodeCharacter(json, position);
       int characterClass = getCharacterClass(JsonStrings.getCodePoint(decoded));
@@ -126,18 +149,21 @@ final class WordTokenizer {
       if ((wordFlags & NEEDS_NORMALIZATION) != 0) {
         end = normalizeWord(output, start, end);
       }
-      output[end] = 0;
-      Bytes.setLong(output, end + 1, fieldHash);
-      terms.finishTerm(end + 1 + FIELD_HASH_BYTES);
+      terms.addWord(end - start, fieldHash);
     }
     return position;
   }
 
-  /** Counts the ASCII letters and digits at the start of eight little-endian bytes. */
-  private static int countLeadingAlphanumerics(long chunk) {
+  /** Sets the high bit of each byte that is not an ASCII letter or digit. */
+  private static long findNonAlphanumerics(long chunk) {
     long ascii = chunk & ~HIGH_BITS;
     long matches = matchRange(ascii | CASE_BITS, 'a', 'z') | matchRange(ascii, '0', '9');
-    return Long.numberOfTrailingZeros((~matches | chunk) & HIGH_BITS) >>> 3;
+    return (~matches | chunk) & HIGH_BITS;
+  }
+
+  /** Returns a mask of the bytes below the first one whose high bit is set, or of all. */
+  private static long maskBytesBefore(long highBits) {
+    return (Long.lowestOneBit(highBits) >>> 7) - 1;
   }
 
   /** Sets the high bit of each 7-bit byte that is between {@code min} and {@code max}. */

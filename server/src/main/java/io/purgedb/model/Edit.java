@@ -8,6 +8,15 @@ public sealed interface Edit {
   /** Returns the UTF-8 document id. */
   byte[] id();
 
+  /** Returns the size of the content that the edit stores, which is 0 for a purge. */
+  default int getContentSizeBytes() {
+    return switch (this) {
+      case Update update -> update.content().getSizeBytes();
+      case Replicate replicate -> replicate.content().getSizeBytes();
+      case Purge _, PurgeAll _ -> 0;
+    };
+  }
+
   /** An ordinary write. Without {@code parent} it creates the document or extends a tombstone. */
   record Update(byte[] id, @Nullable Revision parent, Content content) implements Edit {}
 

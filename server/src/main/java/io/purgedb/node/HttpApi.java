@@ -68,7 +68,8 @@ final class HttpApi {
             workers.stream().map(Worker::getQueryWorker).toList(), documents, metadata);
     RouteTable routes = new RouteTable();
     new ServerRoutes(metadata, () -> findUnavailabilityReason(workers)).addTo(routes);
-    new DocumentRoutes(queries.getDocumentService(), attachments).addTo(routes);
+    new DocumentRoutes(queries.getDocumentService(), queries.getBulkDocumentService(), attachments)
+        .addTo(routes);
     new CompatibilityRoutes(metadata, queries).addTo(routes);
     new QueryRoutes(queries).addTo(routes);
     new ErasureRoutes(

@@ -25,10 +25,12 @@ import io.purgedb.transport.Rpc;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -148,17 +150,21 @@ public final class Worker {
   }
 
   private void updateIndexes(ClusterMetadata metadata) {
-    Map<Long, List<IndexDefinition>> indexesByDatabase = new HashMap<>();
+    Map<Long, DatabaseInfo> databasesById = new HashMap<>();
     for (DatabaseInfo database : metadata.databases().values()) {
-      indexesByDatabase.put(database.id(), database.indexes());
+      databasesById.put(database.id(), database);
     }
     Map<ShardStore, List<IndexDefinition>> copies = new LinkedHashMap<>();
+    Set<ShardStore> firstCopies = new HashSet<>();
     for (ShardStore copy : store.getShards()) {
-      List<IndexDefinition> indexes = indexesByDatabase.get(copy.getShard().databaseId());
-      if (indexes != null) {
-        copies.put(copy, indexes);
+      DatabaseInfo database = databasesById.get(copy.getShard().databaseId());
+      if (database != null) {
+        copies.put(copy, database.indexes());
+        if (database.hasFirstCopyOn(copy.getShard().index(), rpc.getLocalNodeId())) {
+          firstCopies.add(copy);
+        }
       }
     }
-    indexManager.setCopies(copies);
+    indexManager.setCopies(copies, firstCopies::contains);
   }
 }

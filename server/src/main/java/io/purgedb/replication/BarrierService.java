@@ -21,6 +21,7 @@ final class BarrierService implements Barrier {
   private final LocalCopies copies;
   private final SyncTarget target;
   private final AntiEntropy antiEntropy;
+  private @Nullable Waiter lastWaiter;
 
   BarrierService(
       QuorumContext context, LocalCopies copies, SyncTarget target, AntiEntropy antiEntropy) {
@@ -32,13 +33,22 @@ final class BarrierService implements Barrier {
 
   @Override
   public CompletableFuture<List<ShardId>> await(List<ShardId> shards) {
-    return new Waiter(shards).start();
+    // No round has started since that waiter, so the rounds that pass it also follow this call.
+    if (lastWaiter != null
+        && lastWaiter.ticket == target.getLastTicket()
+        && !lastWaiter.isFinished()
+        && lastWaiter.shards.equals(shards)) {
+      return lastWaiter.result;
+    }
+    lastWaiter = new Waiter(shards);
+    return lastWaiter.start();
   }
 
-  /** One call of {@link #await}. */
+  /** One call of {@link #await}, and the equal ones that follow before the next round starts. */
   private final class Waiter implements HedgeTimer.Operation {
     private final long ticket = target.takeTicket();
     private final long startNanos = context.loop().getNanos();
+    private final List<ShardId> shards;
     private final List<ShardCopy> candidates;
     private final List<PeerSession> awaitedSessions = new ArrayList<>(2);
     private final CompletableFuture<List<ShardId>> result = new CompletableFuture<>();
@@ -46,6 +56,7 @@ final class BarrierService implements Barrier {
     private long nextCheckAgeNanos;
 
     Waiter(List<ShardId> shards) {
+      this.shards = shards;
       candidates = new ArrayList<>(shards.size());
       for (ShardId shard : shards) {
         ShardCopy copy = copies.findCopy(shard);
@@ -104,6 +115,7 @@ final class BarrierService implements Barrier {
     }
 
     private void addSession(List<PeerSession> sessions, PeerLink link) {
+      link.isAwaited = true;
       PeerSession session = antiEntropy.getSession(link);
       if (!awaitedSessions.contains(session)) {
         awaitedSessions.add(session);
@@ -134,7 +146,7 @@ final class BarrierService implements Barrier {
           return;
         }
       }
-      result.complete(passedShards);
+      result.complete(List.copyOf(passedShards));
     }
 
     private boolean hasPassed(ShardCopy copy) {

@@ -50,6 +50,9 @@ final class PeerLink {
 
   boolean isRoundInFlight;
 
+  /** Whether a barrier needs this link in the next round with its node. */
+  boolean isAwaited;
+
   /** Whether no round has succeeded since the start or since the peer was unreachable. */
   boolean isBacklogUnknown = true;
 

@@ -6,12 +6,17 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The regular anti-entropy rounds with one node. One round is in flight at a time and covers every
- * shard that the two workers share, so concurrent barriers cost one message.
+ * The regular anti-entropy rounds with one node. One round is in flight at a time, so concurrent
+ * barriers cost one message. A periodic round covers every shard that the two workers share. A
+ * round for barriers covers their shards and, in turn, a few others, which keeps the periodic round
+ * short.
  */
 final class PeerSession {
   /** Rounds that follow one another start this far apart, so that each serves many barriers. */
   private static final long ROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
+
+  /** This many rounds for barriers cover every link. */
+  private static final int ROTATION_ROUND_COUNT = 8;
 
   final List<PeerLink> links = new ArrayList<>();
 
@@ -21,6 +26,8 @@ final class PeerSession {
   private List<Runnable> waiters = new ArrayList<>();
   private boolean isRoundInFlight;
   private boolean isRoundRequested;
+  private boolean coversAllLinks;
+  private int roundCount;
   private long roundStartNanos;
 
   PeerSession(EventLoop loop, SyncTarget target, Runnable afterRound) {
@@ -31,13 +38,19 @@ final class PeerSession {
 
   /**
    * Runs {@code onFinish} after a round that starts at or after this call, whatever its outcome.
+   * The round covers the links with {@link PeerLink#isAwaited}.
    */
   void awaitRound(Runnable onFinish) {
     waiters.add(onFinish);
-    requestRound();
+    startRoundIfIdle();
   }
 
   void requestRound() {
+    coversAllLinks = true;
+    startRoundIfIdle();
+  }
+
+  private void startRoundIfIdle() {
     isRoundRequested = true;
     if (!isRoundInFlight) {
       startRound();
@@ -51,11 +64,17 @@ final class PeerSession {
     isRoundInFlight = true;
     roundStartNanos = loop.getNanos();
     List<PeerLink> roundLinks = new ArrayList<>(links.size());
-    for (PeerLink link : links) {
-      if (link.copy.isActive() && !link.isRoundInFlight && !link.needsCatchUp()) {
+    roundCount++;
+    for (int index = 0; index < links.size(); index++) {
+      PeerLink link = links.get(index);
+      boolean isDue =
+          coversAllLinks || link.isAwaited || (roundCount + index) % ROTATION_ROUND_COUNT == 0;
+      link.isAwaited = false;
+      if (isDue && link.copy.isActive() && !link.isRoundInFlight && !link.needsCatchUp()) {
         roundLinks.add(link);
       }
     }
+    coversAllLinks = false;
     if (roundLinks.isEmpty()) {
       finishRound(roundWaiters);
     } else {

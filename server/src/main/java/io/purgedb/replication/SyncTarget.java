@@ -57,6 +57,10 @@ final class SyncTarget {
     this.batchCount = batchCount;
   }
 
+  long getLastTicket() {
+    return lastTicket;
+  }
+
   long takeTicket() {
     return ++lastTicket;
   }

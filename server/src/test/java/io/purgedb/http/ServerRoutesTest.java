@@ -84,7 +84,7 @@ final class ServerRoutesTest {
             () -> CompletableFuture.completedFuture(Optional.ofNullable(unavailabilityReason)))
         .addTo(routes);
     // No test of this class is admitted to these handlers.
-    new DocumentRoutes(null, null).addTo(routes);
+    new DocumentRoutes(null, null, null).addTo(routes);
     new QueryRoutes(null).addTo(routes);
     server = new TestServer(routes, metadata, HttpLimits.DEFAULT);
     client = server.connect();

@@ -132,7 +132,7 @@ public final class IndexBenchmark {
   private CompletableFuture<Void> attachIndexes() {
     Map<ShardStore, List<IndexDefinition>> definitions = new LinkedHashMap<>();
     copies.forEach(copy -> definitions.put(copy, List.of(IndexFixture.DEFINITION)));
-    manager.setCopies(definitions);
+    manager.setCopies(definitions, _ -> true);
     isAttached = true;
     return awaitIndexes();
   }

@@ -45,6 +45,7 @@ final class IndexFixture {
   final IndexConfig config;
   List<IndexDefinition> definitions = List.of(DEFINITION);
   List<ShardId> shards = List.of(SHARD);
+  List<ShardId> firstShards = List.of(SHARD);
   SimulatedProcess process;
   Store store;
 
@@ -125,7 +126,7 @@ final class IndexFixture {
     definitions = newDefinitions;
     Map<ShardStore, List<IndexDefinition>> copies = new LinkedHashMap<>();
     shards.forEach(shard -> copies.put(openCopy(shard), definitions));
-    manager.setCopies(copies);
+    manager.setCopies(copies, next -> firstShards.contains(next.getShard()));
   }
 
   void crash(boolean losesPower) {

@@ -303,7 +303,7 @@ class IndexManagerTest {
     fixture.waitUntilIdle();
     writeFillers(40);
     CompletableFuture<SearchResult> result = fixture.startSearch("filler");
-    fixture.manager.setCopies(Map.of());
+    fixture.manager.setCopies(Map.of(), _ -> false);
     fixture.store.dropShard(IndexFixture.SHARD);
     assertUnavailable(result);
     fixture.waitUntilIdle();

@@ -168,11 +168,12 @@ class QueryTest {
       TermList terms = new TermList();
       byte[] json = JsonStrings.encodeContent(text.toString());
       assertThat(WordTokenizer.tokenizeString(json, 0, 0, terms)).isEqualTo(json.length);
+      terms.expandWords();
       List<String> words = new ArrayList<>();
       for (int index = 0; index < terms.count; index++) {
         words.add(
             new String(
-                terms.content.bytes, terms.offsets[index], terms.getLength(index) - 9, UTF_8));
+                terms.content.bytes, terms.getOffset(index), terms.getLength(index) - 9, UTF_8));
       }
       assertThat(words)
           .isEqualTo(

@@ -34,6 +34,9 @@ class SharedIndexTest {
   void agreesWithModelThroughCrashesRebuildsAndRemovals(long seed) {
     SplittableRandom random = new SplittableRandom(seed);
     openFixture(seed, IndexModelTest.drawConfig(random));
+    // These copies move to the index of the first copies when they are rebuilt or created again.
+    fixture.firstShards = SHARDS.subList(0, random.nextInt(1, SHARDS.size()));
+    setShards(SHARDS);
     fixture.indexDisk.setCacheMissRate(random.nextDouble() / 2);
     IndexModel model = new IndexModel(fixture, 8 << random.nextInt(5));
     for (int round = 0; round < 25; round++) {
@@ -115,6 +118,50 @@ class SharedIndexTest {
     assertThat(countHitsByCopy("common")).containsOnly(6L);
   }
 
+  @Test
+  void firstCopyKeepsItsSharedIndexUntilARebuild() {
+    writeMarkers();
+    fixture.crash(false);
+    fixture.firstShards = List.of(IndexFixture.SHARD, new ShardId(1, 3));
+    fixture.open();
+    assertThat(countHitsByCopy("common")).containsOnly(6L);
+    assertThat(listDirectories("3marker")).containsOnly("1-7");
+
+    fixture.openCopy(new ShardId(1, 3)).getPurgeLog().expireCheckpoint("index/7");
+    fixture.waitUntilIdle();
+    fixture.await(fixture.compactIndexes());
+    fixture.crash(true);
+    fixture.open();
+    assertThat(countHitsByCopy("common")).containsOnly(6L);
+    assertThat(listDirectories("3marker")).containsOnly("1-7-first");
+    assertThat(listDirectories("2marker")).containsOnly("1-7");
+
+    fixture.crash(true);
+    fixture.definitions = List.of();
+    fixture.open();
+    fixture.waitUntilIdle();
+    assertThat(listDirectories("marker")).isEmpty();
+  }
+
+  @Test
+  void reportsABacklogUntilItIsIndexed() {
+    writeMarkers();
+    assertThat(fixture.manager.hasBacklog(listCopies())).isFalse();
+    String body = "{\"text\":\"" + " ".repeat(50_000) + "\"}";
+    for (int index = 0; index < 100; index++) {
+      fixture.write("large" + index, IndexFixture.createContent(body));
+    }
+    assertThat(fixture.manager.hasBacklog(listCopies())).isTrue();
+    fixture.waitUntilIdle();
+    assertThat(fixture.manager.hasBacklog(listCopies())).isFalse();
+  }
+
+  private List<String> listDirectories(String marker) {
+    return fixture.indexDisk.findFilesContaining(marker).stream()
+        .map(path -> path.getParent().getFileName().toString())
+        .toList();
+  }
+
   private void openFixture(long seed, IndexConfig config) {
     fixture = new IndexFixture(seed, config);
     setShards(SHARDS);
@@ -139,6 +186,10 @@ class SharedIndexTest {
       }
     }
     fixture.waitUntilIdle();
+  }
+
+  private static boolean isSeparate(ShardStore copy) {
+    return copy.getAttribute("index/7/first") != null;
   }
 
   private boolean isReady() {
@@ -172,9 +223,13 @@ class SharedIndexTest {
     SearchRequest request =
         new SearchRequest(TEXT_INDEX, Query.parse(search.text()), afterKey, hitLimits);
     List<SearchResult> results = fixture.await(fixture.manager.search(copies, request));
-    long totalCount = results.stream().mapToLong(SearchResult::totalHitCount).sum();
     for (int index = 0; index < copies.size(); index++) {
       fixture.copy = copies.get(index);
+      long totalCount =
+          IntStream.range(0, copies.size())
+              .filter(other -> isSeparate(copies.get(other)) == isSeparate(fixture.copy))
+              .mapToLong(other -> results.get(other).totalHitCount())
+              .sum();
       int limit = hitLimits.getHitLimit(fixture.copy.getShard().index(), totalCount);
       IndexModel.verifyResult(search, model.loadAll(), afterKey, limit, results.get(index));
     }

@@ -24,7 +24,7 @@ class WordBufferTest {
   private static final List<String> FIELDS = List.of("a", "b");
 
   private final SplittableRandom random = new SplittableRandom(1);
-  private final WordBuffer buffer = new WordBuffer(random, 0);
+  private final WordBuffer buffer = new WordBuffer(random, WordBuffer.allocateTable(0));
   private final Map<Term, TreeSet<Integer>> expectedPostings = new HashMap<>();
 
   private record Term(String word, String field) {}

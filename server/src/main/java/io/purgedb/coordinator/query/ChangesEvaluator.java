@@ -120,9 +120,7 @@ final class ChangesEvaluator
                       Encoding.readList(buffer, ShardRange::read),
                       buffer.readBoolean(),
                       ChangeFilter.read(buffer))),
-          new Codec<>(
-              (buffer, results) -> Encoding.writeList(buffer, results, ShardChanges::write),
-              buffer -> Encoding.readList(buffer, ShardChanges::read)));
+          Codec.createForList(ShardChanges::write, ShardChanges::read));
 
   /** Bounds the purged and local keys that one request passes over, and so its event loop time. */
   private static final int MAX_HIDDEN_KEY_COUNT = 1 << 17;

@@ -28,10 +28,7 @@ final class FetchEvaluator implements ShardEvaluator<FetchEvaluator.Parameters, 
               buffer ->
                   new Parameters(
                       Encoding.readList(buffer, DocumentCodec::readKey), buffer.readBoolean())),
-          new Codec<>(
-              (buffer, documents) ->
-                  Encoding.writeList(buffer, documents, DocumentLoader::writeDocument),
-              buffer -> Encoding.readList(buffer, DocumentLoader::readDocument)));
+          Codec.createForList(DocumentLoader::writeDocument, DocumentLoader::readDocument));
 
   @Override
   public CompletableFuture<List<Document>> evaluate(Evaluation evaluation, Parameters parameters) {

@@ -13,6 +13,7 @@ import io.purgedb.model.EditResult;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps {@link DatabaseInfo#indexes} equal to the design documents, which are the source of truth.
@@ -132,12 +133,24 @@ final class IndexSynchronizer implements DocumentService {
         .thenApply(definitionCache::getDefinitions);
   }
 
+  static @Nullable IndexDefinition findTextIndex(
+      DatabaseInfo database, String designId, String name) {
+    for (IndexDefinition index : database.indexes()) {
+      if (index.type() == IndexDefinition.Type.TEXT
+          && index.designDocumentId().equals(designId)
+          && index.name().equals(name)) {
+        return index;
+      }
+    }
+    return null;
+  }
+
   private static IndexDefinition getIndex(DatabaseInfo database, String designId, String name) {
-    return database.indexes().stream()
-        .filter(index -> index.type() == IndexDefinition.Type.TEXT)
-        .filter(index -> index.designDocumentId().equals(designId) && index.name().equals(name))
-        .findFirst()
-        .orElseThrow(IndexSynchronizer::createMissingIndexError);
+    IndexDefinition index = findTextIndex(database, designId, name);
+    if (index == null) {
+      throw createMissingIndexError();
+    }
+    return index;
   }
 
   private static DatabaseException createMissingIndexError() {

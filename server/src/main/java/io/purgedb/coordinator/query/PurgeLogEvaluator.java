@@ -20,9 +20,7 @@ final class PurgeLogEvaluator implements ShardEvaluator<Integer, List<PurgeInfo>
       ShardMethod.create(
           47,
           new Codec<>(ByteBuf::writeInt, ByteBuf::readInt),
-          new Codec<>(
-              (buffer, infos) -> Encoding.writeList(buffer, infos, PurgeLogEvaluator::writeInfo),
-              buffer -> Encoding.readList(buffer, PurgeLogEvaluator::readInfo)));
+          Codec.createForList(PurgeLogEvaluator::writeInfo, PurgeLogEvaluator::readInfo));
 
   @Override
   public CompletableFuture<List<PurgeInfo>> evaluate(Evaluation evaluation, Integer limit) {

@@ -1,6 +1,7 @@
 package io.purgedb.coordinator.query;
 
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.IndexDefinition;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.coordinator.DocumentService;
 import io.purgedb.coordinator.query.SummaryEvaluator.ShardSummary;
@@ -11,6 +12,7 @@ import io.purgedb.runtime.Futures;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +25,7 @@ public final class QueryService {
   private final MetadataService metadata;
   private final ChangeWatcher watcher;
   private final IndexSynchronizer synchronizer;
+  private final BulkThrottle bulkThrottle;
 
   /** Starts the periodic audit of index definitions. {@code workers} is in worker order. */
   public QueryService(
@@ -31,6 +34,7 @@ public final class QueryService {
     this.metadata = metadata;
     this.synchronizer = new IndexSynchronizer(documents, metadata);
     QueryWorker worker = workers.getFirst();
+    this.bulkThrottle = new BulkThrottle(worker.getLoop(), this::hasIndexBacklog, synchronizer);
     this.watcher = new ChangeWatcher(worker.getLoop(), metadata, this::readShardSummaries);
     IndexAuditor auditor =
         new IndexAuditor(worker.getLoop(), worker.getLocalNodeId(), fanOut, metadata, synchronizer);
@@ -40,6 +44,11 @@ public final class QueryService {
   /** Returns the service for clients' edits, which validates and applies design documents. */
   public DocumentService getDocumentService() {
     return synchronizer;
+  }
+
+  /** Returns {@link #getDocumentService} with edits that wait while the indexes are far behind. */
+  public DocumentService getBulkDocumentService() {
+    return bulkThrottle;
   }
 
   public RangeReader openRange(
@@ -79,10 +88,18 @@ public final class QueryService {
       int limit,
       @Nullable Bookmark bookmark) {
     Query query = Query.parse(text);
-    return synchronizer
-        .resolveIndex(database, designId, indexName)
-        .thenCompose(
-            index -> new TextSearch(fanOut, database, index, text, query, limit, bookmark).run());
+    Function<IndexDefinition, CompletableFuture<SearchHits>> startSearch =
+        index -> new TextSearch(fanOut, database, index, text, query, limit, bookmark).run();
+    CompletableFuture<IndexDefinition> resolved =
+        synchronizer.resolveIndex(database, designId, indexName);
+    IndexDefinition cached = IndexSynchronizer.findTextIndex(database, designId, indexName);
+    if (cached == null) {
+      return resolved.thenCompose(startSearch);
+    }
+    // The cached definition is almost always current, so its search runs during the quorum read.
+    CompletableFuture<SearchHits> search =
+        CompletableFuture.completedFuture(cached).thenCompose(startSearch);
+    return resolved.thenCompose(index -> index.equals(cached) ? search : startSearch.apply(index));
   }
 
   /** Describes the text index that {@link #search} would use. */
@@ -176,6 +193,18 @@ public final class QueryService {
   /** Returns whether a reachable copy still runs a compaction of {@link #startCompaction}. */
   public CompletableFuture<Boolean> isCompacting(DatabaseInfo database) {
     return callCompactors(database, false).thenApply(isRunning -> isRunning.contains(true));
+  }
+
+  CompletableFuture<Boolean> hasIndexBacklog(DatabaseInfo database, int copyIndex) {
+    return fanOut
+        .run(
+            new ShardQuery<>(
+                database,
+                BulkThrottle.METHOD,
+                ShardQuery.getAllShards(database),
+                _ -> new BulkThrottle.Parameters(),
+                _ -> copyIndex))
+        .thenApply(answers -> answers.stream().anyMatch(ShardQuery.Answer::result));
   }
 
   private CompletableFuture<List<Boolean>> callCompactors(

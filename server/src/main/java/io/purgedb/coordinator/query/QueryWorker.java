@@ -47,6 +47,12 @@ public final class QueryWorker {
     responder.register(FindEvaluator.METHOD, new FindEvaluator(indexes));
     responder.register(IndexInfoEvaluator.METHOD, new IndexInfoEvaluator(indexes));
     responder.register(SearchEvaluator.METHOD, new SearchEvaluator(indexes));
+    ShardResponder responderWithoutBarrier =
+        new ShardResponder(rpc, store, CompletableFuture::completedFuture, metadata);
+    responderWithoutBarrier.register(
+        BulkThrottle.METHOD,
+        (evaluation, _) ->
+            CompletableFuture.completedFuture(indexes.hasBacklog(evaluation.getCopies())));
   }
 
   EventLoop getLoop() {

@@ -9,7 +9,6 @@ import io.purgedb.index.Query;
 import io.purgedb.index.SearchRequest;
 import io.purgedb.index.SearchResult;
 import io.purgedb.model.DatabaseException;
-import io.purgedb.model.Document;
 import io.purgedb.model.DocumentCodec;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Encoding;
@@ -110,9 +109,7 @@ final class SearchEvaluator
       ShardMethod.create(
           36,
           new Codec<>(Parameters::write, Parameters::read),
-          new Codec<>(
-              (buffer, results) -> Encoding.writeList(buffer, results, ShardHits::write),
-              buffer -> Encoding.readList(buffer, ShardHits::read)));
+          Codec.createForList(ShardHits::write, ShardHits::read));
 
   private final IndexManager indexes;
 
@@ -148,6 +145,12 @@ final class SearchEvaluator
       }
     }
     throw DatabaseException.createUnavailable("This node does not know the index.");
+  }
+
+  /** An index holds synced changes only, so a search waits for nothing but the hits it loads. */
+  @Override
+  public boolean awaitsSync() {
+    return true;
   }
 
   private static final class Search {
@@ -191,14 +194,25 @@ final class SearchEvaluator
       List<Target> targets = new ArrayList<>(result.keys().size());
       result.keys().forEach(key -> targets.add(new Target(copy, key)));
       List<Hit> hits = new ArrayList<>(targets.size());
+      long[] maxSequence = {0};
       return DocumentLoader.visitDocuments(
               targets,
               document -> {
-                if (isStillMatching(copy, document, result.updateSequence())) {
+                int ordinal = copy.findOrdinal(document.key());
+                long sequence = ordinal < 0 ? Long.MAX_VALUE : copy.getUpdateSequence(ordinal);
+                maxSequence[0] = Math.max(maxSequence[0], sequence);
+                if (DocumentLoader.isLive(document)
+                    && (sequence <= result.updateSequence()
+                        || IndexManager.matches(index, query, document))) {
                   hits.add(new Hit(document.id(), document.leaves().getFirst().revision()));
                 }
                 return true;
               })
+          .thenCompose(
+              _ ->
+                  maxSequence[0] > result.updateSequence()
+                      ? copy.awaitSync()
+                      : CompletableFuture.<Void>completedFuture(null))
           .thenApply(_ -> createShardHits(copy, result, hits));
     }
 
@@ -213,13 +227,6 @@ final class SearchEvaluator
       // If the limit ended the search, another round must replace a hit that was left out.
       boolean isExhausted = keyCount < parameters.getHitLimit(shard, totalCount, shardCount);
       return new ShardHits(shard, totalCount, isExhausted ? hits.size() : keyCount, hits);
-    }
-
-    private boolean isStillMatching(ShardStore copy, Document document, long indexedSequence) {
-      int ordinal = copy.findOrdinal(document.key());
-      return DocumentLoader.isLive(document)
-          && ((ordinal >= 0 && copy.getUpdateSequence(ordinal) <= indexedSequence)
-              || IndexManager.matches(index, query, document));
     }
   }
 }

@@ -9,4 +9,9 @@ interface ShardEvaluator<Q, R> {
    * name more shards. It may read unsynced state. A failure with status 503 declines every shard.
    */
   CompletableFuture<R> evaluate(Evaluation evaluation, Q parameters);
+
+  /** Returns whether {@link #evaluate} itself waits until everything that it read is synced. */
+  default boolean awaitsSync() {
+    return false;
+  }
 }

@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the steps that let one copy answer alone. The barrier gives it every saved write and purge,
@@ -21,10 +22,14 @@ import java.util.concurrent.CompletableFuture;
  * undo from leaving the node.
  */
 final class ShardResponder {
+  private record LocalShards(
+      long databaseId, List<List<Integer>> placement, BitSet indexes, List<ShardId> shards) {}
+
   private final Rpc rpc;
   private final Store store;
   private final Barrier barrier;
   private final MetadataService metadata;
+  private @Nullable LocalShards last;
 
   ShardResponder(Rpc rpc, Store store, Barrier barrier, MetadataService metadata) {
     this.rpc = rpc;
@@ -43,16 +48,26 @@ final class ShardResponder {
     if (database == null || database.id() != request.databaseId()) {
       return decline();
     }
-    BitSet indexes = request.shards();
-    List<ShardId> shards = new ArrayList<>(indexes.cardinality());
-    for (int index = indexes.nextSetBit(0); index >= 0; index = indexes.nextSetBit(index + 1)) {
-      if (database.placement().get(index).contains(rpc.getLocalNodeId())) {
-        shards.add(new ShardId(database.id(), index));
-      }
-    }
     return barrier
-        .await(shards)
+        .await(listLocalShards(database, request.shards()))
         .thenCompose(currentShards -> evaluate(database, currentShards, evaluator, request));
+  }
+
+  /** Consecutive searches name the same shards, so the last result is kept. */
+  @SuppressWarnings("ReferenceEquality") // Changed metadata has a new instance.
+  private List<ShardId> listLocalShards(DatabaseInfo database, BitSet indexes) {
+    if (last == null
+        || last.placement != database.placement()
+        || last.databaseId != database.id()
+        || !last.indexes.equals(indexes)) {
+      List<ShardId> shards =
+          indexes.stream()
+              .filter(index -> database.placement().get(index).contains(rpc.getLocalNodeId()))
+              .mapToObj(index -> new ShardId(database.id(), index))
+              .toList();
+      last = new LocalShards(database.id(), database.placement(), indexes, shards);
+    }
+    return last.shards;
   }
 
   private <Q, R> CompletableFuture<Response<R>> evaluate(
@@ -79,8 +94,9 @@ final class ShardResponder {
                 evaluation.getAnsweredShards().isEmpty()
                         || !Arrays.equals(integrityIds, getIntegrityIds(copies))
                     ? decline()
-                    : store
-                        .awaitSync()
+                    : (evaluator.awaitsSync()
+                            ? CompletableFuture.<Void>completedFuture(null)
+                            : store.awaitSync())
                         .thenApply(_ -> new Response<>(evaluation.getAnsweredShards(), result)));
   }
 

@@ -62,9 +62,7 @@ public final class StateScan implements ShardEvaluator<StateScan.Request, StateS
   }
 
   public static final Codec<List<Document>> DOCUMENTS =
-      new Codec<>(
-          (buffer, list) -> Encoding.writeList(buffer, list, DocumentCodec::writeKeyedDocument),
-          buffer -> Encoding.readList(buffer, DocumentCodec::readKeyedDocument));
+      Codec.createForList(DocumentCodec::writeKeyedDocument, DocumentCodec::readKeyedDocument);
 
   static final ShardMethod<Request, Page> METHOD =
       ShardMethod.create(122, Request.CODEC, Page.CODEC);

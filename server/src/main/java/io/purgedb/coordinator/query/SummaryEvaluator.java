@@ -44,10 +44,8 @@ final class SummaryEvaluator
   static final ShardMethod<Parameters, List<ShardSummary>> METHOD =
       ShardMethod.create(
           34,
-          new Codec<>((_, _) -> {}, _ -> new Parameters()),
-          new Codec<>(
-              (buffer, summaries) -> Encoding.writeList(buffer, summaries, ShardSummary::write),
-              buffer -> Encoding.readList(buffer, ShardSummary::read)));
+          Codec.createForConstant(new Parameters()),
+          Codec.createForList(ShardSummary::write, ShardSummary::read));
 
   private final ChangeCursors cursors;
 

@@ -33,12 +33,15 @@ public final class DocumentRoutes {
   private static final int RENDERING_OVERHEAD_BYTES = 96;
 
   private final DocumentService documents;
+  private final DocumentService bulkDocuments;
   private final AttachmentService attachments;
 
-  /** The edits of {@code documents} must pass through {@code attachments}. */
-  public DocumentRoutes(DocumentService documents, AttachmentService attachments) {
+  /** The edits of both services must pass through {@code attachments}. */
+  public DocumentRoutes(
+      DocumentService documents, DocumentService bulkDocuments, AttachmentService attachments) {
     this.attachments = attachments;
     this.documents = new LocalDocuments(documents);
+    this.bulkDocuments = new LocalDocuments(bulkDocuments);
   }
 
   public void addTo(RouteTable routes) {
@@ -60,7 +63,7 @@ public final class DocumentRoutes {
             Access.MEMBER,
             BulkDocsHandler.MAX_BODY_BYTES,
             false,
-            new BulkDocsHandler(documents)));
+            new BulkDocsHandler(bulkDocuments)));
     routes.add(
         createWriteRoute(
             HttpMethod.POST, "/{db}/_purge", Access.DATABASE_ADMIN, new PurgeHandler(documents)));

@@ -111,7 +111,7 @@ final class EditBatch {
     }
     int index = readyIndexes.dequeueInt();
     inFlightCount++;
-    inFlightBytes += getSizeBytes(edits.get(index));
+    inFlightBytes += edits.get(index).getContentSizeBytes();
     return index;
   }
 
@@ -132,7 +132,7 @@ final class EditBatch {
   private synchronized void recordOutcome(
       int index, EditResult result, @Nullable Throwable failure) {
     inFlightCount--;
-    inFlightBytes -= getSizeBytes(edits.get(index));
+    inFlightBytes -= edits.get(index).getContentSizeBytes();
     DatabaseException error = failure != null ? Failures.toError(failure) : null;
     if (error == null) {
       outcomes[index] = new Saved(result);
@@ -144,13 +144,5 @@ final class EditBatch {
     if (successorIndexes[index] != NO_EDIT) {
       readyIndexes.enqueueFirst(successorIndexes[index]);
     }
-  }
-
-  private static int getSizeBytes(Edit edit) {
-    return switch (edit) {
-      case Edit.Update update -> update.content().getSizeBytes();
-      case Edit.Replicate replicate -> replicate.content().getSizeBytes();
-      case Edit.Purge _, Edit.PurgeAll _ -> 0;
-    };
   }
 }

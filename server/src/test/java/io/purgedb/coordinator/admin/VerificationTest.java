@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.admin.VerifyResult.Difference;
 import io.purgedb.coordinator.admin.VerifyResult.Kind;
 import io.purgedb.coordinator.query.QueryCluster;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -109,13 +111,20 @@ class VerificationTest {
     assertThat(countOmissionsAfterAnEarlierStep(0, 0)).isZero();
   }
 
-  /** Shards 0 and 2 belong to one worker. */
+  /**
+   * Shards 0 and 2 belong to one worker, and share an index on a node with no first copy of them.
+   */
   private long countOmissionsAfterAnEarlierStep(int earlierRunId, int laterRunId) {
-    cluster.await(admin.verifyCopy(cluster.getDatabase(), 0, 0, 0, earlierRunId));
+    DatabaseInfo database = cluster.getDatabase();
+    int nodeId =
+        IntStream.range(0, 3)
+            .filter(node -> !database.hasFirstCopyOn(0, node) && !database.hasFirstCopyOn(2, node))
+            .findFirst()
+            .orElseThrow();
+    cluster.await(admin.verifyCopy(database, 0, nodeId, 0, earlierRunId));
     cluster.write(QueryCluster.createIds("new" + laterRunId, 40), "{}");
     cluster.scheduler.runFor(Duration.ofSeconds(1));
-    VerifyResult result =
-        cluster.await(admin.verifyCopy(cluster.getDatabase(), 2, 0, 0, laterRunId));
+    VerifyResult result = cluster.await(admin.verifyCopy(database, 2, nodeId, 0, laterRunId));
     assertThat(result.differences()).isEmpty();
     return result.changingCount();
   }

@@ -63,7 +63,7 @@ final class AttachmentRoutesTest implements ChunkService {
         new AttachmentService(
             new InMemoryDocumentService(), this, new AttachmentService.Sizes(4, 7));
     RouteTable routes = new RouteTable();
-    new DocumentRoutes(attachments, attachments).addTo(routes);
+    new DocumentRoutes(attachments, attachments, attachments).addTo(routes);
     server = new TestServer(routes, metadata, HttpLimits.DEFAULT);
     client = server.connect();
   }

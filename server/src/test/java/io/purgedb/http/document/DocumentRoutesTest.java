@@ -40,7 +40,7 @@ final class DocumentRoutesTest {
     metadata.createDatabase("db", 8);
     RouteTable routes = new RouteTable();
     new DocumentRoutes(
-            service, new AttachmentService(service, null, AttachmentService.Sizes.DEFAULT))
+            service, service, new AttachmentService(service, null, AttachmentService.Sizes.DEFAULT))
         .addTo(routes);
     server = new TestServer(routes, metadata, HttpLimits.DEFAULT);
     client = server.connect();
