@@ -63,7 +63,7 @@ class ArchitectureTest {
 
   @ArchTest
   static final ArchRule PACKAGES_HAVE_NO_CYCLES =
-      slices().matching("io.purgedb.(*)..").should().beFreeOfCycles();
+      slices().matching("io.purgedb.(**)").should().beFreeOfCycles();
 
   @ArchTest
   static final ArchRule STORAGE_KNOWS_NO_OTHER_NODES =

@@ -8,7 +8,7 @@ import io.purgedb.http.Json;
 import io.purgedb.http.JsonWriter;
 import io.purgedb.http.Request;
 import io.purgedb.http.Response;
-import io.purgedb.http.query.RowStream;
+import io.purgedb.http.RowStream;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.Leaf;

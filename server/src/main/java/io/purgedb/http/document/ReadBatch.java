@@ -3,7 +3,7 @@ package io.purgedb.http.document;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.DocumentService;
 import io.purgedb.http.JsonWriter;
-import io.purgedb.http.query.RowStream;
+import io.purgedb.http.RowStream;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.runtime.Futures;

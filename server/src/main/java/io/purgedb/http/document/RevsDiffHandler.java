@@ -5,7 +5,7 @@ import io.purgedb.http.Handler;
 import io.purgedb.http.JsonWriter;
 import io.purgedb.http.Request;
 import io.purgedb.http.Response;
-import io.purgedb.http.query.RowStream;
+import io.purgedb.http.RowStream;
 import io.purgedb.model.Document;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.Revision;

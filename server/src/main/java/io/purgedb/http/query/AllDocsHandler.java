@@ -12,6 +12,7 @@ import io.purgedb.http.JsonWriter;
 import io.purgedb.http.Parameters;
 import io.purgedb.http.Request;
 import io.purgedb.http.Response;
+import io.purgedb.http.RowStream;
 import io.purgedb.index.IdRange;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;

@@ -9,6 +9,7 @@ import io.purgedb.http.JsonWriter;
 import io.purgedb.http.Parameters;
 import io.purgedb.http.Request;
 import io.purgedb.http.Response;
+import io.purgedb.http.RowStream;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.selector.Selector;

@@ -12,6 +12,7 @@ import io.purgedb.http.JsonWriter;
 import io.purgedb.http.Request;
 import io.purgedb.http.Response;
 import io.purgedb.http.RouteTable;
+import io.purgedb.http.RowStream;
 import io.purgedb.model.Document;
 import io.purgedb.selector.FieldPath;
 import io.purgedb.selector.Projection;

@@ -1,8 +1,5 @@
-package io.purgedb.http.query;
+package io.purgedb.http;
 
-import io.purgedb.http.BodySource;
-import io.purgedb.http.JsonWriter;
-import io.purgedb.http.Response;
 import java.util.concurrent.CompletableFuture;
 
 /** A JSON response that is rendered batch by batch, each only when the client can take it. */
