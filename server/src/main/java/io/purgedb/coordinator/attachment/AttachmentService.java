@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.ChunkService;
 import io.purgedb.coordinator.DocumentService;
+import io.purgedb.coordinator.DocumentServiceDecorator;
 import io.purgedb.model.Attachment;
 import io.purgedb.model.Content;
 import io.purgedb.model.DatabaseException;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * Gives the attachments of each edit their stored form: it replaces a stub by the attachment that
  * it names, and moves large inline data into chunks. Every other request passes through.
  */
-public final class AttachmentService implements DocumentService {
+public final class AttachmentService extends DocumentServiceDecorator {
   /** An attachment of up to {@code maxInlineBytes} is stored in its revision. */
   public record Sizes(int maxInlineBytes, int chunkSizeBytes) {
     public static final Sizes DEFAULT = new Sizes(4 << 10, 256 << 10);
@@ -33,12 +34,11 @@ public final class AttachmentService implements DocumentService {
   /** The number of chunks that an upload or download has in flight. */
   static final int WINDOW_CHUNK_COUNT = 4;
 
-  private final DocumentService documents;
   private final ChunkService chunks;
   private final Sizes sizes;
 
   public AttachmentService(DocumentService documents, ChunkService chunks, Sizes sizes) {
-    this.documents = documents;
+    super(documents);
     this.chunks = chunks;
     this.sizes = sizes;
   }
@@ -76,12 +76,6 @@ public final class AttachmentService implements DocumentService {
         attachment.location(),
         startOffset,
         endOffset);
-  }
-
-  @Override
-  public CompletableFuture<Document> read(
-      DatabaseInfo database, byte[] id, boolean needsFullHistory) {
-    return documents.read(database, id, needsFullHistory);
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.purgedb.cluster.IndexDefinition;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.coordinator.DocumentService;
+import io.purgedb.coordinator.DocumentServiceDecorator;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
@@ -20,23 +21,16 @@ import org.jspecify.annotations.Nullable;
  * As a {@link DocumentService} it updates the metadata after each edit of one. If that step is
  * lost, the next search of the index or the {@link IndexAuditor} repeats it. Thread-safe.
  */
-final class IndexSynchronizer implements DocumentService {
+final class IndexSynchronizer extends DocumentServiceDecorator {
   /** Each further attempt follows a concurrent change of an index of the same database. */
   private static final int MAX_ATTEMPT_COUNT = 32;
 
-  private final DocumentService documents;
   private final MetadataService metadata;
   private final DefinitionCache definitionCache = new DefinitionCache();
 
   IndexSynchronizer(DocumentService documents, MetadataService metadata) {
-    this.documents = documents;
+    super(documents);
     this.metadata = metadata;
-  }
-
-  @Override
-  public CompletableFuture<Document> read(
-      DatabaseInfo database, byte[] id, boolean needsFullHistory) {
-    return documents.read(database, id, needsFullHistory);
   }
 
   @Override

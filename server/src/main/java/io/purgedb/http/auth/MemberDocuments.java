@@ -2,6 +2,7 @@ package io.purgedb.http.auth;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.DocumentService;
+import io.purgedb.coordinator.DocumentServiceDecorator;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
@@ -9,16 +10,13 @@ import io.purgedb.model.EditResult;
 import java.util.concurrent.CompletableFuture;
 
 /** The documents as a member may use them: an edit of a design document fails with status 403. */
-public record MemberDocuments(DocumentService documents) implements DocumentService {
+public final class MemberDocuments extends DocumentServiceDecorator {
+  public MemberDocuments(DocumentService documents) {
+    super(documents);
+  }
 
   public static DatabaseException createDesignError() {
     return DatabaseException.createForbidden("Only an admin may change a design document.");
-  }
-
-  @Override
-  public CompletableFuture<Document> read(
-      DatabaseInfo database, byte[] id, boolean needsFullHistory) {
-    return documents.read(database, id, needsFullHistory);
   }
 
   @Override

@@ -6,9 +6,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.DocumentService;
+import io.purgedb.coordinator.DocumentServiceDecorator;
 import io.purgedb.model.Content;
 import io.purgedb.model.DatabaseException;
-import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
 import java.time.Duration;
@@ -23,8 +23,7 @@ import tools.jackson.databind.node.ObjectNode;
  * with its hash, and acknowledges a change once the leases of {@link UserDirectory} have expired.
  * Other databases pass through.
  */
-public final class UserWriter implements DocumentService {
-  private final DocumentService documents;
+public final class UserWriter extends DocumentServiceDecorator {
   private final int iterationCount;
   private final Executor afterLease;
 
@@ -33,17 +32,11 @@ public final class UserWriter implements DocumentService {
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("password-hash", true));
 
   public UserWriter(DocumentService documents, int iterationCount, Duration lease) {
-    this.documents = documents;
+    super(documents);
     this.iterationCount = iterationCount;
     // The margin covers different clock rates of the nodes.
     long delayNanos = lease.toNanos() + lease.toNanos() / 50;
     afterLease = CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS, Runnable::run);
-  }
-
-  @Override
-  public CompletableFuture<Document> read(
-      DatabaseInfo database, byte[] id, boolean needsFullHistory) {
-    return documents.read(database, id, needsFullHistory);
   }
 
   @Override

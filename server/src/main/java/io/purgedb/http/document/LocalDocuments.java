@@ -2,6 +2,7 @@ package io.purgedb.http.document;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.DocumentService;
+import io.purgedb.coordinator.DocumentServiceDecorator;
 import io.purgedb.http.DocumentRenderer;
 import io.purgedb.http.JsonWriter;
 import io.purgedb.http.Response;
@@ -21,7 +22,7 @@ import java.util.regex.Pattern;
  * names. They are stored like other documents, and the {@code N} of their revision {@code 0-N} is
  * the generation. Requests for other ids pass through. Thread-safe.
  */
-final class LocalDocuments implements DocumentService {
+final class LocalDocuments extends DocumentServiceDecorator {
   /** Each further attempt follows a concurrent write of the same document. */
   private static final int MAX_ATTEMPT_COUNT = 64;
 
@@ -31,10 +32,8 @@ final class LocalDocuments implements DocumentService {
   private static final EditResult DELETED =
       new EditResult(List.of(new Revision(0, 0, 0)), List.of());
 
-  private final DocumentService documents;
-
   LocalDocuments(DocumentService documents) {
-    this.documents = documents;
+    super(documents);
   }
 
   static boolean isLocalRevision(String text) {
@@ -49,12 +48,6 @@ final class LocalDocuments implements DocumentService {
     JsonWriter writer = new JsonWriter();
     DocumentRenderer.PLAIN.render(writer, document, winner);
     return Response.createJson(200, writer);
-  }
-
-  @Override
-  public CompletableFuture<Document> read(
-      DatabaseInfo database, byte[] id, boolean needsFullHistory) {
-    return documents.read(database, id, needsFullHistory);
   }
 
   @Override
