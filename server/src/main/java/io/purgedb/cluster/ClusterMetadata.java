@@ -42,7 +42,7 @@ public record ClusterMetadata(
   public DatabaseInfo getCurrentState(DatabaseInfo database) {
     DatabaseInfo current = databases.get(database.name());
     if (current == null || current.id() != database.id()) {
-      throw DatabaseException.createNotFound("Database does not exist.");
+      throw DatabaseException.createDatabaseNotFound();
     }
     return current;
   }

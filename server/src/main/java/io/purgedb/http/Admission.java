@@ -142,7 +142,7 @@ public final class Admission {
   private Route authorizeAgain(Route route, Request request, ClusterMetadata state) {
     request.database = findServingDatabase(state, request.getSegments().getFirst());
     if (request.database == null) {
-      throw createNoDatabaseError();
+      throw DatabaseException.createDatabaseNotFound();
     }
     return authorize(route, request);
   }
@@ -182,18 +182,8 @@ public final class Admission {
                 caller,
                 route,
                 request,
-                route.needsDatabase() ? getCurrentState(request.getDatabase()) : null));
-  }
-
-  private DatabaseInfo getCurrentState(DatabaseInfo database) {
-    DatabaseInfo current = metadata.getCurrent().databases().get(database.name());
-    if (current == null || current.id() != database.id()) {
-      throw createNoDatabaseError();
-    }
-    return current;
-  }
-
-  private static DatabaseException createNoDatabaseError() {
-    return DatabaseException.createNotFound("Database does not exist.");
+                route.needsDatabase()
+                    ? metadata.getCurrent().getCurrentState(request.getDatabase())
+                    : null));
   }
 }

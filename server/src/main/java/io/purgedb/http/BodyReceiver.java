@@ -15,8 +15,8 @@ abstract class BodyReceiver {
   /** Throws status 413 if {@code sizeBytes} exceeds {@code maxSizeBytes}. */
   static void checkSize(long sizeBytes, int maxSizeBytes) {
     if (sizeBytes > maxSizeBytes) {
-      throw new DatabaseException(
-          413, "too_large", "The request body exceeds the limit of " + maxSizeBytes + " bytes.");
+      throw DatabaseException.createTooLarge(
+          "The request body exceeds the limit of " + maxSizeBytes + " bytes.");
     }
   }
 

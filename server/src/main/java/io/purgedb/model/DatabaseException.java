@@ -27,6 +27,14 @@ public final class DatabaseException extends RuntimeException {
     return new DatabaseException(404, "not_found", reason);
   }
 
+  public static DatabaseException createDatabaseNotFound() {
+    return createNotFound("Database does not exist.");
+  }
+
+  public static DatabaseException createTooLarge(String reason) {
+    return new DatabaseException(413, "too_large", reason);
+  }
+
   public static DatabaseException createConflict() {
     return new DatabaseException(409, "conflict", "Document update conflict.");
   }

@@ -120,7 +120,7 @@ public final class Replication implements ChangeCursors {
       return replicaSet;
     }
     throw shard.databaseId() <= appliedVersion
-        ? DatabaseException.createNotFound("Database does not exist.")
+        ? DatabaseException.createDatabaseNotFound()
         : Refusals.createCopyUnavailable(NO_METADATA);
   }
 

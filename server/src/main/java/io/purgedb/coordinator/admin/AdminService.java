@@ -184,7 +184,7 @@ public final class AdminService {
     checkMember(filter.consumerNode());
     String database = filter.database();
     if (database != null && !metadata.getCurrent().databases().containsKey(database)) {
-      throw DatabaseException.createNotFound("Database does not exist.");
+      throw DatabaseException.createDatabaseNotFound();
     }
   }
 

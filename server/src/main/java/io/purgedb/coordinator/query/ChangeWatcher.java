@@ -120,7 +120,7 @@ final class ChangeWatcher {
       waiters.removeIf(waiter -> waiter.result.isDone());
       DatabaseInfo current = metadata.getCurrent().databases().get(database.name());
       if (current == null || current.id() != database.id()) {
-        failWaiters(DatabaseException.createNotFound("Database does not exist."));
+        failWaiters(DatabaseException.createDatabaseNotFound());
       } else {
         database = current;
       }

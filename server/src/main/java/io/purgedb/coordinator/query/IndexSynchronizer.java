@@ -90,8 +90,7 @@ final class IndexSynchronizer extends DocumentServiceDecorator {
       DatabaseInfo database, String designId, ClusterMetadata state, int attemptNumber) {
     DatabaseInfo current = state.databases().get(database.name());
     if (current == null || current.id() != database.id()) {
-      return CompletableFuture.failedFuture(
-          DatabaseException.createNotFound("Database does not exist."));
+      return CompletableFuture.failedFuture(DatabaseException.createDatabaseNotFound());
     }
     return readDefinitions(current, designId)
         .thenCompose(

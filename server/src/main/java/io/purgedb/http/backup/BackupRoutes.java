@@ -108,7 +108,7 @@ public final class BackupRoutes {
             state -> {
               DatabaseInfo database = state.databases().get(request.getDatabase().name());
               if (database == null) {
-                throw DatabaseException.createNotFound("Database does not exist.");
+                throw DatabaseException.createDatabaseNotFound();
               }
               return createResponse(
                   BackupProtocol.HEADER,

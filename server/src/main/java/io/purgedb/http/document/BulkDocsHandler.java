@@ -73,8 +73,8 @@ final class BulkDocsHandler implements Handler {
     List<ParsedDocument> parsed = new ArrayList<>();
     for (boolean hasNext = scanner.beginArray(); hasNext; hasNext = scanner.continueArray()) {
       if (parsed.size() == MAX_DOCUMENT_COUNT) {
-        throw new DatabaseException(
-            413, "too_large", "`docs` exceeds the limit of " + MAX_DOCUMENT_COUNT + " documents.");
+        throw DatabaseException.createTooLarge(
+            "`docs` exceeds the limit of " + MAX_DOCUMENT_COUNT + " documents.");
       }
       try {
         parsed.add(DocumentParser.parse(scanner));

@@ -113,9 +113,7 @@ final class MultipartUpload {
       request.reserveBytes(bytes.length);
       json.writeBytes(bytes);
       if (json.size() > DocumentRoutes.MAX_REQUEST_BYTES) {
-        throw new DatabaseException(
-            413,
-            "too_large",
+        throw DatabaseException.createTooLarge(
             "The first part exceeds the limit of " + DocumentRoutes.MAX_REQUEST_BYTES + " bytes.");
       }
     }

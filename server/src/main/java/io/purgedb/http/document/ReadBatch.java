@@ -50,8 +50,8 @@ final class ReadBatch implements RowStream.BatchRenderer {
       boolean needsFullHistory,
       Format format) {
     if (ids.size() > MAX_ID_COUNT) {
-      throw new DatabaseException(
-          413, "too_large", "The request exceeds the limit of " + MAX_ID_COUNT + " documents.");
+      throw DatabaseException.createTooLarge(
+          "The request exceeds the limit of " + MAX_ID_COUNT + " documents.");
     }
     this.documents = documents;
     this.database = database;

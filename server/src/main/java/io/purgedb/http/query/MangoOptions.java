@@ -11,7 +11,7 @@ import tools.jackson.databind.JsonNode;
 record MangoOptions(JsonNode object) {
 
   static MangoOptions readBody(Request request, Set<String> knownNames) {
-    request.requireJsonContentType();
+
     return parse(request.parseJsonObject(), knownNames);
   }
 

@@ -131,7 +131,7 @@ final class OwnUserRoutes {
   private DatabaseInfo getDatabase() {
     DatabaseInfo database = metadata.getCurrent().databases().get(UserDocuments.DATABASE_NAME);
     if (database == null) {
-      throw DatabaseException.createNotFound("Database does not exist.");
+      throw DatabaseException.createDatabaseNotFound();
     }
     return database;
   }

@@ -41,7 +41,7 @@ public final class TopologyRoutes {
   }
 
   private CompletableFuture<Response> changeNodes(Request request) {
-    request.requireJsonContentType();
+
     JsonNode body = request.parseJsonObject();
     checkMemberNames(body, List.of("add", "remove", "lost"));
     if (body.has("lost") && !body.get("lost").isBoolean()) {
