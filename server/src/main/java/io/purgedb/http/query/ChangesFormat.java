@@ -8,21 +8,39 @@ import io.purgedb.model.Leaf;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The JSON of a change feed.
- *
- * @param isContinuous selects one object on each line, instead of a {@code results} array
- * @param renderer renders each row's {@code doc}, or is null
- */
-record ChangesFormat(
-    boolean isContinuous, boolean listsAllLeaves, @Nullable DocumentRenderer renderer) {
-  void writeHeader(JsonWriter writer) {
-    if (!isContinuous) {
-      writer.beginObject().writeName("results").beginArray();
-    }
+/** Writes the JSON of one change feed. One thread at a time may use it. */
+final class ChangesFormat {
+  private final boolean isContinuous;
+  private final boolean listsAllLeaves;
+  private final @Nullable DocumentRenderer renderer;
+  private boolean hasHeader;
+
+  /**
+   * Creates the format of a feed that has no rows yet.
+   *
+   * @param isContinuous selects one object on each line, instead of a {@code results} array
+   * @param renderer renders each row's {@code doc}, or is null
+   */
+  ChangesFormat(boolean isContinuous, boolean listsAllLeaves, @Nullable DocumentRenderer renderer) {
+    this.isContinuous = isContinuous;
+    this.listsAllLeaves = listsAllLeaves;
+    this.renderer = renderer;
   }
 
-  void writeRow(JsonWriter writer, ChangeFeed.Row row) {
+  boolean isContinuous() {
+    return isContinuous;
+  }
+
+  /** The first call also writes the header, and must precede {@link #writeTrailer}. */
+  void writeRows(JsonWriter writer, List<ChangeFeed.Row> rows) {
+    if (!hasHeader && !isContinuous) {
+      writer.beginObject().writeName("results").beginArray();
+    }
+    hasHeader = true;
+    rows.forEach(row -> writeRow(writer, row));
+  }
+
+  private void writeRow(JsonWriter writer, ChangeFeed.Row row) {
     Document document = row.document();
     Leaf winner = document.leaves().getFirst();
     byte[] token = row.token();

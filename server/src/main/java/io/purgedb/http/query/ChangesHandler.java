@@ -4,6 +4,7 @@ import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.query.ChangeFeed;
 import io.purgedb.coordinator.query.ChangeFilter;
 import io.purgedb.coordinator.query.QueryService;
+import io.purgedb.http.DocumentRenderer;
 import io.purgedb.http.Handler;
 import io.purgedb.http.JsonWriter;
 import io.purgedb.http.Parameters;
@@ -44,18 +45,17 @@ final class ChangesHandler implements Handler {
     Parameters parameters = QueryParameters.read(request);
     String feedType = parameters.getChoice("feed", FEEDS);
     parameters.getChoice("descending", List.of("false"));
+    boolean listsAllLeaves = parameters.getChoice("style", STYLES).equals("all_docs");
+    DocumentRenderer renderer = QueryParameters.findDocumentRenderer(parameters);
     ChangesFormat format =
-        new ChangesFormat(
-            feedType.equals("continuous"),
-            parameters.getChoice("style", STYLES).equals("all_docs"),
-            QueryParameters.findDocumentRenderer(parameters));
+        new ChangesFormat(feedType.equals("continuous"), listsAllLeaves, renderer);
     ChangeFeed.Options options =
         new ChangeFeed.Options(
             parseSince(parameters),
             parameters.getLong("limit", Long.MAX_VALUE, 0, Long.MAX_VALUE),
             parameters.getInt("seq_interval", 1, 1, Integer.MAX_VALUE),
-            format.renderer() != null,
-            parseFilter(parameters, request.getDatabase(), format.listsAllLeaves()));
+            renderer != null,
+            parseFilter(parameters, request.getDatabase(), listsAllLeaves));
     TimedFeedStream.Policy policy = parsePolicy(parameters, feedType, options.limit());
     return queries
         .openChanges(request.getDatabase(), options)
@@ -140,7 +140,6 @@ final class ChangesHandler implements Handler {
   private static final class NormalFeedRenderer implements RowStream.BatchRenderer {
     private final ChangeFeed feed;
     private final ChangesFormat format;
-    private boolean hasHeader;
 
     NormalFeedRenderer(ChangeFeed feed, ChangesFormat format) {
       this.feed = feed;
@@ -153,11 +152,7 @@ final class ChangesHandler implements Handler {
     }
 
     private boolean writeBatch(JsonWriter writer, List<ChangeFeed.Row> rows) {
-      if (!hasHeader) {
-        hasHeader = true;
-        format.writeHeader(writer);
-      }
-      rows.forEach(row -> format.writeRow(writer, row));
+      format.writeRows(writer, rows);
       if (feed.isFinished()) {
         format.writeTrailer(writer, feed);
       }

@@ -44,7 +44,6 @@ final class TimedFeedStream implements BodySource {
   private @Nullable Future<?> timeoutTimer;
   private @Nullable Throwable failure;
   private long lastRowNanos = System.nanoTime();
-  private boolean hasHeader;
   private boolean hasSentBytes;
   private boolean isComplete;
 
@@ -136,11 +135,7 @@ final class TimedFeedStream implements BodySource {
   }
 
   private void writeRows(List<ChangeFeed.Row> rows) {
-    if (!hasHeader) {
-      hasHeader = true;
-      format.writeHeader(writer);
-    }
-    rows.forEach(row -> format.writeRow(writer, row));
+    format.writeRows(writer, rows);
     if (!rows.isEmpty()) {
       lastRowNanos = System.nanoTime();
     }
