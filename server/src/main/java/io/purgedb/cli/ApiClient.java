@@ -34,15 +34,16 @@ final class ApiClient implements AutoCloseable {
 
   ApiClient(URI baseUri, String user, String password, SSLContext tlsContext) {
     this.baseUri = baseUri;
-    client =
-        HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .proxy(HttpClient.Builder.NO_PROXY)
-            .connectTimeout(CONNECT_TIMEOUT)
-            .sslContext(tlsContext)
-            .build();
+    client = createClientBuilder().connectTimeout(CONNECT_TIMEOUT).sslContext(tlsContext).build();
     this.authorization =
         "Basic " + Base64.getEncoder().encodeToString((user + ":" + password).getBytes(UTF_8));
+  }
+
+  /** Returns the builder of a client that connects to nodes directly. */
+  static HttpClient.Builder createClientBuilder() {
+    return HttpClient.newBuilder()
+        .version(HttpClient.Version.HTTP_1_1)
+        .proxy(HttpClient.Builder.NO_PROXY);
   }
 
   /** Percent-encodes one path segment or query value. */

@@ -8,14 +8,11 @@ import io.purgedb.http.backup.BackupProtocol;
 import io.purgedb.model.Chunks;
 import io.purgedb.model.Document;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 /** Writes a {@link BackupFile} from a serving database. */
 @Command(name = "backup", description = "Write a backup of a database while it serves.")
@@ -32,14 +29,7 @@ class BackupCommand implements Callable<Integer> {
 
   @Mixin ConnectionOptions connection = new ConnectionOptions();
 
-  @Parameters(index = "0", paramLabel = "DATABASE", description = "The database to read.")
-  String name = "";
-
-  @Parameters(index = "1", paramLabel = "FILE", description = "The file to write.")
-  Path path = Path.of("");
-
-  @Option(names = "--overwrite", description = "Replace FILE once the new one is complete.")
-  boolean overwrites;
+  @Mixin DatabaseOutputOptions options = new DatabaseOutputOptions();
 
   StateScan.Scope getScope() {
     return StateScan.Scope.ALL;
@@ -48,8 +38,8 @@ class BackupCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (ApiClient client = connection.createClient();
-        OutputFile file = new OutputFile(path, overwrites)) {
-      DatabaseScanner scanner = new DatabaseScanner(client, name);
+        OutputFile file = options.openFile()) {
+      DatabaseScanner scanner = new DatabaseScanner(client, options.database);
       BackupFile.Writer writer = new BackupFile.Writer(file.getStream());
       writer.writeFrame(
           getScope() == StateScan.Scope.ALL ? FrameType.BACKUP_HEADER : FrameType.REGISTRY_HEADER,
@@ -65,7 +55,7 @@ class BackupCommand implements Callable<Integer> {
       file.commitFile();
       System.out.printf(
           "Wrote %d entries of %s to %s, with every purge saved before %s.%n",
-          progress.getCount(), name, path, scanner.getHeader().time());
+          progress.getCount(), options.database, options.path, scanner.getHeader().time());
       return 0;
     }
   }

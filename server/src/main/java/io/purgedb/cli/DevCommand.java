@@ -132,11 +132,7 @@ final class DevCommand implements Callable<Integer> {
       DevDirectory directory, List<NodeConfig> configs, Map<Integer, Process> nodes)
       throws IOException, InterruptedException {
     Instant deadline = Instant.now().plus(START_TIMEOUT);
-    try (HttpClient client =
-        HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .proxy(HttpClient.Builder.NO_PROXY)
-            .build()) {
+    try (HttpClient client = ApiClient.createClientBuilder().build()) {
       for (NodeConfig config : configs) {
         while (Objects.requireNonNull(nodes.get(config.nodeId())).isAlive()
             && !isUp(client, config)) {

@@ -40,7 +40,6 @@ final class EraseCommand implements Callable<Integer> {
 
   private static final int BAR_WIDTH = 30;
   private static final Duration POLL_PERIOD = Duration.ofMillis(200);
-  private static final Duration OUTAGE_TIMEOUT = Duration.ofMinutes(1);
 
   @Mixin ConnectionOptions connection = new ConnectionOptions();
 
@@ -173,21 +172,14 @@ final class EraseCommand implements Callable<Integer> {
     }
   }
 
-  /** Retries while the node is unreachable or answers 5xx, for up to {@link #OUTAGE_TIMEOUT}. */
+  /** Retries while the node is unreachable or answers 5xx. */
   private static Receipt readReceipt(ApiClient client, String path)
       throws IOException, InterruptedException {
-    long startNanos = System.nanoTime();
-    while (true) {
-      try {
-        return AdminJson.MAPPER.treeToValue(client.getJson(path), Receipt.class);
-      } catch (IOException failure) {
-        if ((failure instanceof ApiException error && error.getStatus() < 500)
-            || System.nanoTime() - startNanos > OUTAGE_TIMEOUT.toNanos()) {
-          throw failure;
-        }
-        Thread.sleep(POLL_PERIOD);
-      }
-    }
+    return AdminJson.MAPPER.treeToValue(
+        Retries.callWithRetries(
+            () -> client.getJson(path),
+            failure -> !(failure instanceof ApiException error) || error.getStatus() >= 500),
+        Receipt.class);
   }
 
   private static String formatProgress(List<Receipt> receipts, Receipt slowest) {

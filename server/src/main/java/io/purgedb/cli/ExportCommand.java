@@ -1,21 +1,18 @@
 package io.purgedb.cli;
 
+import io.purgedb.selector.JsonTrees;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.http.HttpRequest;
-import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
-import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamWriteFeature;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.json.JsonMapper;
@@ -27,32 +24,18 @@ import tools.jackson.databind.json.JsonMapper;
 final class ExportCommand implements Callable<Integer> {
   private static final JsonMapper MAPPER =
       new JsonMapper(
-          JsonFactory.builder()
-              .streamReadConstraints(
-                  StreamReadConstraints.builder()
-                      .maxNameLength(Integer.MAX_VALUE)
-                      .maxNumberLength(Integer.MAX_VALUE)
-                      .maxStringLength(Integer.MAX_VALUE)
-                      .build())
-              .build());
+          JsonFactory.builder().streamReadConstraints(JsonTrees.UNLIMITED_LENGTHS).build());
 
   @Mixin ConnectionOptions connection = new ConnectionOptions();
 
-  @Parameters(index = "0", paramLabel = "DATABASE", description = "The database to read.")
-  String name = "";
-
-  @Parameters(index = "1", paramLabel = "FILE", description = "The file to write.")
-  Path path = Path.of("");
-
-  @Option(names = "--overwrite", description = "Replace FILE once the new one is complete.")
-  boolean overwrites;
+  @Mixin DatabaseOutputOptions options = new DatabaseOutputOptions();
 
   private final Progress progress = new Progress("Documents exported");
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (ApiClient client = connection.createClient();
-        OutputFile file = new OutputFile(path, overwrites);
+        OutputFile file = options.openFile();
         InputStream rows = openStream(client, "_all_docs?include_docs=true");
         JsonParser parser = MAPPER.createParser(rows)) {
       String id = "";
@@ -69,7 +52,7 @@ final class ExportCommand implements Callable<Integer> {
           "the export failed at line " + (progress.getCount() + 1) + ": the response was cut off",
           failure);
     }
-    System.out.printf("Exported %d documents to %s.%n", progress.getCount(), path);
+    System.out.printf("Exported %d documents to %s.%n", progress.getCount(), options.path);
     return 0;
   }
 
@@ -126,7 +109,7 @@ final class ExportCommand implements Callable<Integer> {
 
   private InputStream openStream(ApiClient client, String suffix)
       throws IOException, InterruptedException {
-    String resource = "/" + ApiClient.encodeComponent(name) + "/" + suffix;
+    String resource = "/" + ApiClient.encodeComponent(options.database) + "/" + suffix;
     return Retries.callWithRetries(
         () -> client.openStream("GET", resource, HttpRequest.BodyPublishers.noBody()));
   }

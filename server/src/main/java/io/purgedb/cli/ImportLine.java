@@ -4,11 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.purgedb.http.Json;
 import io.purgedb.http.JsonScanner;
+import io.purgedb.http.document.DocumentIds;
 import io.purgedb.model.DatabaseException;
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 import java.util.List;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -49,7 +49,7 @@ record ImportLine(long number, byte[] json, String id, @Nullable String revision
     if (revision != null) {
       throw DatabaseException.createBadRequest("A document with `_rev` needs `_id`.");
     }
-    String newId = UUID.randomUUID().toString().replace("-", "");
+    String newId = new String(DocumentIds.generate(), UTF_8);
     ByteArrayOutputStream json = new ByteArrayOutputStream();
     json.writeBytes(("{\"_id\":\"" + newId + (hasMembers ? "\"," : "\"")).getBytes(UTF_8));
     json.write(bytes, start + 1, bytes.length - start - 1);

@@ -2,8 +2,9 @@ package io.purgedb.cli;
 
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 
-/** Repeats an idempotent operation while the cluster answers 503. */
+/** Repeats an idempotent operation with exponential backoff, for up to a minute. */
 final class Retries {
   @FunctionalInterface
   interface Operation<T> {
@@ -15,14 +16,21 @@ final class Retries {
 
   private Retries() {}
 
+  /** Retries while the node answers 503. */
   static <T> T callWithRetries(Operation<T> operation) throws IOException, InterruptedException {
+    return callWithRetries(
+        operation, failure -> failure instanceof ApiException error && error.getStatus() == 503);
+  }
+
+  static <T> T callWithRetries(Operation<T> operation, Predicate<IOException> isRetryable)
+      throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     for (long delayMillis = 20; ; delayMillis = Math.min(2 * delayMillis, MAX_DELAY_MILLIS)) {
       try {
         return operation.call();
-      } catch (ApiException error) {
-        if (error.getStatus() != 503 || System.nanoTime() - startNanos > TIMEOUT_NANOS) {
-          throw error;
+      } catch (IOException failure) {
+        if (!isRetryable.test(failure) || System.nanoTime() - startNanos > TIMEOUT_NANOS) {
+          throw failure;
         }
       }
       Thread.sleep(delayMillis);

@@ -17,6 +17,14 @@ import tools.jackson.databind.node.ObjectNode;
  * Jackson's default limits. The last of duplicate members counts.
  */
 public final class JsonTrees {
+  /** Accepts the names, numbers and strings of any stored document. */
+  public static final StreamReadConstraints UNLIMITED_LENGTHS =
+      StreamReadConstraints.builder()
+          .maxNameLength(Integer.MAX_VALUE)
+          .maxNumberLength(Integer.MAX_VALUE)
+          .maxStringLength(Integer.MAX_VALUE)
+          .build();
+
   /** Longer numbers are rounded to a double, because an exact conversion is not linear. */
   private static final int MAX_EXACT_NUMBER_LENGTH = 1000;
 
@@ -27,12 +35,7 @@ public final class JsonTrees {
       new JsonMapper(
           JsonFactory.builder()
               .disable(JsonFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
-              .streamReadConstraints(
-                  StreamReadConstraints.builder()
-                      .maxNameLength(Integer.MAX_VALUE)
-                      .maxNumberLength(Integer.MAX_VALUE)
-                      .maxStringLength(Integer.MAX_VALUE)
-                      .build())
+              .streamReadConstraints(UNLIMITED_LENGTHS)
               .build());
 
   private JsonTrees() {}
