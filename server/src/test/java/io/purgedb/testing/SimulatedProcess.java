@@ -44,10 +44,6 @@ public final class SimulatedProcess {
     return isCrashed;
   }
 
-  public boolean isPaused() {
-    return isPaused;
-  }
-
   /** Discards all present and future tasks. The file system is crashed separately. */
   public void crash() {
     if (!isCrashed) {
