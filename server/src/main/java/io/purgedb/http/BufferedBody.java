@@ -60,12 +60,12 @@ final class BufferedBody extends BodyReceiver {
   /** Returns the decompressed body. Call it once, after the last content. */
   byte[] decode() {
     if (isCompressed && size > 0) {
-      decompress();
+      decompressBody();
     }
     return size == bytes.length ? bytes : Arrays.copyOf(bytes, size);
   }
 
-  private void decompress() {
+  private void decompressBody() {
     InputStream compressed = new ByteArrayInputStream(bytes, 0, size);
     bytes = NO_BYTES;
     size = 0;

@@ -27,19 +27,19 @@ public final class JsonWriter {
   }
 
   public JsonWriter beginObject() {
-    return begin('{');
+    return beginContainer('{');
   }
 
   public JsonWriter endObject() {
-    return end('}');
+    return endContainer('}');
   }
 
   public JsonWriter beginArray() {
-    return begin('[');
+    return beginContainer('[');
   }
 
   public JsonWriter endArray() {
-    return end(']');
+    return endContainer(']');
   }
 
   public JsonWriter writeName(String name) {
@@ -58,7 +58,7 @@ public final class JsonWriter {
 
   /** Writes valid UTF-8, such as a document id, as a string. */
   public JsonWriter writeString(byte[] utf8) {
-    begin('"');
+    beginContainer('"');
     int runStart = 0;
     for (int index = 0; index < utf8.length; index++) {
       byte next = utf8[index];
@@ -75,21 +75,21 @@ public final class JsonWriter {
       }
     }
     append(utf8, runStart, utf8.length);
-    return end('"');
+    return endContainer('"');
   }
 
   /** Writes a string that is known to need no escaping, such as a change token. */
   public JsonWriter writeSafeString(byte[] ascii) {
-    begin('"').append(ascii, 0, ascii.length);
-    return end('"');
+    beginContainer('"').append(ascii, 0, ascii.length);
+    return endContainer('"');
   }
 
   public JsonWriter writeRevision(Revision revision) {
-    begin('"').appendAscii(Integer.toString(revision.generation()));
+    beginContainer('"').appendAscii(Integer.toString(revision.generation()));
     append('-');
     appendHex(revision.hashHigh(), 16);
     appendHex(revision.hashLow(), 16);
-    return end('"');
+    return endContainer('"');
   }
 
   public JsonWriter writeRevisions(List<Revision> revisions) {
@@ -168,14 +168,14 @@ public final class JsonWriter {
     return this;
   }
 
-  private JsonWriter begin(char delimiter) {
+  private JsonWriter beginContainer(char delimiter) {
     appendSeparator();
     append(delimiter);
     needsComma = false;
     return this;
   }
 
-  private JsonWriter end(char delimiter) {
+  private JsonWriter endContainer(char delimiter) {
     append(delimiter);
     needsComma = true;
     return this;
@@ -188,31 +188,31 @@ public final class JsonWriter {
   }
 
   private void appendHex(long value, int digitCount) {
-    reserve(digitCount);
+    ensureCapacity(digitCount);
     for (int shift = digitCount * 4 - 4; shift >= 0; shift -= 4) {
       bytes[size++] = HEX_DIGITS[(int) (value >>> shift) & 0xF];
     }
   }
 
   private void appendAscii(String text) {
-    reserve(text.length());
+    ensureCapacity(text.length());
     for (int index = 0; index < text.length(); index++) {
       bytes[size++] = (byte) text.charAt(index);
     }
   }
 
   private void append(int value) {
-    reserve(1);
+    ensureCapacity(1);
     bytes[size++] = (byte) value;
   }
 
   private void append(byte[] source, int start, int end) {
-    reserve(end - start);
+    ensureCapacity(end - start);
     System.arraycopy(source, start, bytes, size, end - start);
     size += end - start;
   }
 
-  private void reserve(int byteCount) {
+  private void ensureCapacity(int byteCount) {
     if (byteCount > bytes.length - size) {
       bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, byteCount), bytes.length * 2));
     }

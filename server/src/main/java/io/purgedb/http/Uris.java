@@ -25,7 +25,7 @@ final class Uris {
     for (int start = findPathStart(target, pathEnd); start < pathEnd; ) {
       int end = findSeparator(target, '/', start, pathEnd);
       if (end > start) {
-        segments.add(decode(target, start, end));
+        segments.add(decodeComponent(target, start, end));
       }
       start = end + 1;
     }
@@ -43,7 +43,8 @@ final class Uris {
       int end = findSeparator(target, '&', start, target.length());
       int nameEnd = findSeparator(target, '=', start, end);
       parameters.put(
-          decode(target, start, nameEnd), decode(target, Math.min(nameEnd + 1, end), end));
+          decodeComponent(target, start, nameEnd),
+          decodeComponent(target, Math.min(nameEnd + 1, end), end));
       start = end + 1;
     }
     return parameters;
@@ -61,7 +62,7 @@ final class Uris {
   }
 
   /** Each character of {@code target} is one byte of the request line. */
-  private static String decode(String target, int start, int end) {
+  private static String decodeComponent(String target, int start, int end) {
     for (int index = start; index < end; index++) {
       char next = target.charAt(index);
       if (next == '%' || next == '+' || next > 0x7F) {

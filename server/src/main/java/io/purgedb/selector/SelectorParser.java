@@ -62,7 +62,7 @@ final class SelectorParser {
         conditions.add(parseValue(member.getValue(), childPath, isNegated));
       }
     }
-    return combine(conditions, !isNegated);
+    return combineConditions(conditions, !isNegated);
   }
 
   /** A value that is not a selector is an implicit {@code $eq}. */
@@ -87,7 +87,7 @@ final class SelectorParser {
           requireArray(name, argument).stream()
               .map(operand -> parseValue(operand, path, negatesOperands))
               .toList();
-      return combine(conditions, negatesOperands != name.equals("$and"));
+      return combineConditions(conditions, negatesOperands != name.equals("$and"));
     }
     Condition test = parseTest(name, argument);
     Condition condition = isNegated ? negate(test) : test;
@@ -104,15 +104,16 @@ final class SelectorParser {
       case "$all" -> new Condition.All(requireArray(name, argument));
       case "$exists" ->
           new Condition.Exists(
-              require(name, argument, JsonNode::isBoolean, "true or false").booleanValue());
+              requireArgument(name, argument, JsonNode::isBoolean, "true or false").booleanValue());
       case "$type" -> new Condition.Type(requireString(name, argument));
       case "$beginsWith" -> new Condition.BeginsWith(requireString(name, argument));
       case "$regex" -> parseRegex(requireString(name, argument));
       case "$size" ->
           new Condition.Size(
-              require(name, argument, SelectorParser::isSize, "a non-negative integer").intValue());
+              requireArgument(name, argument, SelectorParser::isSize, "a non-negative integer")
+                  .intValue());
       case "$mod" -> {
-        require(name, argument, SelectorParser::isDivision, "[nonzero divisor, remainder]");
+        requireArgument(name, argument, SelectorParser::isDivision, "[nonzero divisor, remainder]");
         yield new Condition.Modulo(
             argument.get(0).bigIntegerValue(), argument.get(1).bigIntegerValue());
       }
@@ -153,7 +154,7 @@ final class SelectorParser {
     };
   }
 
-  private static Condition combine(List<Condition> conditions, boolean isConjunction) {
+  private static Condition combineConditions(List<Condition> conditions, boolean isConjunction) {
     if (conditions.size() == 1) {
       return conditions.getFirst();
     }
@@ -180,18 +181,18 @@ final class SelectorParser {
   }
 
   private static List<JsonNode> requireArray(String name, JsonNode argument) {
-    return require(name, argument, JsonNode::isArray, "an array").valueStream().toList();
+    return requireArgument(name, argument, JsonNode::isArray, "an array").valueStream().toList();
   }
 
   private static JsonNode requireObject(String name, JsonNode argument) {
-    return require(name, argument, JsonNode::isObject, "an object");
+    return requireArgument(name, argument, JsonNode::isObject, "an object");
   }
 
   private static String requireString(String name, JsonNode argument) {
-    return require(name, argument, JsonNode::isString, "a string").stringValue();
+    return requireArgument(name, argument, JsonNode::isString, "a string").stringValue();
   }
 
-  private static JsonNode require(
+  private static JsonNode requireArgument(
       String name, JsonNode argument, Predicate<JsonNode> isValid, String expected) {
     if (!isValid.test(argument)) {
       throw createArgumentError(name, "expected " + expected);

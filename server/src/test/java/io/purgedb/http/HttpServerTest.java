@@ -126,7 +126,7 @@ final class HttpServerTest {
     String text = "患者".repeat(20_000);
 
     client.writeText(formatHead("PUT", "/echo", "tRANSFER-eNCODING: Chunked", GZIP));
-    for (byte next : compress(text.getBytes(UTF_8))) {
+    for (byte next : compressBytes(text.getBytes(UTF_8))) {
       client.writeChunk(new byte[] {next});
     }
     client.writeChunk(new byte[0]);
@@ -137,7 +137,7 @@ final class HttpServerTest {
   @Test
   void refusesTruncatedGzipAndUnknownEncoding() throws Exception {
     TestConnection client = startServer(HttpLimits.DEFAULT);
-    byte[] compressed = compress(new byte[100]);
+    byte[] compressed = compressBytes(new byte[100]);
     byte[] truncated = Arrays.copyOf(compressed, compressed.length - 4);
 
     assertThat(client.sendBody("PUT", "/echo", truncated, GZIP).status()).isEqualTo(400);
@@ -152,7 +152,8 @@ final class HttpServerTest {
 
     assertThat(client.sendJson("PUT", "/echo", "x".repeat(MAX_BODY_BYTES)).status()).isEqualTo(200);
     assertThat(client.sendBody("PUT", "/echo", oversized, "A: b").status()).isEqualTo(413);
-    assertThat(client.sendBody("PUT", "/echo", compress(oversized), GZIP).status()).isEqualTo(413);
+    assertThat(client.sendBody("PUT", "/echo", compressBytes(oversized), GZIP).status())
+        .isEqualTo(413);
     client.writeText(formatHead("PUT", "/echo", CHUNKED));
     client.writeChunk(oversized);
     assertThat(client.readReply().getError()).isEqualTo("413 too_large");
@@ -442,7 +443,7 @@ final class HttpServerTest {
     return future;
   }
 
-  private static byte[] compress(byte[] bytes) throws IOException {
+  private static byte[] compressBytes(byte[] bytes) throws IOException {
     ByteArrayOutputStream compressed = new ByteArrayOutputStream();
     try (GZIPOutputStream output = new GZIPOutputStream(compressed)) {
       output.write(bytes);

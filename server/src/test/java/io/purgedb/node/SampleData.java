@@ -26,14 +26,17 @@ record SampleData(LocalCluster cluster) {
     cluster.createDatabase("_users");
     cluster.createUser("ann", "clinic");
     cluster.send(0, ADMIN, "PUT", "/sample?q=" + SHARD_COUNT, "").expectStatus(201);
-    send("PUT", "_security", "{'members':{'roles':['clinic']}}", 200);
-    send("PUT", "_revs_limit", String.valueOf(REVS_LIMIT), 200);
-    send("PUT", "_design/search", "{'nouveau':{'text':{'fields':['*']}}}", 201);
-    send("POST", "_index", "{'index':{'fields':['rank','text']},'ddoc':'find','name':'rank'}", 200);
-    String cursor = send("PUT", "_purge_consumers/mirror", "", 201).path("cursor").asString();
-    send("PUT", "_local/mirror", "{'cursor':'%s'}".formatted(cursor), 201);
+    sendRequest("PUT", "_security", "{'members':{'roles':['clinic']}}", 200);
+    sendRequest("PUT", "_revs_limit", String.valueOf(REVS_LIMIT), 200);
+    sendRequest("PUT", "_design/search", "{'nouveau':{'text':{'fields':['*']}}}", 201);
+    sendRequest(
+        "POST", "_index", "{'index':{'fields':['rank','text']},'ddoc':'find','name':'rank'}", 200);
+    String cursor =
+        sendRequest("PUT", "_purge_consumers/mirror", "", 201).path("cursor").asString();
+    sendRequest("PUT", "_local/mirror", "{'cursor':'%s'}".formatted(cursor), 201);
     for (int rank = 0; rank < RECORD_COUNT; rank++) {
-      send("PUT", "record" + rank, "{'rank':%d,'text':'Zoë word%d'}".formatted(rank, rank), 201);
+      sendRequest(
+          "PUT", "record" + rank, "{'rank':%d,'text':'Zoë word%d'}".formatted(rank, rank), 201);
     }
     for (String id : List.of("conflicted", "partly-purged")) {
       storeLeaf(id, "ba", 201);
@@ -42,26 +45,27 @@ record SampleData(LocalCluster cluster) {
     storeLeaf("purged", "ba", 201);
     storeLeaf("recreated", "ba", 201);
     storeLeaf("deleted", "a", 201);
-    send("DELETE", "deleted?rev=" + createRevision("a"), "", 200);
-    String revision = send("PUT", "stemmed", "{}", 201).path("rev").asString();
+    sendRequest("DELETE", "deleted?rev=" + createRevision("a"), "", 200);
+    String revision = sendRequest("PUT", "stemmed", "{}", 201).path("rev").asString();
     for (int count = 1; count <= UPDATE_COUNT; count++) {
       revision =
-          send("PUT", "stemmed?rev=" + revision, "{'count':%d}".formatted(count), 201)
+          sendRequest("PUT", "stemmed?rev=" + revision, "{'count':%d}".formatted(count), 201)
               .path("rev")
               .asString();
     }
-    revision = send("PUT", "attached/chunked", CHUNKED_ATTACHMENT, 201).path("rev").asString();
-    send("PUT", "attached/inline?rev=" + revision, INLINE_ATTACHMENT, 201);
-    send(
+    revision =
+        sendRequest("PUT", "attached/chunked", CHUNKED_ATTACHMENT, 201).path("rev").asString();
+    sendRequest("PUT", "attached/inline?rev=" + revision, INLINE_ATTACHMENT, 201);
+    sendRequest(
         "POST",
         "_purge",
         "{'partly-purged':['%s'],'purged':['%s'],'recreated':'*','record0':'*'}"
             .formatted(createRevision("ca"), createRevision("ba")),
         201);
-    send("PUT", "recreated", "{'text':'again'}", 201);
+    sendRequest("PUT", "recreated", "{'text':'again'}", 201);
     // The purge consumer keeps this order at the state "saved".
-    send("POST", "_erasures", "{'ids':['record1'],'reference':'case 17'}", 202);
-    while (!read("_erasures").at("/erasures/0/state").asString().equals("saved")) {
+    sendRequest("POST", "_erasures", "{'ids':['record1'],'reference':'case 17'}", 202);
+    while (!readResource("_erasures").at("/erasures/0/state").asString().equals("saved")) {
       Thread.sleep(20);
     }
     checkAll();
@@ -69,19 +73,21 @@ record SampleData(LocalCluster cluster) {
 
   void checkAll() throws Exception {
     cluster.sendGet(0, MEMBER, "/sample/record2").expectStatus(200);
-    assertThat(read("_revs_limit").asInt()).isEqualTo(REVS_LIMIT);
-    assertThat(read("").path("doc_del_count").asInt()).isEqualTo(1);
-    assertThat(read("_all_docs?include_docs=true").path("rows")).hasSize(RECORD_COUNT + 5);
-    assertThat(read("_changes").path("results")).hasSize(RECORD_COUNT + 6);
+    assertThat(readResource("_revs_limit").asInt()).isEqualTo(REVS_LIMIT);
+    assertThat(readResource("").path("doc_del_count").asInt()).isEqualTo(1);
+    assertThat(readResource("_all_docs?include_docs=true").path("rows")).hasSize(RECORD_COUNT + 5);
+    assertThat(readResource("_changes").path("results")).hasSize(RECORD_COUNT + 6);
 
-    assertThat(read("conflicted?conflicts=true").at("/_conflicts/0").asString())
+    assertThat(readResource("conflicted?conflicts=true").at("/_conflicts/0").asString())
         .isEqualTo(createRevision("ba"));
-    assertThat(read("partly-purged?open_revs=all").findValuesAsString("_rev"))
+    assertThat(readResource("partly-purged?open_revs=all").findValuesAsString("_rev"))
         .containsExactly(createRevision("ba"));
-    assertThat(send("GET", "deleted", "", 404).path("reason").asString()).isEqualTo("deleted");
-    assertThat(send("GET", "purged", "", 404).path("reason").asString()).isEqualTo("missing");
-    assertThat(read("recreated").path("text").asString()).isEqualTo("again");
-    JsonNode history = read("stemmed?revs=true").path("_revisions");
+    assertThat(sendRequest("GET", "deleted", "", 404).path("reason").asString())
+        .isEqualTo("deleted");
+    assertThat(sendRequest("GET", "purged", "", 404).path("reason").asString())
+        .isEqualTo("missing");
+    assertThat(readResource("recreated").path("text").asString()).isEqualTo("again");
+    JsonNode history = readResource("stemmed?revs=true").path("_revisions");
     assertThat(history.path("start").asInt()).isEqualTo(UPDATE_COUNT + 1);
     assertThat(history.path("ids").size()).isBetween(REVS_LIMIT, UPDATE_COUNT);
     assertThat(cluster.sendGet(1, ADMIN, "/sample/attached/chunked").response().body())
@@ -89,23 +95,24 @@ record SampleData(LocalCluster cluster) {
     assertThat(cluster.sendGet(2, ADMIN, "/sample/attached/inline").response().body())
         .isEqualTo(INLINE_ATTACHMENT);
 
-    assertThat(read("_design/search/_nouveau/text?q=zo%C3%AB").path("total_hits").asInt())
+    assertThat(readResource("_design/search/_nouveau/text?q=zo%C3%AB").path("total_hits").asInt())
         .isEqualTo(RECORD_COUNT - 2);
     assertThat(
-            send("POST", "_find", "{'selector':{'rank':{'$lt':4}},'sort':['rank']}", 200)
+            sendRequest("POST", "_find", "{'selector':{'rank':{'$lt':4}},'sort':['rank']}", 200)
                 .findValuesAsString("_id"))
         .containsExactly("record2", "record3");
 
-    assertThat(read("_erasures").at("/erasures/0/reference").asString()).isEqualTo("case 17");
+    assertThat(readResource("_erasures").at("/erasures/0/reference").asString())
+        .isEqualTo("case 17");
     for (String query : List.of("", "?limit=1", "?descending=true")) {
-      JsonNode listing = read("_local_docs" + query);
+      JsonNode listing = readResource("_local_docs" + query);
       assertThat(listing.findValuesAsString("id")).containsExactly("_local/mirror");
       assertThat(List.of(listing.path("total_rows").asInt(), listing.path("offset").asInt()))
           .containsExactly(1, 0);
     }
-    String cursor = read("_local/mirror").path("cursor").asString();
+    String cursor = readResource("_local/mirror").path("cursor").asString();
     assertThat(
-            read("_purge_consumers/mirror/purges?cursor=" + cursor)
+            readResource("_purge_consumers/mirror/purges?cursor=" + cursor)
                 .path("ids")
                 .valueStream()
                 .map(JsonNode::asString))
@@ -118,8 +125,12 @@ record SampleData(LocalCluster cluster) {
     storeLeaf("partly-purged", "ca", 403);
     storeLeaf("purged", "dba", 403);
     storeLeaf("recreated", "ba", 403);
-    send("PUT", "stemmed?rev=" + read("stemmed").path("_rev").asString(), "{'text':'later'}", 201);
-    assertThat(read("_design/search/_nouveau/text?q=later").findValuesAsString("id"))
+    sendRequest(
+        "PUT",
+        "stemmed?rev=" + readResource("stemmed").path("_rev").asString(),
+        "{'text':'later'}",
+        201);
+    assertThat(readResource("_design/search/_nouveau/text?q=later").findValuesAsString("id"))
         .containsExactly("stemmed");
     cluster.createDatabase("later");
   }
@@ -129,7 +140,7 @@ record SampleData(LocalCluster cluster) {
     for (int nodeId = 0; nodeId < 3; nodeId++) {
       for (int shardIndex = 0; shardIndex < SHARD_COUNT; shardIndex++) {
         JsonNode step =
-            send(
+            sendRequest(
                 "POST", "_verify?shard=%d&node=%d&cursor=0".formatted(shardIndex, nodeId), "", 200);
         assertThat(step.path("checked_count").asInt()).isPositive();
         assertThat(step.path("differences")).isEmpty();
@@ -148,7 +159,7 @@ record SampleData(LocalCluster cluster) {
         IntStream.range(0, digits.length())
             .mapToObj(index -> digits.substring(index, index + 1).repeat(32))
             .collect(Collectors.joining("','"));
-    send(
+    sendRequest(
         "PUT",
         id + "?new_edits=false",
         "{'_rev':'%s','_revisions':{'start':%d,'ids':['%s']}}"
@@ -156,12 +167,12 @@ record SampleData(LocalCluster cluster) {
         expectedStatus);
   }
 
-  private JsonNode read(String path) throws Exception {
-    return send("GET", path, "", 200);
+  private JsonNode readResource(String path) throws Exception {
+    return sendRequest("GET", path, "", 200);
   }
 
   /** Sends {@code body} with double quotes for its single ones. Repeats a query after a 503. */
-  private JsonNode send(String method, String path, String body, int expectedStatus)
+  private JsonNode sendRequest(String method, String path, String body, int expectedStatus)
       throws Exception {
     boolean isQuery = method.equals("GET") || path.equals("_find") || path.startsWith("_verify");
     while (true) {

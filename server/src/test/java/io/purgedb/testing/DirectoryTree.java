@@ -66,7 +66,7 @@ final class DirectoryTree {
 
   /** Links {@code inode} at {@code path}, or removes the entry if {@code inode} is null. */
   void setEntry(Path path, Inode inode) throws IOException {
-    apply(List.of(createChange(path, inode)));
+    applyChanges(List.of(createChange(path, inode)));
   }
 
   void rename(Path source, Path target) throws IOException {
@@ -74,7 +74,7 @@ final class DirectoryTree {
     if (inode == null) {
       throw new NoSuchFileException(source.toString());
     }
-    apply(List.of(createChange(source, null), createChange(target, inode)));
+    applyChanges(List.of(createChange(source, null), createChange(target, inode)));
   }
 
   @SuppressWarnings("ReferenceEquality") // Directories with equal entries are distinct.
@@ -127,7 +127,7 @@ final class DirectoryTree {
     return new EntryChange(getDirectory(path.getParent()), path.getFileName().toString(), inode);
   }
 
-  private void apply(List<EntryChange> changes) {
+  private void applyChanges(List<EntryChange> changes) {
     changes.forEach(change -> change.applyTo(change.directory().entries()));
     unsyncedOperations.add(new ArrayList<>(changes));
   }

@@ -74,18 +74,18 @@ class BackupTest {
   void restoreOverSurvivorKeepsEveryPurgeThatWasSavedBeforeOrDuringIt() throws Exception {
     List<TestDocument> documents = database.createDocuments(node, "d", 30);
     List<String> concurrentIds = IntStream.range(0, 3000).mapToObj(index -> "c" + index).toList();
-    send(
+    sendRequest(
         "POST",
         "_bulk_docs",
         Map.of("docs", concurrentIds.stream().map(id -> Map.of("_id", id)).toList()),
         201);
-    send("PUT", "_security", createSecurity("former"), 200);
+    sendRequest("PUT", "_security", createSecurity("former"), 200);
     node.runCommand(0, "backup", name, backup);
-    send("PUT", "_security", createSecurity("current"), 200);
+    sendRequest("PUT", "_security", createSecurity("current"), 200);
     database.purgeDocuments(node, database.updateDocuments(node, documents.subList(0, 5)));
     database.purgeAllRevisions(node, documents.subList(5, 10));
-    send("DELETE", "d20?rev=" + documents.get(20).revision(), null, 200);
-    send("PUT", "later", Map.of(), 201);
+    sendRequest("DELETE", "d20?rev=" + documents.get(20).revision(), null, 200);
+    sendRequest("PUT", "later", Map.of(), 201);
 
     assertThat(node.runCommand(1, "restore", backup)).contains("--replace");
     assertThat(node.runCommand(1, "restore", backup, "--replace", "--name=second"))
@@ -105,16 +105,16 @@ class BackupTest {
     }
     restore.get();
 
-    JsonNode rows = send("POST", "_all_docs", Map.of("keys", purgedIds), 200).path("rows");
+    JsonNode rows = sendRequest("POST", "_all_docs", Map.of("keys", purgedIds), 200).path("rows");
     assertThat(rows)
         .isNotEmpty()
         .allMatch(row -> row.path("error").asString("").equals("not_found"));
     List<String> remainingIds = concurrentIds.subList(purgedIds.size(), concurrentIds.size());
-    send(
+    sendRequest(
         "POST", "_purge", remainingIds.stream().collect(Collectors.toMap(id -> id, _ -> "*")), 201);
-    assertThat(send("GET", "_security", null, 200).at("/members/names/0").asString())
+    assertThat(sendRequest("GET", "_security", null, 200).at("/members/names/0").asString())
         .isEqualTo("current");
-    send("GET", "later", null, 404);
+    sendRequest("GET", "later", null, 404);
     waitUntilIndexed();
     database.assertContent(cluster.getNodes());
     node.runCommand(0, "verify");
@@ -122,22 +122,22 @@ class BackupTest {
 
   @Test
   void restoreAfterDeletionNeedsConfirmedRegistryAndKeepsFullStates() throws IOException {
-    send("PUT", "_revs_limit", 500, 200);
-    send("PUT", "_security", createSecurity("member"), 200);
+    sendRequest("PUT", "_revs_limit", 500, 200);
+    sendRequest("PUT", "_security", createSecurity("member"), 200);
     List<String> hashes = IntStream.range(0, 300).mapToObj("%032x"::formatted).toList();
-    send(
+    sendRequest(
         "PUT",
         "tree?new_edits=false",
         Map.of("_revisions", Map.of("start", 300, "ids", hashes)),
         201);
-    send(
+    sendRequest(
         "PUT", "tree?new_edits=false", Map.of("_rev", "1-" + REVISION_HASH, "_deleted", true), 201);
-    send("PUT", "_local/checkpoint", Map.of("sequence", 7), 201);
-    String firstRevision = send("PUT", "recreated", Map.of(), 201).path("rev").asString();
-    send("POST", "_purge", Map.of("recreated", "*"), 201);
-    send("PUT", "recreated", Map.of(), 201);
-    send("PUT", "scan", createAttachment("KEPT-ATTACHMENT"), 201);
-    send("PUT", "erased", createAttachment("PURGED-ATTACHMENT"), 201);
+    sendRequest("PUT", "_local/checkpoint", Map.of("sequence", 7), 201);
+    String firstRevision = sendRequest("PUT", "recreated", Map.of(), 201).path("rev").asString();
+    sendRequest("POST", "_purge", Map.of("recreated", "*"), 201);
+    sendRequest("PUT", "recreated", Map.of(), 201);
+    sendRequest("PUT", "scan", createAttachment("KEPT-ATTACHMENT"), 201);
+    sendRequest("PUT", "erased", createAttachment("PURGED-ATTACHMENT"), 201);
     List<String> paths =
         List.of(
             "tree?open_revs=all&revs=true",
@@ -146,11 +146,12 @@ class BackupTest {
             "scan?attachments=true",
             "_revs_limit",
             "_security");
-    List<JsonNode> expected = paths.stream().map(path -> send("GET", path, null, 200)).toList();
+    List<JsonNode> expected =
+        paths.stream().map(path -> sendRequest("GET", path, null, 200)).toList();
     cluster.getNode(2).killProcess();
     node.runCommand(0, "backup", name, backup);
     assertThat(node.runCommand(1, "restore", backup, "--replace")).contains("node 2 is down");
-    send("POST", "_purge", Map.of("erased", "*"), 201);
+    sendRequest("POST", "_purge", Map.of("erased", "*"), 201);
     String registry = backup + ".registry";
     String time = parseTime(node.runCommand(0, "export-registry", name, registry));
     assertThat(Files.readString(Path.of(registry), StandardCharsets.ISO_8859_1))
@@ -173,8 +174,8 @@ class BackupTest {
                             .expectStatus(200)))
         .containsExactlyElementsOf(expected);
     cluster.restoreNodes();
-    send("GET", "erased", null, 404);
-    send("PUT", "recreated?new_edits=false", Map.of("_rev", firstRevision), 403);
+    sendRequest("GET", "erased", null, 404);
+    sendRequest("PUT", "recreated?new_edits=false", Map.of("_rev", firstRevision), 403);
     waitUntilErased(List.of("PURGED-ATTACHMENT"));
     node.runCommand(0, "verify");
   }
@@ -220,19 +221,19 @@ class BackupTest {
 
   @Test
   void purgeOfBranchCoversAncestorThatWasStemmedSinceTheBackup() {
-    send("PUT", "_revs_limit", 1, 200);
+    sendRequest("PUT", "_revs_limit", 1, 200);
     String oldRevision = database.saveDocument(node, "d").revision();
     node.runCommand(0, "backup", name, backup);
     String revision = oldRevision;
     for (int count = 0; count < 100; count++) {
       revision = database.saveDocument(node, "d").revision();
     }
-    send("PUT", "d?new_edits=false", Map.of("_rev", "1-" + REVISION_HASH), 201);
-    send("POST", "_purge", Map.of("d", List.of(revision)), 201);
+    sendRequest("PUT", "d?new_edits=false", Map.of("_rev", "1-" + REVISION_HASH), 201);
+    sendRequest("POST", "_purge", Map.of("d", List.of(revision)), 201);
 
     node.runCommand(0, "restore", backup, "--replace");
 
-    send("GET", "d?rev=" + oldRevision, null, 404);
+    sendRequest("GET", "d?rev=" + oldRevision, null, 404);
   }
 
   @Test
@@ -280,7 +281,7 @@ class BackupTest {
             "input.jsonl:5: conflict",
             "Imported 3 documents",
             "3 lines failed");
-    send("PUT", "scan%2F1", createAttachment("EXPORTED"), 201);
+    sendRequest("PUT", "scan%2F1", createAttachment("EXPORTED"), 201);
     Path output = directory.resolve("output.jsonl");
     node.runCommand(0, "export", name, output.toString());
     assertThat(Files.readString(output))
@@ -293,18 +294,18 @@ class BackupTest {
     node.runCommand(0, "export", "imported", second.toString());
     assertThat(second).hasSameBinaryContentAs(output);
 
-    send("POST", "_purge", Map.of("gone", "*"), 201);
+    sendRequest("POST", "_purge", Map.of("gone", "*"), 201);
     Files.writeString(output, Files.readString(output).replace("Zoë", "Edited"));
     assertThat(node.runCommand(1, "import", name, output.toString()))
         .contains(
             "forbidden", "stored with other content", "3 were already stored; 2 lines failed");
-    send("GET", "gone", null, 404);
+    sendRequest("GET", "gone", null, 404);
     node.runCommand(1, "import", name, output.toString(), "--update");
-    assertThat(send("GET", "a", null, 200).path("name").asString()).startsWith("Edited");
-    send("GET", "gone", null, 404);
+    assertThat(sendRequest("GET", "a", null, 200).path("name").asString()).startsWith("Edited");
+    sendRequest("GET", "gone", null, 404);
   }
 
-  private JsonNode send(String method, String suffix, Object body, int expectedStatus) {
+  private JsonNode sendRequest(String method, String suffix, Object body, int expectedStatus) {
     return node.sendUntilDefinite(method, database.getPath(suffix), body)
         .expectStatus(expectedStatus);
   }

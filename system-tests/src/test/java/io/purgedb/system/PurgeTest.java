@@ -101,7 +101,7 @@ class PurgeTest extends ThreeNodeTestBase {
   }
 
   @Test
-  void purgedIdCanBeCreatedAnew() {
+  void purgedIdCanBeRecreated() {
     laggingNode.killProcess();
     database.purgeDocuments(currentNode, documents.subList(0, 8));
     database.purgeAllRevisions(currentNode, documents.subList(8, 16));
@@ -113,7 +113,7 @@ class PurgeTest extends ThreeNodeTestBase {
   }
 
   @Test
-  void purgedIdCanBeCreatedAnewThroughCopyThatMissedPurge() {
+  void purgedIdCanBeRecreatedThroughCopyThatMissedPurge() {
     laggingNode.killProcess();
     database.purgeDocuments(currentNode, documents);
     spareNode.killProcess();

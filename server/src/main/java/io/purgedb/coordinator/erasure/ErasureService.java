@@ -77,7 +77,7 @@ public final class ErasureService {
   }
 
   /** Counts the matches of {@code scope}, and stores nothing. */
-  public CompletableFuture<DryRun> runDry(DatabaseInfo database, Scope scope) {
+  public CompletableFuture<DryRun> previewOrder(DatabaseInfo database, Scope scope) {
     TargetFinder finder = new TargetFinder(database, queries);
     return switch (scope) {
       case IdScope(List<String> ids) ->

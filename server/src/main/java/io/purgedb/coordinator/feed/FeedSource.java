@@ -47,7 +47,7 @@ public final class FeedSource {
         .register(
             FeedProtocol.COMMIT,
             request ->
-                respond(
+                serveRequest(
                     request,
                     (copy, position) ->
                         completedFuture(commitCheckpoint(request, copy, position, false))));
@@ -56,7 +56,7 @@ public final class FeedSource {
         .register(
             FeedProtocol.RENEW,
             request ->
-                respond(
+                serveRequest(
                     request,
                     (copy, position) ->
                         completedFuture(commitCheckpoint(request, copy, position, true))));
@@ -78,7 +78,7 @@ public final class FeedSource {
         .thenCompose(
             passedShards -> {
               Set<ShardId> passed = Set.copyOf(passedShards);
-              return respond(
+              return serveRequest(
                   request,
                   (copy, position) ->
                       passed.contains(copy.getShard())
@@ -92,7 +92,7 @@ public final class FeedSource {
   }
 
   /** Applies {@code action} to each requested copy that has the checkpoint, and syncs. */
-  private CompletableFuture<Response> respond(
+  private CompletableFuture<Response> serveRequest(
       Request request, BiFunction<ShardStore, Position, CompletableFuture<Page>> action) {
     List<CompletableFuture<Page>> pages = new ArrayList<>();
     for (Position position : request.positions()) {

@@ -58,7 +58,7 @@ final class Compactor {
     this.store = store;
     this.barrier = barrier;
     this.indexes = indexes;
-    rpc.register(METHOD, request -> CompletableFuture.completedFuture(serve(request)));
+    rpc.register(METHOD, request -> CompletableFuture.completedFuture(serveRequest(request)));
   }
 
   /**
@@ -81,13 +81,13 @@ final class Compactor {
     return Futures.collectAll(calls).thenApply(results -> results.contains(true));
   }
 
-  private boolean serve(Request request) {
+  private boolean serveRequest(Request request) {
     long databaseId = request.databaseId();
     if (!request.startsCompaction()) {
       return runningDatabaseIds.contains(databaseId);
     }
     if (runningDatabaseIds.add(databaseId)) {
-      compact(databaseId);
+      compactDatabase(databaseId);
     } else {
       repeatedDatabaseIds.add(databaseId);
     }
@@ -98,7 +98,7 @@ final class Compactor {
    * The barrier delivers the saved purges. Indexes go before the store, because their checkpoints
    * pin purge records.
    */
-  private void compact(long databaseId) {
+  private void compactDatabase(long databaseId) {
     List<ShardId> shards =
         store.getShards().stream()
             .map(ShardStore::getShard)
@@ -114,7 +114,7 @@ final class Compactor {
                 logFailure("database " + databaseId, failure);
               }
               if (repeatedDatabaseIds.remove(databaseId)) {
-                compact(databaseId);
+                compactDatabase(databaseId);
               } else {
                 runningDatabaseIds.remove(databaseId);
               }

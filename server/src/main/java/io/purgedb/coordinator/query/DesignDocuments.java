@@ -46,7 +46,7 @@ public final class DesignDocuments {
 
   /** Throws a {@link DatabaseException} with status 400 if {@code body} has a malformed index. */
   static void validate(byte[] body) {
-    parse(
+    parseDefinitions(
         "",
         body,
         reason -> {
@@ -62,7 +62,7 @@ public final class DesignDocuments {
     Leaf winner = document.getWinner();
     return winner == null || winner.isDeleted()
         ? List.of()
-        : parse(
+        : parseDefinitions(
             new String(document.id(), StandardCharsets.UTF_8), winner.content().body(), _ -> {});
   }
 
@@ -90,7 +90,7 @@ public final class DesignDocuments {
         && definitions.stream().allMatch(definition -> findIndex(database, definition) != null);
   }
 
-  private static List<IndexDefinition> parse(
+  private static List<IndexDefinition> parseDefinitions(
       String designId, byte[] body, Consumer<String> reportError) {
     JsonNode root;
     try {

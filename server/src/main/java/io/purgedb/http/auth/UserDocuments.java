@@ -66,23 +66,24 @@ public final class UserDocuments {
   /** Throws status 403 unless {@code body} describes the user that {@code id} names. */
   static void validate(String id, ObjectNode body) {
     String name = body.path("name").stringValue("");
-    require(body.path("type").stringValue("").equals("user"), "`type` must be \"user\".");
-    require(
+    requireCondition(body.path("type").stringValue("").equals("user"), "`type` must be \"user\".");
+    requireCondition(
         isValidName(name),
         "`name` must have 1 to " + MAX_NAME_BYTES + " bytes, no colon and no leading underscore.");
-    require(id.equals(ID_PREFIX + name), "The id must be " + ID_PREFIX + " followed by `name`.");
+    requireCondition(
+        id.equals(ID_PREFIX + name), "The id must be " + ID_PREFIX + " followed by `name`.");
     JsonNode roles = body.path("roles");
-    require(
+    requireCondition(
         roles.isArray()
             && roles.valueStream().allMatch(role -> isAssignableRole(role.stringValue("_"))),
         "`roles` must be an array of strings without a leading underscore, except _metrics.");
     if (body.has(PASSWORD_MEMBER)) {
       int sizeBytes = body.get(PASSWORD_MEMBER).stringValue("").getBytes(UTF_8).length;
-      require(
+      requireCondition(
           sizeBytes > 0 && sizeBytes <= MAX_PASSWORD_BYTES,
           "`password` must be a string of 1 to " + MAX_PASSWORD_BYTES + " bytes.");
     } else {
-      require(
+      requireCondition(
           HASH_MEMBERS.stream().noneMatch(body::has) || findPasswordHash(body) != null,
           "The password hash must be PBKDF2 with fewer than 10,000,000 iterations.");
     }
@@ -135,7 +136,7 @@ public final class UserDocuments {
     }
   }
 
-  private static void require(boolean isValid, String reason) {
+  private static void requireCondition(boolean isValid, String reason) {
     if (!isValid) {
       throw DatabaseException.createForbidden(reason);
     }

@@ -100,7 +100,7 @@ final class LeafWriter {
 
   /** Writes {@code leaf} as JSON, with {@code data} for the attachments that the client lacks. */
   void writeJson(Document document, Leaf leaf, @Nullable List<Revision> knownRevisions) {
-    render(
+    renderLeaf(
         json,
         document,
         leaf,
@@ -120,7 +120,7 @@ final class LeafWriter {
   /** Writes {@code leaf} as JSON in which {@code selected} follow, then a part for each of them. */
   void writeParts(Document document, Leaf leaf, List<Attachment> selected, String boundary) {
     JsonWriter firstPart = new JsonWriter();
-    render(
+    renderLeaf(
         firstPart,
         document,
         leaf,
@@ -166,7 +166,7 @@ final class LeafWriter {
     return flushJson().toResponse(Response.JSON_CONTENT_TYPE);
   }
 
-  private void render(
+  private void renderLeaf(
       JsonWriter writer,
       Document document,
       Leaf leaf,

@@ -53,11 +53,11 @@ final class LocalDocuments extends DocumentServiceDecorator {
   @Override
   public CompletableFuture<EditResult> edit(DatabaseInfo database, Edit edit) {
     return edit instanceof Edit.Update update && Document.isLocalId(update.id())
-        ? overwrite(database, update, 1)
+        ? overwriteDocument(database, update, 1)
         : documents.edit(database, edit);
   }
 
-  private CompletableFuture<EditResult> overwrite(
+  private CompletableFuture<EditResult> overwriteDocument(
       DatabaseInfo database, Edit.Update update, int attemptNumber) {
     return documents
         .read(database, update.id(), false)
@@ -70,7 +70,7 @@ final class LocalDocuments extends DocumentServiceDecorator {
         .exceptionallyCompose(
             failure ->
                 DatabaseException.hasStatus(failure, 409) && attemptNumber < MAX_ATTEMPT_COUNT
-                    ? overwrite(database, update, attemptNumber + 1)
+                    ? overwriteDocument(database, update, attemptNumber + 1)
                     : CompletableFuture.failedFuture(failure));
   }
 

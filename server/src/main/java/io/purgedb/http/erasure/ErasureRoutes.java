@@ -57,7 +57,9 @@ public final class ErasureRoutes {
     }
     ErasureService.Scope scope = parseScope(body);
     if (request.getParameters().getBoolean("dry_run", false) || dryRun.asBoolean(false)) {
-      return erasures.runDry(request.getDatabase(), scope).thenApply(ErasureRoutes::createResponse);
+      return erasures
+          .previewOrder(request.getDatabase(), scope)
+          .thenApply(ErasureRoutes::createResponse);
     }
     return erasures
         .submitOrder(request.getDatabase(), scope, parseReference(body.path("reference")))

@@ -21,14 +21,14 @@ class ChangeTokenTest {
     ChangeToken token = ChangeToken.createInitial(database);
     for (int step = 0; step < 1000; step++) {
       token.setPosition(random.nextInt(128), createRandomPosition());
-      ChangeToken parsed = ChangeToken.parse(database, format(token));
+      ChangeToken parsed = ChangeToken.parse(database, formatToken(token));
       for (int shard = 0; shard < 128; shard++) {
         assertThat(parsed.getPosition(shard).issuer()).isEqualTo(token.getPosition(shard).issuer());
         assertThat(parsed.getPosition(shard).sequences())
             .isEqualTo(token.getPosition(shard).sequences());
       }
     }
-    assertThat(format(token)).matches("[0-9]+-[A-Za-z0-9_-]+");
+    assertThat(formatToken(token)).matches("[0-9]+-[A-Za-z0-9_-]+");
   }
 
   @Test
@@ -38,14 +38,15 @@ class ChangeTokenTest {
       long head = Sequences.getBase(1) + 3_000_000 + random.nextInt(10_000);
       token.setPosition(shard, new ShardPosition(1, new long[] {head - 3, head, head - 5}));
     }
-    assertThat(format(token)).hasSizeLessThan(128 * 10 + 20);
+    assertThat(formatToken(token)).hasSizeLessThan(128 * 10 + 20);
   }
 
   @Test
   void tokenOfAnotherDatabaseRestartsTheFeed() {
     ChangeToken token = ChangeToken.createInitial(database);
     token.setPosition(0, new ShardPosition(0, new long[] {7}));
-    ChangeToken parsed = ChangeToken.parse(metadata.createDatabase("other", 128), format(token));
+    ChangeToken parsed =
+        ChangeToken.parse(metadata.createDatabase("other", 128), formatToken(token));
     assertThat(parsed.copyPositions()).containsOnly(ShardPosition.INITIAL);
   }
 
@@ -53,7 +54,7 @@ class ChangeTokenTest {
   void rejectsTruncatedExtendedAndForeignText() {
     ChangeToken token = ChangeToken.createInitial(database);
     token.setPosition(5, createRandomPosition());
-    String text = format(token);
+    String text = formatToken(token);
     for (int length = 0; length < text.length(); length++) {
       assertRejected(text.substring(0, length));
     }
@@ -70,7 +71,7 @@ class ChangeTokenTest {
       token.setPosition(shard, createRandomPosition());
     }
     for (int step = 0; step < 3000; step++) {
-      char[] characters = format(token).toCharArray();
+      char[] characters = formatToken(token).toCharArray();
       characters[random.nextInt(characters.length)] = (char) random.nextInt(45, 123);
       try {
         for (ShardPosition position :
@@ -106,7 +107,7 @@ class ChangeTokenTest {
     return new ShardPosition(random.nextInt(sequences.length), sequences);
   }
 
-  private static String format(ChangeToken token) {
+  private static String formatToken(ChangeToken token) {
     return new String(token.format(), StandardCharsets.US_ASCII);
   }
 }

@@ -19,7 +19,7 @@ class CompactorTest {
     for (int nodeId = 0; nodeId < 3; nodeId++) {
       assertThat(findMarker(nodeId)).isNotEmpty();
     }
-    compact();
+    compactDatabase();
     for (int nodeId = 0; nodeId < 3; nodeId++) {
       assertThat(findMarker(nodeId)).isEmpty();
     }
@@ -31,12 +31,12 @@ class CompactorTest {
     cluster.scheduler.runFor(Duration.ofSeconds(1));
     cluster.write("a", "{\"note\":\"current\"}");
     cluster.getNode(2).process().pause();
-    compact();
+    compactDatabase();
     assertThat(findMarker(0)).isEmpty();
     assertThat(findMarker(1)).isEmpty();
   }
 
-  private void compact() {
+  private void compactDatabase() {
     cluster.await(cluster.getQueries(0).startCompaction(cluster.getDatabase()));
     int pollCount = 0;
     while (cluster.await(cluster.getQueries(1).isCompacting(cluster.getDatabase()))) {

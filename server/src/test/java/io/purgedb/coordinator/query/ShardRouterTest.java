@@ -41,7 +41,7 @@ class ShardRouterTest {
   private final List<SimulatedProcess> processes = new ArrayList<>();
   private final List<Integer> calledNodeIds = new ArrayList<>();
   private BiFunction<Integer, BitSet, CompletableFuture<Response<Integer>>> responder =
-      ShardRouterTest::answer;
+      ShardRouterTest::answerRequest;
   private SimulatedEventLoop routerLoop;
   private ShardRouter router;
 
@@ -94,7 +94,8 @@ class ShardRouterTest {
 
   @Test
   void hedgesAroundResponsiveNodesThatNeverAnswer() {
-    responder = (nodeId, shards) -> nodeId < 2 ? new CompletableFuture<>() : answer(nodeId, shards);
+    responder =
+        (nodeId, shards) -> nodeId < 2 ? new CompletableFuture<>() : answerRequest(nodeId, shards);
     assertThat(routeAll(_ -> 0).values()).doesNotContain(0, 1);
   }
 
@@ -104,7 +105,7 @@ class ShardRouterTest {
         (nodeId, shards) -> {
           CompletableFuture<Response<Integer>> response = new CompletableFuture<>();
           if (nodeId != 0) {
-            return answer(nodeId, shards);
+            return answerRequest(nodeId, shards);
           }
           routerLoop.schedule(
               Duration.ofSeconds(1).toNanos(), () -> response.complete(new Response<>(shards, 0)));
@@ -122,7 +123,7 @@ class ShardRouterTest {
           shards.stream()
               .filter(shard -> getNodeId(shard, shard % 3) == nodeId)
               .forEach(accepted::set);
-          return answer(nodeId, accepted);
+          return answerRequest(nodeId, accepted);
         };
     routeAll(_ -> ShardQuery.ANY_COPY)
         .forEach((shard, nodeId) -> assertThat(nodeId).isEqualTo(getNodeId(shard, shard % 3)));
@@ -133,7 +134,7 @@ class ShardRouterTest {
     long readyNanos = scheduler.getNanos() + Duration.ofMillis(300).toNanos();
     responder =
         (nodeId, shards) ->
-            answer(nodeId, scheduler.getNanos() < readyNanos ? new BitSet() : shards);
+            answerRequest(nodeId, scheduler.getNanos() < readyNanos ? new BitSet() : shards);
     assertThat(routeAll(_ -> ShardQuery.ANY_COPY)).hasSize(SHARD_COUNT);
   }
 
@@ -143,7 +144,7 @@ class ShardRouterTest {
         (nodeId, shards) -> {
           BitSet accepted = (BitSet) shards.clone();
           accepted.clear(7);
-          return answer(nodeId, accepted);
+          return answerRequest(nodeId, accepted);
         };
     assertThat(awaitFailureStatus()).isEqualTo(503);
   }
@@ -166,7 +167,7 @@ class ShardRouterTest {
     return database.placement().get(shard).get(copyIndex);
   }
 
-  private static CompletableFuture<Response<Integer>> answer(int nodeId, BitSet shards) {
+  private static CompletableFuture<Response<Integer>> answerRequest(int nodeId, BitSet shards) {
     return CompletableFuture.completedFuture(
         new Response<>(shards, shards.isEmpty() ? null : nodeId));
   }

@@ -38,12 +38,12 @@ final class DocumentParserTest {
           {"_attachments":{},"n":-0.10E+999999}    | {"n":-0.10E+999999}
           """)
   void removesOnlyReservedMembersAndWhitespace(String json, String expectedBody) {
-    assertThat(parse(json).content().body()).asString(UTF_8).isEqualTo(expectedBody);
+    assertThat(parseDocument(json).content().body()).asString(UTF_8).isEqualTo(expectedBody);
   }
 
   @Test
   void acceptsByteOrderMarkAndLineBreaks() {
-    assertThat(parse("\uFEFF\r\n{\r\n\t\"a\": 1\r\n}\r\n\r\n").content().body())
+    assertThat(parseDocument("\uFEFF\r\n{\r\n\t\"a\": 1\r\n}\r\n\r\n").content().body())
         .asString(UTF_8)
         .isEqualTo("{\"a\":1}");
   }
@@ -51,7 +51,7 @@ final class DocumentParserTest {
   @Test
   void readsReservedMembers() {
     ParsedDocument document =
-        parse(
+        parseDocument(
             """
             {"_id":"\\ud83d\\ude00\\n","_deleted":true,"_revisions":{"ids":["%s","%s"],"start":7}}
             """
@@ -87,7 +87,7 @@ final class DocumentParserTest {
         "{\"_rev\":\"2-HASH\",\"_revisions\":{\"start\":1,\"ids\":[\"HASH\"]}}"
       })
   void refusesInvalidDocument(String json) {
-    assertThatThrownBy(() -> parse(json.replace("HASH", HASH)))
+    assertThatThrownBy(() -> parseDocument(json.replace("HASH", HASH)))
         .isInstanceOfSatisfying(
             DatabaseException.class, error -> assertThat(error.getStatus()).isEqualTo(400));
   }
@@ -96,9 +96,12 @@ final class DocumentParserTest {
   void limitsNesting() {
     String nested = "[".repeat(JsonScanner.MAX_DEPTH) + "]".repeat(JsonScanner.MAX_DEPTH);
 
-    assertThat(parse("{\"a\":" + nested + "}").content().body()).asString(UTF_8).contains(nested);
-    assertThatThrownBy(() -> parse("{\"a\":[" + nested + "]}")).hasMessageContaining("nesting");
-    assertThatThrownBy(() -> parse("[".repeat(1_000_000))).hasMessageContaining("nesting");
+    assertThat(parseDocument("{\"a\":" + nested + "}").content().body())
+        .asString(UTF_8)
+        .contains(nested);
+    assertThatThrownBy(() -> parseDocument("{\"a\":[" + nested + "]}"))
+        .hasMessageContaining("nesting");
+    assertThatThrownBy(() -> parseDocument("[".repeat(1_000_000))).hasMessageContaining("nesting");
   }
 
   @Test
@@ -149,7 +152,7 @@ final class DocumentParserTest {
     }
   }
 
-  private static ParsedDocument parse(String json) {
+  private static ParsedDocument parseDocument(String json) {
     return DocumentParser.parse(json.getBytes(UTF_8));
   }
 

@@ -106,7 +106,7 @@ class ErasureOrderTest {
     ErasureService.Scope scope =
         new ErasureService.SelectorScope(Selector.parse(selector.getBytes(UTF_8)));
     ErasureService.DryRun dryRun =
-        fixture.callErasures(0, service -> service.runDry(fixture.getDatabase(), scope));
+        fixture.callErasures(0, service -> service.previewOrder(fixture.getDatabase(), scope));
     assertThat(dryRun.sampleIds()).containsExactlyInAnyOrderElementsOf(ids);
     assertThat(fixture.findNodesWithMarker(SELECTOR_MARKER)).isEmpty();
 
