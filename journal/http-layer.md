@@ -38,7 +38,10 @@ loops is not in these figures.
 The guess that the `StringBuilder` for the head mattered was not confirmed: the last row is within
 the noise, and the change was dropped.
 
+Under the main workload the caches are cold, and allocation counts for more. Rendering the head and the document into reused memory on the
+connection's loop saves 2.3 KB of 22 KB per request, and 2% of the cluster's CPU in a paired run (`garbage-collector.md` has the method).
+
 ## Not yet tried
 
-- Rendering the document directly into the socket's buffer, which saves a copy and 1.6 KB per read.
+
 - Flushing responses once per loop iteration, which helps only clients that pipeline.

@@ -149,6 +149,12 @@ public final class JsonWriter {
     return result;
   }
 
+  /** Discards the bytes written so far, and starts a new JSON text. */
+  JsonWriter clear() {
+    size = 0;
+    return endValue();
+  }
+
   /** Returns the internal array, whose first {@link #getSizeBytes} bytes are valid. */
   byte[] getArray() {
     return bytes;

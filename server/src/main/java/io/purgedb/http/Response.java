@@ -1,9 +1,11 @@
 package io.purgedb.http;
 
 import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Revision;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The answer to one request. The server omits the body for HEAD. Not thread-safe. */
@@ -17,6 +19,11 @@ public final class Response {
   final byte[] body;
   final int bodySizeBytes;
   final @Nullable BodySource source;
+
+  /** Writes the body in place of {@code body}, on the connection's loop. */
+  @Nullable Consumer<JsonWriter> renderer;
+
+  @Nullable Revision entityTag;
 
   /** The length of a stream, or -1 if it is unknown. */
   long streamSizeBytes = -1;
@@ -41,6 +48,16 @@ public final class Response {
   public static Response createJson(int status, JsonWriter writer) {
     writer.endLine();
     return new Response(status, JSON_CONTENT_TYPE, writer.getArray(), writer.getSizeBytes(), null);
+  }
+
+  /**
+   * As {@link #createJson}, but without an array of its own: {@code renderer} runs when the
+   * response is encoded, and must not throw.
+   */
+  public static Response renderJson(int status, Consumer<JsonWriter> renderer) {
+    Response response = new Response(status, JSON_CONTENT_TYPE, NO_BYTES, 0, null);
+    response.renderer = renderer;
+    return response;
   }
 
   /** Serializes {@code value} with {@link Json#serialize}. */
@@ -73,6 +90,12 @@ public final class Response {
     Response response = createStream(status, contentType, source);
     response.streamSizeBytes = sizeBytes;
     return response;
+  }
+
+  /** Sets the {@code ETag} header. */
+  public Response setEntityTag(Revision revision) {
+    entityTag = revision;
+    return this;
   }
 
   /** Adds a header whose {@code value} has only printable ASCII characters. */

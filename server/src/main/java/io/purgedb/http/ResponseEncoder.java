@@ -2,6 +2,7 @@ package io.purgedb.http;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.DateFormatter;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
@@ -19,9 +20,15 @@ final class ResponseEncoder {
   static final byte[] CONTINUE = toBytes("HTTP/1.1 100 Continue\r\n\r\n");
 
   private static final byte[] LINE_END = toBytes("\r\n");
-  private static final int MAX_FIXED_HEAD_BYTES = 320;
+  private static final int MAX_REUSED_BODY_BYTES = 64 << 10;
   private static final int MAX_CHUNK_FRAMING_BYTES = 12;
   private static final String[] STATUS_LINES = new String[600];
+
+  // Reused memory stays in the processor's cache, where a new array would displace other data.
+  private static final ThreadLocal<JsonWriter> BODY_WRITER =
+      ThreadLocal.withInitial(JsonWriter::new);
+  private static final ThreadLocal<StringBuilder> HEAD_BUILDER =
+      ThreadLocal.withInitial(StringBuilder::new);
 
   private record DateHeader(long epochSecond, String line) {}
 
@@ -64,18 +71,34 @@ final class ResponseEncoder {
 
   /** Returns the head, followed by the body unless the response is a stream. */
   ByteBuf encodeResponse() {
-    int bodySizeBytes = hasBody() ? response.bodySizeBytes : 0;
-    StringBuilder head = new StringBuilder(MAX_FIXED_HEAD_BYTES);
+    if (response.renderer == null) {
+      return encodeResponse(response.body, response.bodySizeBytes);
+    }
+    JsonWriter writer = BODY_WRITER.get().clear();
+    response.renderer.accept(writer);
+    if (writer.endLine().getSizeBytes() > MAX_REUSED_BODY_BYTES) {
+      BODY_WRITER.remove();
+    }
+    return encodeResponse(writer.getArray(), writer.getSizeBytes());
+  }
+
+  private ByteBuf encodeResponse(byte[] body, int bodySizeBytes) {
+    int sentSizeBytes = hasBody() ? bodySizeBytes : 0;
+    StringBuilder head = HEAD_BUILDER.get();
+    head.setLength(0);
     head.append(STATUS_LINES[response.status]).append(getDateLine());
     if (response.status != 304) {
       head.append("Content-Type: ").append(response.contentType).append("\r\n");
       if (response.source == null) {
-        head.append("Content-Length: ").append(response.bodySizeBytes).append("\r\n");
+        head.append("Content-Length: ").append(bodySizeBytes).append("\r\n");
       } else if (response.streamSizeBytes >= 0) {
         head.append("Content-Length: ").append(response.streamSizeBytes).append("\r\n");
       } else if (!isHttp10) {
         head.append("Transfer-Encoding: chunked\r\n");
       }
+    }
+    if (response.entityTag != null) {
+      response.entityTag.appendTo(head.append("ETag: \"")).append("\"\r\n");
     }
     for (int index = 0; index < response.headers.size(); index += 2) {
       head.append(response.headers.get(index)).append(": ");
@@ -86,11 +109,9 @@ final class ResponseEncoder {
     } else if (isHttp10) {
       head.append("Connection: keep-alive\r\n");
     }
-    byte[] headBytes = toBytes(head.append("\r\n").toString());
-    return allocator
-        .ioBuffer(headBytes.length + bodySizeBytes)
-        .writeBytes(headBytes)
-        .writeBytes(response.body, 0, bodySizeBytes);
+    ByteBuf buffer = allocator.ioBuffer(head.append("\r\n").length() + sentSizeBytes);
+    ByteBufUtil.writeAscii(buffer, head);
+    return buffer.writeBytes(body, 0, sentSizeBytes);
   }
 
   /** Returns one chunk of a stream; an empty {@code chunk} is the terminator. */

@@ -75,7 +75,15 @@ public record Revision(int generation, long hashHigh, long hashLow)
 
   @Override
   public String toString() {
-    return generation + "-" + formatHash();
+    return appendTo(new StringBuilder()).toString();
+  }
+
+  /** Appends the text form, and returns {@code text}. */
+  public StringBuilder appendTo(StringBuilder text) {
+    return text.append(generation)
+        .append('-')
+        .append(HEX.toHexDigits(hashHigh))
+        .append(HEX.toHexDigits(hashLow));
   }
 
   private static DatabaseException createFormatError() {

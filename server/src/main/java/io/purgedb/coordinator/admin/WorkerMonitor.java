@@ -25,7 +25,7 @@ final class WorkerMonitor {
   /** A checkpoint that pins records. It is another one as soon as it advances. */
   private record Stall(ShardId shard, String consumer, long sequence) {}
 
-  private static final long SAMPLE_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long SAMPLE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private static final int MIN_STEP_COPY_COUNT = 8;
   private static final int MAX_STEP_COUNT = 32;

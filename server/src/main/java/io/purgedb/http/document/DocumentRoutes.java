@@ -29,9 +29,6 @@ public final class DocumentRoutes {
   /** Leaves room for whitespace and reserved members around a body of the maximum size. */
   static final int MAX_REQUEST_BYTES = 2 * DocumentParser.MAX_BODY_BYTES;
 
-  /** Covers {@code _rev} and the punctuation, so that rendering a plain leaf allocates once. */
-  private static final int RENDERING_OVERHEAD_BYTES = 96;
-
   private final DocumentService documents;
   private final DocumentService bulkDocuments;
   private final AttachmentService attachments;
@@ -129,19 +126,16 @@ public final class DocumentRoutes {
 
   private static Response createReadResponse(
       Request request, DocumentRenderer renderer, Document document, Leaf leaf) {
+    Response response = Response.renderJson(200, writer -> renderer.render(writer, document, leaf));
     // With optional members, the representation can change while the revision stays the same.
-    String entityTag = renderer.isPlain() ? formatEntityTag(leaf.revision()) : null;
-    String cachedTags = request.findHeader(HttpHeaderNames.IF_NONE_MATCH);
-    if (entityTag != null && cachedTags != null && cachedTags.contains(entityTag)) {
-      return Response.create(304, Response.JSON_CONTENT_TYPE, new byte[0])
-          .addHeader("ETag", entityTag);
+    if (!renderer.isPlain()) {
+      return response;
     }
-    JsonWriter writer =
-        new JsonWriter(
-            leaf.content().getSizeBytes() + document.id().length + RENDERING_OVERHEAD_BYTES);
-    renderer.render(writer, document, leaf);
-    Response response = Response.createJson(200, writer);
-    return entityTag != null ? response.addHeader("ETag", entityTag) : response;
+    String cachedTags = request.findHeader(HttpHeaderNames.IF_NONE_MATCH);
+    if (cachedTags != null && cachedTags.contains("\"" + leaf.revision() + "\"")) {
+      response = Response.create(304, Response.JSON_CONTENT_TYPE, new byte[0]);
+    }
+    return response.setEntityTag(leaf.revision());
   }
 
   /** Serves a {@code PUT} of JSON, which is buffered, or of multipart data, which is streamed. */
@@ -226,10 +220,10 @@ public final class DocumentRoutes {
         .thenApply(
             result -> {
               Response response =
-                  Response.createJson(status, writeSavedRow(new JsonWriter(), edit, result));
+                  Response.renderJson(status, writer -> writeSavedRow(writer, edit, result));
               return Document.isLocalId(edit.id())
                   ? response
-                  : response.addHeader("ETag", formatEntityTag(result.revisions().getFirst()));
+                  : response.setEntityTag(result.revisions().getFirst());
             });
   }
 
@@ -260,9 +254,5 @@ public final class DocumentRoutes {
 
   static DatabaseException createNotFound(@Nullable Leaf tombstone) {
     return DatabaseException.createNotFound(tombstone == null ? "missing" : "deleted");
-  }
-
-  private static String formatEntityTag(Revision revision) {
-    return "\"" + revision + "\"";
   }
 }

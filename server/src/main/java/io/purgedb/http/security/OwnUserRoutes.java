@@ -52,7 +52,7 @@ final class OwnUserRoutes {
               body.put("_id", UserDocuments.ID_PREFIX + account.name());
               body.put("_rev", winner.revision().toString());
               return Response.serializeJson(200, body.remove(UserDocuments.HASH_MEMBERS))
-                  .addHeader("ETag", "\"" + winner.revision() + "\"");
+                  .setEntityTag(winner.revision());
             });
   }
 
