@@ -22,3 +22,23 @@ The guess that a pre-touched heap would clearly win, as it did for the load gene
 confirmed: no run logged an allocation stall, and the rows tie. Pre-touching 2 GB adds over a second to each start, and
 a soft maximum below the live data makes ZGC collect continuously. So the heap grows on demand, and
 `jvm.options` can fix its size.
+
+## The heap grew to its maximum
+
+That conclusion was wrong. With 300 MB of live data, ZGC let each heap reach 7.5 GB before its first minor collection. On these
+virtual machines the first access to a page costs 2 to 15 us, because the host faults it in too, and a request allocated 22 KB. Throughput
+swung between 29,000 and 85,000 requests/s from one second to the next, with stalls of 400 ms. Earlier entries blamed the JIT compiler for all of it.
+`HeapSizer` now moves the soft limit with the live data, so a node reuses about 1 GB.
+
+Single runs on one machine differed by more than any option. The comparisons below ran both clusters at the same time on one 8-core
+machine (1 worker per node, 150,000 documents, 85 s of warm-up, 35 s measured), so that both saw the same host.
+
+| Option, against ZGC with a soft limit of 640 MB | CPU per request | Decision |
+|---|--:|---|
+| Soft limit of 2 GB, once its pages are touched | -2.5% | The price of the small heap |
+| `UseTransparentHugePages`, which by default reaches only compiled code | -3% | Adopted |
+| The same with huge pages for the heap (`shmem_enabled=advise`) | -4% | Left to the operator |
+| G1 with huge pages and a goal of 8 ms | -8% | Rejected: median pause 7 ms, longest 32 ms |
+| Generational Shenandoah (not paired) | +30% or more | Rejected |
+| Less inlining | +1.5% | |
+| Netty's pooled allocator; non-temporal allocation prefetch | Ties | |

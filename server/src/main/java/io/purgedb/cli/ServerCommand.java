@@ -1,6 +1,8 @@
 package io.purgedb.cli;
 
+import io.purgedb.node.HeapSizer;
 import io.purgedb.node.Node;
+import io.purgedb.node.NodeConfig;
 import io.purgedb.node.NodeConfigFile;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -26,11 +28,11 @@ final class ServerCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
+    NodeConfig config = NodeConfigFile.read(configFile);
+    HeapSizer.start(config.cluster().workerCount());
     Node node =
         Node.start(
-            NodeConfigFile.read(configFile),
-            configFile.toAbsolutePath().resolveSibling(""),
-            ServerCommand::haltProcess);
+            config, configFile.toAbsolutePath().resolveSibling(""), ServerCommand::haltProcess);
     Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
     Thread.currentThread().join();
     return 0;

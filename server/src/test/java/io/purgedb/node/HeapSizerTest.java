@@ -1,0 +1,27 @@
+package io.purgedb.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class HeapSizerTest {
+  private static final long MEGABYTE = 1 << 20;
+
+  @Test
+  void smallHeapGetsHeadroomForEachWorker() {
+    assertThat(HeapSizer.computeLimitBytes(300 * MEGABYTE, 4, 8192 * MEGABYTE))
+        .isEqualTo(1324 * MEGABYTE);
+  }
+
+  @Test
+  void largeHeapGetsHalfOfItsUsageAsHeadroom() {
+    assertThat(HeapSizer.computeLimitBytes(4000 * MEGABYTE, 2, 8192 * MEGABYTE))
+        .isEqualTo(6000 * MEGABYTE);
+  }
+
+  @Test
+  void limitNeverExceedsTheMaximumHeap() {
+    assertThat(HeapSizer.computeLimitBytes(200 * MEGABYTE, 1, 256 * MEGABYTE))
+        .isEqualTo(256 * MEGABYTE);
+  }
+}
