@@ -140,7 +140,7 @@ final class VerifyCommand implements Callable<Integer> {
             .formatted(
                 ApiClient.encodeComponent(copy.database()), copy.shard(), copy.node(), runId);
     try {
-      Integer cursor = 0;
+      Long cursor = 0L;
       while (cursor != null) {
         VerifyResult result =
             AdminJson.MAPPER.treeToValue(

@@ -5,9 +5,12 @@ import io.purgedb.index.IndexConsumer.Origin;
 import io.purgedb.index.IndexConsumer.Position;
 import io.purgedb.storage.PurgeCheckpoint;
 import io.purgedb.storage.PurgeLog;
+import io.purgedb.storage.ReleaseBounds;
 import io.purgedb.storage.ShardStore;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a copy records about one of its indexes: the purge checkpoint, and an attribute of the same
@@ -19,16 +22,16 @@ import java.util.Set;
  */
 final class IndexCheckpoint {
   /**
-   * The attribute: four little-endian numbers of eight bytes.
+   * The attribute: five little-endian numbers of eight bytes. Version 0.1.0 wrote the first four.
    *
-   * @param copySequence the copy's update sequence at the last attempt to write a manifest
+   * @param copySequence that of the last attempt to write a manifest; see {@link #recordOrigin}
    * @param baseSequence commits with at least this copy sequence include {@code purgeSequence}
+   * @param minSequence commits with a lower copy sequence may hold ordinals that were reused
    */
   private record Attribute(
-      long buildId, long copySequence, long baseSequence, long purgeSequence) {}
+      long buildId, long copySequence, long baseSequence, long purgeSequence, long minSequence) {}
 
-  private static final String PREFIX = "index/";
-  private static final int ATTRIBUTE_BYTES = 32;
+  private static final int ATTRIBUTE_BYTES = 40;
 
   private final ShardStore copy;
   private final PurgeLog purgeLog;
@@ -38,7 +41,7 @@ final class IndexCheckpoint {
   IndexCheckpoint(ShardStore copy, long indexId) {
     this.copy = copy;
     this.purgeLog = copy.getPurgeLog();
-    this.name = PREFIX + formatIndexId(indexId);
+    this.name = PurgeCheckpoint.INDEX_PREFIX + formatIndexId(indexId);
     this.integrityId = copy.getIntegrityId();
   }
 
@@ -51,7 +54,7 @@ final class IndexCheckpoint {
    * that release 0.1.0 built stays with the other copies until it is rebuilt.
    */
   static boolean trySeparate(ShardStore copy, long indexId, boolean isRebuild) {
-    String name = PREFIX + formatIndexId(indexId);
+    String name = PurgeCheckpoint.INDEX_PREFIX + formatIndexId(indexId);
     String markerName = name + "/first";
     if (copy.getAttribute(markerName) == null && (isRebuild || copy.getAttribute(name) == null)) {
       copy.setAttribute(markerName, new byte[] {1});
@@ -63,7 +66,8 @@ final class IndexCheckpoint {
   static void removeOthers(ShardStore copy, Set<String> keptIds) {
     for (PurgeCheckpoint checkpoint : copy.getPurgeLog().getCheckpoints()) {
       String consumer = checkpoint.consumer();
-      if (consumer.startsWith(PREFIX) && !keptIds.contains(consumer.substring(PREFIX.length()))) {
+      if (consumer.startsWith(PurgeCheckpoint.INDEX_PREFIX)
+          && !keptIds.contains(consumer.substring(PurgeCheckpoint.INDEX_PREFIX.length()))) {
         copy.getPurgeLog().removeCheckpoint(consumer);
       }
     }
@@ -71,7 +75,7 @@ final class IndexCheckpoint {
 
   /** Voids all commits, registers the checkpoint at the end of the purge log, and returns that. */
   long register(long buildId) {
-    writeAttribute(new Attribute(buildId, -1, 0, 0));
+    writeAttribute(new Attribute(buildId, -1, 0, 0, 0));
     long sequence = purgeLog.getSequence();
     purgeLog.registerCheckpoint(name, sequence);
     return sequence;
@@ -89,19 +93,42 @@ final class IndexCheckpoint {
       Attribute old = readAttribute();
       // The log keeps this order, so the checkpoint is never durable without the attribute.
       writeAttribute(
-          new Attribute(old.buildId, old.copySequence, origin.copySequence(), purgeSequence));
+          new Attribute(
+              old.buildId,
+              old.copySequence,
+              origin.copySequence(),
+              purgeSequence,
+              old.minSequence));
       advanceTo(purgeSequence);
     }
   }
 
-  /** Describes the copy for a commit, which must wait for the copy's next sync. */
+  /**
+   * Describes the copy for a commit, which must wait for the copy's next sync. Its copy sequence is
+   * the update sequence, raised above that of every earlier commit of the build.
+   */
   Origin recordOrigin(boolean isBuilt) {
     Attribute old = readAttribute();
-    long copySequence = copy.getUpdateSequence();
-    if (copySequence != old.copySequence) {
-      writeAttribute(new Attribute(old.buildId, copySequence, old.baseSequence, old.purgeSequence));
-    }
+    long copySequence = Math.max(copy.getUpdateSequence(), old.copySequence + 1);
+    writeAttribute(
+        new Attribute(
+            old.buildId, copySequence, old.baseSequence, old.purgeSequence, old.minSequence));
     return new Origin(old.buildId, integrityId, copySequence, isBuilt);
+  }
+
+  /**
+   * Lets the copy reuse the ordinals of the keys that have had no leaves since {@code
+   * updateSequence}, and voids the commits before {@code origin}, which may hold them.
+   */
+  void raiseReleaseBound(long updateSequence, @Nullable Origin origin) {
+    if (updateSequence > ReleaseBounds.getBound(copy, name)) {
+      Attribute old = readAttribute();
+      long minSequence = origin == null ? old.minSequence : origin.copySequence();
+      writeAttribute(
+          new Attribute(
+              old.buildId, old.copySequence, old.baseSequence, old.purgeSequence, minSequence));
+      ReleaseBounds.setBound(copy, name, updateSequence);
+    }
   }
 
   /** Returns {@code commit} with its extension, or nothing if an index may not resume from it. */
@@ -116,6 +143,7 @@ final class IndexCheckpoint {
         origin.buildId() == attribute.buildId
             && origin.integrityId() == copy.getIntegrityId()
             && origin.copySequence() <= attribute.copySequence
+            && origin.copySequence() >= attribute.minSequence
             && purgeSequence >= purgeLog.getFloor()
             && purgeSequence <= purgeLog.getSequence()
             && isLive();
@@ -123,6 +151,10 @@ final class IndexCheckpoint {
         ? Optional.of(
             new Commit(origin, new Position(commit.position().updateSequence(), purgeSequence)))
         : Optional.empty();
+  }
+
+  boolean hasReleaseBound() {
+    return ReleaseBounds.getBound(copy, name) > 0;
   }
 
   boolean hasSameIntegrity() {
@@ -145,14 +177,17 @@ final class IndexCheckpoint {
   }
 
   private Attribute readAttribute() {
-    byte[] value = copy.getAttribute(name);
-    return value == null || value.length != ATTRIBUTE_BYTES
-        ? new Attribute(0, -1, 0, 0)
-        : new Attribute(
-            Bytes.getLong(value, 0),
-            Bytes.getLong(value, 8),
-            Bytes.getLong(value, 16),
-            Bytes.getLong(value, 24));
+    byte[] stored = copy.getAttribute(name);
+    if (stored == null) {
+      return new Attribute(0, -1, 0, 0, 0);
+    }
+    byte[] value = Arrays.copyOf(stored, ATTRIBUTE_BYTES);
+    return new Attribute(
+        Bytes.getLong(value, 0),
+        Bytes.getLong(value, 8),
+        Bytes.getLong(value, 16),
+        Bytes.getLong(value, 24),
+        Bytes.getLong(value, 32));
   }
 
   private void writeAttribute(Attribute attribute) {
@@ -161,6 +196,7 @@ final class IndexCheckpoint {
     Bytes.setLong(value, 8, attribute.copySequence);
     Bytes.setLong(value, 16, attribute.baseSequence);
     Bytes.setLong(value, 24, attribute.purgeSequence);
+    Bytes.setLong(value, 32, attribute.minSequence);
     copy.setAttribute(name, value);
   }
 

@@ -40,7 +40,7 @@ interface IndexConsumer {
    * The feeder's data in a commit.
    *
    * @param buildId a random value for each build of the copy's index from nothing
-   * @param copySequence the copy's update sequence at the commit
+   * @param copySequence at least the copy's update sequence at the commit; it orders the commits
    * @param isBuilt whether the index had completed its first pass over the copy
    */
   record Origin(long buildId, long integrityId, long copySequence, boolean isBuilt) {}

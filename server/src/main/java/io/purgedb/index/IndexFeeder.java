@@ -226,6 +226,18 @@ final class IndexFeeder {
     }
   }
 
+  /** Returns whether the copy has purges, but no erasure pass has yet released an ordinal. */
+  boolean awaitsFirstErasure() {
+    return copy.getPurgeLog().getSequence() > 0 && !checkpoint.hasReleaseBound();
+  }
+
+  /** Follows an erasure pass that began at {@code updateSequence}, and its commit. */
+  void finishErasure(long updateSequence) {
+    if (checkValidity()) {
+      checkpoint.raiseReleaseBound(updateSequence, committedOrigin);
+    }
+  }
+
   private void requestBatch() {
     if (!needsBatch()) {
       return;

@@ -108,7 +108,9 @@ final class ManagedIndex {
     if (nowNanos - nextErasureNanos >= 0) {
       nextErasureNanos =
           resources.drawTime(config.erasureDeadlineNanos() / 2, config.erasureDeadlineNanos() / 6);
-      handleOutcome(erasePurged(false));
+      // Version 0.1.0 could remove a last leaf without a purge record, so a first pass trusts none.
+      handleOutcome(
+          erasePurged(copies.stream().anyMatch(copy -> copy.feeder.awaitsFirstErasure())));
     }
     if (nowNanos - nextCommitNanos >= 0 && commitLock.isIdle()) {
       nextCommitNanos = nowNanos + config.commitIntervalNanos();
@@ -143,6 +145,11 @@ final class ManagedIndex {
       return CompletableFuture.failedFuture(new IndexClosedException());
     }
     long startNanos = resources.loop.getNanos();
+    List<Runnable> releases = new ArrayList<>();
+    for (FedCopy copy : copies) {
+      long updateSequence = copy.member.copy.getUpdateSequence();
+      releases.add(() -> copy.feeder.finishErasure(updateSequence));
+    }
     CompletableFuture<Void> catchUp =
         CompletableFuture.allOf(
             List.copyOf(copies).stream()
@@ -153,7 +160,11 @@ final class ManagedIndex {
         .thenCompose(_ -> segments.expungePurged(includesSuperseded))
         .thenCompose(_ -> commitIfChanged())
         .thenCompose(_ -> catchUp)
-        .thenRun(() -> erasedAtNanos = startNanos);
+        .thenRun(
+            () -> {
+              erasedAtNanos = startNanos;
+              releases.forEach(Runnable::run);
+            });
   }
 
   private static CompletableFuture<Void> awaitCurrentOrRemoval(FedCopy copy) {

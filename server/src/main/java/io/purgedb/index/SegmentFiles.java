@@ -126,6 +126,11 @@ final class SegmentFiles {
     return trackIn(runningReads, trackTask(offloadIfOpen(task)));
   }
 
+  /** Completes when the reads that are running have finished. */
+  CompletableFuture<Void> awaitReads() {
+    return awaitAll(runningReads);
+  }
+
   void releaseSegment(Segment segment) {
     releasedPaths.add(segment.path);
   }
@@ -140,7 +145,7 @@ final class SegmentFiles {
     Manifest manifest = new Manifest(commits, listPaths(segments));
     boolean hasNewSegments = !committedPaths.containsAll(manifest.segmentPaths());
     List<Path> erasedPaths = List.copyOf(releasedPaths);
-    CompletableFuture<Void> reads = awaitAll(runningReads);
+    CompletableFuture<Void> reads = awaitReads();
     Callable<@Nullable Void> writeTask =
         () -> {
           directory.writeManifest(manifest, hasNewSegments);

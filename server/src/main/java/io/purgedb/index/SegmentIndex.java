@@ -303,7 +303,8 @@ final class SegmentIndex {
 
   /**
    * Completes when the next commit will leave no file with data of the purges applied so far, or of
-   * the members removed so far, or with {@code includesSuperseded} of any superseded revision.
+   * the members removed so far, or with {@code includesSuperseded} of any superseded revision, and
+   * no running read holds their ordinals.
    */
   CompletableFuture<Void> expungePurged(boolean includesSuperseded) {
     // The lock makes this follow the removals that are still queued.
@@ -313,7 +314,8 @@ final class SegmentIndex {
             _ ->
                 files.isClosed() || !opened.isDone()
                     ? CompletableFuture.failedFuture(new IndexClosedException())
-                    : maintenance.expungePurged(includesSuperseded));
+                    : maintenance.expungePurged(includesSuperseded))
+        .thenCompose(_ -> files.awaitReads());
   }
 
   /** Completes when no file is open any more. It does not commit. */

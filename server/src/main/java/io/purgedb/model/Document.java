@@ -149,7 +149,8 @@ public record Document(
   /**
    * Returns whether the content of {@code previous}, the state that this one replaces, may be
    * purged. That is so if the covers grew, or if a leaf left that an exact cover cannot name
-   * because it was stemmed from the purged leaf's history. The removal of a chunk always counts.
+   * because it was stemmed from the purged leaf's history. The removal of a chunk, or of the last
+   * leaf of a document with covers, always counts.
    */
   public boolean requiresErasureOf(Document previous) {
     if (!covers.revisions().isEmpty()) {
@@ -159,7 +160,9 @@ public record Document(
         }
       }
     }
-    return !covers.equals(previous.covers) || Chunks.isChunkDocumentId(previous.id);
+    return !covers.equals(previous.covers)
+        || (leaves.isEmpty() && !covers.isEmpty() && !previous.leaves.isEmpty())
+        || Chunks.isChunkDocumentId(previous.id);
   }
 
   /** Adds {@code newCovers} and removes the leaves that they cover. Needs full history. */

@@ -70,7 +70,8 @@ public record Tuning(ObjectNode source, Worker.Config worker, WriteRouting write
         defaults.snapshotIntervalBytes(),
         reader.readByteCount("storage.disk_reserve", defaults.minFreeBytes(), "16MiB", "1024TiB"),
         defaults.maxUnsyncedBytes(),
-        defaults.compactionBytesPerSecond());
+        defaults.compactionBytesPerSecond(),
+        defaults.registryFlushCount());
   }
 
   private static CatchUp readCatchUp(SettingReader reader, CatchUp defaults) {

@@ -9,6 +9,7 @@ import io.purgedb.replication.QuorumProtocol.ProposeRequest;
 import io.purgedb.replication.QuorumProtocol.ReadRequest;
 import io.purgedb.replication.QuorumProtocol.ReadResponse;
 import io.purgedb.replication.QuorumProtocol.StoreResponse;
+import io.purgedb.storage.ShardStore;
 import io.purgedb.transport.Rpc;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -48,12 +49,17 @@ final class QuorumReplica {
               synced.computeDigest(),
               request.detail() == Detail.DIGEST ? null : synced));
     }
-    if (request.detail() == Detail.DIGEST) {
-      return respondWithState(copy, key, copy.store.getDigest(key), null);
+    boolean isDigestOnly = request.detail() == Detail.DIGEST;
+    long digest = isDigestOnly ? copy.store.getDigest(key) : ShardStore.UNKNOWN_DIGEST;
+    if (digest != ShardStore.UNKNOWN_DIGEST) {
+      return respondWithState(copy, key, digest, null);
     }
     return copy.store
         .load(key, request.detail() == Detail.FULL_HISTORY)
-        .thenCompose(document -> respondWithState(copy, key, document.computeDigest(), document));
+        .thenCompose(
+            document ->
+                respondWithState(
+                    copy, key, document.computeDigest(), isDigestOnly ? null : document));
   }
 
   /** The vote is taken with the state, so that it names every incarnation that missed the state. */
@@ -71,7 +77,8 @@ final class QuorumReplica {
     ShardCopy copy = copies.getServingCopy(request.shard());
     Mutation mutation = request.mutation();
     writer.checkCapacity(mutation);
-    if (copy.store.getDigest(request.key()) != request.expectedDigest()) {
+    long digest = copy.store.getDigest(request.key());
+    if (digest != request.expectedDigest() && digest != ShardStore.UNKNOWN_DIGEST) {
       return CompletableFuture.completedFuture(createResponse(copy, false));
     }
     return writer

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
+import io.purgedb.replication.ChangeMerger.ScanResult;
 import io.purgedb.replication.SyncProtocol.FetchRequest;
 import io.purgedb.replication.SyncProtocol.IncarnationRequest;
 import io.purgedb.replication.SyncProtocol.Page;
@@ -12,6 +13,7 @@ import io.purgedb.replication.SyncProtocol.Position;
 import io.purgedb.replication.SyncProtocol.PullRequest;
 import io.purgedb.replication.SyncProtocol.PullResult;
 import io.purgedb.runtime.Futures;
+import io.purgedb.storage.ColdPage;
 import io.purgedb.storage.PurgeLog;
 import io.purgedb.storage.PurgeRecord;
 import io.purgedb.storage.ShardStore;
@@ -21,14 +23,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.function.IntPredicate;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** Serves the {@link SyncProtocol} from the local copies, including those that refuse service. */
 final class SyncSource {
-  /** How far a scan of the changes got, and an upper bound of what it left out. */
-  private record ScanResult(long cursor, long pendingCount) {}
-
   private static final int MAX_FETCH_BYTES = 512 << 10;
 
   /** A reseed page examines at most this many keys for each entry that it may return. */
@@ -117,50 +116,61 @@ final class SyncSource {
       return completedFuture(new SyncProtocol.ReseedRequired(copy.getIncarnation()));
     }
     link.acknowledgedPurgeSequence = position.checkpoint();
-    if (position.purgeCursor() >= log.getSequence()) {
-      return completedFuture(createPage(copy, position, List.of(), request));
-    }
     Incarnation incarnation = copy.getIncarnation();
-    return log.read(position.purgeCursor(), request.maxCount())
-        .thenApply(
-            purges ->
-                copy.isActive() && copy.getIncarnation().equals(incarnation)
-                    ? createPage(copy, position, purges, request)
-                    : SyncProtocol.UNAVAILABLE);
+    CompletableFuture<List<PurgeRecord>> purgeRead =
+        position.purgeCursor() >= log.getSequence()
+            ? completedFuture(List.of())
+            : log.read(position.purgeCursor(), request.maxCount());
+    return purgeRead.thenCompose(
+        purges -> {
+          long pendingPurgeCount =
+              purges.size() < request.maxCount()
+                  ? 0
+                  : log.getRecordCount(purges.getLast().sequence());
+          CompletableFuture<ColdPage> coldRead =
+              pendingPurgeCount > 0 || position.updateCursor() >= copy.store.getColdSequence()
+                  ? completedFuture(ColdPage.EMPTY)
+                  : copy.store.readColdEntries(position.updateCursor(), getMaxChangeCount(request));
+          return coldRead.thenApply(
+              coldPage ->
+                  copy.isActive() && copy.getIncarnation().equals(incarnation)
+                      ? createPage(copy, position, purges, pendingPurgeCount, coldPage, request)
+                      : SyncProtocol.UNAVAILABLE);
+        });
+  }
+
+  private static int getMaxChangeCount(PullRequest request) {
+    return request.maxCount() * (request.isCatchUp() ? CATCH_UP_CHANGE_FACTOR : 1);
   }
 
   private PullResult createPage(
-      ShardCopy copy, Position position, List<PurgeRecord> purges, PullRequest request) {
+      ShardCopy copy,
+      Position position,
+      List<PurgeRecord> purges,
+      long pendingPurgeCount,
+      ColdPage coldPage,
+      PullRequest request) {
     ShardStore store = copy.store;
     long purgeCursor = purges.isEmpty() ? position.purgeCursor() : purges.getLast().sequence();
-    long pendingPurgeCount =
-        purges.size() < request.maxCount() ? 0 : store.getPurgeLog().getRecordCount(purgeCursor);
     long[] changes = NO_CHANGES;
     ScanResult scan;
     if (pendingPurgeCount > 0) {
       scan =
           new ScanResult(
-              position.updateCursor(), store.estimateChangeCount(position.updateCursor()));
+              position.updateCursor(), ChangeMerger.estimateCount(store, position.updateCursor()));
     } else if (position.updateCursor() >= store.getUpdateSequence()) {
       scan = new ScanResult(position.updateCursor(), 0);
     } else {
       LongArrayList words = new LongArrayList();
-      int maxChangeCount = request.maxCount() * (request.isCatchUp() ? CATCH_UP_CHANGE_FACTOR : 1);
-      int maxWordCount = maxChangeCount * SyncProtocol.WORDS_PER_CHANGE;
+      int maxWordCount = getMaxChangeCount(request) * SyncProtocol.WORDS_PER_CHANGE;
       scan =
-          scanChanges(
-              store,
-              position.updateCursor(),
-              ordinal -> {
-                if (ChunkTable.isChunk(store, ordinal)) {
-                  return true;
-                }
-                DocumentKey key = store.getKey(ordinal);
-                words.add(key.high());
-                words.add(key.low());
-                words.add(store.getDigest(ordinal));
-                return words.size() < maxWordCount;
-              });
+          new ChangeMerger(store, position.updateCursor(), coldPage)
+              .scanChanges(
+                  ordinal ->
+                      ChunkTable.isChunk(store, ordinal)
+                          || addChange(words, store.getKey(ordinal), store.getDigest(ordinal))
+                              < maxWordCount,
+                  state -> addChange(words, state.key(), state.computeDigest()) < maxWordCount);
       changes = words.toLongArray();
     }
     if (request.isCatchUp()) {
@@ -186,54 +196,67 @@ final class SyncSource {
       store.getPurgeLog().registerCheckpoint(link.consumer, resumeSequence);
     }
     link.isPeerReseeding = true;
-    List<DocumentKey> keys = new ArrayList<>();
-    int[] scannedCount = {0};
-    ScanResult scan =
-        scanChanges(
-            store,
-            cursor,
-            ordinal -> {
-              if ((store.getFlags(ordinal) & ShardStore.HAS_COVERS) != 0) {
-                keys.add(store.getKey(ordinal));
-              }
-              return keys.size() < maxCount && ++scannedCount[0] < maxCount * REGISTRY_SCAN_FACTOR;
+    return store
+        .readColdEntries(cursor, maxCount)
+        .thenCompose(
+            coldPage -> {
+              List<CompletableFuture<Document>> states = new ArrayList<>();
+              ScanResult scan = scanRegistry(store, cursor, coldPage, maxCount, states);
+              return Futures.collectAll(states)
+                  .thenApply(
+                      loaded ->
+                          new Page(
+                              incarnation,
+                              false,
+                              false,
+                              loaded.stream()
+                                  .map(state -> new PurgeRecord(0, NO_ID, state.toRegistryEntry()))
+                                  .toList(),
+                              NO_CHANGES,
+                              scan.cursor(),
+                              resumeSequence,
+                              scan.pendingCount()));
             });
-    budget.chargePage(0, scannedCount[0]);
-    budget.chargePurges(keys.size());
-    List<CompletableFuture<PurgeRecord>> records = new ArrayList<>(keys.size());
-    for (DocumentKey key : keys) {
-      records.add(
-          store
-              .load(key, false)
-              .thenApply(document -> new PurgeRecord(0, NO_ID, document.toRegistryEntry())));
-    }
-    return Futures.collectAll(records)
-        .thenApply(
-            entries ->
-                new Page(
-                    incarnation,
-                    false,
-                    false,
-                    entries,
-                    NO_CHANGES,
-                    scan.cursor(),
-                    resumeSequence,
-                    scan.pendingCount()));
   }
 
-  /** Passes each changed ordinal to {@code visitor} until that returns false. */
-  private static ScanResult scanChanges(
-      ShardStore store, long afterSequence, IntPredicate visitor) {
-    long[] cursor = {afterSequence};
-    store.scanChanges(
-        afterSequence,
-        (sequence, ordinal) -> {
-          cursor[0] = sequence;
-          return visitor.test(ordinal);
-        });
-    boolean isComplete = cursor[0] == afterSequence || cursor[0] >= store.getUpdateSequence();
-    return new ScanResult(
-        cursor[0], isComplete ? 0 : Math.max(1, store.estimateChangeCount(cursor[0])));
+  /** Adds up to {@code maxCount} states with covers after {@code cursor} to {@code states}. */
+  private ScanResult scanRegistry(
+      ShardStore store,
+      long cursor,
+      ColdPage coldPage,
+      int maxCount,
+      List<CompletableFuture<Document>> states) {
+    List<DocumentKey> keys = new ArrayList<>();
+    int[] scannedCount = {0};
+    BooleanSupplier hasCapacity =
+        () ->
+            keys.size() + states.size() < maxCount
+                && ++scannedCount[0] < maxCount * REGISTRY_SCAN_FACTOR;
+    ScanResult scan =
+        new ChangeMerger(store, cursor, coldPage)
+            .scanChanges(
+                ordinal -> {
+                  if ((store.getFlags(ordinal) & ShardStore.HAS_COVERS) != 0) {
+                    keys.add(store.getKey(ordinal));
+                  }
+                  return hasCapacity.getAsBoolean();
+                },
+                state -> {
+                  states.add(completedFuture(state));
+                  return hasCapacity.getAsBoolean();
+                });
+    keys.forEach(key -> states.add(store.load(key, false)));
+    budget.chargePage(0, scannedCount[0]);
+    budget.chargePurges(states.size());
+    return scan;
+  }
+
+  /** Returns the new size of {@code words}. */
+  private static int addChange(LongArrayList words, DocumentKey key, long digest) {
+    words.add(key.high());
+    words.add(key.low());
+    words.add(digest);
+    return words.size();
   }
 
   private CompletableFuture<List<Document>> fetch(FetchRequest request) {

@@ -289,7 +289,7 @@ final class SyncTarget {
     for (DocumentKey key : keys.subList(0, Math.min(keys.size(), MAX_FETCH_COUNT))) {
       int ordinal = store.findOrdinal(key);
       entries.add(
-          ordinal >= 0 && (store.getFlags(ordinal) & ShardStore.HAS_COVERS) != 0
+          ordinal < 0 || (store.getFlags(ordinal) & ShardStore.HAS_COVERS) != 0
               ? store.load(key, false).thenApply(Document::toRegistryEntry)
               : completedFuture(Document.createAbsent(key)));
     }

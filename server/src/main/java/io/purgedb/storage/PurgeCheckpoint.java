@@ -13,4 +13,7 @@ public record PurgeCheckpoint(
     String consumer, long sequence, boolean isExpired, long updatedEpochMillis) {
   /** The store's own consumer, which overwrites the earlier records of each purged key. */
   public static final String ERASER = "eraser";
+
+  /** The start of the name of each index. */
+  public static final String INDEX_PREFIX = "index/";
 }

@@ -11,9 +11,11 @@ import org.jspecify.annotations.Nullable;
  * the copy.
  *
  * <p>A key is never forgotten: a purged document remains as its covers, and these entries are the
- * purge registry. Each key has an <em>ordinal</em>, which is dense from 0, durable, and stable
- * until {@link #getIntegrityId} changes. Update and purge sequences start above 0 and have gaps;
- * see {@link Sequences}.
+ * purge registry. Each key in memory has an <em>ordinal</em>, which is small, durable, and stable
+ * until {@link #getIntegrityId} changes. A key without leaves becomes <em>cold</em> once every
+ * index permits it (see {@link ReleaseBounds}): its state moves to a file with its sequence, and
+ * its ordinal is <em>free</em> for another key. A free ordinal has no flags and the absent digest.
+ * Update and purge sequences start above 0 and have gaps; see {@link Sequences}.
  */
 public interface ShardStore {
   /** Flag: the document has a leaf. */
@@ -27,6 +29,9 @@ public interface ShardStore {
 
   /** Flag: the document has purge covers. */
   int HAS_COVERS = 8;
+
+  /** The result of {@link #getDigest(DocumentKey)} if only {@link #load} can find the state. */
+  long UNKNOWN_DIGEST = -1;
 
   /** Receives the entries of {@link #scanChanges}. It must not change the store. */
   @FunctionalInterface
@@ -45,10 +50,13 @@ public interface ShardStore {
 
   ShardId getShard();
 
-  /** Returns the ordinal of {@code key}, or -1. Memory only, like the getters by ordinal. */
+  /**
+   * Returns the ordinal of {@code key}, or -1 if it is absent or cold. Memory only, like the
+   * getters by ordinal.
+   */
   int findOrdinal(DocumentKey key);
 
-  /** Returns the number of keys, which exceeds every ordinal. */
+  /** Returns a number that exceeds every ordinal, and that a release does not lower. */
   int getOrdinalCount();
 
   DocumentKey getKey(int ordinal);
@@ -58,16 +66,17 @@ public interface ShardStore {
 
   int getFlags(int ordinal);
 
-  /** Returns the sequence of the document's latest change. */
+  /** Returns the sequence of the document's latest change, or an upper bound for a free ordinal. */
   long getUpdateSequence(int ordinal);
 
   /** Returns the sequence of the copy's latest change, or 0. */
   long getUpdateSequence();
 
-  default long getDigest(DocumentKey key) {
-    int ordinal = findOrdinal(key);
-    return ordinal < 0 ? Document.ABSENT_DIGEST : getDigest(ordinal);
-  }
+  /**
+   * Returns the digest of the current state, or {@link #UNKNOWN_DIGEST} if that needs the disk. A
+   * stage that depends on {@link #load} gets the digest.
+   */
+  long getDigest(DocumentKey key);
 
   /**
    * Loads the state that is current when the future completes, so a dependent stage may call {@link
@@ -96,7 +105,7 @@ public interface ShardStore {
 
   /**
    * Visits each key whose latest change is after {@code afterSequence}, in sequence order,
-   * including keys without leaves. Memory only.
+   * including keys without leaves, but not cold ones. Memory only.
    *
    * @return false if the visitor stopped the scan
    */
@@ -104,6 +113,20 @@ public interface ShardStore {
 
   /** Returns an upper bound of the keys that {@link #scanChanges} would visit, in O(log n). */
   long estimateChangeCount(long afterSequence);
+
+  /** Returns a sequence that no cold entry exceeds. Later ones will exceed it. */
+  long getColdSequence();
+
+  /**
+   * Reads up to {@code maxCount} cold entries after {@code afterSequence}. A dependent stage that
+   * also calls {@link #scanChanges} sees every key whose latest change is at or below the page's
+   * {@code throughSequence}. An entry may be superseded by a later one, cold or not. Damage fails
+   * the future with status 503.
+   */
+  CompletableFuture<ColdPage> readColdEntries(long afterSequence, int maxCount);
+
+  /** Returns an upper bound of the cold entries after {@code afterSequence}. Memory only. */
+  long estimateColdCount(long afterSequence);
 
   PurgeLog getPurgeLog();
 

@@ -14,7 +14,10 @@ import org.jspecify.annotations.Nullable;
  * together. Futures that wait for a sync complete in log order.
  */
 public interface Store {
-  /** The size of the log's files, and the free space of their file system at the last check. */
+  /**
+   * The size of the log's and the registries' files, and the free space of their file system at the
+   * last check.
+   */
   record DiskUsage(long logBytes, long freeBytes) {}
 
   @Nullable ShardStore findShard(ShardId shard);

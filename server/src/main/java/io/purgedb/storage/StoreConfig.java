@@ -16,6 +16,8 @@ import java.util.concurrent.TimeUnit;
  * @param maxUnsyncedBytes above this backlog, {@link Store#isOverloaded} is true
  * @param compactionBytesPerSecond the scan rate of a requested compaction; others follow the write
  *     rate
+ * @param registryFlushCount a copy with this many keys without leaves in memory moves them to a
+ *     registry file
  */
 public record StoreConfig(
     int minSegmentBytes,
@@ -25,7 +27,8 @@ public record StoreConfig(
     long snapshotIntervalBytes,
     long minFreeBytes,
     long maxUnsyncedBytes,
-    long compactionBytesPerSecond) {
+    long compactionBytesPerSecond,
+    int registryFlushCount) {
   public static final StoreConfig DEFAULT =
       new StoreConfig(
           1 << 20,
@@ -35,7 +38,8 @@ public record StoreConfig(
           256L << 20,
           512L << 20,
           32L << 20,
-          128L << 20);
+          128L << 20,
+          4096);
 
   public StoreConfig {
     checkAtLeast("minSegmentBytes", minSegmentBytes, 512);
@@ -46,6 +50,7 @@ public record StoreConfig(
     checkAtLeast("minFreeBytes", minFreeBytes, 0);
     checkAtLeast("maxUnsyncedBytes", maxUnsyncedBytes, 1);
     checkAtLeast("compactionBytesPerSecond", compactionBytesPerSecond, 1);
+    checkAtLeast("registryFlushCount", registryFlushCount, 1);
   }
 
   private static void checkAtLeast(String name, long value, long minimum) {

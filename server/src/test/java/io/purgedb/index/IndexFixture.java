@@ -37,7 +37,7 @@ final class IndexFixture {
   static final Duration ERASURE_DEADLINE = Duration.ofSeconds(20);
   static final Duration COMMIT_INTERVAL = Duration.ofMillis(50);
   private static final StoreConfig STORE_CONFIG =
-      new StoreConfig(4096, 65_536, 1_000_000, 20_000_000, 1 << 20, 4096, 1 << 20, 64 << 20);
+      new StoreConfig(4096, 65_536, 1_000_000, 20_000_000, 1 << 20, 4096, 1 << 20, 64 << 20, 1);
 
   final Scheduler scheduler;
   final SimulatedFileSystem storeDisk;

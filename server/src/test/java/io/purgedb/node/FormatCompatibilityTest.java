@@ -107,7 +107,8 @@ final class FormatCompatibilityTest {
             store.snapshotIntervalBytes(),
             store.minFreeBytes(),
             store.maxUnsyncedBytes(),
-            store.compactionBytesPerSecond()),
+            store.compactionBytesPerSecond(),
+            store.registryFlushCount()),
         Worker.Config.DEFAULT.replication(),
         new IndexConfig(
             index.erasureDeadlineNanos(),

@@ -148,7 +148,7 @@ public final class AdminService {
    * Steps with the same {@code runId}, other than 0, share reads of index files.
    */
   public CompletableFuture<VerifyResult> verifyCopy(
-      DatabaseInfo database, int shardIndex, int nodeId, int cursor, int runId) {
+      DatabaseInfo database, int shardIndex, int nodeId, long cursor, int runId) {
     if (!database.placement().get(shardIndex).contains(nodeId)) {
       throw DatabaseException.createNotFound(
           "Node %d has no copy of shard %d.".formatted(nodeId, shardIndex));

@@ -12,6 +12,8 @@ import io.purgedb.model.ShardId;
 import io.purgedb.replication.ChunkTable;
 import io.purgedb.replication.CopyStatus;
 import io.purgedb.runtime.Futures;
+import io.purgedb.storage.ColdEntry;
+import io.purgedb.storage.ColdPage;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.transport.Method;
 import java.util.ArrayList;
@@ -22,19 +24,22 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One step of the verification of a local copy; see {@link VerifyResult}. Its cursor is an ordinal,
- * which a key keeps when it changes, so the steps visit each key once.
+ * which a key keeps when it changes, so the steps visit each key once. After the last ordinal, the
+ * cursor is {@link #FIRST_COLD_CURSOR} plus the sequence of a cold entry.
  */
 final class CopyVerification {
-  record Step(ShardId shard, int cursor, int runId) {}
+  record Step(ShardId shard, long cursor, int runId) {}
 
   static final Method<Step, VerifyResult> VERIFY =
       AdminJson.createMethod(69, Step.class, VerifyResult.class);
 
   private static final int MAX_STEP_KEY_COUNT = IndexAudit.MAX_ORDINAL_COUNT;
 
+  private static final long FIRST_COLD_CURSOR = 1L << Integer.SIZE;
   private static final long MAX_STEP_NANOS = TimeUnit.SECONDS.toNanos(60);
   private static final int PAGE_KEY_COUNT = 2048;
   private static final int MAX_MISMATCH_COUNT = 16_384;
@@ -50,16 +55,21 @@ final class CopyVerification {
   private final RecordReader reader;
   private final PeerComparison peer;
   private final Map<String, IndexAudit> audits = new TreeMap<>();
+  private final boolean isCold;
+  private long coldSequence;
+  private int checkedCount;
   private int nextOrdinal;
   private long inconsistentRecordCount;
 
-  private CopyVerification(WorkerParts parts, LocalCopy local, int cursor) {
+  private CopyVerification(WorkerParts parts, LocalCopy local, long cursor) {
     this.parts = parts;
     copy = local.store();
     indexNames = local.getIndexNames();
     integrityId = copy.getIntegrityId();
     deadlineNanos = parts.loop().getNanos() + MAX_STEP_NANOS;
-    firstOrdinal = Math.min(cursor, copy.getOrdinalCount());
+    isCold = cursor >= FIRST_COLD_CURSOR;
+    coldSequence = cursor - FIRST_COLD_CURSOR;
+    firstOrdinal = (int) Math.min(cursor, copy.getOrdinalCount());
     endOrdinal = firstOrdinal + Math.min(MAX_STEP_KEY_COUNT, copy.getOrdinalCount() - firstOrdinal);
     nextOrdinal = firstOrdinal;
     reader = new RecordReader(parts.loop(), copy);
@@ -107,6 +117,12 @@ final class CopyVerification {
   }
 
   private CompletableFuture<VerifyResult> runStep(int runId) {
+    return (isCold ? verifyColdPages() : startAudits(runId).thenCompose(_ -> verifyPages()))
+        .thenCompose(_ -> peer.recheckMismatches())
+        .thenApply(_ -> createResult());
+  }
+
+  private CompletableFuture<?> startAudits(int runId) {
     List<CompletableFuture<Void>> reads = new ArrayList<>();
     indexNames.forEach(
         (indexId, name) ->
@@ -115,10 +131,24 @@ final class CopyVerification {
                     .indexes()
                     .startAudit(copy, indexId, firstOrdinal, endOrdinal, runId)
                     .thenAccept(audit -> audits.put(name, audit))));
-    return Futures.collectAll(reads)
-        .thenCompose(_ -> verifyPages())
-        .thenCompose(_ -> peer.recheckMismatches())
-        .thenApply(_ -> createResult());
+    return Futures.collectAll(reads);
+  }
+
+  /**
+   * Looks up the key of each cold entry, which also checks the filters and indexes of the files.
+   */
+  private CompletableFuture<Void> verifyColdPages() {
+    checkIntegrity();
+    return copy.readColdEntries(coldSequence, PAGE_KEY_COUNT)
+        .thenCompose(
+            page -> {
+              List<DocumentKey> keys =
+                  page.entries().stream().map(ColdEntry::state).map(Document::key).toList();
+              coldSequence = page.throughSequence();
+              checkedCount += keys.size();
+              return peer.compareKeys(keys, reader.readFingerprints(keys));
+            })
+        .thenCompose(_ -> isStepComplete() ? completedFuture(null) : verifyColdPages());
   }
 
   private CompletableFuture<Void> verifyPages() {
@@ -129,6 +159,11 @@ final class CopyVerification {
         IntStream.range(pageOrdinal, nextOrdinal).mapToObj(copy::getKey).toList();
     long[] sequences =
         IntStream.range(pageOrdinal, nextOrdinal).mapToLong(copy::getUpdateSequence).toArray();
+    checkedCount +=
+        (int)
+            IntStream.range(pageOrdinal, nextOrdinal)
+                .filter(ordinal -> copy.getFlags(ordinal) != 0)
+                .count();
     long[] fingerprints = new long[keys.size()];
     CompletableFuture<Void> localRead =
         reader.readDocuments(
@@ -158,7 +193,9 @@ final class CopyVerification {
   }
 
   private boolean isStepComplete() {
-    return nextOrdinal == endOrdinal
+    return (isCold
+            ? coldSequence == ColdPage.END || checkedCount >= MAX_STEP_KEY_COUNT
+            : nextOrdinal == endOrdinal)
         || peer.getMismatchCount() >= MAX_MISMATCH_COUNT
         || parts.loop().getNanos() - deadlineNanos >= 0;
   }
@@ -180,14 +217,24 @@ final class CopyVerification {
         (name, audit) ->
             differences.add(new Difference(Kind.INDEX, name, audit.getDifferenceCount())));
     differences.removeIf(difference -> difference.count() == 0);
-    // Keys that were created during the last step would extend the verification without end.
-    boolean isLast = nextOrdinal == endOrdinal && endOrdinal - firstOrdinal < MAX_STEP_KEY_COUNT;
+
     return new VerifyResult(
-        nextOrdinal - firstOrdinal,
-        copy.getOrdinalCount(),
+        checkedCount,
+        copy.getOrdinalCount() + copy.estimateColdCount(0),
         peer.countChanging()
             + audits.values().stream().mapToLong(IndexAudit::getChangedCount).sum(),
         differences,
-        isLast ? null : nextOrdinal);
+        findNextCursor());
+  }
+
+  private @Nullable Long findNextCursor() {
+    if (isCold) {
+      return coldSequence == ColdPage.END ? null : FIRST_COLD_CURSOR + coldSequence;
+    }
+    // Keys that were created during the last step would extend the verification without end.
+    if (nextOrdinal < endOrdinal || endOrdinal - firstOrdinal == MAX_STEP_KEY_COUNT) {
+      return (long) nextOrdinal;
+    }
+    return copy.estimateColdCount(0) == 0 ? null : FIRST_COLD_CURSOR;
   }
 }

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * records with the next copy's records of the same keys, and with its own indexes. The copies of a
  * shard form a ring, so they are identical if no step of any of them finds a difference.
  *
- * @param totalCount the number of keys of the copy
+ * @param totalCount an upper bound of the keys of the copy
  * @param changingCount the comparisons that were omitted because the document kept changing
  * @param nextCursor the cursor of the next step, or null after the last one
  */
@@ -17,7 +17,7 @@ public record VerifyResult(
     long totalCount,
     long changingCount,
     List<Difference> differences,
-    @Nullable Integer nextCursor) {
+    @Nullable Long nextCursor) {
 
   /**
    * The keys of a step that differ in one way.

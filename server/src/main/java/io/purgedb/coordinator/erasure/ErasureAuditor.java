@@ -71,7 +71,6 @@ final class ErasureAuditor {
       AdminJson.createMethod(104, Request.class, Report.class);
 
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(1);
-  private static final String INDEX_PREFIX = "index/";
 
   private final WorkerParts parts;
   private final Map<Request, Audit> audits = new HashMap<>();
@@ -226,7 +225,7 @@ final class ErasureAuditor {
     List<Obligation> owed = new ArrayList<>();
     for (PurgeCheckpoint checkpoint : log.getCheckpoints()) {
       String consumer = checkpoint.consumer();
-      if (!areIndexesErased && consumer.startsWith(INDEX_PREFIX)) {
+      if (!areIndexesErased && consumer.startsWith(PurgeCheckpoint.INDEX_PREFIX)) {
         owed.add(createObligation(Obligation.Task.ERASE_INDEX, consumer, shard));
       } else if (!checkpoint.isExpired()
           && log.getRecordCount(checkpoint.sequence()) > laterRecordCount) {

@@ -9,6 +9,7 @@ import io.purgedb.model.Encoding;
 import io.purgedb.model.HiddenIds;
 import io.purgedb.model.Leaf;
 import io.purgedb.replication.ChunkTable;
+import io.purgedb.storage.ColdEntry;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.transport.Codec;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -18,8 +19,10 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Pages through the stored states of one shard in ordinal order, which ends however fast the shard
- * changes. Every page follows a barrier. Ordinals belong to one copy, so the others decline its
- * cursor, and the reader starts again if that copy fails.
+ * changes, and then through its cold entries. In that order it misses no key that becomes cold
+ * meanwhile, but it may return an earlier state of a key too, which a merge ignores. Every page
+ * follows a barrier. Ordinals belong to one copy, so the others decline its cursor, and the reader
+ * starts again if that copy fails.
  */
 public final class StateScan implements ShardEvaluator<StateScan.Request, StateScan.Page> {
   /** What a scan returns. It never returns attachment chunks, which follow their owners. */
@@ -32,12 +35,25 @@ public final class StateScan implements ShardEvaluator<StateScan.Request, StateS
     REGISTRY_AND_HIDDEN
   }
 
-  /** The ordinals from {@code nextOrdinal} up to {@code endOrdinal} of one copy are unread. */
-  public record Cursor(int copyIndex, long continuityId, int nextOrdinal, int endOrdinal) {
-    public static final Cursor START = new Cursor(ShardQuery.ANY_COPY, 0, 0, 1);
+  /**
+   * The ordinals from {@code nextOrdinal} up to {@code endOrdinal} of one copy are unread, and so
+   * are its cold entries after {@code coldSequence} and through {@code endColdSequence}.
+   */
+  public record Cursor(
+      int copyIndex,
+      long continuityId,
+      int nextOrdinal,
+      int endOrdinal,
+      long coldSequence,
+      long endColdSequence) {
+    public static final Cursor START = new Cursor(ShardQuery.ANY_COPY, 0, 0, 1, 0, 0);
 
     public boolean isFinished() {
-      return nextOrdinal >= endOrdinal;
+      return nextOrdinal >= endOrdinal && coldSequence >= endColdSequence;
+    }
+
+    private Cursor moveTo(int ordinal, long sequence, long endSequence) {
+      return new Cursor(copyIndex, continuityId, ordinal, endOrdinal, sequence, endSequence);
     }
   }
 
@@ -81,7 +97,7 @@ public final class StateScan implements ShardEvaluator<StateScan.Request, StateS
     int copyIndex = evaluation.getCopyIndex(copy);
     Cursor start =
         request.cursor().equals(Cursor.START)
-            ? new Cursor(copyIndex, copy.getContinuityId(), 0, copy.getOrdinalCount())
+            ? new Cursor(copyIndex, copy.getContinuityId(), 0, copy.getOrdinalCount(), 0, 0)
             : request.cursor();
     if (start.continuityId() != copy.getContinuityId()
         || start.copyIndex() != copyIndex
@@ -90,13 +106,30 @@ public final class StateScan implements ShardEvaluator<StateScan.Request, StateS
       evaluation.declineCopy(copy);
       return completedFuture(new Page(start, List.of()));
     }
+    return start.nextOrdinal() < start.endOrdinal()
+        ? readOrdinals(copy, request.scope(), start)
+        : readColdEntries(copy, start);
+  }
+
+  private static CompletableFuture<Page> readColdEntries(ShardStore copy, Cursor start) {
+    return copy.readColdEntries(start.coldSequence(), MAX_DOCUMENT_COUNT)
+        .thenApply(
+            page ->
+                new Page(
+                    start.moveTo(
+                        start.nextOrdinal(), page.throughSequence(), start.endColdSequence()),
+                    page.entries().stream().map(ColdEntry::state).toList()));
+  }
+
+  private static CompletableFuture<Page> readOrdinals(ShardStore copy, Scope scope, Cursor start) {
+    long endColdSequence = copy.getColdSequence();
     List<DocumentLoader.Target> targets = new ArrayList<>();
     IntArrayList ordinals = new IntArrayList();
     int ordinal = start.nextOrdinal();
     while (ordinal < start.endOrdinal()
         && ordinal - start.nextOrdinal() < MAX_ORDINAL_COUNT
         && targets.size() < MAX_DOCUMENT_COUNT) {
-      if (isCandidate(copy, ordinal, request.scope())) {
+      if (isCandidate(copy, ordinal, scope)) {
         targets.add(new DocumentLoader.Target(copy, copy.getKey(ordinal)));
         ordinals.add(ordinal);
       }
@@ -109,18 +142,14 @@ public final class StateScan implements ShardEvaluator<StateScan.Request, StateS
     return DocumentLoader.visitHistories(
             targets,
             document -> {
-              documents.add(projectState(document, request.scope()));
+              documents.add(projectState(document, scope));
               sizeBytes[0] += estimateSizeBytes(document);
               return sizeBytes[0] < DocumentLoader.MAX_RESPONSE_BYTES;
             })
         .thenApply(
             _ ->
                 new Page(
-                    new Cursor(
-                        copyIndex,
-                        start.continuityId(),
-                        ordinals.getInt(documents.size()),
-                        start.endOrdinal()),
+                    start.moveTo(ordinals.getInt(documents.size()), 0, endColdSequence),
                     documents.stream()
                         .filter(each -> !each.leaves().isEmpty() || !each.covers().isEmpty())
                         .toList()));
@@ -167,9 +196,16 @@ public final class StateScan implements ShardEvaluator<StateScan.Request, StateS
   private static void writeCursor(ByteBuf buffer, Cursor cursor) {
     buffer.writeByte(cursor.copyIndex()).writeLong(cursor.continuityId());
     buffer.writeInt(cursor.nextOrdinal()).writeInt(cursor.endOrdinal());
+    buffer.writeLong(cursor.coldSequence()).writeLong(cursor.endColdSequence());
   }
 
   private static Cursor readCursor(ByteBuf buffer) {
-    return new Cursor(buffer.readByte(), buffer.readLong(), buffer.readInt(), buffer.readInt());
+    return new Cursor(
+        buffer.readByte(),
+        buffer.readLong(),
+        buffer.readInt(),
+        buffer.readInt(),
+        buffer.readLong(),
+        buffer.readLong());
   }
 }

@@ -123,7 +123,7 @@ public final class AdminRoutes {
         database,
         getInteger(parameters, "shard", database.getShardCount() - 1),
         getInteger(parameters, "node", Integer.MAX_VALUE),
-        parameters.getInt("cursor", 0, 0, Integer.MAX_VALUE),
+        parameters.getLong("cursor", 0, 0, Long.MAX_VALUE),
         parameters.getInt("run", 0, 0, Integer.MAX_VALUE));
   }
 

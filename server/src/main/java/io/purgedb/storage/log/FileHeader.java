@@ -22,7 +22,11 @@ public record FileHeader(long salt, long startPosition, long durablePosition) {
   public static final int SIZE_BYTES = 36;
 
   private static final int MAGIC = 0x50474442;
-  private static final int FORMAT_VERSION = 1;
+
+  /** Version 2 adds registry files and their state records, so it reads version 1 unchanged. */
+  private static final int FORMAT_VERSION = 2;
+
+  private static final int MIN_FORMAT_VERSION = 1;
 
   /**
    * Returns the header at {@code offset}, or null if it is missing or damaged.
@@ -42,9 +46,10 @@ public record FileHeader(long salt, long startPosition, long durablePosition) {
       return null;
     }
     int version = buffer.getInt();
-    if (version != FORMAT_VERSION) {
+    if (version < MIN_FORMAT_VERSION || version > FORMAT_VERSION) {
       throw new IOException(
-          path + " has format version " + version + ", but this build reads " + FORMAT_VERSION);
+          "%s has format version %d, but this build reads %d to %d"
+              .formatted(path, version, MIN_FORMAT_VERSION, FORMAT_VERSION));
     }
     return new FileHeader(buffer.getLong(), buffer.getLong(), buffer.getLong());
   }

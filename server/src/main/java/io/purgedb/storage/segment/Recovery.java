@@ -4,10 +4,12 @@ import io.netty.buffer.ByteBuf;
 import io.purgedb.model.Encoding;
 import io.purgedb.runtime.FileHandle;
 import io.purgedb.runtime.FileSystem;
+import io.purgedb.storage.ShardStore;
 import io.purgedb.storage.log.FileHeader;
 import io.purgedb.storage.log.LogRecord;
 import io.purgedb.storage.log.LogReplay;
 import io.purgedb.storage.log.SegmentFiles;
+import io.purgedb.storage.table.KeyTable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -71,6 +73,40 @@ final class Recovery {
       throws IOException {
     endPosition =
         LogReplay.replay(files.getView(), startPosition, syncedPosition, this::replayRecord);
+    state.shards.values().forEach(this::removeReleasedKeys);
+  }
+
+  /**
+   * Frees the ordinals that were released and not reused, since a release has no record for each.
+   */
+  private void removeReleasedKeys(ShardState shard) {
+    KeyTable keys = shard.keys;
+    // Damage may have removed the records that name the latest sequences.
+    shard.updateSequence = Math.max(shard.updateSequence, shard.coldSequence);
+    for (int ordinal = 0; shard.coldSequence > 0 && ordinal < keys.getOrdinalCount(); ordinal++) {
+      if (!keys.isFree(ordinal)
+          && (keys.getFlags(ordinal) & ShardStore.HAS_LEAVES) == 0
+          && keys.getSequence(ordinal) <= shard.coldSequence) {
+        keys.removeEntry(ordinal);
+      }
+    }
+    if (!gaps.isEmpty()) {
+      removeDuplicateKeys(shard);
+    }
+  }
+
+  /** A lost record can leave a key under its former ordinal too. The later state stays. */
+  private static void removeDuplicateKeys(ShardState shard) {
+    KeyTable keys = shard.keys;
+    keys.buildHashTable();
+    for (int ordinal = 0; ordinal < keys.getOrdinalCount(); ordinal++) {
+      while (!keys.isFree(ordinal) && keys.findOrdinal(keys.getKey(ordinal)) != ordinal) {
+        int other = keys.findOrdinal(keys.getKey(ordinal));
+        int stale = keys.getSequence(other) < keys.getSequence(ordinal) ? other : ordinal;
+        keys.removeEntry(stale);
+        shard.archives.retainEntries(stale, new long[0]);
+      }
+    }
   }
 
   private void replayRecord(LogRecord record) {

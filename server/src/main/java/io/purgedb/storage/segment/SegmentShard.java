@@ -1,16 +1,19 @@
 package io.purgedb.storage.segment;
 
 import io.purgedb.model.Archive;
+import io.purgedb.model.Chunks;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.ShardId;
+import io.purgedb.storage.ColdPage;
 import io.purgedb.storage.Sequences;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.storage.log.Log;
 import io.purgedb.storage.log.LogRecord;
 import io.purgedb.storage.log.RecordType;
+import io.purgedb.storage.registry.RegistryFile;
 import io.purgedb.storage.table.ArchiveTable;
 import io.purgedb.storage.table.ChangeList;
 import io.purgedb.storage.table.KeyTable;
@@ -25,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** One shard copy of a {@link SegmentStore}. */
 final class SegmentShard implements ShardStore {
   final ShardState state;
+  final ColdRegistry registry;
   private final SegmentStore store;
   private final Log log;
   private final KeyTable keys;
@@ -40,6 +44,7 @@ final class SegmentShard implements ShardStore {
     this.keys = state.keys;
     keys.buildHashTable();
     this.changes = ChangeList.build(keys);
+    this.registry = new ColdRegistry(store, this);
     this.purgeLog = new SegmentPurgeLog(store, this, state);
   }
 
@@ -75,7 +80,12 @@ final class SegmentShard implements ShardStore {
 
   @Override
   public long getUpdateSequence(int ordinal) {
-    return keys.getSequence(ordinal);
+    return keys.isFree(ordinal) ? state.coldSequence : keys.getSequence(ordinal);
+  }
+
+  @Override
+  public long getDigest(DocumentKey key) {
+    return getDigest(key, keys.findOrdinal(key));
   }
 
   @Override
@@ -89,7 +99,13 @@ final class SegmentShard implements ShardStore {
       return CompletableFuture.failedFuture(createDroppedFailure());
     }
     int ordinal = keys.findOrdinal(key);
-    if (ordinal < 0 || keys.getDigest(ordinal) == Document.ABSENT_DIGEST) {
+    if (ordinal < 0) {
+      Document cold = registry.tryFindState(key);
+      return cold != null
+          ? CompletableFuture.completedFuture(cold)
+          : registry.fetchState(key).thenCompose(_ -> load(key, needsFullHistory));
+    }
+    if (keys.getDigest(ordinal) == Document.ABSENT_DIGEST) {
       return CompletableFuture.completedFuture(Document.createAbsent(key));
     }
     List<ArchiveTable.Entry> archives = getNeededArchives(ordinal, needsFullHistory);
@@ -124,7 +140,14 @@ final class SegmentShard implements ShardStore {
       throw createDroppedFailure();
     }
     int ordinal = keys.findOrdinal(next.key());
-    checkTransition(ordinal < 0 ? Document.ABSENT_DIGEST : keys.getDigest(ordinal), previous, next);
+    // A chunk has no covers, so it is never cold, and is stored without a load.
+    boolean isNewChunk = ordinal < 0 && Chunks.isChunkDocumentId(next.id());
+    checkTransition(
+        isNewChunk ? Document.ABSENT_DIGEST : getDigest(next.key(), ordinal), previous, next);
+    if (ordinal < 0 && !previous.covers().isEmpty()) {
+      state.coldKeyCount = Math.max(0, state.coldKeyCount - 1);
+      store.stateRecords.appendColdKeyCount(state);
+    }
     long previousPosition = ordinal < 0 ? LogRecord.NO_POSITION : keys.getPosition(ordinal);
     if (next.requiresErasureOf(previous)) {
       state.purgeSequence = Math.max(state.purgeSequence, state.baseSequence) + 1;
@@ -132,7 +155,7 @@ final class SegmentShard implements ShardStore {
       previousPosition = LogRecord.NO_POSITION;
     }
     appendDocument(
-        ordinal < 0 ? keys.getOrdinalCount() : ordinal, previous, next, previousPosition);
+        ordinal < 0 ? keys.findFreeOrdinal() : ordinal, previous, next, previousPosition);
   }
 
   @Override
@@ -148,7 +171,33 @@ final class SegmentShard implements ShardStore {
 
   @Override
   public boolean scanChanges(long afterSequence, ChangeVisitor visitor) {
-    return afterSequence >= state.updateSequence || changes.scan(afterSequence, visitor);
+    return afterSequence >= state.updateSequence
+        || changes.scan(
+            afterSequence,
+            (sequence, ordinal) ->
+                keys.getDigest(ordinal) == Document.ABSENT_DIGEST
+                    || visitor.visit(sequence, ordinal));
+  }
+
+  @Override
+  public long getColdSequence() {
+    return state.coldSequence;
+  }
+
+  @Override
+  public CompletableFuture<ColdPage> readColdEntries(long afterSequence, int maxCount) {
+    return registry
+        .readEntries(afterSequence, maxCount)
+        .thenCompose(
+            page ->
+                isDropped
+                    ? CompletableFuture.failedFuture(createDroppedFailure())
+                    : CompletableFuture.completedFuture(page));
+  }
+
+  @Override
+  public long estimateColdCount(long afterSequence) {
+    return registry.estimateCount(afterSequence);
   }
 
   @Override
@@ -212,6 +261,27 @@ final class SegmentShard implements ShardStore {
     isDropped = true;
   }
 
+  /** Like {@link #scanChanges}, including the keys whose state is the absent one. */
+  boolean scanTable(long afterSequence, ChangeVisitor visitor) {
+    return changes.scan(afterSequence, visitor);
+  }
+
+  /** Removes a key without leaves from memory. {@link #saveRegistry} must follow in this task. */
+  void releaseOrdinal(int ordinal) {
+    if ((keys.getFlags(ordinal) & HAS_COVERS) != 0) {
+      state.coldKeyCount++;
+    }
+    changes.remove(keys.getSequence(ordinal));
+    keys.removeEntry(ordinal);
+  }
+
+  /** Makes the durable {@code files} current, and appends them with the cold sequence. */
+  void saveRegistry(List<RegistryFile> files) {
+    registry.setFiles(files);
+    state.registryFiles = files.stream().map(RegistryFile::getDescriptor).toList();
+    appendChange(() -> store.stateRecords.appendRegistry(state));
+  }
+
   /** Appends the ids and sequences of this copy. */
   void saveState() {
     appendChange(() -> store.stateRecords.appendShard(state));
@@ -259,6 +329,14 @@ final class SegmentShard implements ShardStore {
 
   DatabaseException createDamageFailure() {
     return DatabaseException.createUnavailable("The copy of shard " + getShard() + " is damaged.");
+  }
+
+  private long getDigest(DocumentKey key, int ordinal) {
+    if (ordinal >= 0) {
+      return keys.getDigest(ordinal);
+    }
+    Document cold = registry.tryFindState(key);
+    return cold == null ? UNKNOWN_DIGEST : cold.computeDigest();
   }
 
   private List<ArchiveTable.Entry> getNeededArchives(int ordinal, boolean needsFullHistory) {
@@ -318,14 +396,12 @@ final class SegmentShard implements ShardStore {
 
   private void appendDocument(
       int ordinal, @Nullable Document previous, Document document, long previousPosition) {
-    if (ordinal < keys.getOrdinalCount() && keys.getDigest(ordinal) != Document.ABSENT_DIGEST) {
+    if (!keys.isFree(ordinal)) {
       changes.remove(keys.getSequence(ordinal));
     }
     state.updateSequence = Math.max(state.updateSequence, state.baseSequence) + 1;
     DataRecords.appendDocument(log, state, ordinal, previous, document, previousPosition);
-    if (keys.getDigest(ordinal) != Document.ABSENT_DIGEST) {
-      changes.add(state.updateSequence, ordinal);
-    }
+    changes.add(state.updateSequence, ordinal);
     lastChangeEndPosition = log.getEndPosition();
   }
 

@@ -11,6 +11,8 @@ import io.purgedb.storage.log.Log;
 import io.purgedb.storage.log.LogRecord;
 import io.purgedb.storage.log.SegmentFiles;
 import io.purgedb.storage.log.SyncMarker;
+import io.purgedb.storage.registry.RegistryFile;
+import io.purgedb.storage.registry.RegistryFormat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -34,6 +36,7 @@ public final class SegmentStore implements Store {
   final StateRecords stateRecords;
   final Compactor compactor;
   final Snapshotter snapshotter;
+  final RegistryMaintenance registries;
   private final Eraser eraser;
   private final Path directory;
   private final StoreConfig config;
@@ -57,6 +60,7 @@ public final class SegmentStore implements Store {
     this.stateRecords = new StateRecords(log, state);
     this.compactor = new Compactor(this, config);
     this.snapshotter = new Snapshotter(this, fileSystem, directory, config, recovery);
+    this.registries = new RegistryMaintenance(this, fileSystem, directory, config);
     this.eraser = new Eraser(this);
   }
 
@@ -82,6 +86,7 @@ public final class SegmentStore implements Store {
     Log log = new Log(loop, files, marker, config, recovery.endPosition);
     SegmentStore store = new SegmentStore(loop, fileSystem, directory, config, log, recovery);
     store.restoreShards();
+    store.registries.openFiles();
     if (!isCurrent) {
       store.startContinuity(hasLoss, recovery);
     }
@@ -119,12 +124,13 @@ public final class SegmentStore implements Store {
   public CompletableFuture<Void> dropShard(ShardId shardId) {
     SegmentShard shard = shards.remove(shardId);
     if (shard == null) {
-      return compactor.awaitWipe(state.compactionTarget);
+      return CompletableFuture.allOf(
+          registries.awaitDeletions(), compactor.awaitWipe(state.compactionTarget));
     }
     shard.markDropped();
     state.shards.remove(shard.state.handle);
     stateRecords.appendDrop(shard.state.handle);
-    return compact();
+    return CompletableFuture.allOf(registries.deleteFiles(shard), compact());
   }
 
   @Override
@@ -160,7 +166,14 @@ public final class SegmentStore implements Store {
 
   @Override
   public DiskUsage getDiskUsage() {
-    return new DiskUsage(log.getFiles().getSizeBytes(), log.getFiles().getFreeBytes());
+    long registryPageCount =
+        shards.values().stream()
+            .flatMap(shard -> shard.registry.getFiles().stream())
+            .mapToLong(RegistryFile::getPageCount)
+            .sum();
+    return new DiskUsage(
+        log.getFiles().getSizeBytes() + registryPageCount * RegistryFormat.PAGE_BYTES,
+        log.getFiles().getFreeBytes());
   }
 
   @Override
@@ -177,7 +190,7 @@ public final class SegmentStore implements Store {
 
   @Override
   public boolean isRewriting() {
-    return compactor.isRewriting();
+    return compactor.isRewriting() || !registries.awaitDeletions().isDone();
   }
 
   @Override
@@ -193,6 +206,7 @@ public final class SegmentStore implements Store {
           snapshotter
               .saveBeforeClose()
               .thenCompose(_ -> log.close())
+              .thenCompose(_ -> registries.closeFiles())
               .thenRun(() -> compactor.failWaiters(SegmentFiles.createClosedFailure()));
     }
     return closure;
@@ -229,6 +243,11 @@ public final class SegmentStore implements Store {
         record.endPosition(),
         directory);
     reportDamage(record.endPosition());
+    reportLoss(shard);
+  }
+
+  /** Voids the cursors and indexes of {@code shard}, and takes it out of service. */
+  void reportLoss(SegmentShard shard) {
     renewIntegrityId(shard);
     damageListener.accept(shard);
   }
@@ -291,7 +310,7 @@ public final class SegmentStore implements Store {
     shard.saveState();
   }
 
-  private long createRandomId() {
+  long createRandomId() {
     return loop.getRandom().nextLong(1, Long.MAX_VALUE);
   }
 
@@ -308,6 +327,7 @@ public final class SegmentStore implements Store {
     eraser.startPeriod();
     compactor.startPeriod();
     snapshotter.startIfDue();
+    registries.startJob();
     loop.schedule(config.maintenancePeriodNanos(), this::runMaintenance);
   }
 }

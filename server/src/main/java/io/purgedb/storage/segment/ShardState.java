@@ -3,10 +3,12 @@ package io.purgedb.storage.segment;
 import io.purgedb.model.ShardId;
 import io.purgedb.storage.PurgeCheckpoint;
 import io.purgedb.storage.ShardStore;
+import io.purgedb.storage.registry.RegistryFile;
 import io.purgedb.storage.table.ArchiveTable;
 import io.purgedb.storage.table.KeyTable;
 import io.purgedb.storage.table.PurgeIndex;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -37,11 +39,20 @@ final class ShardState {
   /** The ids of the purge records at or below it are overwritten. At most {@link #purgeFloor}. */
   long scrubbedSequence;
 
+  /** Every key without leaves whose update sequence is at most this one has left {@link #keys}. */
+  long coldSequence;
+
+  /** The number of keys that have an entry in {@link #registryFiles} and none in {@link #keys}. */
+  long coldKeyCount;
+
+  /** Oldest first. */
+  List<RegistryFile.Descriptor> registryFiles = List.of();
+
   ShardState(int handle) {
     this.handle = handle;
   }
 
   ShardStore.Statistics getStatistics() {
-    return keys.getStatistics(archives.getSizeBytes() + purges.getSizeBytes());
+    return keys.getStatistics(coldKeyCount, archives.getSizeBytes() + purges.getSizeBytes());
   }
 }

@@ -1,10 +1,12 @@
 package io.purgedb.storage.segment;
 
 import static io.purgedb.model.Encoding.readBytes;
+import static io.purgedb.model.Encoding.readList;
 import static io.purgedb.model.Encoding.readString;
 import static io.purgedb.model.Encoding.readVarInt;
 import static io.purgedb.model.Encoding.readVarLong;
 import static io.purgedb.model.Encoding.writeBytes;
+import static io.purgedb.model.Encoding.writeList;
 import static io.purgedb.model.Encoding.writeString;
 import static io.purgedb.model.Encoding.writeVarLong;
 
@@ -15,6 +17,7 @@ import io.purgedb.storage.PurgeCheckpoint;
 import io.purgedb.storage.log.Log;
 import io.purgedb.storage.log.LogRecord;
 import io.purgedb.storage.log.RecordType;
+import io.purgedb.storage.registry.RegistryFile;
 import java.util.Objects;
 
 /**
@@ -28,6 +31,8 @@ import java.util.Objects;
  * 4 attribute    name, value
  * 5 checkpoint   consumer, sequence, expired flag, update time
  * 6 removal      consumer
+ * 7 registry     cold sequence, ordinal count, and each file's id, entry count and last sequence
+ * 8 cold keys    count
  * </pre>
  */
 final class StateRecords {
@@ -37,6 +42,8 @@ final class StateRecords {
   private static final int ATTRIBUTE = 4;
   private static final int CHECKPOINT = 5;
   private static final int CHECKPOINT_REMOVAL = 6;
+  private static final int REGISTRY = 7;
+  private static final int COLD_KEY_COUNT = 8;
 
   private final Log log;
   private final StoreState state;
@@ -86,6 +93,18 @@ final class StateRecords {
       }
       case CHECKPOINT_REMOVAL ->
           state.getOrCreateShard(handle).checkpoints.remove(readString(metadata));
+      case REGISTRY -> {
+        ShardState shard = state.getOrCreateShard(handle);
+        shard.coldSequence = readVarLong(metadata);
+        shard.keys.ensureOrdinalCount(readVarInt(metadata));
+        shard.registryFiles =
+            readList(
+                metadata,
+                buffer ->
+                    new RegistryFile.Descriptor(
+                        buffer.readLong(), readVarInt(buffer), readVarLong(buffer)));
+      }
+      case COLD_KEY_COUNT -> state.getOrCreateShard(handle).coldKeyCount = readVarLong(metadata);
       default -> throw new IllegalStateException("unknown kind " + kind + " of a state record");
     }
   }
@@ -107,6 +126,9 @@ final class StateRecords {
         (name, value) -> appendAttribute(StoreState.STORE_HANDLE, name, value));
     for (ShardState shard : state.shards.values()) {
       appendShard(shard);
+      if (shard.coldSequence > 0) {
+        appendRegistry(shard);
+      }
       shard.attributes.forEach((name, value) -> appendAttribute(shard.handle, name, value));
       shard.checkpoints.values().forEach(checkpoint -> appendCheckpoint(shard.handle, checkpoint));
     }
@@ -130,6 +152,27 @@ final class StateRecords {
     writeVarLong(metadata, shard.purgeSequence);
     writeVarLong(metadata, shard.purgeFloor);
     writeVarLong(metadata, shard.scrubbedSequence);
+    appendRecord(metadata);
+  }
+
+  void appendRegistry(ShardState shard) {
+    ByteBuf metadata = beginRecord(REGISTRY, shard.handle);
+    writeVarLong(metadata, shard.coldSequence);
+    writeVarLong(metadata, shard.keys.getOrdinalCount());
+    writeList(
+        metadata,
+        shard.registryFiles,
+        (buffer, file) -> {
+          writeVarLong(buffer.writeLong(file.id()), file.entryCount());
+          writeVarLong(buffer, file.lastSequence());
+        });
+    appendRecord(metadata);
+    appendColdKeyCount(shard);
+  }
+
+  void appendColdKeyCount(ShardState shard) {
+    ByteBuf metadata = beginRecord(COLD_KEY_COUNT, shard.handle);
+    writeVarLong(metadata, shard.coldKeyCount);
     appendRecord(metadata);
   }
 

@@ -1,6 +1,5 @@
 package io.purgedb.storage.table;
 
-import io.purgedb.model.Document;
 import io.purgedb.storage.ShardStore.ChangeVisitor;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -66,13 +65,13 @@ public final class ChangeList {
   private final List<Block> blocks = new ArrayList<>();
   private final LongArrayList baseSequences = new LongArrayList();
 
-  /** Lists the keys of {@code keys} that have a state. */
+  /** Lists the entries of {@code keys}, including those with the absent state. */
   public static ChangeList build(KeyTable keys) {
     long[] sequences = new long[keys.getOrdinalCount()];
     long[] ordinals = new long[sequences.length];
     int count = 0;
     for (int ordinal = 0; ordinal < sequences.length; ordinal++) {
-      if (keys.getDigest(ordinal) != Document.ABSENT_DIGEST) {
+      if (!keys.isFree(ordinal)) {
         sequences[count] = keys.getSequence(ordinal);
         ordinals[count++] = ordinal;
       }

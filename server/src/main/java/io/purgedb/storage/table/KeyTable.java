@@ -9,6 +9,9 @@ import java.util.Arrays;
  * The current record of each key: 48 bytes by ordinal, and a hash table of ordinals. The hash table
  * of a large copy consists of 256 partitions that grow separately, which keeps each resize short.
  *
+ * <p>A removed entry's ordinal is reused, lowest first, and a chunk without entries takes no
+ * memory.
+ *
  * <p>Recovery addresses entries by ordinal only, and then calls {@link #buildHashTable}.
  */
 public final class KeyTable {
@@ -31,6 +34,12 @@ public final class KeyTable {
 
   private static final int MIN_SLOT_COUNT = 16;
 
+  /** A partition with this many slots for each entry shrinks. */
+  private static final int SPARSE_SLOTS_PER_ENTRY = 8;
+
+  /** Shared by all chunks without entries, and never written. */
+  private static final long[] EMPTY_CHUNK = new long[FIELD_COUNT << CHUNK_BITS];
+
   /**
    * Linear probing. A slot holds 0, or an ordinal plus 1 in the bits of {@link #getOrdinalMask} and
    * bits of the key's hash in the others, so that a probe rarely reads the entry of another key.
@@ -45,6 +54,12 @@ public final class KeyTable {
   private int[] partitionCounts = {};
   private int partitionMask;
   private long[][] chunks = {};
+  private short[] chunkEntryCounts = {};
+
+  /** No lower ordinal is free. */
+  private int lowestFreeOrdinal;
+
+  private int leaflessCount;
   private boolean hasHashTable;
   private int ordinalCount;
   private long documentCount;
@@ -77,9 +92,35 @@ public final class KeyTable {
     hasHashTable = true;
   }
 
-  /** Returns the next unused ordinal. Damage can leave lower ones unused; their position is 0. */
+  /** Returns a number that exceeds every ordinal. It never decreases. */
   public int getOrdinalCount() {
     return ordinalCount;
+  }
+
+  /** Adds free ordinals until there are {@code minCount}. */
+  public void ensureOrdinalCount(int minCount) {
+    while (ordinalCount < minCount) {
+      addOrdinal();
+    }
+  }
+
+  /** Returns whether {@code ordinal} has no entry. All its fields are then 0. */
+  public boolean isFree(int ordinal) {
+    return ordinal >= ordinalCount || getPosition(ordinal) == 0;
+  }
+
+  /** Returns the lowest free ordinal, which may equal {@link #getOrdinalCount}. */
+  public int findFreeOrdinal() {
+    while (!isFree(lowestFreeOrdinal)) {
+      boolean isChunkFull = chunkEntryCounts[lowestFreeOrdinal >>> CHUNK_BITS] > CHUNK_MASK;
+      lowestFreeOrdinal = (isChunkFull ? lowestFreeOrdinal | CHUNK_MASK : lowestFreeOrdinal) + 1;
+    }
+    return lowestFreeOrdinal;
+  }
+
+  /** Returns the number of entries without {@link ShardStore#HAS_LEAVES}. */
+  public int getLeaflessCount() {
+    return leaflessCount;
   }
 
   /** Returns the ordinal of {@code key}, or -1. */
@@ -125,13 +166,16 @@ public final class KeyTable {
     return (int) getField(ordinal, SIZE_AND_FLAGS);
   }
 
-  /** Returns the counts, and the total size of the current records plus {@code otherBytes}. */
-  public ShardStore.Statistics getStatistics(long otherBytes) {
+  /** Returns the counts and the total size of the current records, plus the arguments. */
+  public ShardStore.Statistics getStatistics(long otherRegistryCount, long otherBytes) {
     return new ShardStore.Statistics(
-        documentCount, deletedCount, registryCount, sizeBytes + otherBytes);
+        documentCount, deletedCount, registryCount + otherRegistryCount, sizeBytes + otherBytes);
   }
 
-  /** Sets the entry of {@code ordinal}, which may lie beyond {@link #getOrdinalCount}. */
+  /**
+   * Sets the entry of {@code ordinal}, which may lie beyond {@link #getOrdinalCount}. Only before
+   * {@link #buildHashTable} may it replace the entry of another key.
+   */
   public void setEntry(
       int ordinal,
       DocumentKey key,
@@ -140,24 +184,42 @@ public final class KeyTable {
       int flags,
       long position,
       int recordSizeBytes) {
-    while (ordinalCount <= ordinal) {
-      addOrdinal();
+    ensureOrdinalCount(ordinal + 1);
+    int chunkIndex = ordinal >>> CHUNK_BITS;
+    boolean isNew = isFree(ordinal);
+    if (!isNew) {
+      countFlags(getFlags(ordinal), -1);
+    } else if (chunkEntryCounts[chunkIndex]++ == 0) {
+      chunks[chunkIndex] = new long[EMPTY_CHUNK.length];
     }
-    long[] chunk = chunks[ordinal >>> CHUNK_BITS];
+    long[] chunk = chunks[chunkIndex];
     int offset = (ordinal & CHUNK_MASK) * FIELD_COUNT;
-    if (chunk[offset + POSITION] == 0) {
-      chunk[offset + KEY_HIGH] = key.high();
-      chunk[offset + KEY_LOW] = key.low();
-      chunk[offset + POSITION] = position;
-      if (hasHashTable) {
-        insertOrdinal(ordinal);
-      }
+    chunk[offset + KEY_HIGH] = key.high();
+    chunk[offset + KEY_LOW] = key.low();
+    chunk[offset + POSITION] = position;
+    if (isNew && hasHashTable) {
+      insertOrdinal(ordinal);
     }
-    countFlags(getFlags(ordinal), -1);
     countFlags(flags, 1);
     chunk[offset + DIGEST] = digest;
     chunk[offset + SEQUENCE] = sequence;
     setRecord(ordinal, flags, position, recordSizeBytes);
+  }
+
+  /** Frees {@code ordinal}, which has an entry. */
+  public void removeEntry(int ordinal) {
+    if (hasHashTable) {
+      clearSlot(ordinal);
+    }
+    countFlags(getFlags(ordinal), -1);
+    sizeBytes -= getSizeBytes(ordinal);
+    int chunkIndex = ordinal >>> CHUNK_BITS;
+    int offset = (ordinal & CHUNK_MASK) * FIELD_COUNT;
+    Arrays.fill(chunks[chunkIndex], offset, offset + FIELD_COUNT, 0);
+    if (--chunkEntryCounts[chunkIndex] == 0) {
+      chunks[chunkIndex] = EMPTY_CHUNK;
+    }
+    lowestFreeOrdinal = Math.min(lowestFreeOrdinal, ordinal);
   }
 
   /** Points an existing entry at a copy of its record. */
@@ -182,13 +244,17 @@ public final class KeyTable {
       int chunkIndex = ordinalCount >>> CHUNK_BITS;
       if (chunkIndex == chunks.length) {
         chunks = Arrays.copyOf(chunks, chunkIndex * 2 + 1);
+        chunkEntryCounts = Arrays.copyOf(chunkEntryCounts, chunks.length);
       }
-      chunks[chunkIndex] = new long[FIELD_COUNT << CHUNK_BITS];
+      chunks[chunkIndex] = EMPTY_CHUNK;
     }
     ordinalCount++;
   }
 
   private void countFlags(int flags, int increment) {
+    if ((flags & ShardStore.HAS_LEAVES) == 0) {
+      leaflessCount += increment;
+    }
     if ((flags & ShardStore.HAS_COVERS) != 0) {
       registryCount += increment;
     }
@@ -203,35 +269,69 @@ public final class KeyTable {
 
   private void insertOrdinal(int ordinal) {
     int partitionIndex = getPartitionIndex(computeHash(ordinal));
-    int[] oldSlots = partitions[partitionIndex];
-    int oldOrdinalMask = getOrdinalMask(slotMasks[partitionIndex]);
     boolean isFull =
-        ++partitionCounts[partitionIndex] > oldSlots.length * MAX_LOAD_FACTOR
-            || ordinal >= oldOrdinalMask;
+        ++partitionCounts[partitionIndex] > partitions[partitionIndex].length * MAX_LOAD_FACTOR
+            || ordinal >= getOrdinalMask(slotMasks[partitionIndex]);
     if (partitionMask == 0 && (isFull || ordinalCount >= MIN_PARTITIONED_ORDINAL_COUNT)) {
       buildHashTable();
       return;
     }
     if (isFull) {
-      allocatePartition(partitionIndex);
-      for (int value : oldSlots) {
-        if (value != 0) {
-          fillSlot((value & oldOrdinalMask) - 1);
-        }
-      }
+      resizePartition(partitionIndex);
     }
     fillSlot(ordinal);
   }
 
-  /** Replaces a partition by an empty one that fits its count and can hold every ordinal. */
+  /** Removes the slot of {@code ordinal}, and moves the rest of its probe sequence back. */
+  private void clearSlot(int ordinal) {
+    long hash = computeHash(ordinal);
+    int partitionIndex = getPartitionIndex(hash);
+    int[] slots = partitions[partitionIndex];
+    int slotMask = slotMasks[partitionIndex];
+    int ordinalMask = getOrdinalMask(slotMask);
+    int gap = (int) hash & slotMask;
+    while ((slots[gap] & ordinalMask) != ordinal + 1) {
+      gap = (gap + 1) & slotMask;
+    }
+    for (int slot = (gap + 1) & slotMask; slots[slot] != 0; slot = (slot + 1) & slotMask) {
+      int firstProbe = (int) computeHash((slots[slot] & ordinalMask) - 1);
+      if (((slot - firstProbe) & slotMask) >= ((slot - gap) & slotMask)) {
+        slots[gap] = slots[slot];
+        gap = slot;
+      }
+    }
+    slots[gap] = 0;
+    if (--partitionCounts[partitionIndex] < slots.length / SPARSE_SLOTS_PER_ENTRY
+        && computeSlotCount(partitionIndex) < slots.length) {
+      resizePartition(partitionIndex);
+    }
+  }
+
+  private void resizePartition(int partitionIndex) {
+    int[] oldSlots = partitions[partitionIndex];
+    int oldOrdinalMask = getOrdinalMask(slotMasks[partitionIndex]);
+    allocatePartition(partitionIndex);
+    for (int value : oldSlots) {
+      if (value != 0) {
+        fillSlot((value & oldOrdinalMask) - 1);
+      }
+    }
+  }
+
   private void allocatePartition(int partitionIndex) {
+    int slotCount = computeSlotCount(partitionIndex);
+    partitions[partitionIndex] = new int[slotCount];
+    slotMasks[partitionIndex] = slotCount - 1;
+  }
+
+  /** Returns the least size that fits the partition's count and can hold every ordinal. */
+  private int computeSlotCount(int partitionIndex) {
     int slotCount = MIN_SLOT_COUNT;
     while (partitionCounts[partitionIndex] > slotCount * MAX_LOAD_FACTOR
         || ordinalCount > getOrdinalMask(slotCount - 1)) {
       slotCount *= 2;
     }
-    partitions[partitionIndex] = new int[slotCount];
-    slotMasks[partitionIndex] = slotCount - 1;
+    return slotCount;
   }
 
   private void fillSlot(int ordinal) {

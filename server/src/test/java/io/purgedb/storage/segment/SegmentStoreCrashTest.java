@@ -9,6 +9,7 @@ import io.purgedb.model.ShardId;
 import io.purgedb.storage.PurgeCheckpoint;
 import io.purgedb.storage.PurgeLog;
 import io.purgedb.storage.ShardStore;
+import io.purgedb.storage.StoreConfig;
 import io.purgedb.testing.SimulatedCrashError;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -25,11 +26,18 @@ class SegmentStoreCrashTest {
 
   private int snapshotRecoveryCount;
   private int lossCount;
+  private int registryFileCount;
 
   @Test
   void keepsEveryAcknowledgedChangeAndErasesEveryPurgeAcrossCrashes() {
-    forEachSeed(this::runWithCrashes);
+    forEachSeed(seed -> runWithCrashes(createFixture(seed)));
     assertThat(snapshotRecoveryCount).isPositive();
+  }
+
+  @Test
+  void keepsEveryAcknowledgedChangeAcrossCrashesWhileKeysBecomeCold() {
+    forEachSeed(seed -> runWithCrashes(createFixture(seed, 1 + (int) (seed % 2))));
+    assertThat(registryFileCount).isPositive();
   }
 
   @Test
@@ -50,13 +58,18 @@ class SegmentStoreCrashTest {
   }
 
   private static StoreFixture createFixture(long seed) {
-    RandomGenerator random = new SplittableRandom(seed);
-    return new StoreFixture(
-        seed, StoreFixture.createConfig(512 << random.nextInt(6), 1L << random.nextInt(8, 18)));
+    return createFixture(seed, StoreConfig.DEFAULT.registryFlushCount());
   }
 
-  private void runWithCrashes(long seed) {
-    StoreFixture fixture = createFixture(seed);
+  private static StoreFixture createFixture(long seed, int registryFlushCount) {
+    RandomGenerator random = new SplittableRandom(seed);
+    return new StoreFixture(
+        seed,
+        StoreFixture.createConfig(
+            512 << random.nextInt(6), 1L << random.nextInt(8, 18), 64 << 20, registryFlushCount));
+  }
+
+  private void runWithCrashes(StoreFixture fixture) {
     StoreWorkload workload = new StoreWorkload(fixture);
     for (int round = 0; round < 8; round++) {
       fixture.sync();
@@ -90,6 +103,7 @@ class SegmentStoreCrashTest {
     fixture.store.compact();
     fixture.scheduler.await(fixture.store.close());
     assertThat(fixture.fileSystem.getOpenHandleCount()).isZero();
+    registryFileCount += fixture.listRegistryFiles().size();
     fixture.restart();
     model.checkContent(fixture);
   }

@@ -153,13 +153,13 @@ class SegmentStoreDamageTest {
   void refusesUnknownFormatVersion() throws IOException {
     fixture.kill();
     Path path = DIRECTORY.resolve("manifest");
-    ByteBuffer header = ByteBuffer.wrap(fixture.fileSystem.readAllBytes(path)).putInt(4, 2);
+    ByteBuffer header = ByteBuffer.wrap(fixture.fileSystem.readAllBytes(path)).putInt(4, 99);
     CRC32C checksum = new CRC32C();
     checksum.update(header.array(), 0, FileHeader.SIZE_BYTES - 4);
     try (FileHandle file = fixture.fileSystem.open(path)) {
       file.write(header.putInt(FileHeader.SIZE_BYTES - 4, (int) checksum.getValue()), 0);
     }
-    assertThatThrownBy(fixture::open).hasMessageContaining("format version 2");
+    assertThatThrownBy(fixture::open).hasMessageContaining("format version 99");
   }
 
   @Test

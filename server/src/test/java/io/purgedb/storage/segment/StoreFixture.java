@@ -14,10 +14,13 @@ import io.purgedb.model.EditRules;
 import io.purgedb.model.Revision;
 import io.purgedb.model.ShardId;
 import io.purgedb.model.Verdict;
+import io.purgedb.storage.ColdEntry;
+import io.purgedb.storage.ColdPage;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.storage.Store;
 import io.purgedb.storage.StoreConfig;
 import io.purgedb.storage.log.Log;
+import io.purgedb.storage.registry.RegistryFormat;
 import io.purgedb.testing.Scheduler;
 import io.purgedb.testing.SimulatedFileSystem;
 import io.purgedb.testing.SimulatedProcess;
@@ -26,6 +29,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 
 /** A store on a simulated disk, with blocking helpers for edits. */
@@ -62,6 +66,18 @@ final class StoreFixture {
 
   static StoreConfig createConfig(
       int segmentBytes, long snapshotIntervalBytes, long compactionBytesPerSecond) {
+    return createConfig(
+        segmentBytes,
+        snapshotIntervalBytes,
+        compactionBytesPerSecond,
+        StoreConfig.DEFAULT.registryFlushCount());
+  }
+
+  static StoreConfig createConfig(
+      int segmentBytes,
+      long snapshotIntervalBytes,
+      long compactionBytesPerSecond,
+      int registryFlushCount) {
     return new StoreConfig(
         segmentBytes,
         segmentBytes * 4,
@@ -70,7 +86,8 @@ final class StoreFixture {
         snapshotIntervalBytes,
         segmentBytes,
         1 << 20,
-        compactionBytesPerSecond);
+        compactionBytesPerSecond,
+        registryFlushCount);
   }
 
   static DocumentKey toKey(String id) {
@@ -141,6 +158,20 @@ final class StoreFixture {
 
   Document purge(String id) {
     return put(load(id), new Edit.PurgeAll(id.getBytes(UTF_8)));
+  }
+
+  List<ColdEntry> readColdEntries(ShardStore copy) {
+    List<ColdEntry> entries = new ArrayList<>();
+    for (long sequence = 0; sequence != ColdPage.END; ) {
+      ColdPage page = scheduler.await(copy.readColdEntries(sequence, 50));
+      entries.addAll(page.entries());
+      sequence = page.throughSequence();
+    }
+    return entries;
+  }
+
+  List<Path> listRegistryFiles() {
+    return fileSystem.listAllFiles().stream().filter(RegistryFormat::isRegistryFile).toList();
   }
 
   List<Path> listSegments() {

@@ -91,15 +91,32 @@ final class StoreModel {
     List<Entry> entries =
         shard.entries.values().stream().sorted(Comparator.comparingLong(Entry::sequence)).toList();
     for (Entry entry : entries) {
-      assertThat(copy.findOrdinal(entry.document.key())).isEqualTo(entry.ordinal);
-      assertThat(copy.getDigest(entry.ordinal)).isEqualTo(entry.document.computeDigest());
+      if (isCold(copy, entry)) {
+        assertThat(copy.findOrdinal(entry.document.key())).isEqualTo(-1);
+      } else {
+        assertThat(copy.findOrdinal(entry.document.key())).isEqualTo(entry.ordinal);
+        assertThat(copy.getDigest(entry.ordinal)).isEqualTo(entry.document.computeDigest());
+      }
       assertThat(encode(fixture.scheduler.await(copy.load(entry.document.key(), true))))
           .isEqualTo(encode(entry.document));
     }
     List<String> changes = new ArrayList<>();
     copy.scanChanges(0, (sequence, ordinal) -> changes.add(sequence + ":" + ordinal));
     assertThat(changes)
-        .isEqualTo(entries.stream().map(each -> each.sequence + ":" + each.ordinal).toList());
+        .isEqualTo(
+            entries.stream()
+                .filter(each -> !isCold(copy, each))
+                .map(each -> each.sequence + ":" + each.ordinal)
+                .toList());
+    List<String> expectedCold =
+        entries.stream()
+            .filter(each -> isCold(copy, each))
+            .map(each -> each.sequence + encode(each.document))
+            .toList();
+    assertThat(
+            fixture.readColdEntries(copy).stream()
+                .map(each -> each.sequence() + encode(each.state())))
+        .containsAll(expectedCold);
     assertThat(copy.getUpdateSequence())
         .isEqualTo(entries.isEmpty() ? 0 : entries.getLast().sequence);
     List<Document> documents = entries.stream().map(Entry::document).toList();
@@ -116,6 +133,10 @@ final class StoreModel {
             documents.stream()
                 .filter(each -> each.getWinner() != null && each.getWinner().isDeleted())
                 .count());
+  }
+
+  private static boolean isCold(ShardStore copy, Entry entry) {
+    return entry.document.leaves().isEmpty() && entry.sequence <= copy.getColdSequence();
   }
 
   private static void checkPurgeLog(StoreFixture fixture, PurgeLog purgeLog, Shard shard) {

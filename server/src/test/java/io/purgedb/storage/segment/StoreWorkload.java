@@ -123,7 +123,10 @@ final class StoreWorkload {
           new StoreModel.Purge(
               copy.getPurgeLog().getSequence(), id, next.toRegistryEntry(), erased));
     }
-    int ordinal = entry == null ? shard.entries.size() : entry.ordinal();
+    int ordinal =
+        copy.getColdSequence() > 0
+            ? copy.findOrdinal(next.key())
+            : entry == null ? shard.entries.size() : entry.ordinal();
     shard.entries.put(id, new StoreModel.Entry(next, ordinal, copy.getUpdateSequence(), texts));
     int version = versions.size() - 1;
     (random.nextBoolean() ? copy.awaitSync(next.key()) : copy.awaitSync())
@@ -177,6 +180,7 @@ final class StoreWorkload {
                 leaf ->
                     leaf.version() <= next.stemVersion() && next.findLeaf(leaf.revision()) == null);
     return !next.covers().equals(previous.covers())
+        || (next.leaves().isEmpty() && !previous.leaves().isEmpty())
         || (dropsStemmedLeaf && !next.covers().revisions().isEmpty());
   }
 }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
@@ -31,7 +32,38 @@ class TablesTest {
       assertThat(table.findOrdinal(new DocumentKey(ordinal % 7, ordinal))).isEqualTo(ordinal);
       assertThat(table.findOrdinal(new DocumentKey(7, ordinal))).isEqualTo(-1);
     }
-    assertThat(table.getStatistics(0).liveBytes()).isEqualTo(10L * keyCount);
+    assertThat(table.getStatistics(0, 0).liveBytes()).isEqualTo(10L * keyCount);
+  }
+
+  @Test
+  void keyTableReusesTheLowestOrdinalAndFindsEveryKeyAfterRemovals() {
+    KeyTable table = new KeyTable();
+    table.buildHashTable();
+    List<DocumentKey> keys = new ArrayList<>();
+    TreeSet<Integer> freeOrdinals = new TreeSet<>();
+    for (int round = 0; round < 6; round++) {
+      for (int count = random.nextInt(40_000); count > 0; count--) {
+        int ordinal = freeOrdinals.isEmpty() ? keys.size() : freeOrdinals.removeFirst();
+        assertThat(table.findFreeOrdinal()).isEqualTo(ordinal);
+        DocumentKey key = new DocumentKey(random.nextLong(), random.nextLong());
+        table.setEntry(ordinal, key, 1, 1, 0, 1, 10);
+        if (ordinal == keys.size()) {
+          keys.add(key);
+        }
+        keys.set(ordinal, key);
+      }
+      for (int ordinal = 0; ordinal < keys.size(); ordinal++) {
+        if (random.nextInt(1 << (2 * round)) > 0 && freeOrdinals.add(ordinal)) {
+          table.removeEntry(ordinal);
+        }
+      }
+      for (int ordinal = 0; ordinal < keys.size(); ordinal++) {
+        assertThat(table.findOrdinal(keys.get(ordinal)))
+            .isEqualTo(freeOrdinals.contains(ordinal) ? -1 : ordinal);
+      }
+      assertThat(table.getLeaflessCount()).isEqualTo(keys.size() - freeOrdinals.size());
+      assertThat(table.getStatistics(0, 0).liveBytes()).isEqualTo(10L * table.getLeaflessCount());
+    }
   }
 
   @Test

@@ -7,6 +7,7 @@ import io.purgedb.simulator.cluster.SimulatedCopy;
 import io.purgedb.storage.PurgeCheckpoint;
 import io.purgedb.storage.PurgeLog;
 import io.purgedb.storage.ShardStore;
+import io.purgedb.storage.segment.RegistryFiles;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -14,7 +15,11 @@ import java.util.List;
 /** Counts the internal events of the copies, from the changes between two samples. */
 final class CoverageSampler implements Checker {
   private record Sample(
-      CopyStatus.State state, long floor, boolean isCompacting, List<String> expiredConsumers) {}
+      CopyStatus.State state,
+      long floor,
+      boolean isCompacting,
+      RegistryFiles.Counts registry,
+      List<String> expiredConsumers) {}
 
   private final SimulatedCluster cluster;
   private final IdentityHashMap<ShardStore, Sample> samples = new IdentityHashMap<>();
@@ -38,6 +43,7 @@ final class CoverageSampler implements Checker {
               copy.status().state(),
               log.getFloor(),
               copy.worker().getStore().isCompacting(),
+              RegistryFiles.getCounts(copy.store()),
               expiredConsumers);
       Sample previous = samples.put(copy.store(), sample);
       if (previous != null && !previous.equals(sample)) {
@@ -64,6 +70,16 @@ final class CoverageSampler implements Checker {
     }
     recordIf(next.floor() > previous.floor(), Event.PURGE_LOG_TRUNCATION);
     recordIf(previous.isCompacting() && !next.isCompacting(), Event.SEGMENT_COMPACTION);
+    RegistryFiles.Counts before = previous.registry();
+    RegistryFiles.Counts after = next.registry();
+    recordIf(after.entryCount() > before.entryCount(), Event.REGISTRY_FLUSH);
+    recordIf(
+        after.entryCount() >= before.entryCount()
+            && after.largestEntryCount() > before.largestEntryCount()
+            && before.entryCount() > 0
+            && after.fileCount() <= before.fileCount(),
+        Event.REGISTRY_MERGE);
+    recordIf(after.keyCount() < before.keyCount(), Event.COLD_KEY_CHANGE);
   }
 
   private void recordIf(boolean condition, Event event) {

@@ -49,18 +49,19 @@ public record ClusterConfig(
         random.nextInt(1, 4),
         1 << random.nextInt(4),
         random.nextInt(4) == 0 ? WriteRouting.FIRST_COPY : WriteRouting.LOCAL_COPY,
-        createWorkerConfig(random, expiry));
+        // A key becomes cold only after an erasure pass of each index.
+        createWorkerConfig(random, expiry, ERASURE_DEADLINE.dividedBy(1 << random.nextInt(4))));
   }
 
   /** Returns three nodes and one shard, with small random limits and the default expiry. */
   public static ClusterConfig createSingleShard(RandomGenerator random) {
     ReplicationConfig.Expiry expiry = ReplicationConfig.DEFAULT.expiry();
     return new ClusterConfig(
-        3, 1, 1, 4, WriteRouting.LOCAL_COPY, createWorkerConfig(random, expiry));
+        3, 1, 1, 4, WriteRouting.LOCAL_COPY, createWorkerConfig(random, expiry, ERASURE_DEADLINE));
   }
 
   private static Worker.Config createWorkerConfig(
-      RandomGenerator random, ReplicationConfig.Expiry expiry) {
+      RandomGenerator random, ReplicationConfig.Expiry expiry, Duration erasureDeadline) {
     int minSegmentBytes = 1024 << random.nextInt(4);
     StoreConfig store =
         new StoreConfig(
@@ -71,7 +72,8 @@ public record ClusterConfig(
             2048L << random.nextInt(6),
             16 << 10,
             4096L << random.nextInt(8),
-            1 << 20);
+            1 << 20,
+            minSegmentBytes == 1024 ? 2 : 1);
     ReplicationConfig replication =
         new ReplicationConfig(
             Duration.ofSeconds(2),
@@ -81,7 +83,7 @@ public record ClusterConfig(
             expiry);
     IndexConfig index =
         new IndexConfig(
-            ERASURE_DEADLINE.toNanos(),
+            erasureDeadline.toNanos(),
             toNanos(random.nextInt(100, 1000)),
             toNanos(random.nextInt(100, 2000)),
             toNanos(random.nextInt(100, 3000)),

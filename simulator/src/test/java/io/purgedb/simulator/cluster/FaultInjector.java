@@ -3,6 +3,7 @@ package io.purgedb.simulator.cluster;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.simulator.cluster.Coverage.Event;
 import io.purgedb.storage.PurgeCheckpoint;
+import io.purgedb.storage.registry.RegistryFormat;
 import io.purgedb.testing.SimulatedFileSystem;
 import io.purgedb.testing.SimulatedNetwork;
 import io.purgedb.testing.SimulatedProcess;
@@ -197,7 +198,13 @@ public final class FaultInjector {
   }
 
   private void flipBit(SimulatedNode node) {
-    Path path = pickElement(node.disk.listAllFiles());
+    List<Path> paths = node.disk.listAllFiles();
+    List<Path> registryPaths = paths.stream().filter(RegistryFormat::isRegistryFile).toList();
+    if (!registryPaths.isEmpty() && random.nextInt(3) == 0) {
+      flipRegistryBit(node, pickElement(registryPaths));
+      return;
+    }
+    Path path = pickElement(paths);
     byte[] content = node.disk.readAllBytes(path);
     // Most of a pre-written file is zeros, so prefer the used part.
     int usedLength = content.length;
@@ -205,11 +212,23 @@ public final class FaultInjector {
       usedLength--;
     }
     if (usedLength > 0 && tryDamage(node)) {
-      int offset = random.nextInt(usedLength);
-      recordFault(Event.BIT_FLIP, node, path, offset);
-      hasLatentDamage = true;
-      node.disk.flipBit(path, offset);
+      flipBitAt(node, path, random.nextInt(usedLength));
     }
+  }
+
+  /** Most of a small registry file is padding, so this damages the start of a page. */
+  private void flipRegistryBit(SimulatedNode node, Path path) {
+    int pageCount = node.disk.readAllBytes(path).length / RegistryFormat.PAGE_BYTES;
+    if (pageCount > 1 && tryDamage(node)) {
+      int page = random.nextBoolean() ? 1 : random.nextInt(pageCount);
+      flipBitAt(node, path, page * RegistryFormat.PAGE_BYTES + random.nextInt(16));
+    }
+  }
+
+  private void flipBitAt(SimulatedNode node, Path path, int offset) {
+    recordFault(Event.BIT_FLIP, node, path, offset);
+    hasLatentDamage = true;
+    node.disk.flipBit(path, offset);
   }
 
   private boolean tryDamage(SimulatedNode node) {

@@ -8,6 +8,8 @@ import io.purgedb.node.Worker;
 import io.purgedb.replication.ChunkTable;
 import io.purgedb.replication.CopyStatus;
 import io.purgedb.storage.ShardStore;
+import io.purgedb.storage.segment.RegistryFiles;
+import java.io.IOException;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -37,6 +39,14 @@ public record SimulatedCopy(
 
   public Map<DocumentKey, Long> getDigests() {
     Map<DocumentKey, Long> digests = new TreeMap<>();
+    try {
+      RegistryFiles.readEntries(store).stream()
+          .filter(entry -> store.findOrdinal(entry.state().key()) < 0)
+          .forEach(entry -> digests.put(entry.state().key(), entry.state().computeDigest()));
+    } catch (IOException _) {
+      // The copy finds the damage as a verification would, and differs until it has repaired it.
+      node.call(() -> store.readColdEntries(0, Integer.MAX_VALUE));
+    }
     store.scanChanges(
         0,
         (_, ordinal) -> {

@@ -1,0 +1,44 @@
+package io.purgedb.storage.registry;
+
+import it.unimi.dsi.fastutil.HashCommon;
+
+/**
+ * A split-block Bloom filter over fingerprints: a key sets one bit in each of 8 adjacent words. At
+ * 14 bits for each key, about 0.2% of the absent keys pass.
+ */
+final class KeyFilter {
+  private static final int BITS_PER_KEY = 14;
+  private static final int BLOCK_WORD_COUNT = 8;
+  private static final int BIT_INDEX_BITS = 6;
+
+  private KeyFilter() {}
+
+  static int computeWordCount(int keyCount) {
+    long blockCount = Math.ceilDiv((long) keyCount * BITS_PER_KEY, BLOCK_WORD_COUNT * Long.SIZE);
+    return Math.toIntExact(blockCount * BLOCK_WORD_COUNT);
+  }
+
+  static void addFingerprint(long[] words, long fingerprint) {
+    int offset = getBlockOffset(words, fingerprint);
+    long bits = HashCommon.murmurHash3(fingerprint);
+    for (int index = 0; index < BLOCK_WORD_COUNT; index++, bits >>>= BIT_INDEX_BITS) {
+      words[offset + index] |= 1L << bits;
+    }
+  }
+
+  static boolean mightContain(long[] words, long fingerprint) {
+    int offset = getBlockOffset(words, fingerprint);
+    long bits = HashCommon.murmurHash3(fingerprint);
+    // Without a branch for each word, the cache misses of several files overlap.
+    long result = 1;
+    for (int index = 0; index < BLOCK_WORD_COUNT; index++, bits >>>= BIT_INDEX_BITS) {
+      result &= words[offset + index] >>> bits;
+    }
+    return result != 0;
+  }
+
+  private static int getBlockOffset(long[] words, long fingerprint) {
+    return (int) Math.unsignedMultiplyHigh(fingerprint, words.length / BLOCK_WORD_COUNT)
+        * BLOCK_WORD_COUNT;
+  }
+}

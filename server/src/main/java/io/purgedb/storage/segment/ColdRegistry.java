@@ -1,0 +1,178 @@
+package io.purgedb.storage.segment;
+
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
+import io.purgedb.storage.ColdEntry;
+import io.purgedb.storage.ColdPage;
+import io.purgedb.storage.log.SegmentFiles;
+import io.purgedb.storage.registry.DamagedFileException;
+import io.purgedb.storage.registry.PageReader;
+import io.purgedb.storage.registry.RegistryFile;
+import io.purgedb.storage.registry.RegistryFormat;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the registry files of one copy. Its answers are current only for keys that the key table
+ * lacks. A read that needs a damaged page fails with status 503 until the file is repaired.
+ */
+final class ColdRegistry {
+  private static final int MAX_CACHED_COUNT = 256;
+  private static final int MAX_READ_PAGE_COUNT = 256;
+
+  /** The ids of the files that {@link RegistryMaintenance} must repair. */
+  final Set<Long> damagedFileIds = new HashSet<>();
+
+  private final SegmentStore store;
+  private final SegmentShard shard;
+
+  /**
+   * The results of recent lookups in the current files, absent ones too. They let a caller that has
+   * loaded a state get its digest and replace it, even if the page cache has evicted the file.
+   */
+  private final LinkedHashMap<DocumentKey, Document> cache = new LinkedHashMap<>(0, 0.75f, true);
+
+  /** Oldest first, which is sequence order. The array is replaced, never modified. */
+  private RegistryFile[] files = {};
+
+  ColdRegistry(SegmentStore store, SegmentShard shard) {
+    this.store = store;
+    this.shard = shard;
+  }
+
+  List<RegistryFile> getFiles() {
+    return List.of(files);
+  }
+
+  void setFiles(List<RegistryFile> newFiles) {
+    files = newFiles.toArray(RegistryFile[]::new);
+    cache.clear();
+  }
+
+  /** Returns false only if no file has an entry for {@code key}. */
+  boolean mightContain(DocumentKey key) {
+    long fingerprint = RegistryFormat.computeFingerprint(key);
+    boolean isPossible = false;
+    for (RegistryFile file : files) {
+      isPossible |= file.mightContain(fingerprint);
+    }
+    return isPossible;
+  }
+
+  /** Returns the latest or the absent state of {@code key}, or null if that needs the disk. */
+  @Nullable Document tryFindState(DocumentKey key) {
+    if (!mightContain(key)) {
+      return Document.createAbsent(key);
+    }
+    Document state = cache.get(key);
+    if (state == null && !store.log.getFiles().isClosed()) {
+      try {
+        state = findState(files, key, PageReader.CACHED);
+        addToCache(state);
+      } catch (IOException _) {
+        // Only a blocking read tells damage from an I/O error.
+        return null;
+      }
+    }
+    return state;
+  }
+
+  /** Reads from the disk what {@link #tryFindState} needs, unless the files change meanwhile. */
+  CompletableFuture<Void> fetchState(DocumentKey key) {
+    RegistryFile[] snapshot = files;
+    return read(_ -> findState(snapshot, key, PageReader.BLOCKING))
+        .thenAccept(
+            state -> {
+              if (Arrays.equals(snapshot, files)) {
+                addToCache(state);
+              }
+            });
+  }
+
+  /** See {@link io.purgedb.storage.ShardStore#readColdEntries}. */
+  CompletableFuture<ColdPage> readEntries(long afterSequence, int maxCount) {
+    if (afterSequence >= getLastSequence(files)) {
+      return CompletableFuture.completedFuture(ColdPage.EMPTY);
+    }
+    RegistryFile[] snapshot = files;
+    return read(_ -> readPage(snapshot, afterSequence, maxCount))
+        .thenApply(
+            page ->
+                page.throughSequence() >= getLastSequence(files)
+                    ? new ColdPage(page.entries(), ColdPage.END)
+                    : page);
+  }
+
+  long estimateCount(long afterSequence) {
+    long count = 0;
+    for (RegistryFile file : files) {
+      count += file.estimateCount(afterSequence);
+    }
+    return count;
+  }
+
+  /** Has the file that {@code damage} names repaired, if it is still in use. */
+  void reportDamage(DamagedFileException damage) {
+    long fileId = damage.getFileId();
+    if (getFiles().stream().anyMatch(file -> file.getDescriptor().id() == fileId)
+        && damagedFileIds.add(fileId)) {
+      store.registries.reportDamage(shard, damage);
+    }
+  }
+
+  private <T> CompletableFuture<T> read(SegmentFiles.Task<T> task) {
+    return store
+        .registries
+        .offloadRead(task)
+        .exceptionallyCompose(
+            failure -> {
+              if (DatabaseException.unwrap(failure) instanceof DamagedFileException damage) {
+                reportDamage(damage);
+                return CompletableFuture.failedFuture(shard.createDamageFailure());
+              }
+              return store.log.haltOnFailure(CompletableFuture.failedFuture(failure));
+            });
+  }
+
+  private void addToCache(Document state) {
+    cache.put(state.key(), state);
+    if (cache.size() > MAX_CACHED_COUNT) {
+      cache.pollFirstEntry();
+    }
+  }
+
+  private static long getLastSequence(RegistryFile[] files) {
+    return files.length == 0 ? 0 : files[files.length - 1].getDescriptor().lastSequence();
+  }
+
+  private static Document findState(RegistryFile[] files, DocumentKey key, PageReader reader)
+      throws IOException {
+    for (int index = files.length - 1; index >= 0; index--) {
+      Document state = files[index].findState(key, reader);
+      if (state != null) {
+        return state;
+      }
+    }
+    return Document.createAbsent(key);
+  }
+
+  private static ColdPage readPage(RegistryFile[] files, long afterSequence, int maxCount)
+      throws IOException {
+    List<ColdEntry> entries = new ArrayList<>();
+    for (RegistryFile file : files) {
+      if (file.getDescriptor().lastSequence() > afterSequence
+          && !file.readEntries(afterSequence, maxCount, MAX_READ_PAGE_COUNT, entries)) {
+        return new ColdPage(entries, entries.getLast().sequence());
+      }
+    }
+    return new ColdPage(entries, getLastSequence(files));
+  }
+}
