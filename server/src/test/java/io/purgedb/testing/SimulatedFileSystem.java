@@ -7,6 +7,7 @@ import io.purgedb.runtime.DiskFullException;
 import io.purgedb.runtime.FileHandle;
 import io.purgedb.runtime.FileSystem;
 import io.purgedb.runtime.Marker;
+import io.purgedb.storage.log.FileHeader;
 import io.purgedb.testing.Inode.Directory;
 import java.io.EOFException;
 import java.io.IOException;
@@ -170,6 +171,22 @@ public final class SimulatedFileSystem implements FileSystem {
   public List<Path> findFilesContaining(String text) {
     String pattern = new String(text.getBytes(UTF_8), ISO_8859_1);
     return findFiles(file -> file.contains(pattern));
+  }
+
+  /**
+   * Returns whether a file holds the ASCII string {@code text}, or adjacent segments of a log do.
+   */
+  public boolean containsText(String text) {
+    StringBuilder logs = new StringBuilder();
+    listAllFiles().stream()
+        .filter(path -> path.getFileName().toString().matches("[0-9a-f]{16}\\.segment"))
+        .sorted()
+        .map(path -> new String(readAllBytes(path), ISO_8859_1))
+        .forEach(
+            content ->
+                logs.append(
+                    content, Math.min(content.length(), FileHeader.SIZE_BYTES), content.length()));
+    return logs.indexOf(text) >= 0 || !findFilesContaining(text).isEmpty();
   }
 
   /** Returns whether some file held the ASCII string {@code text} at its last sync. */

@@ -266,12 +266,12 @@ class DiskFaultTest {
     KnownRevision superseded = scenario.saveUpdate(scenario.first, null);
     scenario.runForSeconds(1);
     List<SimulatedNode> nodes = scenario.simulation.cluster.nodes;
-    assertThat(nodes).allMatch(node -> !node.disk.findFilesContaining(ID).isEmpty());
+    assertThat(nodes).allMatch(node -> node.disk.containsText(ID));
     assertThat(nodes).allMatch(node -> hasMarker(node, superseded));
     KnownRevision tip = scenario.saveUpdate(scenario.first, superseded);
     scenario.saveEdit(scenario.first, createPurge(tip));
     scenario.scheduler.runFor(ClusterConfig.ERASURE_DEADLINE);
-    assertThat(nodes).allMatch(node -> node.disk.findFilesContaining(ID).isEmpty());
+    assertThat(nodes).noneMatch(node -> node.disk.containsText(ID));
     assertThat(nodes).noneMatch(node -> hasMarker(node, superseded) || hasMarker(node, tip));
   }
 

@@ -140,7 +140,7 @@ final class ErasureFixture {
   /** Returns the ids of the nodes with a file that contains {@code marker}. */
   List<Integer> findNodesWithMarker(String marker) {
     return cluster.nodes.stream()
-        .filter(node -> !node.disk.findFilesContaining(marker).isEmpty())
+        .filter(node -> node.disk.containsText(marker))
         .map(node -> node.id)
         .toList();
   }

@@ -141,7 +141,7 @@ final class Scenario implements HistoryListener {
   }
 
   static boolean hasMarker(SimulatedNode node, KnownRevision revision) {
-    return !node.disk.findFilesContaining(KnownRevision.getMarker(revision.content)).isEmpty();
+    return node.disk.containsText(KnownRevision.getMarker(revision.content));
   }
 
   /** Starts {@code node} and waits until it has opened its files. */
