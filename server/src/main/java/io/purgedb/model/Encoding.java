@@ -1,6 +1,9 @@
 package io.purgedb.model;
 
 import io.netty.buffer.ByteBuf;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -20,6 +23,10 @@ import java.util.function.Function;
 public final class Encoding {
   private static final byte[] NO_BYTES = {};
   private static final long[] NO_LONGS = {};
+
+  /** Copies long arrays to and from heap buffers without the views and native call of NIO. */
+  private static final VarHandle LONG_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
   private Encoding() {}
 
@@ -72,12 +79,18 @@ public final class Encoding {
 
   public static void writeLongs(ByteBuf buffer, long[] values) {
     writeVarLong(buffer, values.length);
-    if (values.length > 0) {
-      int sizeBytes = values.length * Long.BYTES;
-      int index = buffer.ensureWritable(sizeBytes).writerIndex();
+    int sizeBytes = values.length * Long.BYTES;
+    int index = buffer.ensureWritable(sizeBytes).writerIndex();
+    if (buffer.hasArray()) {
+      byte[] array = buffer.array();
+      int offset = buffer.arrayOffset() + index;
+      for (int element = 0; element < values.length; element++) {
+        LONG_VIEW.set(array, offset + element * Long.BYTES, values[element]);
+      }
+    } else if (values.length > 0) {
       buffer.internalNioBuffer(index, sizeBytes).asLongBuffer().put(values);
-      buffer.writerIndex(index + sizeBytes);
     }
+    buffer.writerIndex(index + sizeBytes);
   }
 
   public static long[] readLongs(ByteBuf buffer) {
@@ -89,7 +102,15 @@ public final class Encoding {
     int sizeBytes = Math.clamp((long) count * Long.BYTES, 0, Integer.MAX_VALUE);
     buffer.skipBytes(sizeBytes);
     long[] values = new long[count];
-    buffer.nioBuffer(index, sizeBytes).asLongBuffer().get(values);
+    if (buffer.hasArray()) {
+      byte[] array = buffer.array();
+      int offset = buffer.arrayOffset() + index;
+      for (int element = 0; element < count; element++) {
+        values[element] = (long) LONG_VIEW.get(array, offset + element * Long.BYTES);
+      }
+    } else {
+      buffer.nioBuffer(index, sizeBytes).asLongBuffer().get(values);
+    }
     return values;
   }
 

@@ -14,8 +14,7 @@ import java.util.concurrent.TimeUnit;
  *     extra bytes for each record
  * @param minFreeBytes below this free disk space, {@link Store#hasSpaceForWrites} is false
  * @param maxUnsyncedBytes above this backlog, {@link Store#isOverloaded} is true
- * @param compactionBytesPerSecond the scan rate of a requested compaction; others follow the write
- *     rate
+ * @param compactionBytesPerSecond the scan rate of a requested compaction while no client writes
  * @param registryFlushCount a copy with this many keys without leaves in memory moves them to a
  *     registry file
  */

@@ -68,6 +68,7 @@ public final class Log {
   private ByteBuf payloadBuffer = createBuffer();
   private Batch openBatch = new Batch();
   private Batch closedBatch = new Batch();
+  private Runnable commitListener = () -> {};
   private long appendedRecordCount;
   private long syncedPosition;
   private long sealedPosition;
@@ -102,8 +103,13 @@ public final class Log {
     return new UnpooledHeapByteBuf(UnpooledByteBufAllocator.DEFAULT, 256, Integer.MAX_VALUE);
   }
 
-  /** Starts committing. Until then, the log does not use its event loop. */
-  public void start() {
+  /**
+   * Starts committing. Until then, the log does not use its event loop.
+   *
+   * @param listener runs after each commit
+   */
+  public void start(Runnable listener) {
+    commitListener = listener;
     isCommitPending = false;
     adjustAllocation();
     scheduleCommit();
@@ -403,6 +409,7 @@ public final class Log {
     }
     isCommitPending = false;
     scheduleCommit();
+    commitListener.run();
   }
 
   private static ByteBuf clearBuffer(ByteBuf buffer) {

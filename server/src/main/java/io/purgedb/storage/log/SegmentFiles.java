@@ -121,9 +121,20 @@ public final class SegmentFiles {
     return headerAtOpen.durablePosition();
   }
 
-  /** Returns the end of the first segment, which the start must pass to free it. */
-  public long getFirstSegmentEnd() {
-    return view.segments.isEmpty() ? startPosition : view.segments.getFirst().getEndPosition();
+  /**
+   * Returns the end of the first segment, or of as many small ones as equal the largest in size.
+   * The start must pass it to free them.
+   */
+  public long getReclaimEndPosition() {
+    long endPosition = startPosition;
+    for (Segment segment : view.segments) {
+      if (endPosition > startPosition
+          && segment.getEndPosition() - startPosition > largestCapacityBytes) {
+        break;
+      }
+      endPosition = segment.getEndPosition();
+    }
+    return endPosition;
   }
 
   /** Returns the total capacity of the segments. */

@@ -18,12 +18,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Reclaims space by copying the live records at the start of the log to its end. A round covers the
- * first segment in small steps, and then moves the start past it. Because the oldest bytes always
- * go first, a record outlives every record that it supersedes.
+ * first segments in small steps, and then moves the start past them. Because the oldest bytes
+ * always go first, a record outlives every record that it supersedes.
  */
 final class Compactor {
   /** These two limits bound the time for which a step occupies the event loop. */
@@ -36,15 +35,9 @@ final class Compactor {
   private static final int STEP_OVERREAD_BYTES = 8 << 10;
 
   /** Ratios of the size of all segment files to the live bytes. */
-  private static final double START_RATIO = 1.82;
+  private static final double START_RATIO = 1.8;
 
-  private static final double UNTHROTTLED_RATIO = 1.9;
-
-  /** A pass over wholly live data then lets the log grow by a sixth of the live bytes. */
-  private static final int SCANNED_BYTES_PER_WRITTEN_BYTE = 6;
-
-  /** The lowest scan rate, as a share of that of a requested compaction. */
-  private static final double MIN_RATE_SHARE = 0.25;
+  private static final double UNTHROTTLED_RATIO = 1.85;
 
   /** A ratio of the size of the log alone to the live bytes. */
   private static final double FULL_DISK_RATIO = 1.05;
@@ -59,12 +52,10 @@ final class Compactor {
   private final StoreConfig config;
   private final TreeMap<Long, List<CompletableFuture<Void>>> wipeWaiters = new TreeMap<>();
   private final LongArrayFIFOQueue stepEndPositions = new LongArrayFIFOQueue();
+  private final CompactionPacer pacer;
   private long wipedPosition;
 
-  /** The end of the log at the start of this period, plus the bytes that were copied since. */
-  private long periodStartPosition;
-
-  private double writtenBytesPerSecond;
+  private long nextCheckPosition;
   private int stepRecordCount;
   private boolean isRunning;
   private boolean isThrottled;
@@ -75,7 +66,7 @@ final class Compactor {
     this.files = log.getFiles();
     this.config = config;
     this.wipedPosition = files.getStartPosition();
-    this.periodStartPosition = log.getEndPosition();
+    this.pacer = new CompactionPacer(store.loop, log, config.compactionBytesPerSecond());
   }
 
   boolean isRunning() {
@@ -111,18 +102,16 @@ final class Compactor {
     waiters.forEach(waiter -> waiter.completeExceptionally(failure));
   }
 
-  /** Runs once in each maintenance period. */
-  void startPeriod() {
-    writtenBytesPerSecond =
-        (double) (log.getEndPosition() - periodStartPosition)
-            * TimeUnit.SECONDS.toNanos(1)
-            / config.maintenancePeriodNanos();
-    periodStartPosition = log.getEndPosition();
-    startRound();
+  /** Runs after each commit, because a maintenance period of writes may exceed the margin. */
+  void checkGrowth() {
+    if (log.getEndPosition() >= nextCheckPosition) {
+      nextCheckPosition = log.getEndPosition() + config.minSegmentBytes();
+      startRound();
+    }
   }
 
   /** Starts a round if one is requested or the log holds too many obsolete bytes. */
-  private void startRound() {
+  void startRound() {
     if (isRunning || store.isClosing()) {
       return;
     }
@@ -144,7 +133,7 @@ final class Compactor {
     isThrottled = diskBytes < liveBytes * UNTHROTTLED_RATIO;
     long endPosition =
         Math.min(
-            Math.max(startPosition + 1, files.getFirstSegmentEnd()),
+            Math.max(startPosition + 1, files.getReclaimEndPosition()),
             isOversized
                 ? log.getEndPosition()
                 : Math.min(log.getEndPosition(), store.state.compactionTarget));
@@ -271,7 +260,7 @@ final class Compactor {
     }
     long position = appendCopy(record);
     int sizeBytes = log.getSizeBytesFrom(position);
-    periodStartPosition += sizeBytes;
+    pacer.recordCopy(sizeBytes);
     tableUpdate.setLocation(position, sizeBytes);
     return true;
   }
@@ -295,16 +284,9 @@ final class Compactor {
         stepEndPositions.size() < MAX_UNSYNCED_STEP_COUNT
             ? LogRecord.NO_POSITION
             : stepEndPositions.dequeueLong();
-    double seconds = isThrottled ? scannedBytes / computeScanBytesPerSecond() : 0;
+    boolean isUrgent = isRewriting() || !files.hasFreeSpace();
     return log.awaitSync(requiredPosition)
-        .thenCompose(_ -> store.loop.delay((long) (seconds * TimeUnit.SECONDS.toNanos(1))));
-  }
-
-  private double computeScanBytesPerSecond() {
-    double share = isRewriting() || !files.hasFreeSpace() ? 1 : MIN_RATE_SHARE;
-    return Math.max(
-        share * config.compactionBytesPerSecond(),
-        SCANNED_BYTES_PER_WRITTEN_BYTE * writtenBytesPerSecond);
+        .thenCompose(_ -> pacer.awaitTurn(isThrottled ? scannedBytes : 0, isUrgent));
   }
 
   private void finishRound(long newStartPosition) {

@@ -315,7 +315,7 @@ public final class SegmentStore implements Store {
   }
 
   private void start() {
-    log.start();
+    log.start(compactor::checkGrowth);
     runMaintenance();
   }
 
@@ -325,7 +325,7 @@ public final class SegmentStore implements Store {
     }
     log.haltOnFailure(log.refreshFreeSpace());
     eraser.startPeriod();
-    compactor.startPeriod();
+    compactor.startRound();
     snapshotter.startIfDue();
     registries.startJob();
     loop.schedule(config.maintenancePeriodNanos(), this::runMaintenance);

@@ -267,7 +267,7 @@ public final class StoreBenchmark {
           peakDiskRatio =
               Math.max(
                   peakDiskRatio,
-                  (double) store.getDiskUsage().logBytes() / Math.max(1, getLiveBytes()));
+                  (double) store.getDiskUsage().logBytes() / Math.max(100 << 20, getLiveBytes()));
           measureLoopDelay();
         });
   }
