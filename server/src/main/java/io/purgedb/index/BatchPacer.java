@@ -58,6 +58,13 @@ final class BatchPacer {
     return turn;
   }
 
+  /** Returns the limit of a batch in the current turn. An urgent one should not need a second. */
+  int getBatchLimit() {
+    return isUrgent
+        ? maxDocumentCount
+        : Math.max(Math.ceilDiv(maxDocumentCount, 4), maxDocumentCount + 1 - documentCount);
+  }
+
   /** Adds the work of the current turn. */
   void countDocuments(int count, boolean isBacklog) {
     documentCount += count;

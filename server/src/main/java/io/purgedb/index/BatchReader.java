@@ -104,8 +104,7 @@ final class BatchReader {
   }
 
   private boolean visitChange(long updateSequence, int ordinal) {
-    if (reindexedOrdinals.size() == maxDocumentCount
-        || scannedCount++ == maxDocumentCount * SCANS_PER_LOAD) {
+    if (reindexedOrdinals.size() + scannedCount++ / SCANS_PER_LOAD >= maxDocumentCount) {
       return false;
     }
     scannedSequence = updateSequence;

@@ -38,6 +38,9 @@ final class IndexCheckpoint {
   private final String name;
   private final long integrityId;
 
+  /** The purge log's revocation count when the checkpoint was last seen live. */
+  private int liveRevocationCount = -1;
+
   IndexCheckpoint(ShardStore copy, long indexId) {
     this.copy = copy;
     this.purgeLog = copy.getPurgeLog();
@@ -162,8 +165,14 @@ final class IndexCheckpoint {
   }
 
   boolean isLive() {
-    PurgeCheckpoint checkpoint = purgeLog.findCheckpoint(name);
-    return checkpoint != null && !checkpoint.isExpired();
+    if (liveRevocationCount != purgeLog.getRevocationCount()) {
+      PurgeCheckpoint checkpoint = purgeLog.findCheckpoint(name);
+      if (checkpoint == null || checkpoint.isExpired()) {
+        return false;
+      }
+      liveRevocationCount = purgeLog.getRevocationCount();
+    }
+    return true;
   }
 
   boolean isExpired() {

@@ -60,6 +60,7 @@ final class IndexFeeder {
   private final IndexCheckpoint checkpoint;
   private final Consumer<String> invalidationListener;
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+  private final boolean isQueried;
   private final long batchIntervalNanos;
   private final long maxDeferredBytes;
   private State state;
@@ -92,6 +93,7 @@ final class IndexFeeder {
     this.consumer = consumer;
     this.checkpoint = new IndexCheckpoint(copy, indexId);
     this.invalidationListener = invalidationListener;
+    this.isQueried = isQueried;
     this.batchIntervalNanos =
         resources.config.batchIntervalNanos() / (isQueried ? UNQUERIED_DEFERRAL_FACTOR : 1);
     this.maxDeferredBytes = MAX_DEFERRED_BYTES * (isQueried ? 1 : UNQUERIED_DEFERRAL_FACTOR);
@@ -157,6 +159,8 @@ final class IndexFeeder {
       listener.finishWait(createUnavailable("has " + MAX_WAITER_COUNT + " waiting requests"));
     } else {
       waiters.add(new Waiter(copy.getUpdateSequence(), isQuery, nowNanos, listener));
+      // While queries keep the index current, no background batch gets ahead of them.
+      nextBatchNanos = isQuery && isQueried ? nowNanos + batchIntervalNanos : nextBatchNanos;
       requestBatch();
     }
   }
@@ -261,7 +265,9 @@ final class IndexFeeder {
   /** Feeds one batch in its turn. The future never fails. */
   private CompletableFuture<Void> startBatch() {
     isFeeding = true;
-    BatchPacer pacer = waiters.isEmpty() ? resources.backgroundPacer : resources.urgentPacer;
+    // An erasure pass awaits every copy, and must not queue long backlogs ahead of the queries.
+    boolean isUrgent = isQueried ? !waiters.isEmpty() : waiters.stream().anyMatch(Waiter::isQuery);
+    BatchPacer pacer = isUrgent ? resources.urgentPacer : resources.backgroundPacer;
     return handleOutcome(
         pacer
             .awaitTurn()
@@ -287,11 +293,13 @@ final class IndexFeeder {
     if (consumer.isStalled()) {
       return resources.loop.delay(STALL_RETRY_NANOS);
     }
-    BatchReader reader = new BatchReader(copy, consumer, resources.config.maxBatchDocumentCount());
+    BatchReader reader = new BatchReader(copy, consumer, pacer.getBatchLimit());
     CompletableFuture<Batch> read = reader.readBatch(position, maxColdLoadCount);
     pacer.countDocuments(
         reader.getCost(),
-        !reader.isComplete() && estimatePendingBytes() > maxDeferredBytes + MAX_DEFERRED_BYTES);
+        !reader.isComplete()
+            && (!waiters.isEmpty()
+                || estimatePendingBytes() > maxDeferredBytes + MAX_DEFERRED_BYTES));
     return read.thenCompose(
         batch -> awaitSync(reader).thenCompose(ignored -> applyBatch(batch, reader)));
   }

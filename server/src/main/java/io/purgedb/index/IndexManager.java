@@ -33,6 +33,9 @@ import org.slf4j.LoggerFactory;
  * index cannot answer now.
  */
 public final class IndexManager {
+  private record CopyLookup(
+      List<ShardStore> copies, long indexId, List<@Nullable FedCopy> results) {}
+
   /** The index id of the id-order index that every copy has. */
   public static final long ID_INDEX = -1;
 
@@ -43,6 +46,7 @@ public final class IndexManager {
   private final DirectoryEraser eraser;
   private final Map<Path, ManagedIndex> indexesByPath = new LinkedHashMap<>();
   private final Map<ShardStore, List<FedCopy>> indexesByCopy = new LinkedHashMap<>();
+  private @Nullable CopyLookup lastLookup;
   private boolean isStarted;
   private boolean isClosed;
 
@@ -123,11 +127,13 @@ public final class IndexManager {
     }
     FedCopy fed = index.addCopy(copy, isFirstCopy, isRebuild);
     Objects.requireNonNull(indexesByCopy.get(copy)).add(fed);
+    lastLookup = null;
     fed.feeder().open();
   }
 
   /** Removes a copy from its index, and drops the index with its last copy. */
   private void removeCopy(FedCopy fed) {
+    lastLookup = null;
     ManagedIndex index = fed.index();
     indexesByCopy.getOrDefault(fed.member().copy, new ArrayList<>()).remove(fed);
     if (index.copies.equals(List.of(fed))) {
@@ -166,9 +172,10 @@ public final class IndexManager {
   public CompletableFuture<List<@Nullable SearchResult>> search(
       List<ShardStore> copies, SearchRequest request) {
     @Nullable SearchResult[] results = new SearchResult[copies.size()];
+    List<@Nullable FedCopy> searched = findCopies(copies, request.indexId());
     List<GroupSearch> groups = new ArrayList<>(2);
     for (int position = 0; position < results.length; position++) {
-      FedCopy fed = findCopy(copies.get(position), request.indexId());
+      FedCopy fed = searched.get(position);
       if (fed != null) {
         int groupIndex = 0;
         while (groupIndex < groups.size() && !groups.get(groupIndex).tryAdd(position, fed)) {
@@ -327,6 +334,7 @@ public final class IndexManager {
     List<ManagedIndex> indexes = List.copyOf(indexesByPath.values());
     indexesByPath.clear();
     indexesByCopy.clear();
+    lastLookup = null;
     List<CompletableFuture<Void>> tasks = new ArrayList<>();
     tasks.add(eraser.close());
     indexes.forEach(index -> tasks.add(index.close()));
@@ -339,6 +347,20 @@ public final class IndexManager {
       List.copyOf(indexesByPath.values()).forEach(index -> index.pollWork(nowNanos));
       resources.loop.schedule(resources.config.pollIntervalNanos(), this::pollIndexes);
     }
+  }
+
+  /** Consecutive searches name the same copies, so the last result is kept. */
+  private List<@Nullable FedCopy> findCopies(List<ShardStore> copies, long indexId) {
+    CopyLookup lookup = lastLookup;
+    if (lookup == null || lookup.indexId != indexId || !lookup.copies.equals(copies)) {
+      @Nullable FedCopy[] found = new FedCopy[copies.size()];
+      for (int position = 0; position < found.length; position++) {
+        found[position] = findCopy(copies.get(position), indexId);
+      }
+      lookup = new CopyLookup(new ArrayList<>(copies), indexId, Arrays.asList(found));
+      lastLookup = lookup;
+    }
+    return lookup.results;
   }
 
   private @Nullable FedCopy findCopy(ShardStore copy, long indexId) {

@@ -7,7 +7,7 @@ import java.util.Arrays;
  * encoded as a little-endian bitmap if {@link #isBitmap}, and otherwise as LEB128 differences.
  */
 final class PostingList {
-  private static final int MAX_INSERTION_SORT_COUNT = 8;
+  private static final int MIN_BITMAP_COUNT = 9;
 
   /** Has room for the unfiltered postings of all inputs, which callers may filter in place. */
   final int[] numbers;
@@ -15,20 +15,21 @@ final class PostingList {
   int count;
 
   private final int documentCount;
+
+  /** Is zero between two encodings. */
   private final long[] words;
 
-  /** One bit for each nonzero element of {@link #words}. Both are zero between two encodings. */
-  private final long[] summaryWords;
+  private final NumberSorter sorter;
 
   PostingList(int documentCount, int inputDocumentCount) {
     this.documentCount = documentCount;
     this.numbers = new int[inputDocumentCount + 1 + PostingBlocks.PADDING];
     this.words = new long[Bitmaps.getWordCount(documentCount)];
-    this.summaryWords = new long[Bitmaps.getWordCount(words.length)];
+    this.sorter = new NumberSorter(documentCount);
   }
 
   static boolean isBitmap(int postingCount, int documentCount) {
-    return postingCount > MAX_INSERTION_SORT_COUNT && postingCount > documentCount / 24;
+    return postingCount >= MIN_BITMAP_COUNT && postingCount > documentCount / 24;
   }
 
   /** Appends {@code number} unless it is negative. */
@@ -40,8 +41,13 @@ final class PostingList {
   /** Appends the live ones of the {@code rawCount} old numbers that follow the collected ones. */
   void addRenumbered(int rawCount, int[] newNumbers) {
     int nextIndex = count;
-    for (int index = nextIndex, end = index + rawCount; index < end; index++) {
-      int number = newNumbers[numbers[index]];
+    int end = nextIndex + rawCount;
+    // The lookups have a loop of their own, so that more of their cache misses overlap.
+    for (int index = nextIndex; index < end; index++) {
+      numbers[index] = newNumbers[numbers[index]];
+    }
+    for (int index = nextIndex; index < end; index++) {
+      int number = numbers[index];
       numbers[nextIndex] = number;
       nextIndex += ~number >>> 31;
     }
@@ -59,17 +65,13 @@ final class PostingList {
       Arrays.fill(words, 0);
       return;
     }
-    if (count <= MAX_INSERTION_SORT_COUNT) {
-      sortByInsertion();
-    } else {
-      sortByBitmap();
-    }
+    int[] sorted = sorter.sortNumbers(numbers, count);
     byte[] bytes = output.reserve(count * 5);
     int position = output.size;
     int previous = 0;
     for (int index = 0; index < count; index++) {
-      int difference = numbers[index] - previous;
-      previous = numbers[index];
+      int difference = sorted[index] - previous;
+      previous = sorted[index];
       if (difference < 1 << 14) {
         // One or two bytes, without a branch that would often be mispredicted.
         int hasSecondByte = (127 - difference) >>> 31;
@@ -100,38 +102,5 @@ final class PostingList {
       target[start + index] = number;
     }
     return position;
-  }
-
-  private void sortByInsertion() {
-    for (int index = 1; index < count; index++) {
-      int number = numbers[index];
-      for (int target = 0; target < index; target++) {
-        int other = numbers[target];
-        numbers[target] = Math.min(other, number);
-        number = Math.max(other, number);
-      }
-      numbers[index] = number;
-    }
-  }
-
-  private void sortByBitmap() {
-    for (int index = 0; index < count; index++) {
-      Bitmaps.setBit(words, numbers[index]);
-      Bitmaps.setBit(summaryWords, numbers[index] >>> 6);
-    }
-    int index = 0;
-    for (int summaryIndex = 0; index < count; summaryIndex++) {
-      long summary = summaryWords[summaryIndex];
-      summaryWords[summaryIndex] = 0;
-      while (summary != 0) {
-        int wordIndex = summaryIndex << 6 | Long.numberOfTrailingZeros(summary);
-        long word = words[wordIndex];
-        numbers[index++] = wordIndex << 6 | Long.numberOfTrailingZeros(word);
-        word &= word - 1;
-        words[wordIndex] = word;
-        // Clears the summary bit only if the word became zero.
-        summary &= summary - (((word - 1) & ~word) >>> 63);
-      }
-    }
   }
 }

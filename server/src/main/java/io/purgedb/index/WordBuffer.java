@@ -40,8 +40,8 @@ final class WordBuffer extends PostingBuffer {
   /** Most terms that are not in their home slot are within this many slots after it. */
   private static final int PROBE_LENGTH = 2;
 
-  /** A lookup in one field costs as much as scanning this many slots. */
-  private static final int SLOTS_PER_LOOKUP = 16;
+  /** A lookup in one field costs as much as scanning this many terms. */
+  private static final int TERMS_PER_LOOKUP = 256;
 
   /** A probe for one document costs as much as reading this many postings. */
   private static final int POSTINGS_PER_PROBE = 64;
@@ -70,6 +70,10 @@ final class WordBuffer extends PostingBuffer {
   private final int[] fullSlots = new int[GROUP_SIZE + 1];
 
   private int fullCount;
+
+  /** For each term, the first four bytes of its word above its slot. A scan reads only these. */
+  private final LongArrayList termHeads = new LongArrayList();
+
   private long[] table;
   private int slotCount;
   private int hashShift;
@@ -254,6 +258,8 @@ final class WordBuffer extends PostingBuffer {
     int slot = findSlot(index, bytes, offset, length);
     if (table[slot + TAG] == 0) {
       termCount++;
+      long head = isLong ? Bytes.getLong(bytes, offset) : groupKeys[3 * index];
+      termHeads.add(head << 32 | slot);
       table[slot] = groupKeys[3 * index];
       table[slot + 1] = groupKeys[3 * index + 1];
       table[slot + TAG] = groupKeys[3 * index + TAG];
@@ -302,23 +308,23 @@ final class WordBuffer extends PostingBuffer {
   private void growTable() {
     long[] old = table;
     setTable(allocateTable(2 * getTableSizeBytes()));
-    for (int oldSlot = FIRST_SLOT; oldSlot < old.length; oldSlot += SLOT_LENGTH) {
+    for (int index = 0; index < termCount; index++) {
+      long entry = termHeads.getLong(index);
+      int oldSlot = (int) entry;
       long tag = old[oldSlot + TAG];
-      if (tag != 0) {
-        int slot =
-            getHomeSlot(old[oldSlot], (int) tag == LONG_WORD_MARK ? 0 : old[oldSlot + 1], tag);
-        while (table[slot + TAG] != 0) {
-          slot = getNextSlot(slot);
-        }
-        System.arraycopy(old, oldSlot, table, slot, SLOT_LENGTH);
+      int slot = getHomeSlot(old[oldSlot], (int) tag == LONG_WORD_MARK ? 0 : old[oldSlot + 1], tag);
+      while (table[slot + TAG] != 0) {
+        slot = getNextSlot(slot);
       }
+      System.arraycopy(old, oldSlot, table, slot, SLOT_LENGTH);
+      termHeads.set(index, entry - oldSlot + slot);
     }
   }
 
   /** The result may be limited to {@code candidates}. */
   DocumentSet findDocuments(TermQuery query, @Nullable DocumentSet candidates) {
-    if (query.isPrefix || (!query.hasField && fieldHashes.size() > slotCount / SLOTS_PER_LOOKUP)) {
-      return scanSlots(query);
+    if (query.isPrefix || (!query.hasField && fieldHashes.size() > termCount / TERMS_PER_LOOKUP)) {
+      return scanTerms(query);
     }
     if (query.hasField) {
       return findInField(query, fieldNumbers.get(query.fieldHash), candidates);
@@ -350,13 +356,15 @@ final class WordBuffer extends PostingBuffer {
                 || PostingBlocks.containsPosting(table, slot + POSTINGS, restCount, number));
   }
 
-  private DocumentSet scanSlots(TermQuery query) {
+  private DocumentSet scanTerms(TermQuery query) {
     DocumentSet result = DocumentSet.EMPTY;
     ByteBuilder term = new ByteBuilder(0);
-    long prefix = Bytes.getLeadingBytes(query.bytes, 0, query.length);
-    long mask = query.length >= Long.BYTES ? -1 : ~(-1L << (8 * query.length));
-    for (int slot = FIRST_SLOT; slot < table.length; slot += SLOT_LENGTH) {
-      if ((table[slot] & mask) == prefix || (int) table[slot + TAG] == LONG_WORD_MARK) {
+    long prefix = Bytes.getLeadingBytes(query.bytes, 0, query.length) << 32;
+    long mask = ~(-1L << (8 * Math.min(query.length, Integer.BYTES))) << 32;
+    long[] entries = termHeads.elements();
+    for (int index = 0; index < termCount; index++) {
+      if ((entries[index] & mask) == prefix) {
+        int slot = (int) entries[index];
         term.size = 0;
         appendTerm(slot, term);
         if (query.matchesTerm(term.bytes, 0, term.size)) {
@@ -460,6 +468,7 @@ final class WordBuffer extends PostingBuffer {
         + getTableSizeBytes()
         + blocks.getHeapSizeBytes()
         + longWords.bytes.length
+        + 8L * termHeads.elements().length
         + 32L * fieldHashes.size()
         + 44L * GROUP_SIZE;
   }

@@ -34,8 +34,6 @@ final class WordTokenizer {
    */
   private static final int[] FOLDED_CHARACTERS = new int[0x800];
 
-  private static final int MAX_ASCII_WORD_COUNT = 64;
-
   static {
     for (int codePoint = 0; codePoint < CHARACTER_CLASSES.length; codePoint++) {
       int characterClass = classifyCharacter(codePoint);
@@ -74,9 +72,9 @@ final class WordTokenizer {
    * word.
    */
   private static int tokenizeAsciiWords(byte[] json, int offset, long fieldHash, TermList terms) {
-    long[] keys = terms.reserveKeys(MAX_ASCII_WORD_COUNT);
+    long[] keys = terms.reserveKeys(1);
     int count = terms.count;
-    int maxCount = count + MAX_ASCII_WORD_COUNT;
+    int maxCount = keys.length / TermList.KEY_LENGTH;
     int position = offset;
     while (count < maxCount && position < json.length - TermList.MAX_INLINE_BYTES) {
       long first = Bytes.getLong(json, position);

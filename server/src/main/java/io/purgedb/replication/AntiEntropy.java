@@ -61,7 +61,7 @@ final class AntiEntropy {
 
   PeerSession getSession(PeerLink link) {
     return sessions.computeIfAbsent(
-        link.nodeId, _ -> new PeerSession(loop, target, this::startSteps));
+        link.nodeId, nodeId -> new PeerSession(nodeId, loop, target, this::startSteps));
   }
 
   void requestRounds() {

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 final class BarrierService implements Barrier {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  /** Longer than a round and the interval before it. */
-  private static final long HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+  /** Longer than two rounds and the interval between them on a saturated node. */
+  private static final long HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(120);
 
   private final QuorumContext context;
   private final LocalCopies copies;
@@ -38,6 +38,7 @@ final class BarrierService implements Barrier {
         && lastWaiter.ticket == target.getLastTicket()
         && !lastWaiter.isFinished()
         && lastWaiter.shards.equals(shards)) {
+      lastWaiter.awaitedSessions.forEach(PeerSession::markContended);
       return lastWaiter.result;
     }
     lastWaiter = new Waiter(shards);
@@ -91,7 +92,9 @@ final class BarrierService implements Barrier {
       long ageNanos = nowNanos - startNanos;
       // Hundreds of barriers may wait for a catch-up, and each check visits all of their shards.
       if (ageNanos >= nextCheckAgeNanos
-          && (awaitedSessions.isEmpty() || ageNanos >= HEDGE_DELAY_NANOS)) {
+          && (awaitedSessions.isEmpty()
+              || ageNanos >= HEDGE_DELAY_NANOS
+              || !awaitedSessions.stream().allMatch(session -> isFast(session.nodeId)))) {
         nextCheckAgeNanos = Math.min(ageNanos + ageNanos / 4, TIMEOUT_NANOS);
         askAllPeers();
       }
@@ -174,17 +177,25 @@ final class BarrierService implements Barrier {
       return hasReachablePeer;
     }
 
+    /** Prefers the node that follows this one, so that one round usually serves all copies. */
     private @Nullable PeerLink findPreferredLink(ShardCopy copy) {
-      PeerLink fallback = null;
+      PeerLink best = null;
+      long bestCost = Long.MAX_VALUE;
       for (PeerLink link : copy.links) {
-        if (isReachable(link)) {
-          if (link.isPeerServing && !link.isLagging && context.rpc().isResponsive(link.nodeId)) {
-            return link;
-          }
-          fallback = link;
+        boolean isSuitable = link.isPeerServing && !link.isLagging && isFast(link.nodeId);
+        long cost =
+            Integer.toUnsignedLong(link.nodeId - context.rpc().getLocalNodeId())
+                + (isSuitable ? 0 : 1L << Integer.SIZE);
+        if (cost < bestCost && isReachable(link)) {
+          best = link;
+          bestCost = cost;
         }
       }
-      return fallback;
+      return best;
+    }
+
+    private boolean isFast(int nodeId) {
+      return context.rpc().isResponsive(nodeId) && !context.rpc().isSlow(nodeId);
     }
 
     private boolean isPeerCurrent(PeerLink link) {

@@ -12,12 +12,16 @@ import java.util.concurrent.TimeUnit;
  * short.
  */
 final class PeerSession {
-  /** Rounds that follow one another start this far apart, so that each serves many barriers. */
+  /**
+   * Rounds that follow one another start this far apart, so that each serves many barriers. After
+   * one with changes it is twice as long, because each index then runs a batch for every round.
+   */
   private static final long ROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
 
   /** This many rounds for barriers cover every link. */
   private static final int ROTATION_ROUND_COUNT = 8;
 
+  final int nodeId;
   final List<PeerLink> links = new ArrayList<>();
 
   private final EventLoop loop;
@@ -27,10 +31,12 @@ final class PeerSession {
   private boolean isRoundInFlight;
   private boolean isRoundRequested;
   private boolean coversAllLinks;
+  private boolean hasSharedWaiter;
   private int roundCount;
   private long roundStartNanos;
 
-  PeerSession(EventLoop loop, SyncTarget target, Runnable afterRound) {
+  PeerSession(int nodeId, EventLoop loop, SyncTarget target, Runnable afterRound) {
+    this.nodeId = nodeId;
     this.loop = loop;
     this.target = target;
     this.afterRound = afterRound;
@@ -43,6 +49,11 @@ final class PeerSession {
   void awaitRound(Runnable onFinish) {
     waiters.add(onFinish);
     startRoundIfIdle();
+  }
+
+  /** Records that several barriers share a waiter of the next round. */
+  void markContended() {
+    hasSharedWaiter = true;
   }
 
   void requestRound() {
@@ -76,17 +87,29 @@ final class PeerSession {
     }
     coversAllLinks = false;
     if (roundLinks.isEmpty()) {
-      finishRound(roundWaiters);
+      finishRound(roundWaiters, false);
     } else {
-      target.runRound(roundLinks, false, () -> finishRound(roundWaiters));
+      long cursorSum = sumCursors(roundLinks);
+      target.runRound(
+          roundLinks, false, () -> finishRound(roundWaiters, sumCursors(roundLinks) != cursorSum));
     }
   }
 
-  private void finishRound(List<Runnable> roundWaiters) {
-    boolean isContended = !waiters.isEmpty() || roundWaiters.size() > 1;
+  private static long sumCursors(List<PeerLink> roundLinks) {
+    long sum = 0;
+    for (PeerLink link : roundLinks) {
+      sum += link.updateCursor;
+    }
+    return sum;
+  }
+
+  private void finishRound(List<Runnable> roundWaiters, boolean hadChanges) {
+    boolean isContended = hasSharedWaiter || !waiters.isEmpty() || roundWaiters.size() > 1;
+    hasSharedWaiter = false;
     roundWaiters.forEach(Runnable::run);
     afterRound.run();
-    long delayNanos = roundStartNanos + ROUND_INTERVAL_NANOS - loop.getNanos();
+    long delayNanos =
+        roundStartNanos + ROUND_INTERVAL_NANOS * (hadChanges ? 2 : 1) - loop.getNanos();
     if (isContended && delayNanos > 0) {
       loop.schedule(delayNanos, this::startRequestedRound);
     } else {

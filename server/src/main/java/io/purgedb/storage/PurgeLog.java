@@ -37,6 +37,9 @@ public interface PurgeLog {
 
   @Nullable PurgeCheckpoint findCheckpoint(String consumer);
 
+  /** Counts the expiries and removals since opening, so that a consumer can skip its lookup. */
+  int getRevocationCount();
+
   /**
    * Creates or resets a live checkpoint, at the start of a consumer's build or reseed. A {@code
    * sequence} below the floor pins every retained record.

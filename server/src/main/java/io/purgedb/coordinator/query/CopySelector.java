@@ -38,7 +38,8 @@ final class CopySelector {
       int copyIndex = getPreferredCopy.applyAsInt(shard);
       if (copyIndex >= 0
           && copyIndex < nodeIds.size()
-          && isAvailable(nodeIds.get(copyIndex), excludedNodes)) {
+          && (assignment.containsKey((int) nodeIds.get(copyIndex))
+              || isAvailable(nodeIds.get(copyIndex), excludedNodes))) {
         addShard(assignment, nodeIds.get(copyIndex), shard);
       } else if (!excludedNodes.get(localNodeId) && nodeIds.contains(localNodeId)) {
         addShard(assignment, localNodeId, shard);

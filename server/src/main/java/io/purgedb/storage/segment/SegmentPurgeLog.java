@@ -28,6 +28,7 @@ final class SegmentPurgeLog implements PurgeLog {
   private final SegmentStore store;
   private final SegmentShard shard;
   private final ShardState state;
+  private int revocationCount;
 
   SegmentPurgeLog(SegmentStore store, SegmentShard shard, ShardState state) {
     this.store = store;
@@ -84,6 +85,11 @@ final class SegmentPurgeLog implements PurgeLog {
   }
 
   @Override
+  public int getRevocationCount() {
+    return revocationCount;
+  }
+
+  @Override
   public void registerCheckpoint(String consumer, long sequence) {
     checkNotEraser(consumer);
     saveLiveCheckpoint(consumer, sequence);
@@ -117,6 +123,7 @@ final class SegmentPurgeLog implements PurgeLog {
   public void removeCheckpoint(String consumer) {
     checkNotEraser(consumer);
     if (state.checkpoints.remove(consumer) != null) {
+      revocationCount++;
       shard.appendChange(() -> store.stateRecords.appendCheckpointRemoval(state.handle, consumer));
     }
   }
@@ -234,6 +241,7 @@ final class SegmentPurgeLog implements PurgeLog {
 
   private void saveCheckpoint(PurgeCheckpoint checkpoint) {
     state.checkpoints.put(checkpoint.consumer(), checkpoint);
+    revocationCount += checkpoint.isExpired() ? 1 : 0;
     shard.appendChange(() -> store.stateRecords.appendCheckpoint(state.handle, checkpoint));
   }
 
