@@ -28,7 +28,8 @@ import picocli.CommandLine.ScopeType;
       ImportCommand.class,
       ExportCommand.class,
       SafeToStopCommand.class,
-      DeclareLostCommand.class
+      DeclareLostCommand.class,
+      AcceptLossCommand.class
     })
 public final class PurgeDbCommand {
   /** The exit status of a command that failed with a reported error. */

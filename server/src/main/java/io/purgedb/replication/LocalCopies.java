@@ -85,6 +85,9 @@ final class LocalCopies {
       return Refusals.createCopyUnavailable(prefix + " does not exist.");
     }
     CopyStatus status = copy.getStatus();
+    if (status.hasUnacceptedLoss()) {
+      return Refusals.createCopyUnavailable(prefix + " " + CopyStatus.LOSS_REASON + ".");
+    }
     return Refusals.createCopyUnavailable(
         "%s is %s and must sync from nodes %s."
             .formatted(

@@ -46,6 +46,15 @@ final class Recovery {
     return releasedCount;
   }
 
+  /** Returns the copies without peers that lost records to service, and counts them. */
+  int acceptLosses() {
+    List<ShardCopy> damaged =
+        copies.getCopies().stream().filter(ShardCopy::hasUnacceptedLoss).toList();
+    damaged.forEach(copy -> LossGuard.acceptLoss(copy.store));
+    requestIncarnations();
+    return damaged.size();
+  }
+
   void requestIncarnations() {
     List<Integer> lostNodeIds = copies.getLostNodeIds();
     for (ShardCopy copy : copies.getCopies()) {
@@ -56,7 +65,7 @@ final class Recovery {
               || copy.links.stream().anyMatch(link -> !lostNodeIds.contains(link.nodeId)))) {
         releaseLinks(copy, lostNodeIds);
       }
-      if (copy.needsIncarnation() && askingCopies.add(copy)) {
+      if (copy.needsIncarnation() && !copy.hasUnacceptedLoss() && askingCopies.add(copy)) {
         requestIncarnation(copy);
       }
     }
@@ -94,7 +103,9 @@ final class Recovery {
         Futures.collectAll(responses),
         knownNumbers -> {
           askingCopies.remove(copy);
-          if (copy.needsIncarnation() && copy.role.getGeneration() == request.generation()) {
+          if (copy.needsIncarnation()
+              && !copy.hasUnacceptedLoss()
+              && copy.role.getGeneration() == request.generation()) {
             startIncarnation(copy, knownNumbers.stream().reduce(0, Math::max));
             if (askingCopies.isEmpty()) {
               antiEntropy.requestRounds();

@@ -162,6 +162,12 @@ public final class Replication implements ChangeCursors {
     return appliedVersion == 0 ? Optional.of(NO_METADATA) : copies.findUnavailabilityReason();
   }
 
+  /** See {@link Recovery#acceptLosses}. */
+  public CompletableFuture<Integer> acceptLosses() {
+    int copyCount = recovery.acceptLosses();
+    return store.awaitSync().thenApply(_ -> copyCount);
+  }
+
   /** Returns the current limit of catch-up, in documents per second. */
   public double getCatchUpRate() {
     return budget.getRatePerSecond();
@@ -314,8 +320,7 @@ public final class Replication implements ChangeCursors {
   }
 
   private void handleDamage(ShardStore damaged) {
-    LOGGER.error(
-        "The copy of shard {} lost records and recovers from its peers", damaged.getShard());
+    LOGGER.error("The copy of shard {} lost records and left service", damaged.getShard());
     writer.forgetFormerStates();
     ShardCopy copy = copies.findCopy(damaged.getShard());
     if (copy != null) {

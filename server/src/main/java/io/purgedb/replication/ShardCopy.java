@@ -95,6 +95,12 @@ final class ShardCopy {
       integrityId = store.getIntegrityId();
       startIncarnation(Incarnation.FIRST.number());
     }
+    if (links.isEmpty()) {
+      LossGuard.initialize(
+          store,
+          isFresh ? store.getLossId() : 0,
+          saved != null ? integrityId : store.getIntegrityId());
+    }
     if (continuityId != store.getContinuityId() || (saved == null && !isFresh)) {
       startRecovery();
     }
@@ -120,6 +126,11 @@ final class ShardCopy {
 
   boolean needsIncarnation() {
     return !isClosed && !isActive();
+  }
+
+  /** See {@link LossGuard}. Such a copy takes no incarnation, so it stays inactive. */
+  boolean hasUnacceptedLoss() {
+    return links.isEmpty() && needsIncarnation && LossGuard.hasUnacceptedLoss(store);
   }
 
   /** Returns whether the copy may store changes and take part in anti-entropy. */
@@ -185,7 +196,8 @@ final class ShardCopy {
         awaitedNodeIds.add(link.nodeId);
       }
     }
-    return new CopyStatus(getShard(), copyIndex, state, awaitedNodeIds, pendingCount);
+    return new CopyStatus(
+        getShard(), copyIndex, state, awaitedNodeIds, pendingCount, hasUnacceptedLoss());
   }
 
   /** Takes the copy out of service because its store may have lost acknowledged changes. */

@@ -142,6 +142,12 @@ public interface ShardStore {
    */
   long getIntegrityId();
 
+  /**
+   * Returns a durable value that is 0 until the store opens with evidence that it lost synced
+   * records of any copy, a suffix included, and that changes at each such opening.
+   */
+  long getLossId();
+
   /** Returns the bytes of the last {@link #setAttribute} for {@code name}, or null. */
   byte @Nullable [] getAttribute(String name);
 

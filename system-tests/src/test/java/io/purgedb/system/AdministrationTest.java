@@ -78,6 +78,8 @@ class AdministrationTest extends ThreeNodeTestBase {
         cluster.getNode(0).sendRequest("GET", "/_active_tasks", null).expectStatus(200);
     assertThat(tasks.findValuesAsString("type")).contains("recovery");
 
+    // Copies with peers wait for those, not for this command.
+    assertThat(runCommand(0, "accept-loss", "--confirm")).contains("0 copies");
     assertThat(runCommand(2, "declare-lost", "2")).contains("--confirm");
     assertThat(runCommand(0, "declare-lost", "2", "--confirm")).contains("voters [0, 1] stopped");
     survivors.forEach(TestNode::waitUntilUp);

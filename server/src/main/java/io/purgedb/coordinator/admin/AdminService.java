@@ -143,6 +143,12 @@ public final class AdminService {
                     survivorIds.stream().filter(id -> !answers.byNode().containsKey(id)).toList()));
   }
 
+  /** Lets the local copies that lost records and have no peer serve what they still hold. */
+  public CompletableFuture<AcceptedLoss> acceptLoss() {
+    return callWorkers(workers.getFirst().getLocalNodeId(), AdminWorker.ACCEPT_LOSS, true)
+        .thenApply(counts -> new AcceptedLoss(counts.stream().mapToInt(Integer::intValue).sum()));
+  }
+
   /**
    * Runs one step of the verification of the copy on {@code nodeId}; see {@link VerifyResult}.
    * Steps with the same {@code runId}, other than 0, share reads of index files.

@@ -37,6 +37,8 @@ public final class AdminWorker {
 
   static final Method<Integer, Release> DECLARE_LOST =
       AdminJson.createMethod(67, Integer.class, Release.class);
+  static final Method<Boolean, Integer> ACCEPT_LOSS =
+      AdminJson.createMethod(79, Boolean.class, Integer.class);
   static final Method<Boolean, Boolean> PING =
       AdminJson.createMethod(68, Boolean.class, Boolean.class);
 
@@ -65,6 +67,7 @@ public final class AdminWorker {
         PROBE_NODE,
         nodeId -> rpc.call(nodeId, PING, true, PROBE_TIMEOUT_NANOS).exceptionally(_ -> false));
     rpc.register(DECLARE_LOST, this::declareLost);
+    rpc.register(ACCEPT_LOSS, _ -> acceptLoss());
     CopyVerification.registerMethods(parts);
   }
 
@@ -110,6 +113,11 @@ public final class AdminWorker {
     }
     ExpiryResult result = new ExpiryResult(syncs.size(), alreadyExpiredCount, refusals, List.of());
     return Futures.collectAll(syncs).thenApply(_ -> result);
+  }
+
+  private CompletableFuture<Integer> acceptLoss() {
+    LOGGER.warn("An operator accepted the loss of records");
+    return parts.replication().acceptLosses();
   }
 
   private CompletableFuture<Release> declareLost(int nodeId) {

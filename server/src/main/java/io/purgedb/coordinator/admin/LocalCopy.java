@@ -46,7 +46,10 @@ record LocalCopy(DatabaseInfo database, ShardStore store, CopyStatus status) {
       case SERVING -> null;
       case CATCHING_UP -> "lacks many changes of its peers";
       case RESEEDING -> "its purge checkpoints expired; " + awaited;
-      case RECOVERING -> "its disk is not provably current; " + awaited;
+      case RECOVERING ->
+          status.hasUnacceptedLoss()
+              ? CopyStatus.LOSS_REASON
+              : "its disk is not provably current; " + awaited;
     };
   }
 }

@@ -45,6 +45,7 @@ public final class AdminRoutes {
     addRoute(routes, HttpMethod.POST, "/_cluster/checkpoints/expire", this::expireCheckpoints);
     addRoute(routes, HttpMethod.GET, "/_cluster/safe_to_stop", this::assessStop);
     addRoute(routes, HttpMethod.POST, "/_cluster/declare_lost", this::declareLost);
+    addRoute(routes, HttpMethod.POST, "/_cluster/accept_loss", _ -> service.acceptLoss());
     addRoute(routes, HttpMethod.POST, "/{db}/_verify", this::verifyCopy);
     addRoute(
         routes,

@@ -29,6 +29,13 @@ public final class SyncMarker {
         && marker.get(POSITION_FIELD) <= endPosition;
   }
 
+  /** Returns whether a log with this id and end lacks changes that were acknowledged. */
+  public boolean provesRollback(long logContinuityId, long endPosition) {
+    return logContinuityId != 0
+        && marker.get(CONTINUITY_FIELD) == logContinuityId
+        && marker.get(POSITION_FIELD) > endPosition;
+  }
+
   /** Sets the id that the next {@link #setSyncedPosition} stores. */
   public void setContinuityId(long newContinuityId) {
     continuityId = newContinuityId;

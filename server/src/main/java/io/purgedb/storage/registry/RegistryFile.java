@@ -108,10 +108,9 @@ public final class RegistryFile implements Closeable {
           return null;
         }
         ByteBuf block = readEntryBlock((int) words[index] & PAGE_MASK, reader);
-        for (ColdEntry entry : RegistryFormat.readEntries(block).reversed()) {
-          if (entry.state().key().equals(key)) {
-            return entry.state();
-          }
+        Document state = RegistryFormat.findState(block, key);
+        if (state != null) {
+          return state;
         }
       }
     }

@@ -12,6 +12,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The layout of a registry file: pages of 2 KiB. Page 0 holds a {@link
@@ -45,6 +46,9 @@ public final class RegistryFormat {
   /** The bits of an index word that hold the page. */
   static final int PAGE_MASK = (1 << 25) - 1;
 
+  private static final int KEY_BYTES = 16;
+  private static final int WATERMARK_NUMBER_COUNT = 2;
+  private static final int VERSION_NUMBER_COUNT = 2;
   private static final String SUFFIX = ".registry";
   private static final byte[] NO_ID = {};
 
@@ -89,16 +93,52 @@ public final class RegistryFormat {
     List<ColdEntry> entries = new ArrayList<>();
     for (long sequence = 0; content.isReadable(); ) {
       sequence += readVarLong(content);
-      Document state =
-          new Document(
-              DocumentCodec.readKey(content),
-              NO_ID,
-              List.of(),
-              DocumentCodec.readCovers(content),
-              readVarLong(content),
-              readVarLong(content));
-      entries.add(new ColdEntry(sequence, state));
+      entries.add(new ColdEntry(sequence, readState(content)));
     }
     return entries;
+  }
+
+  /** Returns the last state of {@code key} in a block of entries, or null. It decodes no other. */
+  static @Nullable Document findState(ByteBuf content, DocumentKey key) {
+    byte[] bytes = content.array();
+    int matchOffset = -1;
+    for (int offset = content.readerIndex(); offset < content.writerIndex(); ) {
+      offset = skipNumbers(bytes, offset, 1);
+      if (bytes[offset] == (byte) (key.high() >>> 56)
+          && content.getLong(offset) == key.high()
+          && content.getLong(offset + Long.BYTES) == key.low()) {
+        matchOffset = offset;
+      }
+      int coversOffset = offset + KEY_BYTES;
+      offset = skipNumbers(bytes, coversOffset, WATERMARK_NUMBER_COUNT);
+      if (bytes[offset++] != 0) {
+        // The list of revisions is not empty.
+        DocumentCodec.readCovers(content.readerIndex(coversOffset));
+        offset = content.readerIndex();
+      }
+      offset = skipNumbers(bytes, offset, VERSION_NUMBER_COUNT);
+    }
+    return matchOffset < 0 ? null : readState(content.readerIndex(matchOffset));
+  }
+
+  /** Returns the offset after {@code count} variable-length numbers. */
+  private static int skipNumbers(byte[] bytes, int startOffset, int count) {
+    int offset = startOffset;
+    for (int remaining = count; remaining > 0; ) {
+      if (bytes[offset++] >= 0) {
+        remaining--;
+      }
+    }
+    return offset;
+  }
+
+  private static Document readState(ByteBuf content) {
+    return new Document(
+        DocumentCodec.readKey(content),
+        NO_ID,
+        List.of(),
+        DocumentCodec.readCovers(content),
+        readVarLong(content),
+        readVarLong(content));
   }
 }

@@ -238,6 +238,11 @@ final class SegmentShard implements ShardStore {
   }
 
   @Override
+  public long getLossId() {
+    return store.getLossId();
+  }
+
+  @Override
   public byte @Nullable [] getAttribute(String name) {
     return state.attributes.get(name);
   }

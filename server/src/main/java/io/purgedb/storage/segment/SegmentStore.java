@@ -14,6 +14,7 @@ import io.purgedb.storage.log.SyncMarker;
 import io.purgedb.storage.registry.RegistryFile;
 import io.purgedb.storage.registry.RegistryFormat;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -29,6 +30,7 @@ import org.slf4j.LoggerFactory;
 /** The shard copies of one worker in one directory. */
 public final class SegmentStore implements Store {
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentStore.class);
+  private static final String LOSS_ATTRIBUTE = "loss_id";
 
   final EventLoop loop;
   final Log log;
@@ -78,6 +80,7 @@ public final class SegmentStore implements Store {
         !recovery.gaps.isEmpty() || recovery.endPosition < files.getDurablePositionAtOpen();
     boolean isCurrent =
         !hasLoss && marker.provesCurrent(recovery.state.continuityId, recovery.endPosition);
+    boolean isRolledBack = marker.provesRollback(recovery.state.continuityId, recovery.endPosition);
     if (!isCurrent) {
       // It stays invalid until the new continuity id is committed, so that the old one never
       // returns.
@@ -89,6 +92,11 @@ public final class SegmentStore implements Store {
     store.registries.openFiles();
     if (!isCurrent) {
       store.startContinuity(hasLoss, recovery);
+    }
+    if (hasLoss || isRolledBack) {
+      store.setAttribute(
+          LOSS_ATTRIBUTE,
+          ByteBuffer.allocate(Long.BYTES).putLong(store.state.continuityId).array());
     }
     marker.setContinuityId(store.state.continuityId);
     if (isCurrent) {
@@ -210,6 +218,12 @@ public final class SegmentStore implements Store {
               .thenRun(() -> compactor.failWaiters(SegmentFiles.createClosedFailure()));
     }
     return closure;
+  }
+
+  /** See {@link ShardStore#getLossId}. */
+  long getLossId() {
+    byte[] value = getAttribute(LOSS_ATTRIBUTE);
+    return value == null ? 0 : ByteBuffer.wrap(value).getLong();
   }
 
   boolean isClosing() {

@@ -31,9 +31,9 @@ import java.util.stream.Stream;
 
 /**
  * Measures one store on a real disk. Arguments: directory, document count, body bytes, and phases
- * from {@code insert load sample update purge retain compact heap}. It exits without closing the
- * store, as a killed process does, so the next run measures recovery. {@code -Drate} bounds the
- * operations per second.
+ * from {@code insert load sample miss update purge retain churn compact heap}. It exits without
+ * closing the store, as a killed process does, so the next run measures recovery. {@code -Drate}
+ * bounds the operations per second.
  */
 public final class StoreBenchmark {
   private static final int SHARD_COUNT = 32;
@@ -148,6 +148,10 @@ public final class StoreBenchmark {
         shards.forEach(shard -> shard.getPurgeLog().registerCheckpoint("peer/1", 0));
         yield runOperations(count, this::purge);
       }
+      case "churn" ->
+          runOperations(count, index -> update(index).thenCompose(_ -> purge(index)))
+              .thenCompose(_ -> waitUntil(this::arePurgeLogsEmpty));
+      case "miss" -> runOperations(count, _ -> load(documentCount + random.nextInt(1 << 30)));
       case "compact" -> store.compact();
       default -> throw new IllegalArgumentException("unknown phase " + phase);
     };
