@@ -21,7 +21,7 @@ verifies payloads only in the last batch, and nothing is zeroed until its batch 
 later. With two, erasing a body and erasing an id are the same walk over links, and compaction has no
 special case. The permanent record is 33 to 43 B against the goal of 24 B: key 16, checksum 4, framing 4,
 handle and ordinal 2 to 5, sequence 2 to 5, covers and versions 5 to 9. Its digest is recomputed in replay.
-Getting to 24 B would need sorted registry files without ordinals, and a second lookup path.
+Older entries move to [registry files](registry-files.md).
 
 **Settings are not moved.** Checkpoints, attributes and counters are small, so compaction and snapshots
 append all of them again, and no table tracks their positions.
@@ -35,6 +35,3 @@ append all of them again, and no table tracks their positions.
 - Of 8 safety steps removed in turn, the 60 default seeds caught 4: the syncs of commit and eraser, the
   seal, and the repeated wipe at start. The others (the link from a moved copy, zeroing the torn tail, the
   sync at start, the eraser's wait for a wipe) needed the scripted `SegmentStoreCrashStepTest`.
-
-**Open.** When replay skips a damaged header, the key of that record is unknown, so its earlier state
-returns until the peers repair it. Repeating each batch's ordinals in its commit record would identify it.
