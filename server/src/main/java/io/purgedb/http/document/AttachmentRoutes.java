@@ -64,14 +64,14 @@ final class AttachmentRoutes {
   }
 
   private CompletableFuture<Response> getAttachment(Request request) {
-    Revision revision = DocumentRoutes.findRevisionParameter(request);
+    Revision revision = DocumentRequests.findRevisionParameter(request);
     return documents
         .read(request.getDatabase(), getId(request), false)
         .thenApply(
             document -> {
               Leaf leaf = revision == null ? document.getWinner() : document.findLeaf(revision);
               if (leaf == null || (revision == null && leaf.isDeleted())) {
-                throw DocumentRoutes.createNotFound(leaf);
+                throw DocumentResponses.createNotFound(leaf);
               }
               String name = getName(request);
               Attachment attachment =
@@ -156,7 +156,7 @@ final class AttachmentRoutes {
             false,
             -1,
             new Attachment.Following(false));
-    Revision revision = DocumentRoutes.findNamedRevision(request);
+    Revision revision = DocumentRequests.findNamedRevision(request);
     DatabaseInfo database = request.getDatabase();
     return UploadStream.readBody(
             request,
@@ -177,29 +177,26 @@ final class AttachmentRoutes {
               next.add(UploadStream.storeAttachment(attachments, database, owner, declared, body));
               return AttachmentService.withAttachments(edit, next);
             })
-        .thenCompose(edit -> DocumentRoutes.saveEdit(documents, request, edit, 201));
+        .thenCompose(edit -> DocumentResponses.saveEdit(documents, request, edit, 201));
   }
 
   private CompletableFuture<Response> deleteAttachment(Request request) {
     byte[] id = getId(request);
-    Revision revision = DocumentRoutes.findNamedRevision(request);
+    Revision revision = DocumentRequests.findNamedRevision(request);
     return documents
         .read(request.getDatabase(), id, false)
         .thenCompose(
             owner -> {
               Leaf parent = revision == null ? null : owner.findLeaf(revision);
-              Leaf winner = owner.getWinner();
               if (parent == null) {
-                throw winner == null || winner.isDeleted()
-                    ? DocumentRoutes.createNotFound(winner)
-                    : DatabaseException.createConflict();
+                throw DocumentResponses.createDeletionError(owner);
               }
               String name = getName(request);
               List<Attachment> next = new ArrayList<>(Attachment.inheritAll(parent));
               if (!next.removeIf(inherited -> inherited.name().equals(name))) {
                 throw createMissingError();
               }
-              return DocumentRoutes.saveEdit(
+              return DocumentResponses.saveEdit(
                   documents,
                   request,
                   new Edit.Update(id, revision, parent.content().withAttachments(next)),

@@ -96,7 +96,7 @@ final class BulkDocsHandler implements Handler {
       switch (outcomes.get(index)) {
         case EditBatch.Saved saved -> {
           if (edit instanceof Edit.Update) {
-            DocumentRoutes.writeSavedRow(writer, edit, saved.result());
+            DocumentResponses.writeSavedRow(writer, edit, saved.result());
           }
         }
         case EditBatch.Refused refused -> {

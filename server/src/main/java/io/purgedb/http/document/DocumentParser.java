@@ -19,6 +19,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class DocumentParser {
   static final int MAX_BODY_BYTES = 8 << 20;
+
+  /** Leaves room for whitespace and reserved members around a body of the maximum size. */
+  static final int MAX_REQUEST_BYTES = 2 * MAX_BODY_BYTES;
+
   static final int MAX_HISTORY_LENGTH = 100_000;
 
   private static final byte[] NO_ATTACHMENTS = {};

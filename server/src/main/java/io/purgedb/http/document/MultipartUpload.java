@@ -112,9 +112,9 @@ final class MultipartUpload {
         bytes = part.readNBytes(JSON_READ_BYTES)) {
       request.reserveBytes(bytes.length);
       json.writeBytes(bytes);
-      if (json.size() > DocumentRoutes.MAX_REQUEST_BYTES) {
+      if (json.size() > DocumentParser.MAX_REQUEST_BYTES) {
         throw DatabaseException.createTooLarge(
-            "The first part exceeds the limit of " + DocumentRoutes.MAX_REQUEST_BYTES + " bytes.");
+            "The first part exceeds the limit of " + DocumentParser.MAX_REQUEST_BYTES + " bytes.");
       }
     }
     return json.toByteArray();

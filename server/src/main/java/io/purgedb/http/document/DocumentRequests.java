@@ -1,0 +1,38 @@
+package io.purgedb.http.document;
+
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.purgedb.http.Request;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Revision;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the id and the revision that a request for one document names. */
+final class DocumentRequests {
+  private DocumentRequests() {}
+
+  static byte[] getId(Request request) {
+    List<String> segments = request.getSegments();
+    return DocumentIds.encode(
+        segments.size() == 2 ? segments.get(1) : segments.get(1) + "/" + segments.get(2));
+  }
+
+  static @Nullable Revision findRevisionParameter(Request request) {
+    String text = request.getParameters().findString("rev");
+    return text != null ? Revision.parse(text) : null;
+  }
+
+  /** Returns the revision in the {@code rev} parameter or the {@code If-Match} header. */
+  static @Nullable Revision findNamedRevision(Request request) {
+    Revision parameter = findRevisionParameter(request);
+    String entityTag = request.findHeader(HttpHeaderNames.IF_MATCH);
+    if (entityTag == null) {
+      return parameter;
+    }
+    Revision header = Revision.parse(entityTag.replace("\"", ""));
+    if (parameter != null && !parameter.equals(header)) {
+      throw DatabaseException.createBadRequest("`rev` and If-Match name different revisions.");
+    }
+    return header;
+  }
+}

@@ -1,0 +1,54 @@
+package io.purgedb.http.document;
+
+import io.purgedb.coordinator.DocumentService;
+import io.purgedb.http.DocumentRenderer;
+import io.purgedb.http.JsonWriter;
+import io.purgedb.http.Request;
+import io.purgedb.http.Response;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Document;
+import io.purgedb.model.Edit;
+import io.purgedb.model.EditResult;
+import io.purgedb.model.Leaf;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The responses and errors that the handlers of documents and attachments share. */
+final class DocumentResponses {
+  private DocumentResponses() {}
+
+  static CompletableFuture<Response> saveEdit(
+      DocumentService documents, Request request, Edit edit, int status) {
+    return request
+        .restrict(documents)
+        .edit(request.getDatabase(), edit)
+        .thenApply(
+            result -> {
+              Response response =
+                  Response.renderJson(status, writer -> writeSavedRow(writer, edit, result));
+              return Document.isLocalId(edit.id())
+                  ? response
+                  : response.setEntityTag(result.revisions().getFirst());
+            });
+  }
+
+  static JsonWriter writeSavedRow(JsonWriter writer, Edit edit, EditResult result) {
+    writer.beginObject().writeName("ok").writeBoolean(true);
+    writer.writeName("id").writeString(edit.id());
+    return DocumentRenderer.writeRevision(
+            writer.writeName("rev"), edit.id(), result.revisions().getFirst())
+        .endObject();
+  }
+
+  static DatabaseException createNotFound(@Nullable Leaf tombstone) {
+    return DatabaseException.createNotFound(tombstone == null ? "missing" : "deleted");
+  }
+
+  /** CouchDB answers a deletion of no leaf with 409 only if the document exists, and else 404. */
+  static DatabaseException createDeletionError(Document document) {
+    Leaf winner = document.getWinner();
+    return winner == null || winner.isDeleted()
+        ? createNotFound(winner)
+        : DatabaseException.createConflict();
+  }
+}
