@@ -5,6 +5,7 @@ import static io.purgedb.model.Encoding.readVarLong;
 import static io.purgedb.model.Encoding.writeVarLong;
 
 import io.netty.buffer.ByteBuf;
+import io.purgedb.storage.PurgeCheckpoint;
 import io.purgedb.storage.Sequences;
 
 /** What a local copy knows about one of its peers, and how far it has applied that peer's logs. */
@@ -92,7 +93,7 @@ final class PeerLink {
   boolean isPeerReseeding;
 
   PeerLink(ShardCopy copy, int peerIndex, long nowNanos) {
-    this(copy, peerIndex, "peer/" + peerIndex, nowNanos);
+    this(copy, peerIndex, PurgeCheckpoint.PEER_PREFIX + peerIndex, nowNanos);
   }
 
   PeerLink(ShardCopy copy, int peerIndex, String consumer, long nowNanos) {

@@ -16,4 +16,7 @@ public record PurgeCheckpoint(
 
   /** The start of the name of each index. */
   public static final String INDEX_PREFIX = "index/";
+
+  /** The start of the name of each peer, before its copy index. */
+  public static final String PEER_PREFIX = "peer/";
 }

@@ -4,6 +4,7 @@ import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.IndexDefinition;
 import io.purgedb.index.IndexManager;
 import io.purgedb.replication.CopyStatus;
+import io.purgedb.storage.PurgeCheckpoint;
 import io.purgedb.storage.ShardStore;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A copy of one worker, joined with its database's metadata. Valid within one event loop task. */
 record LocalCopy(DatabaseInfo database, ShardStore store, CopyStatus status) {
-  private static final String PEER_PREFIX = "peer/";
 
   int getShardIndex() {
     return status.shard().index();
@@ -32,7 +32,7 @@ record LocalCopy(DatabaseInfo database, ShardStore store, CopyStatus status) {
   @Nullable Integer findConsumerNode(String consumer) {
     List<Integer> nodeIds = database.placement().get(getShardIndex());
     for (int copyIndex = 0; copyIndex < nodeIds.size(); copyIndex++) {
-      if (consumer.equals(PEER_PREFIX + copyIndex)) {
+      if (consumer.equals(PurgeCheckpoint.PEER_PREFIX + copyIndex)) {
         return nodeIds.get(copyIndex);
       }
     }

@@ -57,11 +57,14 @@ final class CoverageSampler implements Checker {
     for (String consumer : next.expiredConsumers()) {
       recordIf(
           !previous.expiredConsumers().contains(consumer),
-          consumer.startsWith("peer/") ? Event.PEER_EXPIRY : Event.INDEX_EXPIRY);
+          consumer.startsWith(PurgeCheckpoint.PEER_PREFIX)
+              ? Event.PEER_EXPIRY
+              : Event.INDEX_EXPIRY);
     }
     for (String consumer : previous.expiredConsumers()) {
       recordIf(
-          consumer.startsWith("peer/") && !next.expiredConsumers().contains(consumer),
+          consumer.startsWith(PurgeCheckpoint.PEER_PREFIX)
+              && !next.expiredConsumers().contains(consumer),
           Event.RESEED);
     }
     if (previous.state() != next.state()) {

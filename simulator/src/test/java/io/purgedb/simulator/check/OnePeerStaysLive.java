@@ -14,7 +14,8 @@ final class OnePeerStaysLive implements Checker {
       for (PurgeCheckpoint checkpoint : copy.store().getPurgeLog().getCheckpoints()) {
         if (checkpoint.isExpired()
             && (checkpoint.consumer().equals(PurgeCheckpoint.ERASER)
-                || (checkpoint.consumer().startsWith("peer/") && ++expiredPeerCount == 2))) {
+                || (checkpoint.consumer().startsWith(PurgeCheckpoint.PEER_PREFIX)
+                    && ++expiredPeerCount == 2))) {
           throw new InvariantViolation(
               "I13", copy, copy.store().getPurgeLog().getCheckpoints().toString());
         }

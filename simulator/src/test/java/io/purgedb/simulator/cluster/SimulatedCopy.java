@@ -7,6 +7,7 @@ import io.purgedb.model.ShardId;
 import io.purgedb.node.Worker;
 import io.purgedb.replication.ChunkTable;
 import io.purgedb.replication.CopyStatus;
+import io.purgedb.storage.PurgeCheckpoint;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.storage.segment.RegistryFiles;
 import java.io.IOException;
@@ -16,7 +17,6 @@ import java.util.TreeMap;
 /** One copy of a running node at one time. */
 public record SimulatedCopy(
     SimulatedNode node, Worker worker, ShardStore store, CopyStatus status) {
-  private static final String INDEX_PREFIX = "index/";
 
   public ShardId getShard() {
     return status.shard();
@@ -29,10 +29,10 @@ public record SimulatedCopy(
 
   /** Returns the status of the index whose checkpoint is named {@code consumer}, or null. */
   public IndexStatus findIndexStatus(String consumer) {
-    if (!consumer.startsWith(INDEX_PREFIX)) {
+    if (!consumer.startsWith(PurgeCheckpoint.INDEX_PREFIX)) {
       return null;
     }
-    String name = consumer.substring(INDEX_PREFIX.length());
+    String name = consumer.substring(PurgeCheckpoint.INDEX_PREFIX.length());
     long indexId = name.equals("ids") ? IndexManager.ID_INDEX : Long.parseLong(name);
     return worker.getIndexManager().findStatus(store, indexId);
   }

@@ -87,6 +87,10 @@ record ClusterAdmin(TestCluster cluster) {
         .toList();
   }
 
+  JsonNode readTopology() {
+    return readResource("/_cluster/nodes");
+  }
+
   private int expireCheckpoints(int coordinatorIndex, String filter) {
     Reply reply =
         cluster

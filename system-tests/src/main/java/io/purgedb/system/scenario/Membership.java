@@ -128,6 +128,6 @@ final class Membership {
   }
 
   private JsonNode readTopology() {
-    return cluster.getNode(0).sendUntilDefinite("GET", "/_cluster/nodes", null).expectStatus(200);
+    return new ClusterAdmin(cluster).readTopology();
   }
 }

@@ -90,7 +90,8 @@ final class TopologyScenario extends ClusterScenario {
             runNodeCommand(
                 cluster, "add", startNode(cluster), startNode(cluster), startNode(cluster)));
     assertThat(
-            getTopology(cluster)
+            new ClusterAdmin(cluster)
+                .readTopology()
                 .required("nodes")
                 .valueStream()
                 .map(node -> node.required("copies").intValue()))
@@ -121,7 +122,8 @@ final class TopologyScenario extends ClusterScenario {
     JsonNode run = bench.stopAndWaitForReport();
     phases.forEach(phase -> printPhase(phase, selectSeconds(run, phase)));
     assertThat(
-            getTopology(cluster)
+            new ClusterAdmin(cluster)
+                .readTopology()
                 .required("nodes")
                 .valueStream()
                 .filter(node -> node.required("voter").booleanValue())
@@ -193,10 +195,6 @@ final class TopologyScenario extends ClusterScenario {
                 .exitValue())
         .as(() -> Launcher.readFile(logFile))
         .isZero();
-  }
-
-  private static JsonNode getTopology(TestCluster cluster) {
-    return cluster.getNode(0).sendUntilDefinite("GET", "/_cluster/nodes", null).expectStatus(200);
   }
 
   private static List<String> findTerms(List<TestNode> nodes, List<String> terms) {
