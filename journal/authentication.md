@@ -43,9 +43,21 @@ of the voters per second and node.
 
 The first version had one queue of 16 hashes, which any client could fill, and cached verified headers for all clients.
 That cache answered guesses at once: with the queue full, a wrong password got 503 and the right one 200. Now the cache
-is keyed by client address, and the queue is fair by address and then by name. Behind a proxy the addresses are equal,
-so the cache still answers guesses there. A request takes its slot in the in-flight budget only after admission, or
+is keyed by client address, and the queue is fair by address and then by name.  A request takes its slot in the in-flight budget only after admission, or
 waiting logins could use up that budget.
+
+Behind a proxy the addresses are equal, so that cache still answered guesses there.
+
+| Option | Verdict |
+|---|---|
+| A list of trusted proxies | Unsafe until it is configured, and no help behind NAT or a TCP proxy |
+| A cache per connection | A proxy shares its connections between clients |
+| Keep only the latest password per name, address and `X-Forwarded-For` hop, and per connection | Chosen. Each hash gives a guesser one immediate answer, plus one per shared connection |
+
+The header needs no trust, because it only separates entries; the queue's fairness uses the socket's address. A pending
+hash is shared under the same rule, or a full queue would answer 503 to every guess but the right one.
+
+The figures below predate the per-connection entry, which replaces the map lookup of Basic credentials.
 
 | Cached path, one thread, after warm-up | ns |
 |---|---|

@@ -16,3 +16,11 @@ A lookup still asks every shard, because documents are placed by id: 2.5 ms for 
 and 4.8 ms for 1M at `q=128`. `$in` gives no range, because it also matches elements of arrays, which
 sort elsewhere. `$beginsWith` gives none, because a string's collation key need not start with that
 of its prefix.
+
+## Collator upgrades
+
+Stored keys are valid for one version of ICU's collator, and a release with another would have scanned
+wrong ranges. The version could go into the segment header, but the attribute beside the index's purge
+checkpoint already decides whether a commit is resumed. It gains a fifth number, omitted for the collator
+of 0.1.0, so existing indexes open unchanged. Nodes also exchange keys, so a test pins the ICU version to
+the node protocol.

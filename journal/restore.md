@@ -40,3 +40,17 @@ a branch that was not purged; returning purged content would be worse.
 A node that is cut off between the freeze and the rename keeps its frozen copies until it gets the new
 metadata, and two such copies can answer a read. So the rename, like a deletion, is acknowledged only
 once a majority of each shard's nodes has the new metadata.
+
+## Dropped databases and erasure orders
+
+An aborted staging database, a replaced survivor and the deleted original of a backup hold documents that
+later purges do not reach. An order waited only while the staging database existed, so it said `erased`
+while a node still had those files. Their ids are now cluster properties, set before the drop. An order
+audits them on every node like former copies, and removes the property once all nodes are clean. Setting
+the property inside the dropping command would change the result of operations in existing Raft logs.
+
+## Rights revoked during a restore
+
+The staging database took `_security` when it was created, so the rename undid a later revocation. A change
+of `_security` is now copied to the staging database before its response, and compared again before the rename.
+Without a survivor it comes from the registry file, which is at least as new as the backup.

@@ -66,13 +66,20 @@ final class RestoreCommand implements Callable<Integer> {
       if (!Arrays.equals(backup.readHeader().payload(), headerFrame.payload())) {
         throw new IOException(path + " changed while it was read");
       }
-      checkRegistry(header, registry == null ? null : decodeHeader(registry.readHeader()));
+      BackupProtocol.Header registryHeader =
+          registry == null ? null : decodeHeader(registry.readHeader());
+      checkRegistry(header, registryHeader);
+      // The registry is the newer file, so its security object has the later revocations.
+      byte[] beginBody =
+          BackupProtocol.encodeBody(
+              BackupProtocol.HEADER,
+              registryHeader == null ? header : header.withSecurityOf(registryHeader));
       String beginPath =
           "/_restores?replace="
               + replacesSurvivor
               + "&name="
               + ApiClient.encodeComponent(targetName);
-      JsonNode idsByName = Json.parse(client.sendBytes("PUT", beginPath, headerFrame.payload()));
+      JsonNode idsByName = Json.parse(client.sendBytes("PUT", beginPath, beginBody));
       StagingDatabase staging = new StagingDatabase(client, idsByName.path(targetName).asLong(0));
       Thread abortHook = new Thread(() -> abortRestore(staging, targetName));
       Runtime.getRuntime().addShutdownHook(abortHook);

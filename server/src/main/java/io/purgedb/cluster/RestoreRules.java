@@ -5,10 +5,12 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +24,9 @@ public final class RestoreRules {
 
   /** The staging database's property that makes its survivor refuse edits. */
   private static final String FROZEN_PROPERTY = "_restore_frozen";
+
+  /** With a database id: the cluster property that holds its shard count while it is tracked. */
+  private static final String TRACKED_PREFIX = "_restore_tracked/";
 
   private static final String STAGING_PREFIX = "_restore/";
 
@@ -72,6 +77,77 @@ public final class RestoreRules {
       }
     }
     return ids;
+  }
+
+  /**
+   * Records that a restore may drop the database {@code id}, whose files erasure orders must then
+   * wait for. Call it before the command that drops it.
+   */
+  public static CompletableFuture<?> trackDatabase(
+      MetadataService metadata, long id, int shardCount) {
+    MetadataRules.checkRange("q", shardCount, 1, MetadataRules.MAX_SHARD_COUNT);
+    String name = TRACKED_PREFIX + id;
+    return metadata
+        .readLatest()
+        .thenCompose(
+            state -> {
+              String previous = state.properties().get(name);
+              // A backup of another cluster may name the id of an unrelated database.
+              return previous != null && Integer.parseInt(previous) >= shardCount
+                  ? CompletableFuture.completedFuture(state)
+                  : metadata.submit(
+                      new MetadataCommand.SetClusterProperty(
+                          name, previous, Integer.toString(shardCount)));
+            });
+  }
+
+  /** Returns the command to submit once no node has a file of the dropped database {@code id}. */
+  public static MetadataCommand createUntrackCommand(long id, int shardCount) {
+    return new MetadataCommand.SetClusterProperty(
+        TRACKED_PREFIX + id, Integer.toString(shardCount), null);
+  }
+
+  /** Returns the shard counts of the tracked databases that no longer exist, by id. */
+  public static SortedMap<Long, Integer> listDroppedDatabases(ClusterMetadata state) {
+    SortedMap<Long, Integer> shardCounts = new TreeMap<>();
+    state
+        .properties()
+        .forEach(
+            (name, value) -> {
+              if (name.startsWith(TRACKED_PREFIX)) {
+                shardCounts.put(
+                    Long.parseLong(name.substring(TRACKED_PREFIX.length())),
+                    Integer.parseInt(value));
+              }
+            });
+    state.databases().values().forEach(database -> shardCounts.remove(database.id()));
+    return shardCounts;
+  }
+
+  /**
+   * Copies the security object of {@code survivorId} to the database that is being restored in its
+   * place, if there is one, so that rights revoked during the restore stay revoked.
+   *
+   * @param state the result of a linearizable read or of a command
+   */
+  public static CompletableFuture<?> copySecurity(
+      MetadataService metadata, ClusterMetadata state, long survivorId) {
+    for (DatabaseInfo staging : listStagingDatabases(state)) {
+      DatabaseInfo survivor = findSurvivor(state, staging.hashKey());
+      if (survivor == null || survivor.id() != survivorId) {
+        continue;
+      }
+      String security = survivor.properties().get(DatabaseInfo.SECURITY_PROPERTY);
+      if (!Objects.equals(security, staging.properties().get(DatabaseInfo.SECURITY_PROPERTY))) {
+        // A concurrent copy may have stored a newer object, so the result is compared again.
+        return metadata
+            .submit(
+                new MetadataCommand.SetDatabaseProperty(
+                    staging.id(), DatabaseInfo.SECURITY_PROPERTY, security))
+            .thenCompose(next -> copySecurity(metadata, next, survivorId));
+      }
+    }
+    return CompletableFuture.completedFuture(null);
   }
 
   /** Returns 0 if the restore replaces no database. */

@@ -51,7 +51,9 @@ final class TopologyRules {
   ClusterMetadata changeNodes(ChangeNodes command) {
     int copyCount = Placement.getCopyCount(nodes.size());
     if (copyCount == 1) {
-      throw createConflict("A cluster that was created with one node cannot change its nodes.");
+      throw createConflict(
+          "A cluster that was created with one node cannot change its nodes. Use `purgedb backup`"
+              + " and `purgedb restore` to move its databases to a new cluster.");
     }
     command.addedNodes().forEach(this::addNode);
     for (int nodeId : command.removedNodeIds()) {

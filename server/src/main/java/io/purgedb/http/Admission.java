@@ -51,7 +51,7 @@ public final class Admission {
       Authenticator authenticator, Request request) {
     String header = request.findHeader(HttpHeaderNames.AUTHORIZATION);
     return header != null
-        ? authenticator.authenticateBasic(request.getClientAddress(), header)
+        ? authenticator.authenticateBasic(request.getClient(), request.getForwardedFor(), header)
         : authenticator.authenticateCookie(request.findHeader(HttpHeaderNames.COOKIE));
   }
 

@@ -54,7 +54,7 @@ final class Exchange {
     try {
       checkFraming();
       request = new Request(head, connection.getLoop());
-      request.clientAddress = connection.getClientAddress();
+      request.client = connection.getClient();
       server
           .admission
           .admit(request)

@@ -14,8 +14,8 @@ import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
+import io.purgedb.http.auth.Client;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Future;
@@ -41,6 +41,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final SocketChannel channel;
   private final Queue<Object> inbound = new ArrayDeque<>(4);
 
+  private @Nullable Client client;
   private @Nullable Exchange exchange;
   private @Nullable Future<?> idleTimer;
   private int idleCheckCount;
@@ -57,8 +58,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     return channel.eventLoop();
   }
 
-  InetAddress getClientAddress() {
-    return channel.remoteAddress().getAddress();
+  Client getClient() {
+    if (client == null) {
+      client = new Client(channel.remoteAddress().getAddress());
+    }
+    return client;
   }
 
   ByteBufAllocator getAllocator() {

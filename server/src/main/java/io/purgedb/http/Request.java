@@ -8,9 +8,9 @@ import io.netty.util.AsciiString;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.DocumentService;
 import io.purgedb.http.auth.Caller;
+import io.purgedb.http.auth.Client;
 import io.purgedb.http.auth.MemberDocuments;
 import io.purgedb.model.DatabaseException;
-import java.net.InetAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
@@ -24,6 +24,7 @@ import tools.jackson.databind.JsonNode;
  */
 public final class Request {
   private static final byte[] NO_BYTES = {};
+  private static final AsciiString FORWARDED_FOR = AsciiString.cached("x-forwarded-for");
 
   private final HttpRequest head;
   private final List<String> segments;
@@ -35,7 +36,7 @@ public final class Request {
   @Nullable BodySource bodySource;
   InFlightBudget.@Nullable Reservation reservation;
   byte[] body = NO_BYTES;
-  @Nullable InetAddress clientAddress;
+  @Nullable Client client;
   Caller caller = Caller.ANONYMOUS;
   boolean isAdmin;
 
@@ -65,8 +66,15 @@ public final class Request {
     return caller;
   }
 
-  public InetAddress getClientAddress() {
-    return Objects.requireNonNull(clientAddress);
+  public Client getClient() {
+    return Objects.requireNonNull(client);
+  }
+
+  /** Returns the last {@code X-Forwarded-For} header, which a proxy adds, or the empty string. */
+  public String getForwardedFor() {
+    return head.headers().contains(FORWARDED_FOR)
+        ? head.headers().getAll(FORWARDED_FOR).getLast()
+        : "";
   }
 
   /**

@@ -21,4 +21,12 @@ interface Analyzer {
 
   /** Returns the length of a term's suffix. The bytes before it are the term's <em>stem</em>. */
   int getSuffixLength();
+
+  /**
+   * Identifies the library data that the terms depend on. An index of another version is rebuilt.
+   * It is 0 for the terms of release 0.1.0, which recorded none.
+   */
+  default long getTermVersion() {
+    return 0;
+  }
 }

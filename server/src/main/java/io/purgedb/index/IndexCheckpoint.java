@@ -22,7 +22,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class IndexCheckpoint {
   /**
-   * The attribute: five little-endian numbers of eight bytes. Version 0.1.0 wrote the first four.
+   * The attribute: six little-endian numbers of eight bytes, these five and the {@link
+   * Analyzer#getTermVersion}. One with another term version counts as absent. Version 0.1.0 wrote
+   * the first four.
    *
    * @param copySequence that of the last attempt to write a manifest; see {@link #recordOrigin}
    * @param baseSequence commits with at least this copy sequence include {@code purgeSequence}
@@ -31,17 +33,19 @@ final class IndexCheckpoint {
   private record Attribute(
       long buildId, long copySequence, long baseSequence, long purgeSequence, long minSequence) {}
 
-  private static final int ATTRIBUTE_BYTES = 40;
+  private static final int ATTRIBUTE_BYTES = 48;
 
   private final ShardStore copy;
   private final PurgeLog purgeLog;
   private final String name;
   private final long integrityId;
+  private final long termVersion;
 
   /** The purge log's revocation count when the checkpoint was last seen live. */
   private int liveRevocationCount = -1;
 
-  IndexCheckpoint(ShardStore copy, long indexId) {
+  IndexCheckpoint(ShardStore copy, long indexId, long termVersion) {
+    this.termVersion = termVersion;
     this.copy = copy;
     this.purgeLog = copy.getPurgeLog();
     this.name = PurgeCheckpoint.INDEX_PREFIX + formatIndexId(indexId);
@@ -187,10 +191,10 @@ final class IndexCheckpoint {
 
   private Attribute readAttribute() {
     byte[] stored = copy.getAttribute(name);
-    if (stored == null) {
+    byte[] value = stored == null ? null : Arrays.copyOf(stored, ATTRIBUTE_BYTES);
+    if (value == null || Bytes.getLong(value, 40) != termVersion) {
       return new Attribute(0, -1, 0, 0, 0);
     }
-    byte[] value = Arrays.copyOf(stored, ATTRIBUTE_BYTES);
     return new Attribute(
         Bytes.getLong(value, 0),
         Bytes.getLong(value, 8),
@@ -206,6 +210,7 @@ final class IndexCheckpoint {
     Bytes.setLong(value, 16, attribute.baseSequence);
     Bytes.setLong(value, 24, attribute.purgeSequence);
     Bytes.setLong(value, 32, attribute.minSequence);
+    Bytes.setLong(value, 40, termVersion);
     copy.setAttribute(name, value);
   }
 

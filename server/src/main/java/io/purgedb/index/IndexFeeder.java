@@ -84,6 +84,7 @@ final class IndexFeeder {
       IndexResources resources,
       ShardStore copy,
       long indexId,
+      long termVersion,
       IndexConsumer consumer,
       boolean isQueried,
       boolean isRebuild,
@@ -91,7 +92,7 @@ final class IndexFeeder {
     this.resources = resources;
     this.copy = copy;
     this.consumer = consumer;
-    this.checkpoint = new IndexCheckpoint(copy, indexId);
+    this.checkpoint = new IndexCheckpoint(copy, indexId, termVersion);
     this.invalidationListener = invalidationListener;
     this.isQueried = isQueried;
     this.batchIntervalNanos =

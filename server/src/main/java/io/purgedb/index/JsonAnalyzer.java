@@ -2,6 +2,7 @@ package io.purgedb.index;
 
 import io.purgedb.model.Document;
 import io.purgedb.model.Leaf;
+import io.purgedb.selector.Collation;
 import io.purgedb.selector.FieldPath;
 import io.purgedb.selector.Selector;
 import io.purgedb.selector.SortKeys;
@@ -21,6 +22,9 @@ import tools.jackson.databind.JsonNode;
  */
 public final class JsonAnalyzer implements Analyzer {
   public static final int MAX_KEY_BYTES = 4096;
+
+  /** The {@link Collation#getSortKeyVersion} of release 0.1.0. */
+  private static final long FIRST_SORT_KEY_VERSION = 0x4F_9990_0000L;
 
   private final List<FieldPath> paths;
   private final Set<String> memberNames;
@@ -77,6 +81,11 @@ public final class JsonAnalyzer implements Analyzer {
   @Override
   public boolean isOrderedByTerm() {
     return true;
+  }
+
+  @Override
+  public long getTermVersion() {
+    return Collation.getSortKeyVersion() - FIRST_SORT_KEY_VERSION;
   }
 
   @Override

@@ -78,6 +78,7 @@ final class ManagedIndex {
             resources,
             copy,
             indexId,
+            analyzer.getTermVersion(),
             member,
             member.isQueried(),
             isRebuild,

@@ -11,6 +11,9 @@ import java.util.List;
  * names from the root, arrays are transparent, and a selected path includes everything below it.
  */
 final class TextAnalyzer implements Analyzer {
+  /** The Java release that 0.1.0 ran on. */
+  private static final int FIRST_JAVA_RELEASE = 25;
+
   private static final long ROOT_HASH = 0xCBF29CE484222325L;
   private static final int IS_SELECTED = 1;
   private static final int IS_OBJECT = 2;
@@ -104,6 +107,12 @@ final class TextAnalyzer implements Analyzer {
   @Override
   public boolean isOrderedByTerm() {
     return false;
+  }
+
+  /** Words and their case folding follow the Unicode version of the Java release. */
+  @Override
+  public long getTermVersion() {
+    return Runtime.version().feature() - FIRST_JAVA_RELEASE;
   }
 
   @Override

@@ -115,9 +115,10 @@ public final class Node implements AutoCloseable {
             config.nodeId(), config.cluster().secret(), tls.cluster(), workerLoops, metadataLoop);
     transport.listen(resolveAddress(config.cluster().listen()));
     RaftMetadataService metadata = startMetadataService(metadataLoop, transport, directory);
-    List<Worker> workers = startWorkers(workerLoops, transport, metadata, directory);
-    // Two removed nodes with old caches would otherwise be a quorum for their first clients.
+    // A removed or lost node must learn that before its copies take part in any quorum.
     waitForResult(metadata.awaitFirstPolls());
+    List<Worker> workers = startWorkers(workerLoops, transport, metadata, directory);
+
     HttpServer httpServer =
         HttpApi.start(
             resolveAddress(config.http()), tls.http(), config, metadata, workerLoops, workers);

@@ -3,6 +3,7 @@ package io.purgedb.selector;
 import com.ibm.icu.text.Collator;
 import com.ibm.icu.text.UTF16;
 import com.ibm.icu.util.ULocale;
+import com.ibm.icu.util.VersionInfo;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
@@ -29,10 +30,20 @@ public enum Collation implements Comparator<JsonNode> {
 
   /**
    * Returns bytes whose unsigned order is the {@link #UNICODE} order of {@code text}. The last
-   * byte, and no other, is zero. Stored keys are valid only for the same version of ICU.
+   * byte, and no other, is zero. Stored keys are valid only for one {@link #getSortKeyVersion}.
    */
   public static byte[] computeSortKey(String text) {
     return THREAD_COLLATOR.get().getCollationKey(text).toByteArray();
+  }
+
+  /** Returns a number that changes whenever {@link #computeSortKey} may return other bytes. */
+  public static long getSortKeyVersion() {
+    VersionInfo version = COLLATOR.getVersion();
+    return (long) VersionInfo.ICU_VERSION.getMajor() << 32
+        | (long) version.getMajor() << 24
+        | (long) version.getMinor() << 16
+        | (long) version.getMilli() << 8
+        | version.getMicro();
   }
 
   /** Returns the name that {@code $type} uses. */

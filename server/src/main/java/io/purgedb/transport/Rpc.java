@@ -151,7 +151,7 @@ public final class Rpc implements Network.Listener {
    */
   public void setFencedNodeIds(Set<Integer> nodeIds) {
     if (!nodeIds.equals(fencedNodeIds)) {
-      LOGGER.info("The nodes {} are removed or declared lost, and exchange no documents", nodeIds);
+      LOGGER.info("Fenced nodes, which are removed or declared lost: {}", nodeIds);
       fencedNodeIds = nodeIds;
       peers.values().forEach(this::updateFence);
     }

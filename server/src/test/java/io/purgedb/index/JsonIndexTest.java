@@ -70,6 +70,36 @@ class JsonIndexTest {
     assertThat(fixture.indexDisk.findFilesContaining(FIRST_KEY)).isEmpty();
   }
 
+  @Test
+  void restartRebuildsOnlyAnIndexOfAnotherCollatorVersion() {
+    writeFlushedRevision(FIRST_KEY);
+    long buildId = getBuildId();
+    restartIndexes();
+    assertThat(getBuildId()).isEqualTo(buildId);
+
+    // The build that a release with another ICU version would have recorded.
+    byte[] attribute = fixture.copy.getAttribute("index/9").clone();
+    Bytes.setLong(attribute, 40, new JsonAnalyzer(List.of()).getTermVersion() + 1);
+    fixture.copy.setAttribute("index/9", attribute);
+    restartIndexes();
+
+    assertThat(getBuildId()).isNotIn(0L, buildId);
+    assertThat(scanKeys()).hasSize(4);
+  }
+
+  @Test
+  void commitIsValidOnlyForItsTermVersion() {
+    IndexCheckpoint checkpoint = new IndexCheckpoint(fixture.copy, 10, 5);
+    IndexConsumer.Position position = new IndexConsumer.Position(0, checkpoint.register(1));
+    IndexConsumer.Commit commit = new IndexConsumer.Commit(checkpoint.recordOrigin(true), position);
+
+    for (long termVersion : new long[] {0, 5, 6}) {
+      assertThat(
+              new IndexCheckpoint(fixture.copy, 10, termVersion).validateCommit(commit).isPresent())
+          .isEqualTo(termVersion == 5);
+    }
+  }
+
   /** The padding makes some batches too large to be applied inline. */
   @Test
   void scanFollowsRandomEditsAndCrashes() {
@@ -104,6 +134,17 @@ class JsonIndexTest {
                     .toList());
       }
     }
+  }
+
+  private void restartIndexes() {
+    fixture.await(fixture.copy.awaitSync());
+    fixture.crash(false);
+    fixture.open();
+    fixture.waitUntilIdle();
+  }
+
+  private long getBuildId() {
+    return Bytes.getLong(fixture.copy.getAttribute("index/9"), 0);
   }
 
   private void writeFlushedRevision(String number) {

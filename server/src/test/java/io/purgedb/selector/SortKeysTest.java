@@ -35,9 +35,9 @@ class SortKeysTest {
   }
 
   @Test
-  void icuVersionIsThatOfStoredKeys() {
+  void icuVersionIsThatOfTheNodeProtocol() {
     assertThat(VersionInfo.ICU_VERSION.getMajor())
-        .as("another ICU version has other keys, so existing JSON indexes must be rebuilt")
+        .as("nodes exchange sort keys, so another ICU version needs another protocol version")
         .isEqualTo(79);
   }
 

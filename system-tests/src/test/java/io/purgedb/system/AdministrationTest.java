@@ -92,6 +92,24 @@ class AdministrationTest extends ThreeNodeTestBase {
   }
 
   @Test
+  void declaredDirectoryRefusesToStartAndAnEmptyOneRejoins() {
+    database.createDocuments(cluster.getNode(0), "saved", 10);
+    TestNode lost = cluster.getNode(2);
+    lost.killProcess();
+    runCommand(0, "declare-lost", "2", "--confirm");
+
+    lost.startProcess();
+    Polling.waitUntil("the exit of the declared node", lost::isRunning, isRunning -> !isRunning);
+    assertThat(lost.readLog()).contains("the data_directory of node 2 was declared lost");
+
+    lost.getFiles().deleteData();
+    lost.startProcess();
+    lost.waitUntilUp();
+    waitForConvergence();
+    database.assertContent(cluster.getNodes());
+  }
+
+  @Test
   void refusesInvalidArguments() {
     TestNode node = cluster.getNode(0);
     for (String path :

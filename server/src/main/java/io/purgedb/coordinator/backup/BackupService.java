@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.cluster.NodeInfo;
 import io.purgedb.cluster.RestoreRules;
@@ -124,6 +125,24 @@ public final class BackupService {
               }
               return Futures.collectAll(calls);
             });
+  }
+
+  /** Gives {@code staging} its target name, and drops the survivor that had it. */
+  public CompletableFuture<?> finishRestore(DatabaseInfo staging) {
+    DatabaseInfo survivor = RestoreRules.findSurvivor(metadata.getCurrent(), staging.hashKey());
+    CompletableFuture<?> preparation =
+        survivor == null
+            ? completedFuture(null)
+            : RestoreRules.trackDatabase(metadata, survivor.id(), survivor.getShardCount())
+                .thenCompose(_ -> metadata.readLatest())
+                .thenCompose(state -> RestoreRules.copySecurity(metadata, state, survivor.id()));
+    return preparation.thenCompose(
+        _ -> metadata.submit(new MetadataCommand.FinishRestore(staging.id())));
+  }
+
+  public CompletableFuture<?> abortRestore(DatabaseInfo staging) {
+    return RestoreRules.trackDatabase(metadata, staging.id(), staging.getShardCount())
+        .thenCompose(_ -> metadata.submit(new MetadataCommand.DeleteDatabase(staging.name())));
   }
 
   private static List<Integer> listMemberIds(ClusterMetadata state) {

@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 
 /** Asks every node that may hold bytes of a saved order what it owes. Thread-safe. */
 record ClusterAudit(List<WorkerParts> workers, MetadataService metadata) {
-  private static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+  static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /**
    * Returns no obligation only if every node was clean under a placement that is still the latest.
@@ -28,6 +28,7 @@ record ClusterAudit(List<WorkerParts> workers, MetadataService metadata) {
     DatabaseInfo database = cluster.getCurrentState(ordered);
     List<CompletableFuture<List<Obligation>>> reports = new ArrayList<>();
     reports.add(completedFuture(listTransfers(cluster, database, receipt)));
+    reports.add(new DroppedDatabaseAudit(workers, metadata).collectObligations(cluster, receipt));
     for (int nodeId : cluster.nodes().keySet()) {
       for (int workerIndex = 0; workerIndex < workers.size(); workerIndex++) {
         reports.add(auditWorker(cluster, database, receipt, nodeId, workerIndex));
@@ -47,6 +48,7 @@ record ClusterAudit(List<WorkerParts> workers, MetadataService metadata) {
                       latest -> {
                         DatabaseInfo current = latest.getCurrentState(ordered);
                         return sumGenerations(current, receipt) == sumGenerations(database, receipt)
+                                && RestoreRules.listDroppedDatabases(latest).isEmpty()
                             ? completedFuture(listTransfers(latest, current, receipt))
                             : collectObligations(current, receipt);
                       });

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.model.DatabaseException;
 import java.net.InetAddress;
+import java.security.MessageDigest;
 import java.util.Base64;
 import java.util.Map;
 import java.util.Optional;
@@ -14,12 +15,19 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * Identifies callers by Basic credentials or a session cookie. A password is hashed once per client
- * address, and concurrent requests share that hash. The cache is keyed by address because it would
- * otherwise let any client test passwords without waiting in the {@link HashQueue}.
+ * Identifies callers by Basic credentials or a session cookie. A password is hashed once per source
+ * and name, and concurrent requests share that hash.
+ *
+ * <p>Clients may share a source, so a cached password must not let one of them test guesses without
+ * waiting in the {@link HashQueue}. Each cache therefore holds only the latest password: a wrong
+ * one replaces it for that name and source, and on its own connection.
  */
 public final class Authenticator {
-  private static final int MAX_CACHED_HEADER_COUNT = 65_536;
+  private static final int MAX_VERIFICATION_COUNT = 65_536;
+
+  /** Longer than any address. */
+  private static final int MAX_FORWARDED_LENGTH = 64;
+
   private static final int MAX_HEADER_LENGTH = 2048;
   private static final String SCHEME_PREFIX = "Basic ";
 
@@ -28,18 +36,22 @@ public final class Authenticator {
 
   private static final CompletableFuture<Caller> ANONYMOUS = completedFuture(Caller.ANONYMOUS);
 
-  private record Credentials(InetAddress address, String header) {}
+  private record Source(InetAddress address, String forwardedFor, String name) {}
 
-  private record Verification(Credentials credentials, PasswordHash hash) {}
+  private record Verification(
+      String password, PasswordHash hash, CompletableFuture<Boolean> isMatch) {
+    boolean hasInput(String otherPassword, PasswordHash otherHash) {
+      return hash.equals(otherHash)
+          && MessageDigest.isEqual(password.getBytes(UTF_8), otherPassword.getBytes(UTF_8));
+    }
+  }
 
   private final Account admin;
   private final CompletableFuture<Caller> adminCaller;
   private final UserDirectory users;
   private final SessionCookies cookies;
   private final HashQueue hashQueue;
-  private final Map<Credentials, Account> verifiedAccounts = new ConcurrentHashMap<>();
-  private final Map<Verification, CompletableFuture<Boolean>> pendingVerifications =
-      new ConcurrentHashMap<>();
+  private final Map<Source, Verification> verifications = new ConcurrentHashMap<>();
 
   public Authenticator(
       Account admin, UserDirectory users, SessionCookies cookies, HashQueue hashQueue) {
@@ -61,35 +73,38 @@ public final class Authenticator {
   /**
    * Returns the caller that the value of an {@code Authorization} header identifies. Fails with
    * status 401 for wrong credentials, and with 503 if they cannot be verified now.
+   *
+   * @param forwardedFor the last {@code X-Forwarded-For} header, or the empty string. It only
+   *     separates cache entries, so it need not be trusted.
    */
-  public CompletableFuture<Caller> authenticateBasic(InetAddress address, String header) {
-    Credentials credentials = new Credentials(address, header);
-    Account verified = verifiedAccounts.get(credentials);
-    if (verified == null) {
-      return completedFuture(credentials).thenCompose(this::verifyCredentials);
+  public CompletableFuture<Caller> authenticateBasic(
+      Client client, String forwardedFor, String header) {
+    Client.Login login = client.login;
+    if (login == null
+        || !login.header().equals(header)
+        || !login.forwardedFor().equals(forwardedFor)) {
+      return logIn(client, forwardedFor, header);
     }
-    if (verified.isServerAdmin()) {
+    if (login.account().isServerAdmin()) {
       return adminCaller;
     }
-    return findUnchangedAccount(verified)
+    return findUnchangedAccount(login.account())
         .thenCompose(
-            current -> {
-              if (current.isPresent()) {
-                return completedFuture(new Caller(current.get(), false, false));
-              }
-              verifiedAccounts.remove(credentials);
-              return verifyCredentials(credentials);
-            });
+            current ->
+                current.isPresent()
+                    ? completedFuture(new Caller(current.get(), false, false))
+                    : logIn(client, forwardedFor, header));
   }
 
   /** As {@link #authenticateBasic}, for the fields of a login request. */
   public CompletableFuture<Caller> authenticatePassword(
-      InetAddress address, String name, String password) {
+      Client client, String forwardedFor, String name, String password) {
     if (name.contains(":")) {
       return CompletableFuture.failedFuture(createWrongPasswordError());
     }
     byte[] pair = (name + ":" + password).getBytes(UTF_8);
-    return authenticateBasic(address, SCHEME_PREFIX + Base64.getEncoder().encodeToString(pair));
+    return authenticateBasic(
+        client, forwardedFor, SCHEME_PREFIX + Base64.getEncoder().encodeToString(pair));
   }
 
   /** Returns the caller that a {@code Cookie} header identifies. A void cookie is ignored. */
@@ -117,14 +132,14 @@ public final class Authenticator {
    * replaces its password, if any, with a hash. Fails with status 503 if the hash queue is full.
    */
   public CompletableFuture<ObjectNode> hashOwnPassword(
-      InetAddress address, Account account, ObjectNode body) {
+      Client client, Account account, ObjectNode body) {
     UserDocuments.validate(UserDocuments.ID_PREFIX + account.name(), body);
     if (!body.has(UserDocuments.PASSWORD_MEMBER)) {
       return completedFuture(body);
     }
     String password = body.required(UserDocuments.PASSWORD_MEMBER).stringValue();
     return hashQueue
-        .submit(address, account.name(), () -> PasswordHash.create(password))
+        .submit(client.address, account.name(), () -> PasswordHash.create(password))
         .thenApply(hash -> UserDocuments.setPasswordHash(body, hash));
   }
 
@@ -134,54 +149,71 @@ public final class Authenticator {
         : users.findAccount(name);
   }
 
-  private CompletableFuture<Caller> verifyCredentials(Credentials credentials) {
-    String[] nameAndPassword = decodeHeader(credentials.header()).split(":", 2);
-    if (nameAndPassword.length < 2) {
-      throw createMalformedHeaderError();
-    }
-    return findAccount(nameAndPassword[0])
-        .thenCompose(
-            found ->
-                matchPassword(credentials, found, nameAndPassword[1])
-                    .thenApply(isMatch -> found.filter(_ -> isMatch)))
-        // The account may have changed while the hash was queued.
-        .thenCompose(
-            found -> findUnchangedAccount(found.orElseThrow(this::createWrongPasswordError)))
+  private CompletableFuture<Caller> logIn(Client client, String forwardedFor, String header) {
+    client.login = null;
+    // A proxy appends the address of its client, so only the end of the value identifies that.
+    String lastHop =
+        forwardedFor.substring(
+            Math.max(
+                forwardedFor.lastIndexOf(',') + 1, forwardedFor.length() - MAX_FORWARDED_LENGTH));
+    return completedFuture(header)
+        .thenCompose(_ -> verifyCredentials(client.address, lastHop, header))
         .thenApply(
-            found -> {
-              Account account = found.orElseThrow(this::createWrongPasswordError);
-              if (verifiedAccounts.size() >= MAX_CACHED_HEADER_COUNT) {
-                verifiedAccounts.keySet().stream().findAny().ifPresent(verifiedAccounts::remove);
-              }
-              verifiedAccounts.put(credentials, account);
+            account -> {
+              client.login = new Client.Login(forwardedFor, header, account);
               return new Caller(account, false, false);
             });
   }
 
+  private CompletableFuture<Account> verifyCredentials(
+      InetAddress address, String lastHop, String header) {
+    String[] nameAndPassword = decodeHeader(header).split(":", 2);
+    if (nameAndPassword.length < 2) {
+      throw createMalformedHeaderError();
+    }
+    Source source = new Source(address, lastHop, nameAndPassword[0]);
+    return findAccount(source.name())
+        .thenCompose(
+            found ->
+                matchPassword(source, found, nameAndPassword[1])
+                    .thenApply(isMatch -> found.filter(_ -> isMatch)))
+        // The account may have changed while the hash was queued.
+        .thenCompose(
+            found -> findUnchangedAccount(found.orElseThrow(this::createWrongPasswordError)))
+        .thenApply(found -> found.orElseThrow(this::createWrongPasswordError));
+  }
+
   /** Also hashes the password of an unknown name, so that the latency does not reveal the name. */
   private CompletableFuture<Boolean> matchPassword(
-      Credentials credentials, Optional<Account> account, String password) {
-    Verification verification = new Verification(credentials, account.orElse(admin).passwordHash());
-    CompletableFuture<Boolean> result = new CompletableFuture<>();
-    CompletableFuture<Boolean> pending = pendingVerifications.putIfAbsent(verification, result);
-    if (pending != null) {
-      return pending;
+      Source source, Optional<Account> account, String password) {
+    PasswordHash hash = account.orElse(admin).passwordHash();
+    Verification created = new Verification(password, hash, new CompletableFuture<>());
+    Verification latest =
+        verifications.merge(
+            source, created, (old, _) -> old.hasInput(password, hash) ? old : created);
+    if (!latest.equals(created)) {
+      return latest.isMatch();
+    }
+    if (verifications.size() > MAX_VERIFICATION_COUNT) {
+      verifications.keySet().stream().findAny().ifPresent(verifications::remove);
     }
     hashQueue
         .submit(
-            credentials.address(),
+            source.address(),
             account.map(Account::name).orElse(UNKNOWN_NAME),
-            () -> verification.hash().matches(password))
+            () -> hash.matches(password) && account.isPresent())
         .whenComplete(
             (isMatch, failure) -> {
-              if (failure == null) {
-                result.complete(isMatch);
-              } else {
-                result.completeExceptionally(failure);
+              if (failure != null || !isMatch) {
+                verifications.remove(source, created);
               }
-              pendingVerifications.remove(verification);
+              if (failure == null) {
+                created.isMatch().complete(isMatch);
+              } else {
+                created.isMatch().completeExceptionally(failure);
+              }
             });
-    return result;
+    return created.isMatch();
   }
 
   private static String decodeHeader(String header) {

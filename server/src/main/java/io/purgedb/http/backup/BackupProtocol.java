@@ -3,6 +3,7 @@ package io.purgedb.http.backup;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentCodec;
@@ -12,6 +13,7 @@ import io.purgedb.transport.Codec;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * The binary bodies of {@link BackupRoutes}. Backup files hold them too, so they must not change.
@@ -30,7 +32,14 @@ public final class BackupProtocol {
       byte[] hashKey,
       int shardCount,
       int revsLimit,
-      Map<String, String> properties) {}
+      Map<String, String> properties) {
+    /** Returns this header with the security object of {@code other}. */
+    public Header withSecurityOf(Header other) {
+      Map<String, String> merged = new TreeMap<>(properties);
+      merged.compute(DatabaseInfo.SECURITY_PROPERTY, (key, _) -> other.properties.get(key));
+      return new Header(databaseId, name, time, hashKey, shardCount, revsLimit, merged);
+    }
+  }
 
   public record Chunk(DocumentKey owner, byte[] bytes) {}
 

@@ -65,16 +65,8 @@ public final class BackupRoutes {
     addStep(routes, "needed_chunks", this::findNeededChunks);
     addStep(routes, "chunk", this::storeChunk);
     addStep(routes, "freeze", (staging, _) -> acknowledgeStep(backups.freezeSurvivor(staging)));
-    addStep(
-        routes,
-        "finish",
-        (staging, _) ->
-            acknowledgeStep(metadata.submit(new MetadataCommand.FinishRestore(staging.id()))));
-    addStep(
-        routes,
-        "abort",
-        (staging, _) ->
-            acknowledgeStep(metadata.submit(new MetadataCommand.DeleteDatabase(staging.name()))));
+    addStep(routes, "finish", (staging, _) -> acknowledgeStep(backups.finishRestore(staging)));
+    addStep(routes, "abort", (staging, _) -> acknowledgeStep(backups.abortRestore(staging)));
   }
 
   private void addStep(
@@ -149,7 +141,10 @@ public final class BackupRoutes {
     String name =
         Objects.requireNonNullElse(request.getParameters().findString("name"), header.name());
     boolean replacesSurvivor = request.getParameters().getBoolean("replace", false);
-    return (replacesSurvivor ? backups.checkMembers() : completedFuture(true))
+    // Without a survivor, a node may still hold the deleted database that the backup was taken of.
+    return (replacesSurvivor
+            ? backups.checkMembers()
+            : RestoreRules.trackDatabase(metadata, header.databaseId(), header.shardCount()))
         .thenCompose(_ -> metadata.readLatest())
         .thenCompose(
             state -> {

@@ -77,7 +77,7 @@ final class OwnUserRoutes {
               }
               copyProtectedMembers(UserDocuments.parseBody(winner.content()), body);
               return authenticator
-                  .hashOwnPassword(request.getClientAddress(), account, body)
+                  .hashOwnPassword(request.getClient(), account, body)
                   .thenCompose(hashed -> saveUser(database, account, winner, hashed));
             });
   }

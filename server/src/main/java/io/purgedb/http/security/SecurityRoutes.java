@@ -6,6 +6,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.MetadataService;
+import io.purgedb.cluster.RestoreRules;
 import io.purgedb.coordinator.DocumentService;
 import io.purgedb.http.Access;
 import io.purgedb.http.Json;
@@ -18,6 +19,7 @@ import io.purgedb.http.auth.SecurityObject;
 import io.purgedb.http.auth.UserDocuments;
 import io.purgedb.model.DatabaseException;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Registers the routes of this package, and serves {@code /{db}/_security}. */
@@ -62,6 +64,19 @@ public final class SecurityRoutes {
         .submit(
             new MetadataCommand.SetDatabaseProperty(
                 database.id(), SecurityObject.PROPERTY_NAME, json))
-        .thenApply(_ -> Response.createOk(200));
+        .thenCompose(
+            state ->
+                RestoreRules.copySecurity(metadata, state, database.id())
+                    .handle((_, failure) -> createChangeResponse(failure)));
+  }
+
+  /** The database has the new object by now, so no 4xx status would be true. */
+  private static Response createChangeResponse(@Nullable Throwable copyFailure) {
+    if (copyFailure != null) {
+      throw DatabaseException.createUnavailable(
+          "The change did not reach a restore of the database: "
+              + DatabaseException.unwrap(copyFailure).getMessage());
+    }
+    return Response.createOk(200);
   }
 }

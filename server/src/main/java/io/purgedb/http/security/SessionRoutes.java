@@ -55,7 +55,7 @@ final class SessionRoutes {
       throw DatabaseException.createBadRequest("The body must have `name` and `password`.");
     }
     return authenticator
-        .authenticatePassword(request.getClientAddress(), name, password)
+        .authenticatePassword(request.getClient(), request.getForwardedFor(), name, password)
         .thenApply(
             caller -> {
               Account account = Objects.requireNonNull(caller.account());

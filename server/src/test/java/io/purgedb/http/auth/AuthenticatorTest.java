@@ -88,20 +88,62 @@ final class AuthenticatorTest {
         assertThat(getLoginStatus(pair)).as(pair).isEqualTo(401);
       }
       for (String header : List.of("Basic !", "Bearer abc", "")) {
-        assertThat(getStatus(authenticator.authenticateBasic(ADDRESS, header))).isEqualTo(401);
+        assertThat(getStatus(authenticator.authenticateBasic(new Client(ADDRESS), "", header)))
+            .isEqualTo(401);
       }
     }
   }
 
   @Test
-  void boundsPendingVerificationsWithoutAffectingVerifiedClients() {
-    assertThat(getLoginStatus("admin:pä:ss")).isEqualTo(200);
+  void boundsPendingVerificationsWithoutAffectingVerifiedConnections() {
+    Client verified = new Client(ADDRESS);
+    startLogin(verified, "", "admin:pä:ss");
+    runHashTasks();
     for (int index = 0; index < HashQueue.MAX_TASK_COUNT; index++) {
+      startLogin(ADDRESS, "admin:" + index);
+    }
+    assertThat(getStatus(startLogin(ADDRESS, "admin:x"))).isEqualTo(503);
+    assertThat(getStatus(startLogin(verified, "", "admin:pä:ss"))).isEqualTo(200);
+  }
+
+  @Test
+  void rightPasswordAfterAWrongOneWaitsForAHashOnASharedAddressAndConnection() {
+    Client pooled = new Client(ADDRESS);
+    startLogin(pooled, "", "admin:pä:ss");
+    runHashTasks();
+    startLogin(pooled, "", "admin:wrong");
+
+    CompletableFuture<Caller> login = startLogin(pooled, "", "admin:pä:ss");
+
+    assertThat(login).isNotDone();
+    runHashTasks();
+    assertThat(getStatus(login)).isEqualTo(200);
+  }
+
+  @Test
+  void fullQueueRefusesRightAndWrongPasswordsAlike() {
+    assertThat(getLoginStatus("admin:pä:ss")).isEqualTo(200);
+    startLogin(ADDRESS, "admin:wrong");
+    CompletableFuture<Caller> pending = startLogin(ADDRESS, "admin:pä:ss");
+    for (int index = 0; index < HashQueue.MAX_TASK_COUNT_PER_NAME; index++) {
       startLogin(ADDRESS, "admin:" + index);
     }
 
     assertThat(getStatus(startLogin(ADDRESS, "admin:x"))).isEqualTo(503);
-    assertThat(getStatus(startLogin(ADDRESS, "admin:pä:ss"))).isEqualTo(200);
+    assertThat(getStatus(startLogin(ADDRESS, "admin:pä:ss"))).isEqualTo(503);
+    runHashTasks();
+    assertThat(getStatus(pending)).isEqualTo(200);
+  }
+
+  @Test
+  void clientsOfAProxyNeitherShareNorEvictAVerification() {
+    Client pooled = new Client(ADDRESS);
+    startLogin(pooled, "192.0.2.1", "admin:pä:ss");
+    runHashTasks();
+
+    assertThat(startLogin(pooled, "192.0.2.1, 192.0.2.2", "admin:pä:ss")).isNotDone();
+    startLogin(pooled, "192.0.2.2", "admin:wrong");
+    assertThat(startLogin(pooled, "192.0.2.1", "admin:pä:ss")).isCompleted();
   }
 
   @Test
@@ -280,8 +322,12 @@ final class AuthenticatorTest {
   }
 
   private CompletableFuture<Caller> startLogin(InetAddress address, String pair) {
+    return startLogin(new Client(address), "", pair);
+  }
+
+  private CompletableFuture<Caller> startLogin(Client client, String forwardedFor, String pair) {
     return authenticator.authenticateBasic(
-        address, "basic " + Base64.getEncoder().encodeToString(pair.getBytes(UTF_8)));
+        client, forwardedFor, "basic " + Base64.getEncoder().encodeToString(pair.getBytes(UTF_8)));
   }
 
   private int getLoginStatus(String pair) {

@@ -7,7 +7,10 @@ import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.cluster.Move;
+import io.purgedb.coordinator.DocumentCoordinator;
+import io.purgedb.coordinator.WriteRouting;
 import io.purgedb.coordinator.attachment.AttachmentUpload;
+import io.purgedb.coordinator.backup.BackupService;
 import io.purgedb.coordinator.erasure.ErasureService;
 import io.purgedb.coordinator.erasure.Obligation;
 import io.purgedb.coordinator.erasure.Obligation.Task;
@@ -20,7 +23,9 @@ import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.Revision;
+import io.purgedb.node.Worker;
 import io.purgedb.replication.ChunkTable;
+import io.purgedb.replication.Replication;
 import io.purgedb.selector.Selector;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import java.time.Duration;
@@ -89,6 +94,48 @@ class ErasureOrderTest {
 
     metadata.submit(new MetadataCommand.DeleteDatabase("_restore/" + database.name())).join();
     assertErased();
+  }
+
+  @SeededTest
+  void orderWaitsUntilEveryNodeHasErasedAnAbortedRestore(long seed) {
+    startCluster(seed);
+    DatabaseInfo database = fixture.getDatabase();
+    MetadataService metadata = fixture.cluster.metadata;
+    DatabaseInfo staging =
+        metadata
+            .submit(
+                new MetadataCommand.BeginRestore(
+                    database.name(),
+                    database.getShardCount(),
+                    database.hashKey(),
+                    database.revsLimit(),
+                    Map.of(),
+                    true))
+            .join()
+            .databases()
+            .get("_restore/" + database.name());
+    List<Replication> workers =
+        fixture.getNode(0).getWorkers().stream().map(Worker::getReplication).toList();
+    BackupService backups =
+        new BackupService(
+            workers, new DocumentCoordinator(workers, WriteRouting.LOCAL_COPY), metadata);
+    byte[] id = ids.getFirst().getBytes(UTF_8);
+    Document document =
+        fixture.callNode(0, () -> fixture.getNode(0).getDocuments().read(database, id, true));
+    fixture.callNode(
+        0, () -> backups.storeDocuments(staging, List.of(document)).thenApply(_ -> true));
+    fixture.runForSeconds(5);
+    fixture.getNode(2).metadata.setConnected(false);
+    backups.abortRestore(staging).join();
+    submitOrder(new ErasureService.IdScope(ids));
+    fixture.runForSeconds(60);
+    assertThat(fixture.findNodesWithMarker(BODY_MARKER)).containsExactly(2);
+    Receipt receipt = readReceipt();
+    assertThat(receipt.owed())
+        .containsExactly(new Obligation(2, Task.ERASE_FORMER_COPY, null, receipt.shards()));
+    fixture.getNode(2).metadata.setConnected(true);
+    assertErased();
+    assertThat(metadata.getCurrent().properties()).isEmpty();
   }
 
   @SeededTest

@@ -88,6 +88,10 @@ public final class TestNode {
     return output;
   }
 
+  public String readLog() {
+    return Launcher.readFile(getLogFile());
+  }
+
   public void pauseProcess() {
     sendSignal("STOP");
     isPaused = true;

@@ -1,0 +1,17 @@
+package io.purgedb.http.auth;
+
+import java.net.InetAddress;
+import org.jspecify.annotations.Nullable;
+
+/** One HTTP connection, with the credentials that were last verified on it. Thread-safe. */
+public final class Client {
+  /** A successful Basic authentication. */
+  record Login(String forwardedFor, String header, Account account) {}
+
+  final InetAddress address;
+  volatile @Nullable Login login;
+
+  public Client(InetAddress address) {
+    this.address = address;
+  }
+}
