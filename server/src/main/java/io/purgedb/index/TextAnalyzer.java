@@ -112,7 +112,7 @@ final class TextAnalyzer implements Analyzer {
   /** Words and their case folding follow the Unicode version of the Java release. */
   @Override
   public long getTermVersion() {
-    return Runtime.version().feature() - FIRST_JAVA_RELEASE;
+    return (long) Runtime.version().feature() - FIRST_JAVA_RELEASE;
   }
 
   @Override

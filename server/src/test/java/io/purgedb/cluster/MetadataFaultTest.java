@@ -139,6 +139,43 @@ final class MetadataFaultTest {
         .containsOnly("cache", "raft-" + state.voterEpoch());
   }
 
+  /** Only the non-voters 3 and 4 keep their disks, so the commands and the checks use them. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void keepsOneHistoryWhileAnyVotersAreRolledBack(long seed) {
+    group = new SimulatedMetadataGroup(seed, 5);
+    random = group.scheduler.createRandom();
+    group.startAllNodes();
+    group.readLatest(0);
+    group.scheduler.runFor(Duration.ofSeconds(1));
+    IntStream.range(0, 3).forEach(id -> oldDisks.put(id, group.disks[id].createSnapshot()));
+    IntStream.of(3, 4).forEach(id -> group.services[id].addListener(this::checkSingleHistory));
+    for (int step = 0; step < STEP_COUNT / 2; step++) {
+      int faultType = random.nextInt(30);
+      if (faultType == 0) {
+        List<Integer> voterIds =
+            IntStream.range(0, 3).filter(_ -> random.nextInt(4) > 0).boxed().toList();
+        voterIds.forEach(group::killNode);
+        voterIds.forEach(id -> group.disks[id].restore(oldDisks.get(id)));
+        group.startAllNodes();
+      } else if (faultType == 1) {
+        int voterId = random.nextInt(3);
+        oldDisks.put(voterId, group.disks[voterId].createSnapshot());
+      } else if (faultType == 2) {
+        group.network.isolate(random.nextInt(5));
+      } else if (faultType < 6) {
+        group.network.heal();
+      }
+      startRequests(3 + random.nextInt(2), "name" + step);
+      group.scheduler.runFor(Duration.ofMillis(random.nextLong(1L << random.nextInt(12))));
+    }
+    group.network.heal();
+    group.scheduler.runFor(Duration.ofSeconds(30));
+
+    assertThat(savedNames).isNotEmpty();
+    assertThat(group.createDatabase(3, "last").properties().keySet()).containsAll(savedNames);
+  }
+
   private void injectFault(int nodeId, List<Integer> faultyDiskIds) {
     int faultType = random.nextInt(14);
     if (faultType >= 8 || !group.isRunning(nodeId)) {

@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -24,18 +25,19 @@ import org.junit.jupiter.api.Test;
 final class ServerRoutesTest {
   private final InMemoryMetadataService cluster = new InMemoryMetadataService(3);
   private final RouteTable routes = new RouteTable();
+  private final StaleMetadataService metadata = new StaleMetadataService();
   private volatile String unavailabilityReason;
   private volatile boolean hasMajority = true;
   private TestServer server;
   private TestConnection client;
 
-  /** Caches the state that the cluster had before any database was created. */
+  /** Caches the state that the cluster had before any database was created, until a quorum read. */
   private final class StaleMetadataService implements MetadataService {
-    private final ClusterMetadata initialState = cluster.getCurrent();
+    private volatile ClusterMetadata cachedState = cluster.getCurrent();
 
     @Override
     public CompletableFuture<ClusterMetadata> readFromQuorum(DatabaseInfo database) {
-      return readLatest();
+      return readLatest().thenApply(state -> cachedState = state);
     }
 
     @Override
@@ -55,12 +57,12 @@ final class ServerRoutesTest {
 
     @Override
     public ClusterMetadata getCurrent() {
-      return initialState;
+      return cachedState;
     }
 
     @Override
     public void addListener(Consumer<ClusterMetadata> listener) {
-      listener.accept(initialState);
+      listener.accept(cachedState);
     }
 
     @Override
@@ -78,7 +80,7 @@ final class ServerRoutesTest {
 
   @BeforeEach
   void startServer() throws IOException {
-    MetadataService metadata = new StaleMetadataService();
+
     new ServerRoutes(
             metadata,
             () -> CompletableFuture.completedFuture(Optional.ofNullable(unavailabilityReason)))
@@ -109,6 +111,35 @@ final class ServerRoutesTest {
             .isEqualTo(reply.status() == 401);
       }
     }
+  }
+
+  @Test
+  void cachedSecurityObjectGrantsAccessOnlyAfterAQuorumHasConfirmedIt() throws IOException {
+    List<DatabaseInfo> databases =
+        Stream.of("a", "b", "c").map(name -> cluster.createDatabase(name, 1)).toList();
+    databases.forEach(each -> setSecurity(each, "{\"members\":{\"roles\":[\"_public\"]}}"));
+    metadata.cachedState = cluster.getCurrent();
+    setSecurity(databases.get(1), "{}");
+
+    hasMajority = false;
+    assertThat(getAnonymousStatus("/a")).isEqualTo(503);
+    assertThat(client.sendRequest("HEAD", "/a").status()).isEqualTo(200);
+    hasMajority = true;
+    assertThat(getAnonymousStatus("/b")).isEqualTo(401);
+    assertThat(getAnonymousStatus("/c")).isEqualTo(200);
+  }
+
+  private void setSecurity(DatabaseInfo database, String json) {
+    cluster
+        .submit(
+            new MetadataCommand.SetDatabaseProperty(
+                database.id(), DatabaseInfo.SECURITY_PROPERTY, json))
+        .join();
+  }
+
+  private int getAnonymousStatus(String path) throws IOException {
+    client.writeText("HEAD " + path + " HTTP/1.1\r\n\r\n");
+    return client.readHead().status();
   }
 
   @Test

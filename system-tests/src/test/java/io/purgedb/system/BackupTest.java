@@ -263,7 +263,7 @@ class BackupTest {
 
   @Test
   void rightsThatWereRevokedDuringARestoreOrBeforeTheRegistryExportStayRevoked() throws Exception {
-    send("PUT", "_security", createSecurity("first"), 200);
+    sendRequest("PUT", "_security", createSecurity("first"), 200);
     node.runCommand(0, "backup", name, backup);
     sendBytes(
         "PUT",
@@ -272,16 +272,16 @@ class BackupTest {
     long id =
         node.sendUntilDefinite("GET", "/_restores", null).expectStatus(200).path(name).asLong();
     node.sendUntilDefinite("PUT", "/_restores/freeze?id=" + id, null).expectStatus(200);
-    send("PUT", "_security", createSecurity("second"), 200);
+    sendRequest("PUT", "_security", createSecurity("second"), 200);
     node.sendUntilDefinite("PUT", "/_restores/finish?id=" + id, null).expectStatus(200);
-    assertThat(send("GET", "_security", null, 200).at("/members/names/0").asString())
+    assertThat(sendRequest("GET", "_security", null, 200).at("/members/names/0").asString())
         .isEqualTo("second");
 
     String registry = backup + ".registry";
     String time = parseTime(node.runCommand(0, "export-registry", name, registry));
     deleteDatabase();
     node.runCommand(0, "restore", backup, "--registry", registry, "--confirm-registry-time", time);
-    assertThat(send("GET", "_security", null, 200).at("/members/names/0").asString())
+    assertThat(sendRequest("GET", "_security", null, 200).at("/members/names/0").asString())
         .isEqualTo("second");
   }
 
