@@ -215,7 +215,7 @@ final class Exchange {
     try {
       route = admitted;
       // Reserved only now, so that requests which await a password hash cannot use up the budget.
-      reservation = server.budget.reserveRequest();
+      reservation = server.budget.reserveRequest(admitted.needsDatabase());
       startBody(admitted, Objects.requireNonNull(request));
     } catch (DatabaseException error) {
       respondWithFailure(error);

@@ -1,6 +1,7 @@
 package io.purgedb.http;
 
-import io.netty.bootstrap.ServerBootstrap;
+import java.util.ArrayList;
+import  io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -65,7 +66,12 @@ public final class HttpServer implements AutoCloseable {
     this.tls = tls;
     this.admission = admission;
     this.limits = limits;
-    budget = new InFlightBudget(limits);
+    List<CongestionDetector> detectors = new ArrayList<>();
+    for (EventLoop loop : loops) {
+      detectors.add(new CongestionDetector());
+      detectors.getLast().startSampling(loop);
+    }
+    budget = new InFlightBudget(limits, detectors);
     backgroundExecutor =
         Executors.newFixedThreadPool(loops.size(), new DefaultThreadFactory("http-body", true));
     binding =

@@ -27,7 +27,8 @@ final class BulkDocsHandler implements Handler {
   public CompletableFuture<Response> handle(Request request) {
     request.requireJsonContentType();
     List<Edit> edits = parseEdits(new JsonScanner(request.getBody()));
-    return EditBatch.run(request.restrict(documents), request.getDatabase(), edits)
+    EditBatch.reserveWindow(request, edits);
+ return EditBatch.run(request.restrict(documents), request.getDatabase(), edits)
         .thenApply(outcomes -> createResponse(edits, outcomes));
   }
 

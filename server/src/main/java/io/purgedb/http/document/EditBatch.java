@@ -1,6 +1,7 @@
 package io.purgedb.http.document;
 
-import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.http.Request;
+import  io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.DocumentService;
 import io.purgedb.http.Failures;
 import io.purgedb.model.DatabaseException;
@@ -69,13 +70,20 @@ final class EditBatch {
     }
   }
 
+  /** Counts the window of {@code edits} as load of the node, or throws status 503 in an overload. */
+  static void reserveWindow(Request request, List<Edit> edits) {
+    if (edits.size() > 1) {
+      request.reserveEdits(Math.min(edits.size(), MAX_IN_FLIGHT_COUNT));
+    }
+  }
+
   /**
    * Returns the outcomes in the order of {@code edits}. If an outcome is unknown, no further edit
    * starts, and the future fails with that 5xx error once the edits in flight have ended.
    */
   static CompletableFuture<List<Outcome>> run(
       DocumentService documents, DatabaseInfo database, List<Edit> edits) {
-    EditBatch batch = new EditBatch(documents, database, edits);
+ EditBatch batch = new EditBatch(documents, database, edits);
     batch.advance();
     return batch.completion;
   }

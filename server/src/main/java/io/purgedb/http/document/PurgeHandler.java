@@ -34,7 +34,8 @@ final class PurgeHandler implements Handler {
   public CompletableFuture<Response> handle(Request request) {
     request.requireJsonContentType();
     List<Edit> edits = parseEdits(new JsonScanner(request.getBody()));
-    return EditBatch.run(documents, request.getDatabase(), edits)
+    EditBatch.reserveWindow(request, edits);
+ return EditBatch.run(documents, request.getDatabase(), edits)
         .thenApply(outcomes -> createResponse(edits, requireAllSaved(outcomes)));
   }
 
