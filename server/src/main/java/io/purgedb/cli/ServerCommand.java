@@ -4,6 +4,7 @@ import io.purgedb.node.HeapSizer;
 import io.purgedb.node.Node;
 import io.purgedb.node.NodeConfig;
 import io.purgedb.node.NodeConfigFile;
+import io.purgedb.node.WarmUpMonitor;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -30,9 +31,14 @@ final class ServerCommand implements Callable<Integer> {
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
     NodeConfig config = NodeConfigFile.read(configFile);
     HeapSizer.start(config.cluster().workerCount());
+    WarmUpMonitor warmUp = new WarmUpMonitor();
     Node node =
         Node.start(
-            config, configFile.toAbsolutePath().resolveSibling(""), ServerCommand::haltProcess);
+            config,
+            configFile.toAbsolutePath().resolveSibling(""),
+            ServerCommand::haltProcess,
+            warmUp::isWarmingUp);
+    warmUp.startSampling();
     Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
     Thread.currentThread().join();
     return 0;

@@ -1,7 +1,7 @@
 package io.purgedb.http;
 
+import io.purgedb.model.DatabaseException;
 import java.util.List;
-import  io.purgedb.model.DatabaseException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -10,7 +10,9 @@ import java.util.concurrent.atomic.AtomicLong;
  * lower limits shed the load on databases, so that the admitted requests stay fast. Thread-safe.
  */
 final class InFlightBudget {
-  static final int MIN_CONGESTED_REQUEST_COUNT = 1024;
+  /** Above a client pool of 1,024 connections, which bounds its own queue. */
+  static final int MIN_CONGESTED_REQUEST_COUNT = 1536;
+
   private static final int CONGESTED_REQUESTS_PER_LOOP = 512;
 
   /** The concurrent edits of batches may be this many times the requests. */
@@ -25,10 +27,16 @@ final class InFlightBudget {
   private final AtomicLong byteCount = new AtomicLong();
 
   /** {@code detectors} has one element for each event loop. */
-  InFlightBudget(HttpLimits limits, List<CongestionDetector> detectors) { this.limits = limits; this.detectors = detectors;
-  congestedRequestCount = Math.max(MIN_CONGESTED_REQUEST_COUNT, CONGESTED_REQUESTS_PER_LOOP * detectors.size()); }
+  InFlightBudget(HttpLimits limits, List<CongestionDetector> detectors) {
+    this.limits = limits;
+    this.detectors = detectors;
+    congestedRequestCount =
+        Math.max(MIN_CONGESTED_REQUEST_COUNT, CONGESTED_REQUESTS_PER_LOOP * detectors.size());
+  }
 
-  /** Admits one request, or throws status 503. Health checks and administration are not sheddable. */
+  /**
+   * Admits one request, or throws status 503. Health checks and administration are not sheddable.
+   */
   Reservation reserveRequest(boolean isSheddable) {
     if (isSheddable && requestCount.get() >= congestedRequestCount) {
       checkCongestion();
@@ -60,7 +68,7 @@ final class InFlightBudget {
   /** The share of one request. One thread at a time may use it. */
   final class Reservation {
     private long reservedBytes;
- private int reservedEditCount;
+    private int reservedEditCount;
     private AtomicInteger counter = requestCount;
 
     /** Counts the request as a change feed from now on, or throws status 503. */
@@ -101,7 +109,10 @@ final class InFlightBudget {
     /** Must be called exactly once. */
     void release() {
       counter.decrementAndGet();
-      if (reservedEditCount > 0) { editCount.addAndGet(-reservedEditCount); } if (reservedBytes > 0) {
+      if (reservedEditCount > 0) {
+        editCount.addAndGet(-reservedEditCount);
+      }
+      if (reservedBytes > 0) {
         byteCount.addAndGet(-reservedBytes);
       }
     }

@@ -13,6 +13,11 @@ final class BatchPacer {
   private static final long DOCUMENT_COST_NANOS = 10_000;
   private static final int MAX_TASK_COUNT = 32;
 
+  /**
+   * Bounds the tasks that are queued together, because every later task of a read waits for all.
+   */
+  private static final long MAX_SERIES_NANOS = 2_000_000;
+
   private final EventLoop loop;
   private final int maxDocumentCount;
   private final boolean isUrgent;
@@ -27,6 +32,7 @@ final class BatchPacer {
   private int queuedTaskCount;
   private long queuedAtNanos;
   private long waitNanos;
+  private long spentNanos;
 
   /**
    * Urgent work, which a query awaits, starts in the current task if that has had little, and is
@@ -75,6 +81,7 @@ final class BatchPacer {
     queuedTaskCount = count;
     queuedAtNanos = loop.getNanos();
     waitNanos = -1;
+    spentNanos = 0;
     for (int index = 0; index < count; index++) {
       if (isUrgent) {
         loop.execute(this::runTurns);
@@ -85,13 +92,15 @@ final class BatchPacer {
   }
 
   private void runTurns() {
-    waitNanos = waitNanos < 0 ? loop.getNanos() - queuedAtNanos : waitNanos;
+    long startNanos = loop.getNanos();
+    waitNanos = waitNanos < 0 ? startNanos - queuedAtNanos : waitNanos;
     documentCount = 0;
-    while (documentCount < maxDocumentCount && !turns.isEmpty()) {
+    while (spentNanos < MAX_SERIES_NANOS && documentCount < maxDocumentCount && !turns.isEmpty()) {
       documentCount++;
       turns.remove().complete(null);
     }
-    if (--queuedTaskCount == 0 && documentCount > 0) {
+    spentNanos += loop.getNanos() - startNanos;
+    if (--queuedTaskCount == 0 && (documentCount > 0 || !turns.isEmpty())) {
       boolean isBehind = !turns.isEmpty() && (isUrgent || hasBacklog);
       hasBacklog = false;
       long taskNanos = DOCUMENT_COST_NANOS * maxDocumentCount;

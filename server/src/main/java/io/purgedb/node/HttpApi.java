@@ -41,6 +41,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Wires the coordinators and the HTTP routes on top of a node's workers. */
@@ -53,7 +54,8 @@ final class HttpApi {
       NodeConfig config,
       MetadataService metadata,
       List<EpollEventLoop> loops,
-      List<Worker> workers)
+      List<Worker> workers,
+      BooleanSupplier isWarmingUp)
       throws IOException {
     DocumentCoordinator coordinator =
         new DocumentCoordinator(
@@ -67,7 +69,7 @@ final class HttpApi {
         new QueryService(
             workers.stream().map(Worker::getQueryWorker).toList(), documents, metadata);
     RouteTable routes = new RouteTable();
-    new ServerRoutes(metadata, () -> findUnavailabilityReason(workers)).addTo(routes);
+    new ServerRoutes(metadata, () -> findUnavailabilityReason(workers, isWarmingUp)).addTo(routes);
     new DocumentRoutes(queries.getDocumentService(), queries.getBulkDocumentService(), attachments)
         .addTo(routes);
     new CompatibilityRoutes(metadata, queries).addTo(routes);
@@ -115,7 +117,7 @@ final class HttpApi {
   }
 
   private static CompletableFuture<Optional<String>> findUnavailabilityReason(
-      List<Worker> workers) {
+      List<Worker> workers, BooleanSupplier isWarmingUp) {
     CompletableFuture<Optional<String>> reason =
         CompletableFuture.completedFuture(Optional.empty());
     for (Worker worker : workers) {
@@ -123,6 +125,10 @@ final class HttpApi {
           reason.thenApplyAsync(
               found -> found.or(worker::findUnavailabilityReason), worker.getLoop());
     }
-    return reason;
+    return reason.thenApply(
+        found ->
+            found.isEmpty() && isWarmingUp.getAsBoolean()
+                ? Optional.of("The node is warming up.")
+                : found);
   }
 }

@@ -28,6 +28,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -60,12 +61,17 @@ public final class Node implements AutoCloseable {
    *
    * @param baseDirectory the directory that relative paths in {@code config} start at
    * @param haltHandler ends the process after a defect; called on any thread
+   * @param isWarmingUp whether the health check should fail although the node serves
    */
-  public static Node start(NodeConfig config, Path baseDirectory, Consumer<Throwable> haltHandler)
+  public static Node start(
+      NodeConfig config,
+      Path baseDirectory,
+      Consumer<Throwable> haltHandler,
+      BooleanSupplier isWarmingUp)
       throws IOException {
     Node node = new Node(config, haltHandler);
     try {
-      node.startParts(baseDirectory);
+      node.startParts(baseDirectory, isWarmingUp);
       return node;
     } catch (IOException | RuntimeException failure) {
       node.stopParts();
@@ -93,7 +99,7 @@ public final class Node implements AutoCloseable {
     }
   }
 
-  private void startParts(Path baseDirectory) throws IOException {
+  private void startParts(Path baseDirectory, BooleanSupplier isWarmingUp) throws IOException {
     int workerCount = config.cluster().workerCount();
     TlsContexts tls = TlsContexts.load(config, baseDirectory);
     DataDirectory directory =
@@ -121,7 +127,13 @@ public final class Node implements AutoCloseable {
 
     HttpServer httpServer =
         HttpApi.start(
-            resolveAddress(config.http()), tls.http(), config, metadata, workerLoops, workers);
+            resolveAddress(config.http()),
+            tls.http(),
+            config,
+            metadata,
+            workerLoops,
+            workers,
+            isWarmingUp);
     startedParts.push(httpServer);
     routes = httpServer.getRoutes();
     metadataLoop.execute(

@@ -143,7 +143,7 @@ final class LocalCluster implements AutoCloseable {
             file.cluster(),
             file.security(),
             tuning);
-    nodes.add(Node.start(config, configFile.getParent(), haltCauses::add));
+    nodes.add(Node.start(config, configFile.getParent(), haltCauses::add, () -> false));
   }
 
   /** Sets the limits of the nodes that start afterwards. */

@@ -28,7 +28,7 @@ final class BulkDocsHandler implements Handler {
     request.requireJsonContentType();
     List<Edit> edits = parseEdits(new JsonScanner(request.getBody()));
     EditBatch.reserveWindow(request, edits);
- return EditBatch.run(request.restrict(documents), request.getDatabase(), edits)
+    return EditBatch.run(request.restrict(documents), request.getDatabase(), edits)
         .thenApply(outcomes -> createResponse(edits, outcomes));
   }
 

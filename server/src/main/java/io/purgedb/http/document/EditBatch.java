@@ -1,9 +1,9 @@
 package io.purgedb.http.document;
 
-import io.purgedb.http.Request;
-import  io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.DocumentService;
 import io.purgedb.http.Failures;
+import io.purgedb.http.Request;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
@@ -70,7 +70,9 @@ final class EditBatch {
     }
   }
 
-  /** Counts the window of {@code edits} as load of the node, or throws status 503 in an overload. */
+  /**
+   * Counts the window of {@code edits} as load of the node, or throws status 503 in an overload.
+   */
   static void reserveWindow(Request request, List<Edit> edits) {
     if (edits.size() > 1) {
       request.reserveEdits(Math.min(edits.size(), MAX_IN_FLIGHT_COUNT));
@@ -83,7 +85,7 @@ final class EditBatch {
    */
   static CompletableFuture<List<Outcome>> run(
       DocumentService documents, DatabaseInfo database, List<Edit> edits) {
- EditBatch batch = new EditBatch(documents, database, edits);
+    EditBatch batch = new EditBatch(documents, database, edits);
     batch.advance();
     return batch.completion;
   }

@@ -35,7 +35,7 @@ final class PurgeHandler implements Handler {
     request.requireJsonContentType();
     List<Edit> edits = parseEdits(new JsonScanner(request.getBody()));
     EditBatch.reserveWindow(request, edits);
- return EditBatch.run(documents, request.getDatabase(), edits)
+    return EditBatch.run(documents, request.getDatabase(), edits)
         .thenApply(outcomes -> createResponse(edits, requireAllSaved(outcomes)));
   }
 

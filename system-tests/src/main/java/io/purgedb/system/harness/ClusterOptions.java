@@ -21,16 +21,22 @@ import tools.jackson.dataformat.yaml.YAMLMapper;
  * The configuration of a cluster. Node i is in zone i modulo 3.
  *
  * @param settings further members of {@code node.yaml}, by their dotted names
+ * @param isProxied whether the nodes reach each other through the {@link ProxyNetwork}
  */
 public record ClusterOptions(
-    int nodeCount, int workerCount, int heapMegabytes, Map<String, Object> settings) {
+    int nodeCount,
+    int workerCount,
+    int heapMegabytes,
+    Map<String, Object> settings,
+    boolean isProxied) {
   public static final int ZONE_COUNT = 3;
-  public static final ClusterOptions THREE_SMALL_NODES = new ClusterOptions(3, 2, 1024, Map.of());
+  public static final ClusterOptions THREE_SMALL_NODES =
+      new ClusterOptions(3, 2, 1024, Map.of(), true);
 
   public ClusterOptions withSettings(Map<String, ?> addedSettings) {
     Map<String, Object> merged = new TreeMap<>(settings);
     merged.putAll(addedSettings);
-    return new ClusterOptions(nodeCount, workerCount, heapMegabytes, merged);
+    return new ClusterOptions(nodeCount, workerCount, heapMegabytes, merged, isProxied);
   }
 
   /** Writes {@code node.yaml} and {@code jvm.options} of each node. */
@@ -62,7 +68,10 @@ public record ClusterOptions(
           config,
           "cluster.nodes",
           memberIndexes.stream()
-              .map(peerIndex -> describeNode(peerIndex, network.getAddress(index, peerIndex)))
+              .map(
+                  peerIndex ->
+                      describeNode(
+                          peerIndex, network.getAddress(isProxied ? index : peerIndex, peerIndex)))
               .toList());
       try {
         Path directory = Files.createDirectories(nodes.get(index).getDirectory());

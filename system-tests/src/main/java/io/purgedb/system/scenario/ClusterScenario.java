@@ -45,6 +45,13 @@ abstract class ClusterScenario implements Callable<Integer> {
     return Map.of();
   }
 
+  /**
+   * Returns whether the scenario blocks links. The proxies cost CPU and add to every round trip.
+   */
+  boolean needsProxies() {
+    return true;
+  }
+
   abstract void runScenario(TestCluster cluster);
 
   @Override
@@ -56,7 +63,7 @@ abstract class ClusterScenario implements Callable<Integer> {
     settingOverrides.forEach(
         (name, value) -> settings.put(name, YAMLMapper.shared().readTree(value)));
     ClusterOptions options =
-        new ClusterOptions(getNodeCount(), workerCount, heapMegabytes, settings);
+        new ClusterOptions(getNodeCount(), workerCount, heapMegabytes, settings, needsProxies());
     printProgress(
         "Starting %d nodes in %s, with the settings %s"
             .formatted(getNodeCount(), directory, options.settings()));

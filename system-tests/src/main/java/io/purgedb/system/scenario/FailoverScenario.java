@@ -35,6 +35,11 @@ final class FailoverScenario extends LatencyScenario {
   private final List<Phase> phases = new ArrayList<>();
 
   @Override
+  boolean needsProxies() {
+    return false;
+  }
+
+  @Override
   void runScenario(TestCluster cluster) {
     measureHealthyCluster(cluster);
     BenchRun bench =

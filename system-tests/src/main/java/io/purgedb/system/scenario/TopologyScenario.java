@@ -62,6 +62,11 @@ final class TopologyScenario extends ClusterScenario {
   }
 
   @Override
+  boolean needsProxies() {
+    return false;
+  }
+
+  @Override
   void runScenario(TestCluster cluster) {
     TestNode entryNode = cluster.getNode(0);
     // The generator's documents cannot be searched for in files, and these can.
