@@ -10,7 +10,7 @@ import java.util.concurrent.CompletableFuture;
  * as many tasks as take the time that the last one waited, or a busy loop would outrun it.
  */
 final class BatchPacer {
-  private static final long DOCUMENT_COST_NANOS = 10_000;
+  private static final long DOCUMENT_COST_NANOS = 15_000;
   private static final int MAX_TASK_COUNT = 32;
 
   /**

@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
  * @param batchIntervalNanos how often an index reads its copy's changes while no query waits; four
  *     times as often unless it is a text index that searches avoid
  * @param bufferBudgetBytes the total size of the memory buffers above which the largest is flushed;
- *     bulk writes wait for a backlog of half as many document bytes
+ *     bulk writes wait for a backlog of a quarter as many document bytes
  * @param maxBufferDocumentCount the number of documents at which one buffer is flushed
  * @param maxBatchDocumentCount the number of documents that one event loop task loads
  * @param maxInlineBytes the document bytes that one event loop task indexes; more are offloaded
@@ -40,7 +40,7 @@ public record IndexConfig(
           TimeUnit.SECONDS.toNanos(60),
           128L << 20,
           60_000,
-          64,
+          32,
           256 << 10,
           4,
           512,
@@ -69,18 +69,7 @@ public record IndexConfig(
    * it.
    */
   public IndexConfig withErasureDeadlineNanos(long deadlineNanos) {
-    return new IndexConfig(
-        deadlineNanos,
-        Math.min(pollIntervalNanos, deadlineNanos / 10),
-        commitIntervalNanos,
-        Math.min(batchIntervalNanos, deadlineNanos / 10),
-        bufferBudgetBytes,
-        maxBufferDocumentCount,
-        maxBatchDocumentCount,
-        maxInlineBytes,
-        mergeFactor,
-        blockSizeBytes,
-        maxAwaitedBuildCount);
+    return withTimes(deadlineNanos, deadlineNanos / 10, commitIntervalNanos);
   }
 
   /**
@@ -88,11 +77,15 @@ public record IndexConfig(
    * several times within {@code silenceNanos}.
    */
   public IndexConfig withMaxSilenceNanos(long silenceNanos) {
-    long maxIntervalNanos = silenceNanos / 10;
+    return withTimes(
+        erasureDeadlineNanos, silenceNanos / 10, Math.min(commitIntervalNanos, silenceNanos / 10));
+  }
+
+  private IndexConfig withTimes(long deadlineNanos, long maxIntervalNanos, long commitNanos) {
     return new IndexConfig(
-        erasureDeadlineNanos,
+        deadlineNanos,
         Math.min(pollIntervalNanos, maxIntervalNanos),
-        Math.min(commitIntervalNanos, maxIntervalNanos),
+        commitNanos,
         Math.min(batchIntervalNanos, maxIntervalNanos),
         bufferBudgetBytes,
         maxBufferDocumentCount,

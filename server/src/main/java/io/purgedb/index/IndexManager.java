@@ -306,7 +306,7 @@ public final class IndexManager {
         backlogBytes += fed.feeder().startBacklog();
       }
     }
-    return backlogBytes > resources.config.bufferBudgetBytes() / 2;
+    return backlogBytes > resources.config.bufferBudgetBytes() / 4;
   }
 
   public @Nullable IndexStatus findStatus(ShardStore copy, long indexId) {
@@ -343,8 +343,9 @@ public final class IndexManager {
 
   private void pollIndexes() {
     if (!isClosed) {
-      long nowNanos = resources.loop.getNanos();
-      List.copyOf(indexesByPath.values()).forEach(index -> index.pollWork(nowNanos));
+      for (ManagedIndex index : indexesByPath.values()) {
+        resources.loop.execute(() -> index.pollWork(resources.loop.getNanos()));
+      }
       resources.loop.schedule(resources.config.pollIntervalNanos(), this::pollIndexes);
     }
   }

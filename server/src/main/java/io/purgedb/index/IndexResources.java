@@ -70,6 +70,12 @@ final class IndexResources {
     return result;
   }
 
+  /** Returns the size of a new word table that leaves half of the budget for postings. */
+  long getMaxTableSizeBytes() {
+    long tableCount = openIndexes.stream().filter(SegmentIndex::hasWordBuffer).count();
+    return config.bufferBudgetBytes() / (2 * Math.max(4, tableCount));
+  }
+
   /** Flushes the largest buffers until the others fit the budget. */
   void enforceBufferBudget() {
     while (activeBufferBytes > config.bufferBudgetBytes()) {

@@ -53,10 +53,7 @@ final class SegmentIndex {
   /** The share of {@link IndexResources#activeBufferBytes} that belongs to this index. */
   private long activeBufferBytes;
 
-  /**
-   * After a full buffer, the next one starts with a table of the same size, or a larger one if that
-   * was crowded.
-   */
+  /** The next buffer starts with a table of the same size, or a larger one if that was crowded. */
   private long nextTableSizeBytes;
 
   private long @Nullable [] nextTable;
@@ -197,18 +194,11 @@ final class SegmentIndex {
     buffer.extendSequenceRange(member, batch.position().updateSequence());
     member.position = batch.position();
     setActiveBufferBytes(files.isClosed() ? 0 : buffer.getHeapSizeBytes());
-    boolean isCrowded = buffer instanceof WordBuffer words && words.isCrowded();
-    if (isCrowded
+    if ((buffer instanceof WordBuffer words && words.isCrowded())
         || buffer.documentCount >= resources.config.maxBufferDocumentCount()
         || (analyzer.isOrderedByTerm() && buffer.documentCount >= MAX_ORDERED_BUFFER_COUNT)
         // One frozen buffer then stays within the budget, so its flush stalls no batch.
         || activeBufferBytes > resources.config.bufferBudgetBytes() / 4 * 3) {
-      if (buffer instanceof WordBuffer words) {
-        nextTableSizeBytes =
-            Math.min(
-                words.getTableSizeBytes() * (isCrowded ? 8 : 1),
-                resources.config.bufferBudgetBytes() / 8);
-      }
       freezeBuffer();
     }
   }
@@ -218,8 +208,18 @@ final class SegmentIndex {
     return mutationLock.isIdle() ? activeBufferBytes : 0;
   }
 
+  boolean hasWordBuffer() {
+    return activeBuffer instanceof WordBuffer;
+  }
+
   void freezeBuffer() {
     if (activeBuffer != null && !files.isClosed()) {
+      if (activeBuffer instanceof WordBuffer words) {
+        nextTableSizeBytes =
+            Math.min(
+                words.getTableSizeBytes() * (words.isCrowded() ? 8 : 1),
+                resources.getMaxTableSizeBytes());
+      }
       activeBuffer = null;
       setActiveBufferBytes(0);
       maintenance.addFrozenBuffer();

@@ -156,6 +156,22 @@ class SharedIndexTest {
     assertThat(fixture.manager.hasBacklog(listCopies())).isFalse();
   }
 
+  @Test
+  void flushesACrowdedTableOnceAndContinuesWithALargerOne() {
+    openFixture(1, IndexConfig.DEFAULT);
+    for (int index = 0; index < 60; index++) {
+      String prefix = "d" + index + "w";
+      fixture.write(
+          "id" + index,
+          String.join(" ", IntStream.range(0, 1000).mapToObj(word -> prefix + word).toList()));
+      assertThat(fixture.countHits(prefix + 999)).isOne();
+    }
+    fixture.waitUntilIdle();
+    assertThat(fixture.getStatus(TEXT_INDEX).segmentCount()).isOne();
+    assertThat(fixture.countHits("d*")).isEqualTo(60);
+    assertThat(fixture.countHits("d5*")).isEqualTo(11);
+  }
+
   private List<String> listDirectories(String marker) {
     return fixture.indexDisk.findFilesContaining(marker).stream()
         .map(path -> path.getParent().getFileName().toString())

@@ -18,6 +18,7 @@ import io.purgedb.transport.Codec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Counts the matches of a text query in each shard, and loads the hits that are asked for. */
@@ -105,11 +106,13 @@ final class SearchEvaluator
     }
   }
 
+  /** Another copy must first index what it has deferred, so a search is hedged late. */
   static final ShardMethod<Parameters, List<ShardHits>> METHOD =
       ShardMethod.create(
-          36,
-          new Codec<>(Parameters::write, Parameters::read),
-          Codec.createForList(ShardHits::write, ShardHits::read));
+              36,
+              new Codec<>(Parameters::write, Parameters::read),
+              Codec.createForList(ShardHits::write, ShardHits::read))
+          .withHedgeDelayNanos(TimeUnit.SECONDS.toNanos(3));
 
   private final IndexManager indexes;
 

@@ -5,13 +5,19 @@ import io.purgedb.model.Encoding;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
 import java.util.BitSet;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A remote procedure that evaluates parameters {@code Q} on several shards of one database, and
  * returns one result {@code R} for all that the node can answer for.
+ *
+ * @param hedgeDelayNanos how long a responsive node gets before other copies are asked too
  */
-record ShardMethod<Q, R>(Method<Request<Q>, Response<R>> method) {
+record ShardMethod<Q, R>(Method<Request<Q>, Response<R>> method, long hedgeDelayNanos) {
+  /** So long that a load peak does not multiply the load. */
+  private static final long DEFAULT_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   record Request<Q>(String databaseName, long databaseId, BitSet shards, Q parameters) {}
 
   /**
@@ -51,7 +57,12 @@ record ShardMethod<Q, R>(Method<Request<Q>, Response<R>> method) {
               return new Response<>(
                   shards, shards.isEmpty() ? null : resultCodec.reader().apply(buffer));
             });
-    return new ShardMethod<>(new Method<>(id, requestCodec, responseCodec));
+    return new ShardMethod<>(
+        new Method<>(id, requestCodec, responseCodec), DEFAULT_HEDGE_DELAY_NANOS);
+  }
+
+  ShardMethod<Q, R> withHedgeDelayNanos(long delayNanos) {
+    return new ShardMethod<>(method, delayNanos);
   }
 
   private static void writeShards(ByteBuf buffer, BitSet shards) {

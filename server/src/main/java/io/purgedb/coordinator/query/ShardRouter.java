@@ -23,9 +23,6 @@ final class ShardRouter {
   /** How often a pending call checks whether its node has become unresponsive. */
   private static final long CHECK_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-  /** A responsive node gets this long, so that a load peak does not multiply the load. */
-  private static final long HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-
   /** A query may have to wait for the first build of an index. */
   private static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
 
@@ -183,7 +180,8 @@ final class ShardRouter {
     void checkProgress(long nowNanos) {
       boolean isResponsive = rpc.isResponsive(nodeId);
       lastResponsiveNanos = isResponsive ? nowNanos : lastResponsiveNanos;
-      if (!hasFallback && (!isResponsive || nowNanos - startNanos >= HEDGE_DELAY_NANOS)) {
+      if (!hasFallback
+          && (!isResponsive || nowNanos - startNanos >= query.method().hedgeDelayNanos())) {
         hasFallback = true;
         pendingBranchCount++;
         finishBranch(callOtherNodes(shards));
