@@ -82,6 +82,9 @@ to the others. That also removed the 410 for a required copy that was unreadable
 the id. The cursor grew by four numbers for each shard. A reboot counts as a loss, because a copy
 cannot tell them apart.
 
+A copy also forgot a damaged record if it had not yet heard of the consumer. It now notes each loss
+whether or not a consumer exists.
+
 ## A purge with an unknown outcome
 
 A copy whose proposal has an unknown outcome may find its covers in the quorum. It listed the leaves
@@ -100,3 +103,21 @@ The watermark of a purge that ended in 5xx can wait on a cut-off copy. It was ex
 Excluding that case needs a durable intent before each proposal, and a proposer that refuses writes
 of the document until the silent peer answers: one more sync for each purge, and no writes with one
 node down.
+
+## Purge bursts
+
+Three nodes with one worker each on six shared cores, 600,000 documents of 300 bytes, and 10,000 purges
+a second beside 500 requests. One run of each version, so the figures are rough.
+
+A batch has no round trip for each id: its edits run at once and share messages and syncs. Coordinator
+and replication code took about 10% of a node's profile, the store's loads and puts 10%, the eraser 13%,
+and the compiler 30%.
+
+The defect was elsewhere: all 47 queries and 4 `_changes` requests failed. One late round sends a link to
+catch-up. That charged 0.25 units for each purge record, as sender and as receiver for two peers, although the
+proposals had applied them all. At its floor a worker could follow 1,000 purges a second, so no barrier
+passed and no id was erased until the burst ended. A record now costs 0.01, and 0.25 only if it is
+applied, which allows about 18,000 a second at the floor. In the next run none of 93 failed.
+
+Two reads also went. A purge of the only leaf loads no archived history. A `"*"` purge of a tombstone
+needed a quorum read and a second attempt, because it named the tombstone that it assumed; only the covers matter.

@@ -31,7 +31,9 @@ final class ChunkFetcher {
    */
   CompletableFuture<Boolean> fetchChunks(ShardCopy copy, Document owner, LongList chunkIds) {
     Document entry = owner.toRegistryEntry();
-    CompletableFuture<Boolean> isComplete = completedFuture(true);
+    // The requests carry the covers without the id, so the local record must not be lost in a
+    // crash.
+    CompletableFuture<Boolean> isComplete = copy.store.awaitSync(owner.key()).thenApply(_ -> true);
     for (int index = 0; index < chunkIds.size(); index++) {
       ChunkAddress address = new ChunkAddress(copy.getShard(), entry, chunkIds.getLong(index));
       isComplete =

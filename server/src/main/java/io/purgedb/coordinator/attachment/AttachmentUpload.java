@@ -92,7 +92,7 @@ public final class AttachmentUpload {
     return Futures.collectAll(List.copyOf(pendingStores)).thenApply(_ -> stored);
   }
 
-  private static MessageDigest createMd5() {
+  public static MessageDigest createMd5() {
     try {
       return MessageDigest.getInstance("MD5");
     } catch (NoSuchAlgorithmException exception) {

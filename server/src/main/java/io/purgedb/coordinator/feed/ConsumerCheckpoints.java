@@ -15,10 +15,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps one checkpoint on every copy for each registered consumer. An attribute of the same name
  * holds three big-endian numbers of eight bytes: the registration's token, the copy's integrity id,
- * and the purge sequence after which the log has lost no record.
+ * and the purge sequence after which the log has lost no record. The last two start as those of the
+ * attribute {@value #INTEGRITY_ATTRIBUTE}, because a copy may lose records before it hears of a
+ * registration.
  */
 public final class ConsumerCheckpoints {
   private static final int ATTRIBUTE_BYTES = 3 * Long.BYTES;
+
+  private static final String INTEGRITY_ATTRIBUTE = "purge_log_integrity";
 
   private ConsumerCheckpoints() {}
 
@@ -51,12 +55,29 @@ public final class ConsumerCheckpoints {
         copy.setAttribute(checkpoint.consumer(), new byte[0]);
       }
     }
+    long intactSequence = updateIntactSequence(copy);
     for (Registration registration : registrations) {
       if (findCheckpoint(copy, registration) == null) {
-        writeAttribute(copy, registration, 0);
+        writeAttribute(copy, registration, intactSequence);
         log.registerCheckpoint(registration.formatCheckpointName(), log.getFloor());
       }
     }
+  }
+
+  /** Returns the purge sequence after which the log has lost no record since the first call. */
+  private static long updateIntactSequence(ShardStore copy) {
+    byte[] saved = copy.getAttribute(INTEGRITY_ATTRIBUTE);
+    if (saved != null && ByteBuffer.wrap(saved).getLong() == copy.getIntegrityId()) {
+      return ByteBuffer.wrap(saved).getLong(Long.BYTES);
+    }
+    long sequence = saved == null ? 0 : copy.getPurgeLog().getSequence();
+    copy.setAttribute(
+        INTEGRITY_ATTRIBUTE,
+        ByteBuffer.allocate(2 * Long.BYTES)
+            .putLong(copy.getIntegrityId())
+            .putLong(sequence)
+            .array());
+    return sequence;
   }
 
   /** Returns null unless the copy has the checkpoint of exactly this registration. */

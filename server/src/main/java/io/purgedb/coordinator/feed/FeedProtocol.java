@@ -24,7 +24,7 @@ final class FeedProtocol {
   /**
    * The answer of one copy.
    *
-   * @param sequence the position after {@code ids}; for a commit, the lowest readable position
+   * @param sequence the position after {@code ids}; for a commit, where a new consumer starts
    * @param lacksIds whether a record had no id
    * @param peerCursors if {@code isAtHead}, how far the copy had applied the log of each copy index
    * @param incarnations if the status is OK, the latest that the copy knew of each copy index

@@ -178,8 +178,18 @@ public final class FeedSource {
     }
     return Page.createEmpty(
         Status.OK,
-        ConsumerCheckpoints.computeMinSequence(copy, request.registration()),
+        computeFirstSequence(request, copy),
         parts.replication().getIncarnations(copy.getShard()));
+  }
+
+  /** A first cursor skips the records before a loss, unless one of them may not be saved yet. */
+  private long computeFirstSequence(Request request, ShardStore copy) {
+    PurgeLog log = copy.getPurgeLog();
+    long minSequence = ConsumerCheckpoints.computeMinSequence(copy, request.registration());
+    return log.getRecordCount(0) == log.getRecordCount(minSequence)
+            || parts.replication().isPurgeReplicated(copy.getShard(), minSequence)
+        ? minSequence
+        : log.getFloor();
   }
 
   /** Returns false for a sequence of an earlier holder of this copy index, or of a lost disk. */

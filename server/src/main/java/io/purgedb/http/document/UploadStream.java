@@ -13,6 +13,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.security.DigestInputStream;
+import java.util.Base64;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadFactory;
@@ -36,7 +38,10 @@ final class UploadStream extends InputStream {
     this.source = source;
   }
 
-  /** Runs {@code reader} on the decompressed body of {@code request}. */
+  /**
+   * Runs {@code reader} on the decompressed body of {@code request}. Fails with status 400 if the
+   * body as sent does not match a {@code Content-MD5} header.
+   */
   static <T> CompletableFuture<T> readBody(
       Request request, AttachmentService attachments, BodyReader<T> reader) {
     boolean isCompressed =
@@ -44,6 +49,7 @@ final class UploadStream extends InputStream {
             Objects.requireNonNullElse(
                 request.findHeader(HttpHeaderNames.CONTENT_ENCODING), "identity"));
     String length = request.findHeader(HttpHeaderNames.CONTENT_LENGTH);
+    String expectedMd5 = request.findHeader(HttpHeaderNames.CONTENT_MD5);
     long bufferSizeBytes = attachments.getBufferSizeBytes();
     request.reserveBytes(
         (int)
@@ -52,10 +58,22 @@ final class UploadStream extends InputStream {
                 : Math.min(bufferSizeBytes, 2 * Long.parseLong(length))));
     return CompletableFuture.supplyAsync(
         () -> {
-          try (InputStream body =
-              decompress(new UploadStream(request.getBodySource()), isCompressed)) {
+          DigestInputStream sent =
+              new DigestInputStream(
+                  new UploadStream(request.getBodySource()), AttachmentUpload.createMd5());
+          sent.on(expectedMd5 != null);
+          try (InputStream body = decompress(sent, isCompressed)) {
             T result = reader.readBody(body);
             body.transferTo(OutputStream.nullOutputStream());
+            sent.transferTo(OutputStream.nullOutputStream());
+            if (expectedMd5 != null
+                && !expectedMd5.equals(
+                    Base64.getEncoder().encodeToString(sent.getMessageDigest().digest()))) {
+              throw new DatabaseException(
+                  400,
+                  "content_md5_mismatch",
+                  "The request body does not match its Content-MD5 header.");
+            }
             return result;
           } catch (IOException exception) {
             throw DatabaseException.createBadRequest(

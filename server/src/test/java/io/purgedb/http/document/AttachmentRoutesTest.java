@@ -115,6 +115,17 @@ final class AttachmentRoutesTest implements ChunkService {
   }
 
   @Test
+  void uploadMustMatchItsContentMd5() throws IOException {
+    String header = "Content-MD5: kAFQmDzST7DWlj99KOF/cg==";
+    Reply refusal = client.sendBody("PUT", "/db/a/x", "abd".getBytes(UTF_8), header);
+    assertThat(refusal.status()).isEqualTo(400);
+    assertThat(refusal.getString("error")).isEqualTo("content_md5_mismatch");
+    assertThat(client.sendRequest("GET", "/db/a").status()).isEqualTo(404);
+    assertThat(client.sendBody("PUT", "/db/a/x", "abc".getBytes(UTF_8), header).status())
+        .isEqualTo(201);
+  }
+
+  @Test
   void conditionalRequestsCompareTheEntityTag() throws IOException {
     putText("/db/a/x", TEXT);
     String tag = client.sendRequest("HEAD", "/db/a/x").headers().get("ETag");

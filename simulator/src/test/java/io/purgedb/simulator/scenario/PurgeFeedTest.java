@@ -1,5 +1,6 @@
 package io.purgedb.simulator.scenario;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,6 +12,7 @@ import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.storage.PurgeLog;
 import io.purgedb.testing.SimulatedFileSystem;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
@@ -167,6 +169,34 @@ class PurgeFeedTest {
     SimulatedCopy copy = Scenario.getCopy(holder);
     assertThat(copy.worker().getReplication().isPurgeReplicated(copy.getShard(), log.getSequence()))
         .isFalse();
+  }
+
+  @SeededTest
+  void recordThatACopyLostBeforeItHeardOfTheConsumerIsReadFromAPeer(long seed) {
+    fixture = new ErasureFixture(seed, 1);
+    List<Integer> nodeIds = fixture.getDatabase().placement().getFirst();
+    SimulatedNode issuer = fixture.getNode(nodeIds.getFirst());
+    int otherId = nodeIds.get(1);
+    issuer.metadata.setConnected(false);
+    cursor = fixture.callFeed(otherId, feed -> feed.registerConsumer(fixture.getDatabase(), NAME));
+    // The cut-off peer pins the record, and reads it after the damage.
+    fixture.network.isolate(nodeIds.getLast());
+    fixture.purgeDocuments(otherId, List.of("qzdamaged"));
+    fixture.runForSeconds(5);
+    long integrityId = Scenario.getCopy(issuer).store().getIntegrityId();
+    for (Path path : issuer.disk.findFilesContaining("qzdamaged")) {
+      issuer.disk.flipBit(
+          path, new String(issuer.disk.readAllBytes(path), ISO_8859_1).lastIndexOf("qzdamaged"));
+    }
+    fixture.network.heal();
+    fixture.scheduler.runUntil(
+        () -> Scenario.getCopy(issuer).store().getIntegrityId() != integrityId);
+    issuer.metadata.setConnected(true);
+    fixture.waitForEqualCopies();
+
+    consumeFeed(otherId);
+
+    assertThat(deliveredIds).contains("qzdamaged");
   }
 
   @SeededTest
