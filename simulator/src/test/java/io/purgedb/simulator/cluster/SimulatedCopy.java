@@ -45,7 +45,7 @@ public record SimulatedCopy(
           .forEach(entry -> digests.put(entry.state().key(), entry.state().computeDigest()));
     } catch (IOException _) {
       // The copy finds the damage as a verification would, and differs until it has repaired it.
-      node.call(() -> store.readColdEntries(0, Integer.MAX_VALUE));
+      node.startRegistryRead(store);
     }
     store.scanChanges(
         0,

@@ -9,6 +9,7 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.node.Worker;
 import io.purgedb.replication.CopyStatus;
 import io.purgedb.simulator.cluster.Coverage.Event;
+import io.purgedb.storage.ShardStore;
 import io.purgedb.testing.SimulatedEventLoop;
 import io.purgedb.testing.SimulatedFileSystem;
 import io.purgedb.testing.SimulatedProcess;
@@ -37,6 +38,7 @@ public final class SimulatedNode {
   private AttachmentService attachments;
   private Runnable crashListener = () -> {};
   private int unprovenDiskCount;
+  private CompletableFuture<?> registryRead = CompletableFuture.completedFuture(null);
   private boolean isDeclaredLost;
 
   SimulatedNode(SimulatedCluster cluster, int id) {
@@ -45,6 +47,16 @@ public final class SimulatedNode {
     metadata = new CachedMetadata(cluster.metadata);
     disk = new SimulatedFileSystem(cluster.scheduler.createRandom());
     emptyDisk = disk.createSnapshot();
+  }
+
+  /**
+   * Reads the registry files of {@code store}, unless such a read is running. A condition of {@code
+   * runUntil} is evaluated after every task, so a read for each call would never let time advance.
+   */
+  void startRegistryRead(ShardStore store) {
+    if (registryRead.isDone()) {
+      registryRead = call(() -> store.readColdEntries(0, Integer.MAX_VALUE));
+    }
   }
 
   /** Starts a new process, which opens its workers in its first task. */
