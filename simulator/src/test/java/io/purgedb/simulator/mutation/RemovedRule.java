@@ -38,8 +38,8 @@ public enum RemovedRule {
       "LaggingCopyTest#isolatedCopyRefusesEveryRequest",
       new Patch(
           "replication/BarrierService",
-          "new Waiter(shards).start()",
-          "CompletableFuture.completedFuture(shards)")),
+          "lastWaiter = new Waiter(shards);",
+          "if (true) { return CompletableFuture.completedFuture(shards); }")),
   SYNC_FROM_BOTH_PEERS(
       "DiskFaultTest#emptyDiskWaitsForTheOnlyHolderOfASavedWrite",
       new Patch(
