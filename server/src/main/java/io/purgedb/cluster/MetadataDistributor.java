@@ -98,8 +98,11 @@ final class MetadataDistributor {
               if (!missingIds.isEmpty()) {
                 return CompletableFuture.completedFuture(missingIds);
               }
+              // A voter whose disk is declared lost cannot lead.
               List<Integer> voterIds =
-                  newest.getVoterIds().stream().filter(answeredIds::contains).toList();
+                  newest.getVoterIds().stream()
+                      .filter(id -> answeredIds.contains(id) && !LostDisks.isDeclared(newest, id))
+                      .toList();
               return callNodes(voterIds, voterId -> pushState(voterId, newest))
                   .thenApply(ids -> voterIds.stream().filter(id -> !ids.contains(id)).toList());
             });

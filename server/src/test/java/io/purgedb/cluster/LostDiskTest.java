@@ -102,6 +102,8 @@ final class LostDiskTest {
     int lostId = (laggingId + 2) % 3;
     group.createDatabase(0, "first");
     IntStream.of(laggingId, 3).forEach(group::killNode);
+    // The snapshot of the abandoned history has a higher version than the new history reaches.
+    IntStream.range(0, 70).forEach(index -> group.createDatabase(lostId, "early" + index));
     // Each election raises the term that only these two voters know.
     for (int index = 0; index < 8; index++) {
       group.createDatabase(lostId, "abandoned" + index);
@@ -114,11 +116,23 @@ final class LostDiskTest {
     declareLost(lostId);
     group.createDatabase(wipedId, "second");
 
+    // The declared node answers polls and recoveries, and receives nothing that would stop it.
+    group.network.setFilter((_, targetId, message) -> targetId != lostId || isQuery(message));
+    group.startNode(lostId);
+    group.losePower(wipedId);
+    group.losePower(laggingId);
+    group.startAllNodes();
+    group.scheduler.runFor(SETTLING_TIME);
+    group.createDatabase(wipedId, "third");
+    group.killNode(lostId);
+    group.network.setFilter((_, _, _) -> true);
     assertNodeStops(lostId);
 
     IntStream.of(laggingId, wipedId, 3)
         .forEach(
-            id -> assertThat(group.readLatest(id).databases()).containsOnlyKeys("first", "second"));
+            id ->
+                assertThat(group.readLatest(id).databases())
+                    .containsOnlyKeys("first", "second", "third"));
   }
 
   @Test
@@ -138,6 +152,13 @@ final class LostDiskTest {
             group.scheduler.await(
                 group.services[3].readFromQuorum(
                     group.services[3].getCurrent().databases().get("first"))));
+  }
+
+  /**
+   * Returns whether {@code message} is a ping, or requests an image or a cache; see {@code Rpc}.
+   */
+  private static boolean isQuery(byte[] message) {
+    return message[0] == 4 || (message[0] == 0 && (message[9] == 65 || message[9] == 67));
   }
 
   private void declareLost(int lostId) {
