@@ -78,6 +78,7 @@ public final class Rpc implements Network.Listener {
   private final Long2ObjectMap<PendingCall<?>> pendingCalls = new Long2ObjectLinkedOpenHashMap<>();
   private final Int2ObjectMap<PeerState> peers = new Int2ObjectOpenHashMap<>();
   private Set<Integer> fencedNodeIds = Set.of();
+  private boolean probesRoundTrips = true;
   private long nextCallId;
   private boolean isSweepScheduled;
 
@@ -88,6 +89,11 @@ public final class Rpc implements Network.Listener {
     // A random start keeps a response to an earlier process from matching a call of this one.
     this.nextCallId = loop.getRandom().nextLong();
     network.setListener(this);
+  }
+
+  /** Saves the ping beside each call, for a channel that never asks {@link #isSlow}. */
+  public void disableRoundTripProbes() {
+    probesRoundTrips = false;
   }
 
   public int getLocalNodeId() {
@@ -347,7 +353,7 @@ public final class Rpc implements Network.Listener {
   }
 
   private void probeIfDue(PeerState peer, long nowNanos) {
-    if (peer.probe.tryStartPing(nowNanos)) {
+    if (probesRoundTrips && peer.probe.tryStartPing(nowNanos)) {
       sendEmpty(peer.nodeId, PING);
     }
   }

@@ -269,7 +269,14 @@ final class RaftMetadataServiceTest {
     assertThat(state.databases()).containsOnlyKeys("first", "second", "third");
     assertThat(state.databases().get("second")).usingRecursiveComparison().isEqualTo(second);
     assertThat(state.databases().get("third").id()).isGreaterThan(second.id());
-    assertThat(group.services[3].getCurrent()).usingRecursiveComparison().isEqualTo(state);
+    assertThat(group.services[3].getCurrent().databases())
+        .usingRecursiveComparison()
+        .isEqualTo(state.databases());
+    // The declaration is committed in the background, before or after the third database.
+    group.scheduler.runFor(Duration.ofSeconds(5));
+    assertThat(group.services[3].getCurrent())
+        .usingRecursiveComparison()
+        .isEqualTo(group.readLatest(laggingId));
   }
 
   @ParameterizedTest
