@@ -3,6 +3,7 @@ package io.purgedb.index;
 import io.purgedb.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Divides one kind of index work into event loop tasks of about {@code maxDocumentCount} documents.
@@ -13,6 +14,9 @@ final class BatchPacer {
   private static final long DOCUMENT_COST_NANOS = 15_000;
   private static final int MAX_TASK_COUNT = 32;
 
+  /** While urgent work waits, background work uses one of this many of its tasks. */
+  private static final int YIELD_PERIOD = 8;
+
   /**
    * Bounds the tasks that are queued together, because every later task of a read waits for all.
    */
@@ -21,6 +25,7 @@ final class BatchPacer {
   private final EventLoop loop;
   private final int maxDocumentCount;
   private final boolean isUrgent;
+  private final @Nullable BatchPacer urgentPacer;
 
   /** Each index, and each running query, has at most one entry. */
   private final ArrayDeque<CompletableFuture<Void>> turns = new ArrayDeque<>();
@@ -29,6 +34,7 @@ final class BatchPacer {
   private int documentCount;
 
   private boolean hasBacklog;
+  private int yieldCount;
   private int queuedTaskCount;
   private long queuedAtNanos;
   private long waitNanos;
@@ -37,11 +43,14 @@ final class BatchPacer {
   /**
    * Urgent work, which a query awaits, starts in the current task if that has had little, and is
    * behind whenever it has to wait. Other work also waits for a poll for I/O between its tasks.
+   *
+   * @param urgentPacer the pacer that this one yields to, or null for the urgent one
    */
-  BatchPacer(EventLoop loop, int maxDocumentCount, boolean isUrgent) {
+  BatchPacer(EventLoop loop, int maxDocumentCount, @Nullable BatchPacer urgentPacer) {
     this.loop = loop;
     this.maxDocumentCount = maxDocumentCount;
-    this.isUrgent = isUrgent;
+    this.isUrgent = urgentPacer == null;
+    this.urgentPacer = urgentPacer;
   }
 
   /** Runs {@code task} after the loop's next poll for I/O, which a timer waits for. */
@@ -95,13 +104,18 @@ final class BatchPacer {
     long startNanos = loop.getNanos();
     waitNanos = waitNanos < 0 ? startNanos - queuedAtNanos : waitNanos;
     documentCount = 0;
-    while (spentNanos < MAX_SERIES_NANOS && documentCount < maxDocumentCount && !turns.isEmpty()) {
+    boolean isYielding = urgentPacer != null && !urgentPacer.turns.isEmpty();
+    yieldCount = isYielding ? (yieldCount + 1) % YIELD_PERIOD : 0;
+    while (yieldCount == 0
+        && spentNanos < MAX_SERIES_NANOS
+        && documentCount < maxDocumentCount
+        && !turns.isEmpty()) {
       documentCount++;
       turns.remove().complete(null);
     }
     spentNanos += loop.getNanos() - startNanos;
     if (--queuedTaskCount == 0 && (documentCount > 0 || !turns.isEmpty())) {
-      boolean isBehind = !turns.isEmpty() && (isUrgent || hasBacklog);
+      boolean isBehind = !turns.isEmpty() && !isYielding && (isUrgent || hasBacklog);
       hasBacklog = false;
       long taskNanos = DOCUMENT_COST_NANOS * maxDocumentCount;
       queueTasks(isBehind ? Math.clamp(waitNanos / taskNanos, 1, MAX_TASK_COUNT) : 1);

@@ -31,6 +31,10 @@ record IndexDirectory(FileSystem fileSystem, Path path) {
   private static final int VERSION = 2;
   private static final int MIN_MANIFEST_BYTES = 16;
   private static final int MAX_MANIFEST_BYTES = 4 << 20;
+
+  /** Freeing a large file at once holds up every sync on a file system that discards blocks. */
+  private static final int RELEASE_STEP_BYTES = 16 << 20;
+
   private static final int ERASE_CHUNK_BYTES = 256 << 10;
   private static final String SEGMENT_SUFFIX = ".segment";
   private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(ERASE_CHUNK_BYTES);
@@ -140,8 +144,15 @@ record IndexDirectory(FileSystem fileSystem, Path path) {
         long sizeBytes = file.getSize();
         for (long offset = 0; offset < sizeBytes; offset += ERASE_CHUNK_BYTES) {
           file.write(ZEROS.slice(0, (int) Math.min(ERASE_CHUNK_BYTES, sizeBytes - offset)), offset);
+          if ((offset + ERASE_CHUNK_BYTES) % SegmentWriter.SYNC_INTERVAL_BYTES == 0) {
+            file.sync();
+          }
         }
         file.sync();
+        for (long end = sizeBytes - RELEASE_STEP_BYTES; end > 0; end -= RELEASE_STEP_BYTES) {
+          file.truncate(end);
+          file.sync();
+        }
       }
       fileSystem.delete(filePath);
     }

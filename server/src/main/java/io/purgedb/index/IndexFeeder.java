@@ -5,12 +5,11 @@ import io.purgedb.index.IndexConsumer.Commit;
 import io.purgedb.index.IndexConsumer.Origin;
 import io.purgedb.index.IndexConsumer.Position;
 import io.purgedb.index.IndexStatus.State;
+import io.purgedb.index.WaiterQueue.WaitListener;
+import io.purgedb.index.WaiterQueue.Waiter;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.storage.ShardStore;
 import java.io.IOException;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -29,28 +28,11 @@ import org.slf4j.LoggerFactory;
  * invalid index is closed, and its replacement starts as {@code REBUILDING}.
  */
 final class IndexFeeder {
-  /** Receives null when the index is current, or else the refusal. It must not throw. */
-  @FunctionalInterface
-  interface WaitListener {
-    void finishWait(@Nullable DatabaseException refusal);
-  }
-
-  private record Waiter(
-      long updateSequence, boolean isQuery, long startNanos, WaitListener listener) {}
-
   private static final Logger LOGGER = LoggerFactory.getLogger(IndexFeeder.class);
-  private static final int MAX_WAITER_COUNT = 10_000;
+
   private static final int MAX_COLD_LOAD_COUNT = 32;
-
-  /** A copy that rarely gets queries defers this many times as long and as much. */
-  private static final int UNQUERIED_DEFERRAL_FACTOR = 4;
-
-  /** A poll feeds an index with more pending changes, which bounds the wait of a first query. */
-  private static final long MAX_DEFERRED_BYTES = 2 << 20;
-
-  /** A smaller document takes about as long to index as one of this size. */
-  private static final long MIN_DOCUMENT_BYTES = 1024;
-
+  private static final int MAX_CONSECUTIVE_BATCH_COUNT = 512;
+  private static final long MAX_QUEUE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long QUERY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long STALL_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
@@ -59,10 +41,9 @@ final class IndexFeeder {
   private final IndexConsumer consumer;
   private final IndexCheckpoint checkpoint;
   private final Consumer<String> invalidationListener;
-  private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+  private final WaiterQueue waiters = new WaiterQueue();
   private final boolean isQueried;
-  private final long batchIntervalNanos;
-  private final long maxDeferredBytes;
+  private final BatchDeferral deferral;
   private State state;
   private Position position = new Position(0, 0);
 
@@ -73,8 +54,14 @@ final class IndexFeeder {
   private boolean isOpen;
   private boolean isClosed;
   private boolean isFeeding;
+
+  /** Whether background batches are queued or running, and whether another one should follow. */
   private boolean isQueued;
-  private long nextBatchNanos;
+
+  private boolean isBatchRequested;
+
+  /** Whether the running background batches were queued for so long that the worker is behind. */
+  private boolean isLate;
 
   /** That of the last durable commit. */
   private @Nullable Origin committedOrigin;
@@ -95,9 +82,7 @@ final class IndexFeeder {
     this.checkpoint = new IndexCheckpoint(copy, indexId, termVersion);
     this.invalidationListener = invalidationListener;
     this.isQueried = isQueried;
-    this.batchIntervalNanos =
-        resources.config.batchIntervalNanos() / (isQueried ? UNQUERIED_DEFERRAL_FACTOR : 1);
-    this.maxDeferredBytes = MAX_DEFERRED_BYTES * (isQueried ? 1 : UNQUERIED_DEFERRAL_FACTOR);
+    this.deferral = new BatchDeferral(resources, copy, isQueried);
     this.state = isRebuild ? State.REBUILDING : State.OPENING;
   }
 
@@ -123,9 +108,9 @@ final class IndexFeeder {
       consumer.startBuild(buildId, position);
     }
     isOpen = true;
-    nextBatchNanos = resources.drawTime(0, batchIntervalNanos);
+
     if (!acceptsQueries()) {
-      failQueries(0, createRefusal());
+      waiters.failQueries(resources.loop.getNanos(), createRefusal());
     }
     requestBatch();
   }
@@ -156,13 +141,14 @@ final class IndexFeeder {
       listener.finishWait(createRefusal());
     } else if (copy.getUpdateSequence() <= completeSequence) {
       listener.finishWait(null);
-    } else if (waiters.size() >= MAX_WAITER_COUNT) {
-      listener.finishWait(createUnavailable("has " + MAX_WAITER_COUNT + " waiting requests"));
-    } else {
-      waiters.add(new Waiter(copy.getUpdateSequence(), isQuery, nowNanos, listener));
-      // While queries keep the index current, no background batch gets ahead of them.
-      nextBatchNanos = isQuery && isQueried ? nowNanos + batchIntervalNanos : nextBatchNanos;
+    } else if (waiters.tryAdd(new Waiter(copy.getUpdateSequence(), isQuery, nowNanos, listener))) {
+      if (isQuery && isQueried) {
+        // While queries keep the index current, no background batch gets ahead of them.
+        deferral.restartInterval(nowNanos);
+      }
       requestBatch();
+    } else {
+      listener.finishWait(createUnavailable("has " + WaiterQueue.MAX_COUNT + " waiting requests"));
     }
   }
 
@@ -172,16 +158,12 @@ final class IndexFeeder {
       return;
     }
     if (!waiters.isEmpty()) {
-      failQueries(QUERY_TIMEOUT_NANOS, createUnavailable("is too far behind"));
+      waiters.failQueries(nowNanos - QUERY_TIMEOUT_NANOS, createUnavailable("is too far behind"));
     }
-    boolean isDue = nowNanos - nextBatchNanos >= 0;
-    if (isDue) {
-      nextBatchNanos = nowNanos + batchIntervalNanos;
-    }
-    if (isDue
+    if (deferral.pollInterval(nowNanos)
         || state != State.READY
         || !waiters.isEmpty()
-        || (needsBatch() && estimatePendingBytes() > maxDeferredBytes)) {
+        || (needsBatch() && deferral.estimateExcessBytes(position.updateSequence()) > 0)) {
       requestBatch();
     }
   }
@@ -191,11 +173,11 @@ final class IndexFeeder {
    * has no backlog, since it may take hours.
    */
   long startBacklog() {
-    long backlogBytes = state == State.READY ? estimatePendingBytes() - maxDeferredBytes : 0;
-    if (backlogBytes <= 0) {
-      return 0;
+    long backlogBytes =
+        state == State.READY ? deferral.estimateExcessBytes(position.updateSequence()) : 0;
+    if (backlogBytes > 0) {
+      requestBatch();
     }
-    requestBatch();
     return backlogBytes;
   }
 
@@ -249,14 +231,36 @@ final class IndexFeeder {
     }
     if (!waiters.isEmpty()) {
       startBatch();
-    } else if (!isQueued) {
+    } else if (isQueued) {
+      isBatchRequested = true;
+    } else {
       isQueued = true;
+      long queuedAtNanos = resources.loop.getNanos();
       resources.backgroundBatches.submitTask(
           () -> {
-            isQueued = false;
-            return needsBatch() ? startBatch() : CompletableFuture.completedFuture(null);
+            isLate = resources.loop.getNanos() - queuedAtNanos > MAX_QUEUE_DELAY_NANOS;
+            isBatchRequested = true;
+            return runBackgroundBatches(state == State.READY ? MAX_CONSECUTIVE_BATCH_COUNT : 1);
           });
     }
+  }
+
+  /**
+   * Only a complete batch advances the purge sequence. Copies that took turns batch by batch might
+   * never get there under load.
+   */
+  private CompletableFuture<Void> runBackgroundBatches(int remainingCount) {
+    boolean isRequested = isBatchRequested;
+    isBatchRequested = false;
+    if (isRequested && remainingCount > 0 && needsBatch()) {
+      return startBatch().thenCompose(_ -> runBackgroundBatches(remainingCount - 1));
+    }
+    isQueued = false;
+    isLate = false;
+    if (isRequested) {
+      requestBatch();
+    }
+    return CompletableFuture.completedFuture(null);
   }
 
   private boolean needsBatch() {
@@ -267,7 +271,7 @@ final class IndexFeeder {
   private CompletableFuture<Void> startBatch() {
     isFeeding = true;
     // An erasure pass awaits every copy, and must not queue long backlogs ahead of the queries.
-    boolean isUrgent = isQueried ? !waiters.isEmpty() : waiters.stream().anyMatch(Waiter::isQuery);
+    boolean isUrgent = isQueried ? !waiters.isEmpty() : waiters.hasQuery();
     BatchPacer pacer = isUrgent ? resources.urgentPacer : resources.backgroundPacer;
     return handleOutcome(
         pacer
@@ -277,7 +281,7 @@ final class IndexFeeder {
                 (ignored, failure) -> {
                   isFeeding = false;
                   if (failure != null) {
-                    failWaiters(createUnavailable("cannot read its copy"));
+                    waiters.failAll(createUnavailable("cannot read its copy"));
                   } else if (!waiters.isEmpty()
                       || completeSequence < position.updateSequence()
                       || state != State.READY) {
@@ -299,8 +303,7 @@ final class IndexFeeder {
     pacer.countDocuments(
         reader.getCost(),
         !reader.isComplete()
-            && (!waiters.isEmpty()
-                || estimatePendingBytes() > maxDeferredBytes + MAX_DEFERRED_BYTES));
+            && (isLate || !waiters.isEmpty() || deferral.isFarBehind(position.updateSequence())));
     return read.thenCompose(
         batch -> awaitSync(reader).thenCompose(ignored -> applyBatch(batch, reader)));
   }
@@ -329,10 +332,7 @@ final class IndexFeeder {
               if (reader.isComplete() && checkValidity()) {
                 state = State.READY;
                 completeSequence = position.updateSequence();
-                while (!waiters.isEmpty()
-                    && waiters.element().updateSequence() <= completeSequence) {
-                  waiters.remove().listener().finishWait(null);
-                }
+                waiters.completeThrough(completeSequence);
               }
             });
   }
@@ -389,18 +389,6 @@ final class IndexFeeder {
         statistics.documentCount() + statistics.deletedCount() + statistics.registryCount());
   }
 
-  private long estimatePendingBytes() {
-    ShardStore.Statistics statistics = copy.getStatistics();
-    long meanBytes =
-        statistics.liveBytes()
-            / Math.max(
-                1,
-                statistics.documentCount()
-                    + statistics.deletedCount()
-                    + statistics.registryCount());
-    return estimatePendingCount() * Math.max(MIN_DOCUMENT_BYTES, meanBytes);
-  }
-
   State getState() {
     return state;
   }
@@ -412,24 +400,7 @@ final class IndexFeeder {
   void close() {
     isClosed = true;
     consumer.close();
-    failWaiters(createRefusal());
-  }
-
-  private void failWaiters(DatabaseException error) {
-    List<Waiter> failed = List.copyOf(waiters);
-    waiters.clear();
-    failed.forEach(waiter -> waiter.listener().finishWait(error));
-  }
-
-  private void failQueries(long minAgeNanos, DatabaseException error) {
-    long nowNanos = resources.loop.getNanos();
-    List<Waiter> failed = new ArrayList<>();
-    waiters.removeIf(
-        waiter ->
-            waiter.isQuery()
-                && nowNanos - waiter.startNanos() >= minAgeNanos
-                && failed.add(waiter));
-    failed.forEach(waiter -> waiter.listener().finishWait(error));
+    waiters.failAll(createRefusal());
   }
 
   DatabaseException createRefusal() {

@@ -39,6 +39,9 @@ public final class IndexManager {
   /** The index id of the id-order index that every copy has. */
   public static final long ID_INDEX = -1;
 
+  /** A scan sorts or counts this many buffered terms in the time that indexing a document takes. */
+  private static final int SCANNED_TERMS_PER_DOCUMENT = 128;
+
   private static final Logger LOGGER = LoggerFactory.getLogger(IndexManager.class);
 
   private final IndexResources resources;
@@ -207,7 +210,22 @@ public final class IndexManager {
     IdScan scan = new IdScan(copy, range, limit);
     return fed.feeder()
         .awaitCurrent(true)
-        .thenCompose(_ -> finishScan(fed, scan.scanParts(fed.index().segments), scan::createPage));
+        .thenCompose(
+            _ ->
+                finishScan(
+                    fed, resources.submitQuery(() -> startScan(fed, scan)), scan::createPage));
+  }
+
+  private CompletableFuture<List<IdScan.PartResult>> startScan(FedCopy fed, IdScan scan) {
+    if (!fed.feeder().checkIntegrity()) {
+      throw fed.feeder().createRefusal();
+    }
+    SegmentIndex segments = fed.index().segments;
+    for (PostingBuffer buffer : segments.parts.buffers) {
+      resources.urgentPacer.countDocuments(
+          buffer.documentCount / SCANNED_TERMS_PER_DOCUMENT, false);
+    }
+    return scan.scanParts(segments);
   }
 
   /**
@@ -324,7 +342,7 @@ public final class IndexManager {
         fed.feeder().getPosition().purgeSequence(),
         locations.getCount(),
         parts.segments.size(),
-        parts.segments.stream().mapToLong(segment -> segment.sizeBytes).sum() / copyCount,
+        parts.getDiskSizeBytes() / copyCount,
         parts.getHeapSizeBytes() / copyCount + locations.getHeapSizeBytes());
   }
 

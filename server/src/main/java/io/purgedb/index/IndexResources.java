@@ -50,8 +50,8 @@ final class IndexResources {
     this.fileSystem = fileSystem;
     this.config = config;
     this.cachedReader = new CachedRegionReader(loop);
-    this.urgentPacer = new BatchPacer(loop, config.maxBatchDocumentCount(), true);
-    this.backgroundPacer = new BatchPacer(loop, config.maxBatchDocumentCount(), false);
+    this.urgentPacer = new BatchPacer(loop, config.maxBatchDocumentCount(), null);
+    this.backgroundPacer = new BatchPacer(loop, config.maxBatchDocumentCount(), urgentPacer);
   }
 
   /** Runs {@code query} in its turn, or fails with status 503 if too many wait already. */

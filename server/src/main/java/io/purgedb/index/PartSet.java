@@ -32,6 +32,8 @@ final class PartSet {
   final List<Segment> segments = new ArrayList<>();
 
   private @Nullable IndexPart[] partsBySlot = new IndexPart[8];
+  private long diskSizeBytes;
+  private long segmentHeapBytes;
 
   /** Gives {@code part} a slot. It becomes searchable when it is added to one of the lists. */
   void assignSlot(IndexPart part) {
@@ -46,9 +48,21 @@ final class PartSet {
     part.slot = slot;
   }
 
+  void addSegment(Segment segment) {
+    segments.add(segment);
+    diskSizeBytes += segment.sizeBytes;
+    segmentHeapBytes += segment.getHeapSizeBytes();
+  }
+
   void removePart(IndexPart part) {
     partsBySlot[part.slot] = null;
-    (part instanceof Segment ? segments : buffers).remove(part);
+    if (part instanceof Segment segment) {
+      segments.remove(segment);
+      diskSizeBytes -= segment.sizeBytes;
+      segmentHeapBytes -= segment.getHeapSizeBytes();
+    } else {
+      buffers.remove(part);
+    }
   }
 
   /** Returns the member whose documents {@code section} holds, or null if it has been removed. */
@@ -118,7 +132,14 @@ final class PartSet {
 
   /** Returns the size of the parts, without the locations. */
   long getHeapSizeBytes() {
-    return segments.stream().mapToLong(Segment::getHeapSizeBytes).sum()
-        + buffers.stream().mapToLong(PostingBuffer::getHeapSizeBytes).sum();
+    long sizeBytes = segmentHeapBytes;
+    for (PostingBuffer buffer : buffers) {
+      sizeBytes += buffer.getHeapSizeBytes();
+    }
+    return sizeBytes;
+  }
+
+  long getDiskSizeBytes() {
+    return diskSizeBytes;
   }
 }

@@ -101,7 +101,7 @@ final class SegmentIndex {
         .thenCompose(
             snapshot -> {
               snapshot.segments().forEach(parts::assignSlot);
-              parts.segments.addAll(snapshot.segments());
+              snapshot.segments().forEach(parts::addSegment);
               return new LivenessRestorer(resources, parts, snapshot.commits()).restoreMembers();
             })
         .thenRun(() -> opened.complete(null));

@@ -177,7 +177,7 @@ final class SegmentMaintenance {
       }
     }
     if (output != null) {
-      parts.segments.add(output);
+      parts.addSegment(output);
       if (erasure != null) {
         markForErasure(output);
         if (startPassCount != supersededPassCount) {

@@ -10,6 +10,9 @@ import java.util.List;
 
 /** Writes a {@link Segment} file from terms in ascending order. Blocks. */
 final class SegmentWriter {
+  /** A commit of the store may have to wait for a sync of an index, so each is small. */
+  static final int SYNC_INTERVAL_BYTES = 4 << 20;
+
   private static final int WRITE_SIZE_BYTES = 128 << 10;
 
   private final FileHandle file;
@@ -133,6 +136,9 @@ final class SegmentWriter {
 
   private void writeOutput() throws IOException {
     file.write(ByteBuffer.wrap(output.bytes, 0, output.size), writtenBytes);
+    if ((writtenBytes + output.size) / SYNC_INTERVAL_BYTES > writtenBytes / SYNC_INTERVAL_BYTES) {
+      file.sync();
+    }
     writtenBytes += output.size;
     output.size = 0;
   }

@@ -16,7 +16,7 @@ class BatchPacerTest {
 
   @Test
   void urgentWorkStartsAtOnceAndYieldsAfterItsLimit() {
-    BatchPacer pacer = new BatchPacer(loop, 8, true);
+    BatchPacer pacer = new BatchPacer(loop, 8, null);
     loop.execute(() -> events.add("other"));
     runTurn(pacer, "first");
     runTurn(pacer, "second");
@@ -28,7 +28,7 @@ class BatchPacerTest {
 
   @Test
   void backgroundBatchesOfOneTaskShareItsLimit() {
-    BatchPacer pacer = new BatchPacer(loop, 8, false);
+    BatchPacer pacer = new BatchPacer(loop, 8, new BatchPacer(loop, 8, null));
     List<Integer> limits = new ArrayList<>();
     CompletableFuture<Void> last = null;
     for (int count = 0; count < 3; count++) {
@@ -44,6 +44,21 @@ class BatchPacerTest {
     assertThat(limits).isEmpty();
     scheduler.await(last);
     assertThat(limits).containsExactly(8, 3, 8);
+  }
+
+  @Test
+  void backgroundWorkYieldsToUrgentWorkWithoutStarving() {
+    BatchPacer urgent = new BatchPacer(loop, 4, null);
+    BatchPacer background = new BatchPacer(loop, 4, urgent);
+    for (int count = 0; count < 2000; count++) {
+      runTurn(background, "background");
+    }
+    CompletableFuture<Void> last = null;
+    for (int count = 0; count < 2000; count++) {
+      last = runTurn(urgent, "urgent");
+    }
+    scheduler.await(last);
+    assertThat(events.stream().filter("background"::equals).count()).isBetween(1L, 250L);
   }
 
   private CompletableFuture<Void> runTurn(BatchPacer pacer, String name) {
