@@ -40,5 +40,9 @@ machine (1 worker per node, 150,000 documents, 85 s of warm-up, 35 s measured), 
 | The same with huge pages for the heap (`shmem_enabled=advise`) | -4% | Left to the operator |
 | G1 with huge pages and a goal of 8 ms | -8% | Rejected: median pause 7 ms, longest 32 ms |
 | Generational Shenandoah (not paired) | +30% or more | Rejected |
-| Less inlining | +1.5% | |
+| Less inlining | +1.5% and +7% in two pairs, for half the compilation time | Rejected |
+| More inlining | +2% | Rejected |
 | Netty's pooled allocator; non-temporal allocation prefetch | Ties | |
+
+Safepoints of 100 to 850 ms remained while a heap grew: the thread that they waited for was in `fallocate`, committing heap memory.
+So a node no longer returns memory to the system, which it would have to commit again under load.

@@ -12,6 +12,7 @@ machine count. `baseline.md` has the starting profile; the index and the store h
 | End an iteration's tasks after 1 ms, and serve reads from the synced state | Closed loop, 1,024 connections: read p99 from 101 to 33 ms. Measured together, in a build that also had the shared text index. |
 | Primitive maps in `Rpc`, an array in `ReplicaSet` | Transport from 4.2% to 4.6% of a profile that had shrunk elsewhere: no measurable gain. |
 | Compact object headers, Netty's pooled allocator, no accessibility checks, a pre-touched heap | 118 to 113 µs and 130 to 105 µs on two machines, or 0 to 5% relative to the generator's own CPU. Only the headers were kept, for their memory. |
+| Codecs on heap buffers of one class, open-addressing maps for copies and locks, no stage for a completed future | 112.3 and 112.6 µs in a paired run: a tie. Not kept. The profile had charged these places with the cache misses of the code before them. |
 | The parallel collector with huge pages | About 12% relative to the generator. Rejected for its pauses. G1 with huge pages was a tie. |
 
 Wrong guesses:
