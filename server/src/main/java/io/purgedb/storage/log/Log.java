@@ -11,10 +11,10 @@ import io.purgedb.runtime.TaskLimiter;
 import io.purgedb.storage.StoreConfig;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -228,31 +228,30 @@ public final class Log {
   }
 
   /**
-   * Passes the records from {@code position} to {@code visitor}, as far as one read from the page
-   * cache reaches and until it returns false. A record's payload is unverified, and its bytes are
-   * valid only during the call.
+   * Returns up to {@code maxCount} records from {@code position}, as far as one read from the page
+   * cache reaches. Their payloads are unverified, and their bytes are valid until the next scan.
    *
-   * @param toPosition a synced position at or before which all passed records end
-   * @return the position after the last record that {@code visitor} accepted
+   * @param toPosition a synced position at or before which all returned records end
    */
-  public long scanCached(long position, long toPosition, Predicate<LogRecord> visitor) {
+  public List<LogRecord> scanCached(long position, long toPosition, int maxCount) {
     int length = (int) Math.min(scanBuffer.length, toPosition - position);
     if (!tryReadCached(position, scanBuffer, length)) {
-      return position;
+      return List.of();
     }
+    List<LogRecord> records = new ArrayList<>();
     int offset = 0;
-    while (offset < length) {
+    while (offset < length && records.size() < maxCount) {
       LogRecord record =
           RecordFormat.parseUnverified(scanBuffer, offset, length - offset, position + offset);
       if (record == null
           || record.endPosition() > position + length
-          || !RecordFormat.hasValidHeader(record, files.getSalt())
-          || !visitor.test(record)) {
+          || !RecordFormat.hasValidHeader(record, files.getSalt())) {
         break;
       }
+      records.add(record);
       offset += record.getSizeBytes();
     }
-    return position + offset;
+    return records;
   }
 
   private boolean tryReadCached(long position, byte[] target, int length) {

@@ -10,6 +10,7 @@ import io.purgedb.storage.log.RecordType;
 import io.purgedb.storage.log.SegmentFiles;
 import io.purgedb.storage.log.SegmentView;
 import io.purgedb.storage.table.ArchiveTable;
+import io.purgedb.storage.table.KeyTable;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -56,7 +57,7 @@ final class Compactor {
   private long wipedPosition;
 
   private long nextCheckPosition;
-  private int stepRecordCount;
+
   private boolean isRunning;
   private boolean isThrottled;
 
@@ -164,20 +165,44 @@ final class Compactor {
 
   /** Returns the position of the first record that is left for a later step. */
   private long moveCachedRecords(long fromPosition, long toPosition) {
-    stepRecordCount = 0;
     long position = fromPosition;
-    while (position < toPosition) {
-      long nextPosition =
-          log.scanCached(
-              position,
-              toPosition,
-              record -> ++stepRecordCount <= MAX_STEP_RECORD_COUNT && tryMoveIfLive(record));
-      if (nextPosition == position) {
+    int recordCount = 0;
+    while (position < toPosition && recordCount < MAX_STEP_RECORD_COUNT) {
+      List<LogRecord> records =
+          log.scanCached(position, toPosition, MAX_STEP_RECORD_COUNT - recordCount);
+      if (records.isEmpty()) {
         break;
       }
-      position = nextPosition;
+      prefetchEntries(records);
+      for (LogRecord record : records) {
+        if (!tryMoveIfLive(record)) {
+          return position;
+        }
+        position = record.endPosition();
+      }
+      recordCount += records.size();
     }
     return position;
+  }
+
+  /** Loads the key table entries of {@code records} in one loop, whose cache misses overlap. */
+  private void prefetchEntries(List<LogRecord> records) {
+    KeyTable[] tables = new KeyTable[records.size()];
+    int[] ordinals = new int[tables.length];
+    int count = 0;
+    for (LogRecord record : records) {
+      if (record.type() == RecordType.DOCUMENT || record.type() == RecordType.REGISTRY) {
+        ByteBuf metadata = record.getMetadata();
+        ShardState shard = store.state.shards.get(Encoding.readVarInt(metadata));
+        if (shard != null) {
+          tables[count] = shard.keys;
+          ordinals[count++] = Encoding.readVarInt(metadata);
+        }
+      }
+    }
+    for (int index = 0; index < count; index++) {
+      tables[index].prefetchEntry(ordinals[index]);
+    }
   }
 
   private CompletableFuture<Long> moveUncachedRecords(long fromPosition, long toPosition) {

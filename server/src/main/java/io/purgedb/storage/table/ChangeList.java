@@ -17,6 +17,7 @@ public final class ChangeList {
   private static final int BLOCK_CAPACITY = 1024;
   private static final int REMOVED = -1;
   private static final int REMOVALS_PER_BATCH = 64;
+  private static final int SCAN_PREFETCH_COUNT = 32;
 
   /** An entry is the distance from the block's base sequence above a 32-bit ordinal. */
   private static final class Block {
@@ -74,7 +75,7 @@ public final class ChangeList {
   private final LongArrayList pendingRemovals = new LongArrayList();
   private final IntToLongFunction getCurrentSequence;
 
-  /** Only keeps the compiler from removing the loads of {@link #prefetchEntries}. */
+  /** Only keeps the compiler from removing the loads that prefetch. */
   @SuppressWarnings("UnusedVariable")
   private long prefetchedSum;
 
@@ -146,6 +147,17 @@ public final class ChangeList {
     prefetchedSum = sum;
   }
 
+  /** Loads the next keys of a scan in one loop, whose cache misses overlap. */
+  private void prefetchSequences(Block block, int fromIndex) {
+    int toIndex = Math.min(block.entryCount, fromIndex + SCAN_PREFETCH_COUNT);
+    long sum = 0;
+    for (int index = fromIndex; index < toIndex; index++) {
+      int ordinal = (int) block.entries[index];
+      sum += ordinal == REMOVED ? 0 : getCurrentSequence.applyAsLong(ordinal);
+    }
+    prefetchedSum = sum;
+  }
+
   private void markRemoved(long sequence) {
     int blockIndex = findBlockIndex(sequence);
     Block block = blocks.get(blockIndex);
@@ -162,9 +174,11 @@ public final class ChangeList {
     for (int blockIndex = findBlockIndex(afterSequence); blockIndex < blocks.size(); blockIndex++) {
       Block block = blocks.get(blockIndex);
       long baseSequence = baseSequences.getLong(blockIndex);
-      for (int index = block.findIndex(afterSequence - baseSequence + 1);
-          index < block.entryCount;
-          index++) {
+      int firstIndex = block.findIndex(afterSequence - baseSequence + 1);
+      for (int index = firstIndex; index < block.entryCount; index++) {
+        if ((index - firstIndex) % SCAN_PREFETCH_COUNT == 0) {
+          prefetchSequences(block, index);
+        }
         long entry = block.entries[index];
         long sequence = baseSequence + (entry >>> 32);
         int ordinal = (int) entry;

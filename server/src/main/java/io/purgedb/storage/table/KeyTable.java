@@ -4,6 +4,7 @@ import io.purgedb.model.DocumentKey;
 import io.purgedb.storage.ShardStore;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * The current record of each key: 48 bytes by ordinal, and a hash table of ordinals. The hash table
@@ -58,6 +59,10 @@ public final class KeyTable {
 
   /** No lower ordinal is free. */
   private int lowestFreeOrdinal;
+
+  /** Only keeps the compiler from removing the loads that prefetch. */
+  @SuppressWarnings("UnusedVariable")
+  private long prefetchedWord;
 
   private int leaflessCount;
   private boolean hasHashTable;
@@ -140,6 +145,28 @@ public final class KeyTable {
       }
     }
     return -1;
+  }
+
+  /** Starts to load an entry into the CPU cache. The misses of consecutive calls overlap. */
+  public void prefetchEntry(int ordinal) {
+    if (ordinal >= 0 && ordinal < ordinalCount) {
+      prefetchedWord += getField(ordinal, KEY_HIGH) + getField(ordinal, SIZE_AND_FLAGS);
+    }
+  }
+
+  /** Like {@link #prefetchEntry}, for the probable slots and entries of {@code keys}. */
+  public void prefetchKeys(List<DocumentKey> keys) {
+    int[] ordinals = new int[keys.size()];
+    for (int index = 0; index < ordinals.length; index++) {
+      long hash = computeHash(keys.get(index).high(), keys.get(index).low());
+      int partitionIndex = getPartitionIndex(hash);
+      int slotMask = slotMasks[partitionIndex];
+      int firstProbe = partitions[partitionIndex][(int) hash & slotMask];
+      ordinals[index] = (firstProbe & getOrdinalMask(slotMask)) - 1;
+    }
+    for (int ordinal : ordinals) {
+      prefetchEntry(ordinal);
+    }
   }
 
   public DocumentKey getKey(int ordinal) {
