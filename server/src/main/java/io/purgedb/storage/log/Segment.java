@@ -12,8 +12,6 @@ import java.util.regex.Pattern;
  * basePosition}, which the file name states in hexadecimal. Unused bytes are zero.
  */
 record Segment(long basePosition, long capacityBytes, FileHandle file) {
-  /** The name of a segment until all its zeros are durable. */
-  static final String TEMPORARY_NAME = "segment.tmp";
 
   private static final Pattern FILE_NAME = Pattern.compile("[0-7][0-9a-f]{15}\\.segment");
 
@@ -21,7 +19,7 @@ record Segment(long basePosition, long capacityBytes, FileHandle file) {
    * Aligned writes of this size create page cache folios of this size. Each later write and sync
    * visits every block of its folio, so larger ones slow commits and erasure.
    */
-  private static final int ZEROS_PER_WRITE_BYTES = 64 << 10;
+  static final int ZEROS_PER_WRITE_BYTES = 64 << 10;
 
   private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(ZEROS_PER_WRITE_BYTES);
 
@@ -42,30 +40,6 @@ record Segment(long basePosition, long capacityBytes, FileHandle file) {
         basePosition,
         Math.max(0, sizeBytes - FileHeader.SIZE_BYTES),
         fileSystem.openMapped(path, sizeBytes));
-  }
-
-  /** Creates a durable, zero-filled segment. A full disk leaves no file behind. */
-  static Segment create(
-      FileSystem fileSystem, Path directory, long salt, long basePosition, long capacityBytes)
-      throws IOException {
-    Path temporaryPath = directory.resolve(TEMPORARY_NAME);
-    Segment segment =
-        new Segment(
-            basePosition,
-            capacityBytes,
-            fileSystem.openMapped(temporaryPath, FileHeader.SIZE_BYTES + capacityBytes));
-    try {
-      new FileHeader(salt, 0, 0).write(segment.file, 0);
-      segment.writeZeros(basePosition, segment.getEndPosition());
-      segment.file.sync();
-      fileSystem.rename(temporaryPath, segment.getPath(directory));
-    } catch (IOException failure) {
-      segment.file.close();
-      fileSystem.delete(temporaryPath);
-      throw failure;
-    }
-    fileSystem.syncDirectory(directory);
-    return segment;
   }
 
   /** Durably reassigns this wiped segment to the range from {@code newBasePosition}. */

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,7 @@ public final class SegmentFiles {
   private static final long FIRST_POSITION = 4096;
   private static final int SEGMENTS_PER_LOG = 32;
   private static final int RESERVE_SEGMENT_COUNT = 3;
+  private static final int ZEROS_PER_STEP_BYTES = 1 << 20;
 
   /**
    * A wiped segment is reused while fewer than this many are ready beyond the reserve. They arise
@@ -62,6 +64,7 @@ public final class SegmentFiles {
   private SegmentView view;
   private TaskGroup tasks = new TaskGroup();
   private CompletableFuture<Void> earlierTasks = CompletableFuture.completedFuture(null);
+  private @Nullable SegmentBuilder builder;
   private long startPosition;
   private long allocatedPosition;
   private long largestCapacityBytes;
@@ -78,7 +81,7 @@ public final class SegmentFiles {
     this.directory = directory;
     this.config = config;
     fileSystem.createDirectories(directory);
-    fileSystem.delete(directory.resolve(Segment.TEMPORARY_NAME));
+    fileSystem.delete(directory.resolve(SegmentBuilder.TEMPORARY_NAME));
     Path manifestPath = directory.resolve(Manifest.FILE_NAME);
     manifest = new Manifest(manifestPath, fileSystem.open(manifestPath));
     FileHeader header = manifest.read();
@@ -282,18 +285,49 @@ public final class SegmentFiles {
               ? call(_ -> wiped.recycle(fileSystem, directory, basePosition))
                   .thenAccept(this::addSegment)
               : run(_ -> wiped.delete(fileSystem, directory));
-    } else if (surplusBytes < 0 && !isDiskFull) {
-      step =
-          call(taskView ->
-                  Segment.create(fileSystem, directory, taskView.salt, basePosition, capacityBytes))
-              .thenAccept(this::addSegment)
-              .thenCompose(_ -> refreshFreeSpace())
-              .exceptionallyCompose(this::recordDiskFull);
     } else {
-      return null;
+      step = continueSegment(capacityBytes, surplusBytes);
+      if (step == null) {
+        return null;
+      }
     }
     isAllocating = true;
     return step.thenRun(() -> isAllocating = false);
+  }
+
+  /**
+   * Starts a step of a new segment, or returns null if none is due. The zeros keep pace with the
+   * log, because commits would wait for the disk behind a whole segment of them.
+   *
+   * @param surplusBytes the ready bytes beyond the reserve; the segment is complete when they are 0
+   */
+  private @Nullable CompletableFuture<Void> continueSegment(long capacityBytes, long surplusBytes) {
+    SegmentBuilder current =
+        builder != null
+            ? builder
+            : new SegmentBuilder(fileSystem, directory, view.salt, capacityBytes);
+    if (current.getCapacityBytes() > capacityBytes) {
+      builder = null;
+      return run(_ -> current.deleteFile());
+    }
+    long dueBytes = current.getCapacityBytes() - current.getFilledBytes() - surplusBytes;
+    long stepBytes = Math.min(ZEROS_PER_STEP_BYTES, current.getCapacityBytes() / 2);
+    if (isDiskFull || (surplusBytes >= 0 && dueBytes <= stepBytes)) {
+      return null;
+    }
+    builder = current;
+    long basePosition = allocatedPosition;
+    return call(_ -> Optional.ofNullable(current.fillZeros(dueBytes, basePosition)))
+        .thenCompose(
+            segment -> {
+              if (segment.isEmpty()) {
+                return CompletableFuture.<Void>completedFuture(null);
+              }
+              builder = null;
+              addSegment(segment.get());
+              return refreshFreeSpace();
+            })
+        .exceptionallyCompose(this::recordDiskFull);
   }
 
   /** Refuses new tasks, waits for the running ones, and closes the files. */
@@ -305,10 +339,14 @@ public final class SegmentFiles {
             _ -> {
               List<Segment> segments = new ArrayList<>(view.segments);
               segments.addAll(wipedSegments);
+              SegmentBuilder unfinished = builder;
               return loop.offload(
                   () -> {
                     for (Segment segment : segments) {
                       segment.file().close();
+                    }
+                    if (unfinished != null) {
+                      unfinished.deleteFile();
                     }
                     manifest.file().close();
                     return true;
@@ -331,6 +369,7 @@ public final class SegmentFiles {
   private CompletableFuture<Void> recordDiskFull(Throwable failure) {
     if (DatabaseException.unwrap(failure) instanceof DiskFullException) {
       isDiskFull = true;
+      builder = null;
       return CompletableFuture.completedFuture(null);
     }
     return CompletableFuture.failedFuture(failure);

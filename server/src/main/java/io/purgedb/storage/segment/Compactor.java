@@ -36,9 +36,9 @@ final class Compactor {
   private static final int STEP_OVERREAD_BYTES = 8 << 10;
 
   /** Ratios of the size of all segment files to the live bytes. */
-  private static final double START_RATIO = 1.8;
+  private static final double START_RATIO = 1.78;
 
-  private static final double UNTHROTTLED_RATIO = 1.85;
+  private static final double UNTHROTTLED_RATIO = 1.87;
 
   /** A ratio of the size of the log alone to the live bytes. */
   private static final double FULL_DISK_RATIO = 1.05;
@@ -59,7 +59,9 @@ final class Compactor {
   private long nextCheckPosition;
 
   private boolean isRunning;
-  private boolean isThrottled;
+
+  /** From 0 at {@link #START_RATIO} to 1 at {@link #UNTHROTTLED_RATIO}. */
+  private double pressure;
 
   Compactor(SegmentStore store, StoreConfig config) {
     this.store = store;
@@ -131,7 +133,12 @@ final class Compactor {
       return;
     }
     isRunning = true;
-    isThrottled = diskBytes < liveBytes * UNTHROTTLED_RATIO;
+    pressure =
+        Math.clamp(
+            ((double) diskBytes / Math.max(1, liveBytes) - START_RATIO)
+                / (UNTHROTTLED_RATIO - START_RATIO),
+            0,
+            1);
     long endPosition =
         Math.min(
             Math.max(startPosition + 1, files.getReclaimEndPosition()),
@@ -311,7 +318,7 @@ final class Compactor {
             : stepEndPositions.dequeueLong();
     boolean isUrgent = isRewriting() || !files.hasFreeSpace();
     return log.awaitSync(requiredPosition)
-        .thenCompose(_ -> pacer.awaitTurn(isThrottled ? scannedBytes : 0, isUrgent));
+        .thenCompose(_ -> pacer.awaitTurn(scannedBytes, pressure, isUrgent));
   }
 
   private void finishRound(long newStartPosition) {

@@ -149,6 +149,22 @@ class SegmentStoreTest {
   }
 
   @Test
+  void writesZerosOfNewSegmentsInStepsAsTheLogGrows() {
+    StoreFixture large = StoreFixture.createWithShard(1, 4 << 20);
+    large.runMaintenance();
+    long initialBytes = large.fileSystem.getUsedBytes();
+    for (int index = 0; index < 100; index++) {
+      long usedBytes = large.fileSystem.getUsedBytes();
+      large.write("id" + index, "x".repeat(100_000));
+      large.runMaintenance();
+      assertThat(large.fileSystem.getUsedBytes() - usedBytes).isLessThan(1_200_000);
+    }
+    assertThat(large.fileSystem.getUsedBytes() - initialBytes).isGreaterThan(8 << 20);
+    large.restart();
+    assertThat(large.getShard().getStatistics().documentCount()).isEqualTo(100);
+  }
+
+  @Test
   void keepsAtMostFortyBytesForPurgedDocument() {
     int purgeCount = 1000;
     for (int index = 0; index < purgeCount; index++) {
