@@ -17,6 +17,16 @@ hash table at all.
 Snapshots are fuzzy: blocks of 4,096 entries are encoded between requests while the tables change. Replay
 from the snapshot's start position sets every changed entry again, so no copy-on-write is needed.
 
+A node with 12M copies and 2 workers served 6 to 10 s after a kill, on 6 shared cores. About half of that opened the stores: 38% of it
+built hash tables and change lists, 36% replayed the log, and 20% read the snapshot. No single part dominates.
+
+| Attempt, on one store with 6M keys; medians of 5 to 7 alternating runs | Opening | Outcome |
+|---|---|---|
+| Prefetched hash slots, a vectorized scan of the zeroed tail, and smaller replay windows | 2.65 s against 2.66 s | Removed |
+| The same, and the copies build their tables in parallel | 2.5 s against 3.4 s | Removed: the node showed no gain on busy cores, and storage may not start threads |
+
+The least replay cost between two snapshots is 1 GiB. At 256 MiB, snapshots took about 1% of the CPU of the main workload.
+
 ## Compaction behind bulk updates (1M documents of 1.5 KB, Zipfian, unthrottled)
 
 | Version | Disk / live after each 1M updates | Updates per s |

@@ -34,7 +34,7 @@ public record StoreConfig(
           64 << 20,
           TimeUnit.MILLISECONDS.toNanos(2),
           TimeUnit.SECONDS.toNanos(1),
-          256L << 20,
+          1L << 30,
           512L << 20,
           32L << 20,
           128L << 20,
