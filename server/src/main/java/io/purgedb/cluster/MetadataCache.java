@@ -91,7 +91,7 @@ final class MetadataCache {
       newestPublication = publication;
       Runnable task =
           () -> {
-            publish(state);
+            publishState(state);
             publication.complete(null);
           };
       if (!file.isBacklogged()) {
@@ -104,7 +104,7 @@ final class MetadataCache {
         : newestPublication.thenApply(_ -> current);
   }
 
-  private synchronized void publish(ClusterMetadata state) {
+  private synchronized void publishState(ClusterMetadata state) {
     if (state.version() > current.version()) {
       current = state;
       listeners.forEach(listener -> listener.accept(state));

@@ -110,7 +110,7 @@ public final class Admission {
   private CompletableFuture<Route> admitCaller(Caller caller, Route route, Request request) {
     request.caller = caller;
     if (!route.needsDatabase()) {
-      return completedFuture(authorize(route, request));
+      return completedFuture(authorizeRequest(route, request));
     }
     String name = request.getSegments().getFirst();
     if (isOwnUserDocument(caller, request.getSegments())) {
@@ -120,7 +120,7 @@ public final class Admission {
     request.database = findServingDatabase(cached, name);
     // An anonymous caller does not learn which databases exist.
     if (request.database != null || caller.account() == null) {
-      authorize(route, request);
+      authorizeRequest(route, request);
       return caller.isServerAdmin()
           ? completedFuture(route)
           : confirmAccess(route, request, cached.version());
@@ -144,14 +144,14 @@ public final class Admission {
     if (request.database == null) {
       throw DatabaseException.createDatabaseNotFound();
     }
-    return authorize(route, request);
+    return authorizeRequest(route, request);
   }
 
   private static @Nullable DatabaseInfo findServingDatabase(ClusterMetadata state, String name) {
     return RestoreRules.isStagingName(name) ? null : state.databases().get(name);
   }
 
-  private Route authorize(Route route, Request request) {
+  private Route authorizeRequest(Route route, Request request) {
     request.isAdmin = rules.checkAccess(request.caller, route, request, request.database);
     return route;
   }

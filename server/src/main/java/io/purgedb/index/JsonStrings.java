@@ -12,17 +12,17 @@ final class JsonStrings {
   static int decodeCharacter(byte[] json, int offset) {
     int first = json[offset];
     if (first >= 0) {
-      return first == '\\' ? decodeEscape(json, offset) : pack(first, 1);
+      return first == '\\' ? decodeEscape(json, offset) : packCodePoint(first, 1);
     }
     if (first < (byte) 0xE0) {
-      return pack((first & 0x1F) << 6 | (json[offset + 1] & 0x3F), 2);
+      return packCodePoint((first & 0x1F) << 6 | (json[offset + 1] & 0x3F), 2);
     }
     int length = Integer.numberOfLeadingZeros(~first << 24);
     int codePoint = first & (0x7F >> length);
     for (int index = 1; index < length; index++) {
       codePoint = codePoint << 6 | (json[offset + index] & 0x3F);
     }
-    return pack(codePoint, length);
+    return packCodePoint(codePoint, length);
   }
 
   static int getCodePoint(int decoded) {
@@ -52,7 +52,7 @@ final class JsonStrings {
     int letter = json[offset + 1];
     if (letter != 'u') {
       int controlIndex = "bfnrt".indexOf(letter);
-      return pack(controlIndex < 0 ? letter : "\b\f\n\r\t".charAt(controlIndex), 2);
+      return packCodePoint(controlIndex < 0 ? letter : "\b\f\n\r\t".charAt(controlIndex), 2);
     }
     char unit = parseHexUnit(json, offset + 2);
     int nextOffset = offset + ESCAPE_LENGTH;
@@ -61,10 +61,10 @@ final class JsonStrings {
         && json[nextOffset + 1] == 'u') {
       char lowUnit = parseHexUnit(json, nextOffset + 2);
       if (Character.isLowSurrogate(lowUnit)) {
-        return pack(Character.toCodePoint(unit, lowUnit), 2 * ESCAPE_LENGTH);
+        return packCodePoint(Character.toCodePoint(unit, lowUnit), 2 * ESCAPE_LENGTH);
       }
     }
-    return pack(unit, ESCAPE_LENGTH);
+    return packCodePoint(unit, ESCAPE_LENGTH);
   }
 
   private static char parseHexUnit(byte[] json, int offset) {
@@ -75,7 +75,7 @@ final class JsonStrings {
     return (char) unit;
   }
 
-  private static int pack(int codePoint, int encodedLength) {
+  private static int packCodePoint(int codePoint, int encodedLength) {
     return codePoint << 4 | encodedLength;
   }
 }

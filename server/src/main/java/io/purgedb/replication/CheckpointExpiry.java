@@ -47,15 +47,15 @@ final class CheckpointExpiry {
       throw DatabaseException.createNotFound(
           "Shard " + copy.getShard() + " has no checkpoint " + consumer + ".");
     }
-    String objection = findObjection(copy, consumer);
-    if (objection != null) {
-      throw new DatabaseException(409, "conflict", objection);
+    String refusalReason = findRefusalReason(copy, consumer);
+    if (refusalReason != null) {
+      throw new DatabaseException(409, "conflict", refusalReason);
     }
     copy.store.getPurgeLog().expireCheckpoint(consumer);
     LOGGER.warn("Expired the purge checkpoint {} of shard {}", consumer, copy.getShard());
   }
 
-  private static @Nullable String findObjection(ShardCopy copy, String consumer) {
+  private static @Nullable String findRefusalReason(ShardCopy copy, String consumer) {
     if (consumer.equals(PurgeCheckpoint.ERASER)) {
       return "The eraser's checkpoint cannot expire.";
     }
@@ -108,7 +108,7 @@ final class CheckpointExpiry {
     boolean isOverLimit =
         pinnedBytes > config.maxPinnedBytes() / copies.getCopies().size()
             || nowNanos - stalledSinceNanos > config.maxSilence().toNanos();
-    if (isOverLimit && !isGaining && findObjection(copy, checkpoint.consumer()) == null) {
+    if (isOverLimit && !isGaining && findRefusalReason(copy, checkpoint.consumer()) == null) {
       expire(copy, checkpoint.consumer());
     }
     return new Observation(checkpoint.sequence(), log.getSequence(), lagCount, stalledSinceNanos);

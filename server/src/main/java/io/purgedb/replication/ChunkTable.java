@@ -227,7 +227,7 @@ public final class ChunkTable {
     if (!hasUnusedChunk) {
       deferredOwners.remove(owner);
       if (pendingOwners.remove(owner) != null) {
-        save();
+        saveState();
       }
     }
   }
@@ -254,7 +254,7 @@ public final class ChunkTable {
 
   void markComplete(long integrityId) {
     completeIntegrityId = integrityId;
-    save();
+    saveState();
   }
 
   private long[] findUnusedIds(DocumentKey owner, List<Document> states) {
@@ -279,11 +279,11 @@ public final class ChunkTable {
 
   private void markPending(DocumentKey owner, long nowNanos) {
     if (pendingOwners.putLast(owner, nowNanos) == null) {
-      save();
+      saveState();
     }
   }
 
-  private void save() {
+  private void saveState() {
     ByteBuf buffer = Unpooled.buffer().writeLong(completeIntegrityId);
     Encoding.writeList(buffer, pendingOwners.keySet(), DocumentCodec::writeKey);
     store.setAttribute(ATTRIBUTE, ByteBufUtil.getBytes(buffer));

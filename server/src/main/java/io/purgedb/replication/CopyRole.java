@@ -165,21 +165,21 @@ final class CopyRole {
       copy.startRecovery();
     }
     if (previous.kind() != next.kind() || copy.store.getAttribute(ATTRIBUTE) == null) {
-      save();
+      saveState();
     }
   }
 
   /** Stores the fields that change with the progress of a move. */
   void saveProgress() {
     if (hasSource) {
-      save();
+      saveState();
     }
   }
 
   void setProvisionalIncarnation(int number) {
     if (provisionalIncarnation != number) {
       provisionalIncarnation = number;
-      save();
+      saveState();
     }
   }
 
@@ -201,7 +201,7 @@ final class CopyRole {
     return move != null && move.copyIndex() == assignment.copyIndex();
   }
 
-  private void save() {
+  private void saveState() {
     ByteBuf buffer = Unpooled.buffer().writeByte(getKind().name().charAt(0));
     sourceLink.write(buffer.writeByte(assignment.copyIndex()).writeInt(provisionalIncarnation));
     copy.store.setAttribute(ATTRIBUTE, ByteBufUtil.getBytes(buffer));

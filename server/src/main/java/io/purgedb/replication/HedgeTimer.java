@@ -48,11 +48,11 @@ public final class HedgeTimer {
   private void scheduleTick() {
     if (!isTickScheduled) {
       isTickScheduled = true;
-      loop.schedule(TICK_NANOS, this::tick);
+      loop.schedule(TICK_NANOS, this::handleTick);
     }
   }
 
-  private void tick() {
+  private void handleTick() {
     isTickScheduled = false;
     long delayNanos =
         Math.clamp(DELAY_FACTOR * averageLatencyNanos, MIN_DELAY_NANOS, MAX_DELAY_NANOS);

@@ -31,13 +31,14 @@ final class QuorumReplica {
   }
 
   void registerMethods(Rpc rpc) {
-    rpc.register(QuorumProtocol.READ, this::read);
+    rpc.register(QuorumProtocol.READ, this::serveReadRequest);
     rpc.register(
-        QuorumProtocol.PROPOSE, (_, request, sendInterim) -> propose(request, false, sendInterim));
-    rpc.register(QuorumProtocol.MERGE, this::merge);
+        QuorumProtocol.PROPOSE,
+        (_, request, sendInterim) -> serveProposeRequest(request, false, sendInterim));
+    rpc.register(QuorumProtocol.MERGE, this::serveMergeRequest);
   }
 
-  private CompletableFuture<ReadResponse> read(ReadRequest request) {
+  private CompletableFuture<ReadResponse> serveReadRequest(ReadRequest request) {
     ShardCopy copy = copies.getServingCopy(request.shard());
     DocumentKey key = request.key();
     Document synced = request.acceptsPriorState() ? copy.syncedStates.get(key) : null;
@@ -72,7 +73,7 @@ final class QuorumReplica {
         copy, key, new ReadResponse(copy.getVote(), copy.isStale(), digest, document));
   }
 
-  private CompletableFuture<StoreResponse> propose(
+  private CompletableFuture<StoreResponse> serveProposeRequest(
       ProposeRequest request, boolean needsFullHistory, Consumer<StoreResponse> sendInterim) {
     ShardCopy copy = copies.getServingCopy(request.shard());
     Mutation mutation = request.mutation();
@@ -92,11 +93,12 @@ final class QuorumReplica {
                 return CompletableFuture.completedFuture(createResponse(copy, false));
               }
               if (!document.hasFullHistory() && mutation.needsFullHistory(document)) {
-                return propose(request, true, sendInterim);
+                return serveProposeRequest(request, true, sendInterim);
               }
               CompletableFuture<Void> fetch = writer.fetchMissingChunks(copy, document, mutation);
               if (fetch != null) {
-                return fetch.thenCompose(_ -> propose(request, needsFullHistory, sendInterim));
+                return fetch.thenCompose(
+                    _ -> serveProposeRequest(request, needsFullHistory, sendInterim));
               }
               writer.putEdit(copy, document, mutation.applyTo(document), mutation.id());
               StoreResponse response = createResponse(copy, true);
@@ -105,7 +107,7 @@ final class QuorumReplica {
             });
   }
 
-  private CompletableFuture<StoreResponse> merge(MergeRequest request) {
+  private CompletableFuture<StoreResponse> serveMergeRequest(MergeRequest request) {
     ShardCopy copy = copies.getServingCopy(request.shard());
     Document incoming = request.document();
     return writer

@@ -90,7 +90,7 @@ final class SelectorParser {
       return combineConditions(conditions, negatesOperands != name.equals("$and"));
     }
     Condition test = parseTest(name, argument);
-    Condition condition = isNegated ? negate(test) : test;
+    Condition condition = isNegated ? negateCondition(test) : test;
     return path.isEmpty() ? condition : new Condition.Field(new FieldPath(path), condition);
   }
 
@@ -144,7 +144,7 @@ final class SelectorParser {
         operands.stream().sorted(Collation.CODE_POINT).toList());
   }
 
-  private static Condition negate(Condition test) {
+  private static Condition negateCondition(Condition test) {
     return switch (test) {
       case Condition.Comparison comparison ->
           new Condition.Comparison(comparison.operator().negate(), comparison.operand());

@@ -21,7 +21,7 @@ final class MetadataStateMachineTest {
   @BeforeEach
   void createDatabase() {
     machine.apply(machine.createNewTermOperation(List.of()));
-    submit(new CreateDatabase("patients", 8));
+    submitCommand(new CreateDatabase("patients", 8));
     databaseId = getDatabase().id();
   }
 
@@ -66,8 +66,8 @@ final class MetadataStateMachineTest {
 
   @Test
   void commandForDeletedDatabaseDoesNotAffectItsSuccessor() {
-    submit(new DeleteDatabase("patients"));
-    submit(new CreateDatabase("patients", 8));
+    submitCommand(new DeleteDatabase("patients"));
+    submitCommand(new CreateDatabase("patients", 8));
 
     assertFailure(new SetRevsLimit(databaseId, 5), 404, "not_found");
     assertThat(getDatabase().revsLimit()).isEqualTo(1000);
@@ -75,13 +75,13 @@ final class MetadataStateMachineTest {
 
   @Test
   void setsAndRemovesProperties() {
-    submit(new SetRevsLimit(databaseId, 5));
-    submit(new SetDatabaseProperty(databaseId, "security", "{}"));
-    submit(new SetDatabaseProperty(databaseId, "removed", "1"));
-    submit(new SetDatabaseProperty(databaseId, "removed", null));
-    submit(new SetClusterProperty("policy", null, "1"));
+    submitCommand(new SetRevsLimit(databaseId, 5));
+    submitCommand(new SetDatabaseProperty(databaseId, "security", "{}"));
+    submitCommand(new SetDatabaseProperty(databaseId, "removed", "1"));
+    submitCommand(new SetDatabaseProperty(databaseId, "removed", null));
+    submitCommand(new SetClusterProperty("policy", null, "1"));
     assertFailure(new SetClusterProperty("policy", null, "3"), 409, "conflict");
-    submit(new SetClusterProperty("policy", "1", "2"));
+    submitCommand(new SetClusterProperty("policy", "1", "2"));
 
     assertThat(getDatabase().revsLimit()).isEqualTo(5);
     assertThat(getDatabase().properties()).hasSize(1).containsEntry("security", "{}");
@@ -134,7 +134,7 @@ final class MetadataStateMachineTest {
     Proposal proposal = createProposal(new SetRevsLimit(databaseId, 1));
     machine.apply(MetadataStateMachine.encodeOperation(proposal));
     for (int count = 0; count < MetadataStateMachine.MAX_OUTCOME_COUNT; count++) {
-      submit(new SetRevsLimit(databaseId, 2));
+      submitCommand(new SetRevsLimit(databaseId, 2));
     }
 
     machine.apply(MetadataStateMachine.encodeOperation(proposal));
@@ -156,7 +156,7 @@ final class MetadataStateMachineTest {
 
   private void setIndexes(String designDocumentId, IndexDefinition... indexes) {
     long version = machine.getState().version();
-    submit(new SetIndexes(databaseId, designDocumentId, List.of(indexes), version));
+    submitCommand(new SetIndexes(databaseId, designDocumentId, List.of(indexes), version));
   }
 
   private DatabaseInfo getDatabase() {
@@ -173,7 +173,7 @@ final class MetadataStateMachineTest {
     return machine.getOutcome(proposal.id());
   }
 
-  private void submit(MetadataCommand command) {
+  private void submitCommand(MetadataCommand command) {
     assertThat(applyCommand(command)).isEqualTo(Outcome.SUCCESS);
   }
 

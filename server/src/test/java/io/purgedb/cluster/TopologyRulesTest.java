@@ -61,12 +61,13 @@ final class TopologyRulesTest {
   void leavingNodeStaysAMemberUntilItConfirmsErasure() {
     createCluster(4, 0);
     changeNodes(List.of(), List.of(3), false);
-    assertThatThrownBy(() -> submit(new ConfirmErasure(3))).hasMessageContaining("holds copies");
+    assertThatThrownBy(() -> submitCommand(new ConfirmErasure(3)))
+        .hasMessageContaining("holds copies");
     service.createDatabase("later", 8);
     finishMoves();
     assertThat(service.getCurrent().isTopologyStable()).isFalse();
 
-    submit(new ConfirmErasure(3));
+    submitCommand(new ConfirmErasure(3));
 
     assertThat(service.getCurrent().nodes()).containsOnlyKeys(0, 1, 2);
     assertThat(service.getCurrent().isTopologyStable()).isTrue();
@@ -87,7 +88,8 @@ final class TopologyRulesTest {
   @Test
   void newZoneReceivesACopyOfEveryShard() {
     createCluster(6, 2);
-    submit(new ChangeNodes(List.of(new NodeInfo(6, "third", "n6", 1, false)), List.of(), false));
+    submitCommand(
+        new ChangeNodes(List.of(new NodeInfo(6, "third", "n6", 1, false)), List.of(), false));
     finishMoves();
 
     assertThat(countCopies(6)).isEqualTo(128);
@@ -133,8 +135,8 @@ final class TopologyRulesTest {
     AdvanceMoves command =
         new AdvanceMoves(List.of(new AdvanceMoves.Step(getDatabase().id(), move)));
 
-    submit(command);
-    submit(command);
+    submitCommand(command);
+    submitCommand(command);
 
     assertThat(getDatabase().moves().get(move.shardIndex()).isCutOver()).isTrue();
     assertThat(getDatabase().generations().get(move.shardIndex())).isEqualTo(1);
@@ -151,7 +153,7 @@ final class TopologyRulesTest {
         .hasMessageContaining("every copy");
     assertThatThrownBy(
             () ->
-                submit(
+                submitCommand(
                     new ChangeNodes(
                         List.of(new NodeInfo(3, "", "n0", 1, false)), List.of(), false)))
         .hasMessageContaining("has the address");
@@ -171,7 +173,7 @@ final class TopologyRulesTest {
         addedIds.stream()
             .map(id -> InMemoryMetadataService.createNodes(id + 1, zoneCount).getLast())
             .toList();
-    submit(new ChangeNodes(added, removedIds, isLost));
+    submitCommand(new ChangeNodes(added, removedIds, isLost));
   }
 
   /** Returns the number of cut-overs. */
@@ -196,7 +198,7 @@ final class TopologyRulesTest {
           .filter(_ -> random.nextBoolean())
           .forEach(move -> steps.add(new AdvanceMoves.Step(database.id(), move)));
     }
-    submit(new AdvanceMoves(steps));
+    submitCommand(new AdvanceMoves(steps));
     ClusterMetadata state = service.getCurrent();
     for (DatabaseInfo database : state.databases().values()) {
       for (List<Integer> nodeIds : database.placement()) {
@@ -209,7 +211,7 @@ final class TopologyRulesTest {
   }
 
   /** Passes the command and the resulting state through their codecs. */
-  private void submit(MetadataCommand command) {
+  private void submitCommand(MetadataCommand command) {
     byte[] encodedCommand = Codecs.encode(MetadataCodec::writeCommand, command);
     assertThat(MetadataCodec.readCommand(Unpooled.wrappedBuffer(encodedCommand)))
         .isEqualTo(command);

@@ -205,17 +205,17 @@ public final class SimulatedNetwork {
           && filter.isDelivered(address.nodeId(), targetNodeId, message)
           && random.nextDouble() >= lossRate) {
         Packet packet = new Packet(message);
-        transmit(targetNodeId, packet);
+        transmitMessage(targetNodeId, packet);
         if (random.nextDouble() < duplicationRate) {
-          transmit(targetNodeId, packet);
+          transmitMessage(targetNodeId, packet);
         }
       }
       return true;
     }
 
-    private void transmit(int targetNodeId, Packet packet) {
+    private void transmitMessage(int targetNodeId, Packet packet) {
       if (!holdFilter.isDelivered(address.nodeId(), targetNodeId, packet.message)) {
-        heldDeliveries.add(() -> deliver(targetNodeId, packet));
+        heldDeliveries.add(() -> deliverMessage(targetNodeId, packet));
         return;
       }
       long nowNanos = scheduler.getNanos();
@@ -224,10 +224,10 @@ public final class SimulatedNetwork {
       if (random.nextDouble() < reorderRate) {
         arrivalNanos += random.nextLong(1 + (maxReorderDelayNanos >> random.nextInt(8)));
       }
-      scheduler.schedule(arrivalNanos - nowNanos, () -> deliver(targetNodeId, packet));
+      scheduler.schedule(arrivalNanos - nowNanos, () -> deliverMessage(targetNodeId, packet));
     }
 
-    private void deliver(int targetNodeId, Packet packet) {
+    private void deliverMessage(int targetNodeId, Packet packet) {
       if (isBlocked(address.nodeId(), targetNodeId)) {
         return;
       }

@@ -103,14 +103,14 @@ final class VoterRecovery {
     }
     List<Integer> missingVoterIds = getMissingVoterIds();
     if (!missingVoterIds.isEmpty()) {
-      retry("the voters " + missingVoterIds + " have not answered");
+      scheduleRetry("the voters " + missingVoterIds + " have not answered");
       return;
     }
     RaftImage best = getMostAdvancedImage();
     if (best.isLogEmpty()
         && images.values().stream().map(RaftImage::getVoterIds).distinct().count() > 1) {
       images.keySet().retainAll(Set.of(rpc.getLocalNodeId()));
-      retry("the voters are configured with different member lists");
+      scheduleRetry("the voters are configured with different member lists");
       return;
     }
     membership
@@ -121,7 +121,8 @@ final class VoterRecovery {
               if (missingNodeIds.isEmpty() || isFirstStart) {
                 finishRecovery(best);
               } else {
-                retry("the nodes " + missingNodeIds + " have not sent their cached metadata");
+                scheduleRetry(
+                    "the nodes " + missingNodeIds + " have not sent their cached metadata");
               }
             },
             loop);
@@ -150,7 +151,7 @@ final class VoterRecovery {
     return Collections.max(images.values(), RaftImage.LOG_ORDER);
   }
 
-  private void retry(String reason) {
+  private void scheduleRetry(String reason) {
     if (loop.getNanos() - lastLogNanos >= LOG_PERIOD_NANOS) {
       lastLogNanos = loop.getNanos();
       LOGGER.warn("This node cannot vote in the metadata group yet: {}", reason);

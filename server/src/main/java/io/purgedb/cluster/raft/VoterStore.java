@@ -90,7 +90,7 @@ final class VoterStore implements RaftStore {
   /** Replaces the state with the result of a recovery, under a new incarnation. */
   void adoptImage(RaftImage image) {
     // Never 0, which is the value of a new marker.
-    write(new Stored(loop.getRandom().nextLong() | 1, 0, image));
+    writeImage(new Stored(loop.getRandom().nextLong() | 1, 0, image));
   }
 
   void runWhenDurable(Runnable task) {
@@ -103,7 +103,7 @@ final class VoterStore implements RaftStore {
 
   @Override
   public void persistAndFlushTerm(RaftTermPersistentState state) {
-    update(getImage().withTerm(state.getTerm(), state.getVotedFor()));
+    updateImage(getImage().withTerm(state.getTerm(), state.getVotedFor()));
   }
 
   @Override
@@ -120,7 +120,7 @@ final class VoterStore implements RaftStore {
   public void persistSnapshotChunk(SnapshotChunk chunk) {
     List<LogEntry> entries =
         getImage().entries().stream().filter(entry -> entry.getIndex() > chunk.getIndex()).toList();
-    update(getImage().withLog(chunk, entries));
+    updateImage(getImage().withLog(chunk, entries));
   }
 
   @Override
@@ -149,16 +149,16 @@ final class VoterStore implements RaftStore {
   }
 
   private void updateEntries(Stream<LogEntry> entries) {
-    update(getImage().withLog(getImage().snapshot(), entries.toList()));
+    updateImage(getImage().withLog(getImage().snapshot(), entries.toList()));
   }
 
-  private void update(RaftImage image) {
+  private void updateImage(RaftImage image) {
     if (!image.equals(getImage())) {
-      write(new Stored(stored.incarnation(), stored.sequence() + 1, image));
+      writeImage(new Stored(stored.incarnation(), stored.sequence() + 1, image));
     }
   }
 
-  private void write(Stored next) {
+  private void writeImage(Stored next) {
     stored = next;
     file.write(next);
     file.runWhenDurable(() -> updateMarker(next));

@@ -23,7 +23,7 @@ public final class QueryWorker {
   private final EventLoop loop;
   private final int localNodeId;
   private final ShardRouter router;
-  private final Compactor compactor;
+  private final CompactionService compactions;
 
   public QueryWorker(
       EventLoop loop,
@@ -36,7 +36,7 @@ public final class QueryWorker {
     this.loop = loop;
     this.localNodeId = rpc.getLocalNodeId();
     this.router = new ShardRouter(loop, rpc);
-    this.compactor = new Compactor(rpc, store, barrier, indexes);
+    this.compactions = new CompactionService(rpc, store, barrier, indexes);
     ShardResponder responder = new ShardResponder(rpc, store, barrier, metadata);
     responder.register(PurgeLogEvaluator.METHOD, new PurgeLogEvaluator());
     responder.register(StateScan.METHOD, new StateScan());
@@ -69,7 +69,7 @@ public final class QueryWorker {
 
   CompletableFuture<Boolean> callCompactors(
       DatabaseInfo database, BitSet shards, boolean startsCompaction) {
-    return runOnLoop(() -> compactor.callCopies(database, shards, startsCompaction));
+    return runOnLoop(() -> compactions.callCopies(database, shards, startsCompaction));
   }
 
   private <T> CompletableFuture<T> runOnLoop(Supplier<CompletableFuture<T>> task) {

@@ -39,18 +39,18 @@ final class ShardResponder {
   }
 
   <Q, R> void register(ShardMethod<Q, R> method, ShardEvaluator<Q, R> evaluator) {
-    rpc.register(method.method(), request -> respond(request, evaluator));
+    rpc.register(method.method(), request -> serveRequest(request, evaluator));
   }
 
-  private <Q, R> CompletableFuture<Response<R>> respond(
+  private <Q, R> CompletableFuture<Response<R>> serveRequest(
       Request<Q> request, ShardEvaluator<Q, R> evaluator) {
     DatabaseInfo database = metadata.getCurrent().databases().get(request.databaseName());
     if (database == null || database.id() != request.databaseId()) {
-      return decline();
+      return declineShards();
     }
     return barrier
         .await(listLocalShards(database, request.shards()))
-        .thenCompose(currentShards -> evaluate(database, currentShards, evaluator, request));
+        .thenCompose(currentShards -> evaluateShards(database, currentShards, evaluator, request));
   }
 
   /** Consecutive searches name the same shards, so the last result is kept. */
@@ -70,7 +70,7 @@ final class ShardResponder {
     return last.shards;
   }
 
-  private <Q, R> CompletableFuture<Response<R>> evaluate(
+  private <Q, R> CompletableFuture<Response<R>> evaluateShards(
       DatabaseInfo database,
       List<ShardId> shards,
       ShardEvaluator<Q, R> evaluator,
@@ -83,7 +83,7 @@ final class ShardResponder {
       }
     }
     if (copies.isEmpty()) {
-      return decline();
+      return declineShards();
     }
     Evaluation evaluation = new Evaluation(database, rpc.getLocalNodeId(), copies);
     long[] integrityIds = getIntegrityIds(copies);
@@ -93,7 +93,7 @@ final class ShardResponder {
             result ->
                 evaluation.getAnsweredShards().isEmpty()
                         || !Arrays.equals(integrityIds, getIntegrityIds(copies))
-                    ? decline()
+                    ? declineShards()
                     : (evaluator.awaitsSync()
                             ? CompletableFuture.<Void>completedFuture(null)
                             : store.awaitSync())
@@ -107,7 +107,7 @@ final class ShardResponder {
     return integrityIds;
   }
 
-  private static <R> CompletableFuture<Response<R>> decline() {
+  private static <R> CompletableFuture<Response<R>> declineShards() {
     return CompletableFuture.completedFuture(new Response<>(new BitSet(), null));
   }
 }

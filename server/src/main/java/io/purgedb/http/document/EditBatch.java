@@ -86,11 +86,11 @@ final class EditBatch {
   static CompletableFuture<List<Outcome>> run(
       DocumentService documents, DatabaseInfo database, List<Edit> edits) {
     EditBatch batch = new EditBatch(documents, database, edits);
-    batch.advance();
+    batch.advanceBatch();
     return batch.completion;
   }
 
-  private void advance() {
+  private void advanceBatch() {
     if (advanceRequestCount.getAndIncrement() > 0) {
       return;
     }
@@ -135,7 +135,7 @@ final class EditBatch {
     edit.whenComplete(
         (result, failure) -> {
           recordOutcome(index, result, failure);
-          advance();
+          advanceBatch();
         });
   }
 

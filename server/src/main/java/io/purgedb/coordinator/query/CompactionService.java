@@ -25,7 +25,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Starts and observes the requested compactions of one worker's shards, on all of their copies. */
-final class Compactor {
+final class CompactionService {
   private record Request(long databaseId, boolean startsCompaction) {}
 
   /** Returns whether a requested compaction of the database is running. */
@@ -41,7 +41,7 @@ final class Compactor {
           new Codec<>(
               (buffer, value) -> buffer.writeBoolean(value), buffer -> buffer.readBoolean()));
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(Compactor.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(CompactionService.class);
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final Rpc rpc;
@@ -53,7 +53,7 @@ final class Compactor {
   /** A running compaction may keep what was purged after its start, so a new request repeats it. */
   private final Set<Long> repeatedDatabaseIds = new HashSet<>();
 
-  Compactor(Rpc rpc, Store store, Barrier barrier, IndexManager indexes) {
+  CompactionService(Rpc rpc, Store store, Barrier barrier, IndexManager indexes) {
     this.rpc = rpc;
     this.store = store;
     this.barrier = barrier;

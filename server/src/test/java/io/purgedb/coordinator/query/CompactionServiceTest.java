@@ -7,7 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class CompactorTest {
+class CompactionServiceTest {
   private final QueryCluster cluster = new QueryCluster(3, 4);
 
   @Test
