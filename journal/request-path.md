@@ -47,8 +47,37 @@ and a late timer counts as a slow read.
 
 ## Per-write checks against batch digests
 
-Anti-entropy sends 24 bytes for each change and checks it with one lookup. A digest over a batch
-would skip that when two copies agree. It was not built. In the profiles, all of the source's scan
-and the target's check is 1.5 to 2.7% of the CPU, barriers included, which bounds the gain. Copies
-also number their changes differently and always have writes in flight, so under this workload two
-batches are almost never equal, and the fallback would be the per-write check again.
+Anti-entropy sends 24 bytes for each change and checks it with one lookup. The alternative is commit
+`65c4055`, which is in the history but not in the tree; it passes 1,500 simulator seeds. Each copy
+keeps the XOR of all its document digests for its last 16 states, and a pull carries the target's
+last three. The source skips every change and purge record through the latest state in common, and
+lists the rest per write. The XOR does not depend on how a copy orders or numbers its changes, the
+short histories allow for writes in flight, and a mismatch needs no second round trip.
+
+Both builds ran the main workload alternately, three times each, against the parent `1cbb49d`: 300,000
+documents, open loop at 20,000/s, 70 s of warm-up. The share is that of the anti-entropy classes in a
+15 s CPU profile of one node. The match rates are from one worker's counters and include the load.
+
+| | Per-write checks | Batch digests |
+|---|---|---|
+| Share of CPU in anti-entropy | 3.6, 3.6, 3.9% | 3.0, 2.2, 2.2% |
+| The same without queries | 1.8, 1.9, 1.7% | 1.0, 0.6, 0.9% |
+| Positions with new changes whose latest state matched | | 93, 94, 94% |
+| Changes that needed no check | | 93, 92, 90% |
+| Query p50 | 21.6, 19.7, 21.0 ms | 23.2, 20.7, 20.5 ms |
+| Query p99 | 42, 35, 37 ms | 51, 36, 36 ms |
+| Cluster CPU per request | 165, 126, 156 µs | 181, 150, 143 µs |
+
+The noise of the host hides a difference of 1% in the last row, so both builds also ran at the same
+time on one machine, six times, with one worker per node at 10,000/s each. Batch digests used 4.4,
+2.1, -0.7, 4.9, 2.4 and 0.7% more CPU per request, or 0.9% more on average relative to each one's
+generator. Query p50 differed by at most 9%, in both directions.
+
+**Per-write checks stay.** Digests save one point of the profile, and that does not reach the total.
+The likely causes, which were not isolated: each put hashes its new state once more and updates the
+history, each position grows by 25 bytes, and a position with new changes has only four on average.
+Most of a round's cost is per shard, not per change. Digests also need a scan of all keys when a copy
+opens.
+
+Wrong guess: that two copies are almost never equal under load, because writes are always in flight.
+That holds for a node. One of 128 shards gets about 40 writes a second, so it is usually idle.

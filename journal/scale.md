@@ -35,5 +35,5 @@ A bulk load still outruns the index, and searches wait or get 503 until it has c
 
 ## Trade-offs
 
-`write-routing.md` compares the two ways to admit a write, and `storage-speed.md` pread and mmap. Batch digests were bounded from a profile
-and not built (`request-path.md`).
+`write-routing.md` compares the two ways to admit a write, and `storage-speed.md` pread and mmap.
+`request-path.md` compares per-write anti-entropy checks with batch digests.
