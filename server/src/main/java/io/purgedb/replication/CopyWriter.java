@@ -138,11 +138,13 @@ final class CopyWriter {
 
   /** Replaces {@code previous}, the current state, by {@code next}, whose chunks the copy holds. */
   private void put(ShardCopy copy, Document previous, Document next, byte[] id) {
-    long tag = computeTag(copy, previous.computeDigest());
+    long previousDigest = previous.computeDigest();
+    long tag = computeTag(copy, previousDigest);
     formerDigests[getSlot(tag)] = tag;
     // Chunks go first, so that an eraser that has passed the purge record has erased them too.
     copy.chunks.handleOwnerChange(previous, next, clock);
     copy.store.put(previous, next, id.length > 0 ? id : previous.id());
+    copy.digests.recordPut(previousDigest, next.computeDigest());
   }
 
   /**

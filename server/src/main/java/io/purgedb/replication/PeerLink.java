@@ -135,7 +135,8 @@ final class PeerLink {
         updateCursor,
         purgeCursor,
         durablePurgeCursor,
-        registryCursor);
+        registryCursor,
+        copy.digests.getLatestDigests());
   }
 
   /** Records a newer incarnation of the peer, and clamps the cursors to the history in common. */

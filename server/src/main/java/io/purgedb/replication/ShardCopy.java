@@ -39,6 +39,7 @@ final class ShardCopy {
   final List<PeerLink> links = new ArrayList<>();
   final CopyRole role;
   final ChunkTable chunks;
+  final StateDigests digests;
 
   /** The synced state of each key whose only unsynced change is one edit. */
   final Map<DocumentKey, Document> syncedStates = new HashMap<>();
@@ -78,6 +79,7 @@ final class ShardCopy {
     }
     role = new CopyRole(this, copyIndex, nowNanos);
     chunks = new ChunkTable(store, nowNanos);
+    digests = new StateDigests(store);
     byte[] saved = store.getAttribute(ATTRIBUTE);
     if (saved != null) {
       read(Unpooled.wrappedBuffer(saved));

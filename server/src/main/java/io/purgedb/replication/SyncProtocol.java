@@ -41,7 +41,22 @@ final class SyncProtocol {
       long updateCursor,
       long purgeCursor,
       long checkpoint,
-      long registryCursor) {}
+      long registryCursor,
+      long[] stateDigests) {
+    /** Returns this position with cursors that are not before {@code state}. */
+    Position advanceTo(StateDigests.State state) {
+      return new Position(
+          shard,
+          copyIndex,
+          generation,
+          incarnation,
+          Math.max(updateCursor, state.updateSequence()),
+          Math.max(purgeCursor, state.purgeSequence()),
+          checkpoint,
+          registryCursor,
+          stateDigests);
+    }
+  }
 
   /**
    * Asks for at most {@code maxCount} purges after each position, and for changes in proportion.
@@ -143,6 +158,7 @@ final class SyncProtocol {
     Incarnation.write(buffer, position.incarnation());
     buffer.writeLong(position.updateCursor()).writeLong(position.purgeCursor());
     buffer.writeLong(position.checkpoint()).writeLong(position.registryCursor());
+    Encoding.writeLongs(buffer, position.stateDigests());
   }
 
   private static Position readPosition(ByteBuf buffer) {
@@ -154,7 +170,8 @@ final class SyncProtocol {
         buffer.readLong(),
         buffer.readLong(),
         buffer.readLong(),
-        buffer.readLong());
+        buffer.readLong(),
+        Encoding.readLongs(buffer));
   }
 
   private static void writeResult(ByteBuf buffer, PullResult result) {

@@ -46,6 +46,7 @@ final class SyncSource {
   private final LocalCopies copies;
   private final CopyWriter writer;
   private final CatchUpBudget budget;
+  private final DigestStatistics statistics = new DigestStatistics();
 
   SyncSource(LocalCopies copies, CopyWriter writer, CatchUpBudget budget) {
     this.copies = copies;
@@ -117,6 +118,25 @@ final class SyncSource {
       return completedFuture(new SyncProtocol.ReseedRequired(copy.getIncarnation()));
     }
     link.acknowledgedPurgeSequence = position.checkpoint();
+    return readPage(copy, skipCommonState(copy, position), request);
+  }
+
+  /** Advances {@code position} past the latest state that the target has had too. */
+  private Position skipCommonState(ShardCopy copy, Position position) {
+    long changeCount = copy.store.getUpdateSequence() - position.updateCursor();
+    if (changeCount <= 0) {
+      statistics.recordIdlePull();
+      return position;
+    }
+    StateDigests.State state = copy.digests.findLatestState(position.stateDigests());
+    Position advanced = state == null ? position : position.advanceTo(state);
+    statistics.recordPull(changeCount, advanced.updateCursor() - position.updateCursor());
+    return advanced;
+  }
+
+  private CompletableFuture<PullResult> readPage(
+      ShardCopy copy, Position position, PullRequest request) {
+    PurgeLog log = copy.store.getPurgeLog();
     if (position.purgeCursor() >= log.getSequence()) {
       return completedFuture(createPage(copy, position, List.of(), request));
     }
