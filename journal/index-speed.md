@@ -4,7 +4,8 @@
 
 Indexing was the largest cost of a write: 79 us per written document copy, including queries, or 34%
 of all CPU. The roofline is 13 us and the target was 15. **The result is 17 to 23 us, or 12 to 14%,
-so the target is missed.**
+so the target is missed.** The [second pass](#second-pass) cut indexes and
+queries by another third.
 
 The first engine had one text index per copy. With 64 copies per worker, a buffer was flushed at a
 few hundred documents. Its cost followed the number of distinct terms and files, not of postings,
@@ -62,7 +63,7 @@ Changes in one row were measured together; the columns show where each one acts.
 - A fixed limit per poll let a bulk load of 2M documents outrun the index, and searches got 503 for
   30 s afterwards. Now a backlog gets as much time as other work, and waits only for the sync of its
   own changes. The load fell from 79,000 to 56,000 documents per second, and there were still a few
-  503s in the 20 s after it. A load at full speed is not throttled to the speed of the index.
+  503s in the 20 s after it. The second pass added a throttle.
 - With a size limit, the merge policy would have merged each flush into a segment of millions of
   documents. Segments above half the limit are now left alone.
 - In the first engine, prefetching more cache lines per insertion gained nothing.
@@ -73,13 +74,89 @@ At 2M documents the same measurement gave 33 and 43 us. Both runs included merge
 had left, at 13 and 25 us; the rest was 21 and 18 us. No run was long enough to amortize merges, and
 none had 20M copies per node. Renumbering and sorting postings is about half of a large merge.
 
+## Second pass
+
+The goal was to halve the CPU of indexes and queries. **It fell by 35%, so the goal is missed.**
+
+Two clusters ran at the same time on one 8-core virtual machine: three nodes with one worker each,
+1M documents, closed loop, one node profiled for 200 s. Shares are of that node's CPU. The second
+build also has changes outside the indexes.
+
+| Part | Before | After |
+|---|---|---|
+| Flushes, merges and erasure passes | 6.4% | 2.7% |
+| Inserting | 3.8% | 3.1% |
+| Tokenizing | 1.3% | 1.1% |
+| Scanning and loading changes | 1.8% | 1.7% |
+| Feeders, commits and bookkeeping | 2.8% | 2.0% |
+| Searching | 1.9% | 1.5% |
+| Routing, barriers, hits and the change feed | 2.7% | 2.7% |
+| **Indexes and queries** | **20.7%, 34.7 us per request** | **14.8%, 22.7 us** |
+| Anti-entropy rounds | 6.4% | 4.7% |
+| All CPU per request | 167 us | 153 us |
+| Query p50, p99 | 129, 614 ms | 98, 281 ms |
+
+A merge or an erasure pass falls inside such a window or outside it, so the first row varied from 1.8%
+to 6.1% between runs of the new code. The machine was slow: a tokenized word took 18 ns.
+
+Each gain below is from one run per side, either of that part's share or of a microbenchmark.
+
+| Change | Gain |
+|---|---|
+| First copies have their own text index, so a search reads a third of the postings | Searching 2.7% to 1.4%, with two workers |
+| The tokenizer emits hash keys; collisions and full blocks get loops of their own | Inserting 4.0% to 3.1%, tokenizing 1.5% to 1.3% |
+| Other copies defer 60 s or 8 MiB instead of 15 s or 2,048 changes | About 40% fewer documents indexed on them |
+| A flush follows the posting chunks of 64 terms side by side | Reading a buffer 1.9 to 0.8 us per document |
+| A merge looks up new numbers in one loop and drops the dead in another | 22 to 8 ns per posting, at 2.4M documents |
+| A radix sort of postings instead of a two-level bitmap | Sorting and encoding 12 to 6 ns per posting |
+| Barrier rounds cover only the awaited shards | Rounds 3.5% to 3.0% |
+| Barriers prefer one peer, and rounds with changes are 30 ms apart; cached checkpoint and copy lookups | Rounds 4.7% to 3.7%, feeders 2.0% to 1.7%, barriers 0.5% to 0.3% |
+| Equal barriers share one waiter | Barriers 0.5-0.7% to 0.3% |
+| A conjunction skips eight bytes of postings at a time | None that a run at 1M documents shows |
+| Other copies merge eight segments at a time | Not measured: two levels instead of three up to 4M documents |
+
+### Why a query is slow at saturation
+
+It is a chain of waits, each behind a full event loop queue of 5 to 8 ms, and it ends with the slowest
+of all workers. With reads at 17 ms, a query took 110 ms: the quorum read of the design document
+12 ms, the barrier 28 ms (the rest of one round and all of the next), and the index 26 ms (its turn, a
+sync, a task to apply the batch), plus the messages. The design document is now read during the search,
+an awaited batch starts in the current task, and only a hit that changed needs a final sync. The index
+step fell to about 19 ms. The barrier stays, and the longer round interval trades some latency for CPU.
+
+### Bulk loads
+
+| First search after a load at full speed | Documents | Load | Answer |
+|---|---|---|---|
+| No throttle | 1.5M | 39,600/s | 503 after 16 s |
+| Throttle | 1.5M | 31,100/s | 7.9 s |
+| Also a hedge after 3 s instead of 500 ms, and half the backlog | 3M | 34,000/s | 5.6 s |
+| Also background batches that yield, and finish one copy at a time | 3M | 33,600/s | 1.6 s |
+
+The coordinator asks the copies, because its own indexes may hold no shard of the database. A delay in
+the copies' write path would have slowed single writes too.
+
+### Failures and wrong guesses
+
+- Prefetching each slot in the loop that hashes it made insertion 50% slower. Only a loop of a few
+  instructions keeps enough misses in flight.
+- Huge pages for the word table changed nothing. Its misses are half of the insertion cost, and remain.
+- The hedge made a slow search slower: the other copies had to index their deferred changes first, on
+  the same loops.
+- Two pacers that each took as long as they had waited would have raised each other to their limit.
+- Tasks of 64 documents took 1 to 2 ms about 20 times a second per node, and 2 to 5 ms about once in
+  two seconds. They now have 32; this was not measured again.
+
 ## Not done
 
+- **Searching pending documents directly**, so that first copies could coalesce updates too. Each
+  revision must still be loaded and hashed, and each query must scan the pending ones. By estimate it
+  saves under 1% of all CPU.
+- **Merges that concatenate** instead of renumbering. They would cost about a quarter, but keep dead
+  documents and multiply the key ranges that a search visits.
 - **Postings keyed by a 64-bit hash.** A collision would be a wrong hit, and prefixes would need a
   second, erasable dictionary. With large buffers the dictionary is a small part of the cost.
-- **Keys straight from the tokenizer.** `computeKeys` reads back what the tokenizer wrote; about 1 us.
-- **Skip lists or separate indexes for first copies.** A query reads the postings of all the
-  worker's copies, although it searches about a third of them.
+- **Skip lists.** The candidates of a conjunction grow with the database as its posting lists do.
 - **A shared id index.** It costs little under writes, but `_all_docs` would scan once per worker.
 
 ## Kept from the first engine

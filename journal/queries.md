@@ -13,7 +13,7 @@ Only the chosen designs were built. The alternatives were rejected by reasoning,
 
 **One message for each worker and node, with one combined result.** Such a result cannot be split by
 shard, so a hedge repeats the whole shard set of the slow call, and the first complete cover wins.
-A silent node is hedged at once, but a responsive one only after 500 ms: a short adaptive delay
+A silent node is hedged at once, but a responsive one only after 500 ms (3 s for a search): a short adaptive delay
 would triple the query load exactly when the cluster is overloaded.
 
 **`_all_docs` merges ids first, and fetches rows second.** The alternative, rows in the scan, loads
@@ -34,7 +34,8 @@ workers x nodes times too many. Dividing the limit among shards loads the right 
 would depend on the routing, which rules out bookmarks. Key order is the same on every copy.
 
 **Each search reads its design document by quorum.** Cached metadata can be behind a saved edit of the
-definition, and the search would then answer from the wrong fields.
+definition, and the search would then answer from the wrong fields. The search of the cached
+definition runs during that read, and is discarded if they differ.
 
 ## Measurements
 
