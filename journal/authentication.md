@@ -36,6 +36,9 @@ a shard's quorum but no voter kept the old object.
 | Carry the version on the data path | The node learns of the change after it has admitted the request, which is too late for a write |
 | A lease of 1 s on a poll of a majority of the voters, or else of each shard's nodes | Chosen. The change is acknowledged once it intersects both kinds of majority and older leases have expired |
 
+The first version needed a majority of every shard, so the failure of two voters that shared a shard made the whole database
+answer 503. One shard that is not moving suffices for the intersection, and the poll also waits for the other responsive holders.
+
 The administrator needs no lease. Other callers cost a map lookup and a clock read, and each active database two polls
 of the voters per second and node.
 

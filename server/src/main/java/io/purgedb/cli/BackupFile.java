@@ -17,7 +17,7 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The format of backups and registry exports, version 1: the 8 bytes {@code PurgeDB\n}, a 4-byte
+ * The format of backups and registry exports, version 2: the 8 bytes {@code PurgeDB\n}, a 4-byte
  * version, and frames. A frame is a type byte, a 4-byte length, the payload, and the CRC-32C of the
  * types, lengths and payloads of all frames so far, so it also detects a missing or moved frame.
  * Numbers are big-endian. The first frame is a header and the last is {@link FrameType#END}.
@@ -46,7 +46,11 @@ final class BackupFile {
   record Frame(FrameType type, byte[] payload) {}
 
   private static final byte[] MAGIC = "PurgeDB\n".getBytes(UTF_8);
-  private static final int VERSION = 1;
+
+  /** Version 2 adds the checksums of chunks to leaves, so it reads version 1 unchanged. */
+  private static final int VERSION = 2;
+
+  private static final int MIN_VERSION = 1;
   private static final int FRAME_OVERHEAD_BYTES = 9;
 
   private BackupFile() {}
@@ -102,8 +106,10 @@ final class BackupFile {
         throw new IOException(path + " is not a PurgeDB backup or registry export");
       }
       int version = ByteBuffer.wrap(prefix).getInt(MAGIC.length);
-      if (version != VERSION) {
-        throw new IOException(path + " has format version " + version + ", expected " + VERSION);
+      if (version < MIN_VERSION || version > VERSION) {
+        throw new IOException(
+            "%s has format version %d, expected %d to %d"
+                .formatted(path, version, MIN_VERSION, VERSION));
       }
       Frame frame = readFrame();
       if (frame == null

@@ -86,7 +86,7 @@ final class RestoreCommand implements Callable<Integer> {
       long entryCount;
       try {
         entryCount = fillDatabase(staging, targetName, backup, registry);
-        publishDatabase(staging, targetName);
+        staging.publishAs(targetName, replacesSurvivor);
       } catch (IOException | RuntimeException failure) {
         abortRestore(staging, targetName);
         throw failure;
@@ -141,22 +141,6 @@ final class RestoreCommand implements Callable<Integer> {
     staging.sendStep("freeze");
     survivor.scanStates(StateScan.Scope.REGISTRY_AND_HIDDEN, staging::storeStates);
     return entryCount;
-  }
-
-  /**
-   * An attempt with an unknown outcome may have renamed the database, so that its retry gets 404.
-   */
-  private static void publishDatabase(StagingDatabase staging, String targetName)
-      throws IOException, InterruptedException {
-    try {
-      staging.sendStep("finish");
-    } catch (ApiException error) {
-      if (error.getStatus() != 404
-          || new DatabaseScanner(staging.client(), targetName).getHeader().databaseId()
-              != staging.id()) {
-        throw error;
-      }
-    }
   }
 
   /** Runs once, so that the main thread does not close the client under the shutdown hook. */

@@ -34,6 +34,25 @@ record StagingDatabase(ApiClient client, long id) {
     sendStep(step, new byte[0]);
   }
 
+  /**
+   * Renames the database. An attempt with an unknown outcome may have done that, so that its retry
+   * gets 404. A node that missed the rename could then still serve the survivor.
+   */
+  void publishAs(String targetName, boolean replacesSurvivor)
+      throws IOException, InterruptedException {
+    try {
+      sendStep("finish");
+    } catch (ApiException error) {
+      if (error.getStatus() != 404
+          || new DatabaseScanner(client, targetName).getHeader().databaseId() != id) {
+        throw error;
+      }
+      if (replacesSurvivor) {
+        sendStep("confirm");
+      }
+    }
+  }
+
   byte[] storeStates(List<Document> documents) throws IOException, InterruptedException {
     return sendStep("states", encodeBody(StateScan.DOCUMENTS, documents));
   }

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * A database and the placement of its shards.
@@ -56,6 +57,15 @@ public record DatabaseInfo(
 
   boolean hasMajorityOfEachShard(Predicate<Integer> isIncluded) {
     return placement.stream().allMatch(nodeIds -> Placement.isMajority(nodeIds, isIncluded));
+  }
+
+  /** Ignores the shards that are moving, whose placement may already have changed. */
+  boolean hasMajorityOfAnyShard(Predicate<Integer> isIncluded) {
+    return IntStream.range(0, getShardCount())
+        .anyMatch(
+            index ->
+                !moves.containsKey(index)
+                    && Placement.isMajority(placement.get(index), isIncluded));
   }
 
   /** Returns whether {@code nodeId} holds copy 0 of a shard, or is part of a move of that copy. */

@@ -122,9 +122,10 @@ final class MetadataDistributor {
   private final class QuorumPoll {
     private final DatabaseInfo database;
     private final Set<Integer> polledIds = new TreeSet<>();
+    private final Set<Integer> finishedIds = new TreeSet<>();
     private final Set<Integer> answeredIds = new TreeSet<>();
     private final CompletableFuture<ClusterMetadata> result = new CompletableFuture<>();
-    private int pendingCount;
+
     private boolean includesHolders;
 
     QuorumPoll(DatabaseInfo database) {
@@ -151,7 +152,7 @@ final class MetadataDistributor {
       ClusterMetadata current = cache.getCurrent();
       DatabaseInfo latest = current.databases().getOrDefault(database.name(), database);
       if (current.hasVoterMajority(answeredIds::contains)
-          || (includesHolders && latest.hasMajorityOfEachShard(answeredIds::contains))) {
+          || (includesHolders && hasHolderQuorum(latest))) {
         result.complete(current);
         return;
       }
@@ -161,21 +162,37 @@ final class MetadataDistributor {
       }
       nodeIds.removeAll(polledIds);
       polledIds.addAll(nodeIds);
-      pendingCount += nodeIds.size();
+
       nodeIds.forEach(this::pollMember);
-      if (pendingCount == 0 && includesHolders) {
+      if (finishedIds.size() == polledIds.size() && includesHolders) {
         result.completeExceptionally(
             DatabaseException.createUnavailable(
                 "The rights cannot be confirmed: this node reaches no majority of the metadata"
-                    + " voters, and no quorum of some shard."));
+                    + " voters, and no quorum of any shard."));
       }
+    }
+
+    /**
+     * A majority of each shard confirms a revocation, so the majority of one shard includes a node
+     * that has it. That suffices once no other holder is expected to answer, and keeps the shards
+     * with a quorum in service.
+     */
+    private boolean hasHolderQuorum(DatabaseInfo latest) {
+      return latest.hasMajorityOfEachShard(answeredIds::contains)
+          || (latest.hasMajorityOfAnyShard(answeredIds::contains)
+              && latest.placement().stream()
+                  .flatMap(List::stream)
+                  .allMatch(
+                      id ->
+                          finishedIds.contains(id)
+                              || (polledIds.contains(id) && !rpc.isResponsive(id))));
     }
 
     private void pollMember(int nodeId) {
       pollNode(nodeId, CALL_TIMEOUT_NANOS)
           .whenCompleteAsync(
               (_, failure) -> {
-                pendingCount--;
+                finishedIds.add(nodeId);
                 if (failure == null) {
                   answeredIds.add(nodeId);
                 }

@@ -46,9 +46,10 @@ public interface MetadataService {
 
   /**
    * Makes {@link #getCurrent} as new as the caches of a majority of the voters, or else of a
-   * majority of each shard's nodes. Needs no Raft leader. A change of the security object or a
-   * deletion of {@code database} is not acknowledged until one {@link #ACCESS_LEASE} after the
-   * start of any such read that misses it. Fails with a 503 {@link DatabaseException}.
+   * majority of a shard's nodes and of all other responsive holders. Needs no Raft leader. A change
+   * of the security object or a deletion of {@code database} is not acknowledged until one {@link
+   * #ACCESS_LEASE} after the start of any such read that misses it. Fails with a 503 {@link
+   * DatabaseException}.
    */
   CompletableFuture<ClusterMetadata> readFromQuorum(DatabaseInfo database);
 

@@ -49,6 +49,16 @@ final class EditGate {
     return !pendingCountsByDatabase.isEmpty();
   }
 
+  /** Throws status 503 if the database is read-only, as a staging database is until its rename. */
+  void checkPublished(long databaseId) {
+    if (readOnlyIds.contains(databaseId)) {
+      throw DatabaseException.createUnavailable(
+          "A node has not yet applied the end of restore "
+              + databaseId
+              + ", and may still serve the replaced database.");
+    }
+  }
+
   /** Completes when no edit of the database can get a verdict here, or fails if one still can. */
   CompletableFuture<Void> awaitFrozen(long databaseId) {
     if (!readOnlyIds.contains(databaseId)) {

@@ -36,11 +36,10 @@ public final class RestoreProtocol {
           new Codec<>(Vote::write, Vote::read));
 
   /** Takes a database id. The sync keeps a restarted node from applying older metadata. */
-  private static final Method<Long, Boolean> AWAIT_FROZEN =
-      new Method<>(
-          121,
-          new Codec<>(ByteBuf::writeLong, ByteBuf::readLong),
-          new Codec<>(ByteBuf::writeBoolean, ByteBuf::readBoolean));
+  private static final Method<Long, Boolean> AWAIT_FROZEN = createDatabaseMethod(121);
+
+  /** Takes the id of a former staging database, and syncs for the same reason. */
+  private static final Method<Long, Boolean> CONFIRM_PUBLISHED = createDatabaseMethod(123);
 
   private final QuorumContext context;
   private final LocalCopies copies;
@@ -57,6 +56,14 @@ public final class RestoreProtocol {
         .register(
             AWAIT_FROZEN,
             id -> gate.awaitFrozen(id).thenCompose(_ -> store.awaitSync()).thenApply(_ -> true));
+    context
+        .rpc()
+        .register(
+            CONFIRM_PUBLISHED,
+            id -> {
+              gate.checkPublished(id);
+              return store.awaitSync().thenApply(_ -> true);
+            });
   }
 
   /**
@@ -93,6 +100,20 @@ public final class RestoreProtocol {
   /** Completes when this worker's counterpart on {@code nodeId} can save no edit of a database. */
   public CompletableFuture<Boolean> awaitFrozen(int nodeId, long databaseId) {
     return context.rpc().call(nodeId, AWAIT_FROZEN, databaseId, TIMEOUT_NANOS);
+  }
+
+  /**
+   * Fails with status 503 unless the counterpart on {@code nodeId} has renamed {@code stagingId}.
+   */
+  public CompletableFuture<Boolean> confirmPublished(int nodeId, long stagingId) {
+    return context.rpc().call(nodeId, CONFIRM_PUBLISHED, stagingId, TIMEOUT_NANOS);
+  }
+
+  private static Method<Long, Boolean> createDatabaseMethod(int id) {
+    return new Method<>(
+        id,
+        new Codec<>(ByteBuf::writeLong, ByteBuf::readLong),
+        new Codec<>(ByteBuf::writeBoolean, ByteBuf::readBoolean));
   }
 
   private CompletableFuture<Vote> mergeBatch(MergeRequest request) {

@@ -42,6 +42,15 @@ class BackupFileTest {
         .hasMessageContaining("bytes follow");
   }
 
+  @Test
+  void readsTheVersionOfRelease010AndWritesALaterOne() throws IOException {
+    byte[] bytes = createFile();
+    int versionOffset = 11;
+    assertThat(bytes[versionOffset]).isGreaterThan((byte) 1);
+    bytes[versionOffset] = 1;
+    assertThat(verifyBytes(bytes).payload()).containsExactly(1, 2, 3);
+  }
+
   private static byte[] createFile() throws IOException {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     BackupFile.Writer writer = new BackupFile.Writer(output);

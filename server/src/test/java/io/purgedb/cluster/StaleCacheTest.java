@@ -98,6 +98,22 @@ final class StaleCacheTest {
   }
 
   @Test
+  void leaseNeedsNeitherAVoterMajorityNorAQuorumOfEveryShard() {
+    DatabaseInfo database =
+        group.submit(0, new MetadataCommand.CreateDatabase("second", 32)).databases().get("second");
+    assertThat(database.placement()).anyMatch(nodeIds -> nodeIds.containsAll(List.of(0, 1)));
+    AccessLeases leases = new AccessLeases(group.services[5], group.scheduler::getNanos);
+    group.network.isolate(5);
+    group.submit(0, createRevocation(database));
+    IntStream.of(0, 1).forEach(group::killNode);
+
+    group.network.heal();
+    group.scheduler.await(leases.awaitLease(database));
+
+    assertThat(getSecurity(5)).isEqualTo(REVOKED);
+  }
+
+  @Test
   void revocationAndDeletionAreNotAcknowledgedWhileAStaleQuorumExists() {
     DatabaseInfo database = createDatabaseOnTheNonVoters();
     IntStream.range(0, 4)

@@ -286,6 +286,26 @@ class BackupTest {
   }
 
   @Test
+  void replacementIsConfirmedOnlyOnceEveryMemberHasAppliedIt() throws Exception {
+    sendBytes(
+        "PUT",
+        "/_restores?replace=true",
+        sendBytes("GET", database.getPath("_backup"), new byte[0]));
+    long id =
+        node.sendUntilDefinite("GET", "/_restores", null).expectStatus(200).path(name).asLong();
+    node.sendUntilDefinite("PUT", "/_restores/freeze?id=" + id, null).expectStatus(200);
+    String confirmPath = "/_restores/confirm?id=" + id;
+    node.sendRequest("PUT", confirmPath, null).expectStatus(503);
+    cluster.getNode(2).killProcess();
+    node.sendUntilDefinite("PUT", "/_restores/finish?id=" + id, null).expectStatus(200);
+    node.sendRequest("PUT", confirmPath, null).expectStatus(503);
+
+    cluster.restoreNodes();
+
+    node.sendUntilDefinite("PUT", confirmPath, null).expectStatus(200);
+  }
+
+  @Test
   void importReportsLineNumbersAndExportRoundTrips() throws IOException {
     Path input = directory.resolve("input.jsonl");
     Files.writeString(

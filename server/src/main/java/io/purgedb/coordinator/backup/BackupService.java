@@ -16,12 +16,14 @@ import io.purgedb.model.DocumentKey;
 import io.purgedb.model.ShardId;
 import io.purgedb.replication.QuorumContext;
 import io.purgedb.replication.Replication;
+import io.purgedb.replication.RestoreProtocol;
 import io.purgedb.runtime.Futures;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 
 /**
  * Reads attachment chunks for a backup, and fills and publishes the staging database of a restore.
@@ -112,19 +114,30 @@ public final class BackupService {
     return checkMembers()
         .thenCompose(_ -> metadata.submit(RestoreRules.createFreezeCommand(staging.id())))
         .thenCompose(
-            state -> {
-              List<CompletableFuture<Boolean>> calls = new ArrayList<>();
-              for (Replication worker : workers) {
-                for (int nodeId : listMemberIds(state)) {
-                  calls.add(
-                      completedFuture(worker.getRestoreProtocol())
-                          .thenComposeAsync(
-                              protocol -> protocol.awaitFrozen(nodeId, survivorId),
-                              worker.getContext().loop()));
-                }
-              }
-              return Futures.collectAll(calls);
-            });
+            state ->
+                callMembers(state, (protocol, nodeId) -> protocol.awaitFrozen(nodeId, survivorId)));
+  }
+
+  /** Fails with status 503 unless every member has applied the rename of {@code stagingId}. */
+  public CompletableFuture<?> confirmRestore(long stagingId) {
+    return callMembers(
+        metadata.getCurrent(), (protocol, nodeId) -> protocol.confirmPublished(nodeId, stagingId));
+  }
+
+  /** Applies {@code call} to each member's node id on the loop of each worker. */
+  private CompletableFuture<?> callMembers(
+      ClusterMetadata state,
+      BiFunction<RestoreProtocol, Integer, CompletableFuture<Boolean>> call) {
+    List<CompletableFuture<Boolean>> calls = new ArrayList<>();
+    for (Replication worker : workers) {
+      for (int nodeId : listMemberIds(state)) {
+        calls.add(
+            completedFuture(worker.getRestoreProtocol())
+                .thenComposeAsync(
+                    protocol -> call.apply(protocol, nodeId), worker.getContext().loop()));
+      }
+    }
+    return Futures.collectAll(calls);
   }
 
   /** Gives {@code staging} its target name, and drops the survivor that had it. */

@@ -66,6 +66,11 @@ public final class BackupRoutes {
     addStep(routes, "chunk", this::storeChunk);
     addStep(routes, "freeze", (staging, _) -> acknowledgeStep(backups.freezeSurvivor(staging)));
     addStep(routes, "finish", (staging, _) -> acknowledgeStep(backups.finishRestore(staging)));
+    routes.add(
+        HttpMethod.PUT,
+        "/_restores/confirm",
+        Access.SERVER_ADMIN,
+        request -> acknowledgeStep(backups.confirmRestore(getDatabaseId(request))));
     addStep(routes, "abort", (staging, _) -> acknowledgeStep(backups.abortRestore(staging)));
   }
 

@@ -24,7 +24,9 @@ import javax.crypto.spec.SecretKeySpec;
  * </pre>
  */
 record Greeting(int version, int workerCount, int nodeId, int channelIndex, byte[] challenge) {
-  static final int PROTOCOL_VERSION = 1;
+  /** Increase it in each release that changes a message. Release 0.1.0 has version 1. */
+  static final int PROTOCOL_VERSION = 2;
+
   static final int PROOF_BYTES = 32;
 
   private static final int CHALLENGE_BYTES = 16;

@@ -230,6 +230,13 @@ class TcpTransportTest {
   }
 
   @Test
+  void refusesTheGreetingOfRelease010() {
+    Greeting local = new Greeting(Greeting.PROTOCOL_VERSION, 2, 0, 0, new byte[16]);
+    assertThatThrownBy(() -> local.checkCompatibility(new Greeting(1, 2, 1, 0, new byte[16])))
+        .hasMessageContaining("protocol version is 1");
+  }
+
+  @Test
   void reconnectsToARestartedNode() throws Exception {
     TestNode server = startNode(0);
     TestNode client = startClientOf(server);
