@@ -33,7 +33,8 @@ final class PacedIoEventLoop extends SingleThreadIoEventLoop {
   private long suspendedUntilNanos = windowStartNanos;
   private long lastPollNanos;
   private long taskDeadlineNanos;
-  private boolean isFirstTask;
+  private int olderTaskCount;
+ private boolean isFirstTask;
   private boolean isPacing;
 
   PacedIoEventLoop(ThreadFactory threadFactory, long taskQuantumNanos) {
@@ -60,15 +61,21 @@ final class PacedIoEventLoop extends SingleThreadIoEventLoop {
   }
 
   /**
-   * Ends an iteration's tasks after the quantum. Netty's own limit is checked only every 64 tasks,
-   * so a chain of background steps would keep the loop from its sockets for that long.
+   * Runs the tasks that were queued before this phase, and those that they queue until the quantum
+   * ends. Netty's own limit is checked only every 64 tasks, so a chain of background steps would keep the loop from its
+   * sockets for that long. A limit on the older tasks too would let a busy loop accept requests faster than it finishes them.
    */
   @Override
   protected @Nullable Runnable pollTask() {
-    if (!isFirstTask && System.nanoTime() - taskDeadlineNanos >= 0) {
+    if (isFirstTask) {
+      isFirstTask = false;
+      olderTaskCount = Math.max(1, pendingTasks());
+    }
+    if (olderTaskCount > 0) {
+      olderTaskCount--;
+    } else if (System.nanoTime() - taskDeadlineNanos >= 0) {
       return null;
     }
-    isFirstTask = false;
     return super.pollTask();
   }
 

@@ -73,8 +73,7 @@ final class Peer {
   void flush() {
     isFlushRequested = false;
     Connection connection = findConnection();
-    if (connection != null) {
-      queuedBytes = 0;
+    if (connection != null && !frames.isEmpty()) { queuedBytes = 0;
       while (!frames.isEmpty()) {
         connection.write(frames.remove());
       }

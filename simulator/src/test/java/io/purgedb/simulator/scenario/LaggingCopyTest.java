@@ -1,6 +1,7 @@
 package io.purgedb.simulator.scenario;
 
-import static io.purgedb.simulator.scenario.Scenario.ID;
+import static io.purgedb.simulator.scenario.Scenario.getState;
+import  static io.purgedb.simulator.scenario.Scenario.ID;
 import static io.purgedb.simulator.scenario.Scenario.createPurge;
 import static io.purgedb.simulator.scenario.Scenario.createReplay;
 import static io.purgedb.simulator.scenario.Scenario.getPurgeLog;
@@ -13,6 +14,8 @@ import io.purgedb.model.Edit;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.simulator.history.EditRequest;
 import io.purgedb.simulator.history.KnownRevision;
+import io.purgedb.replication.CopyStatus;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -38,7 +41,32 @@ class LaggingCopyTest {
   }
 
   @SeededTest
-  void isolatedCopyRefusesEveryRequest(long seed) {
+  void outdatedStatesOfReturningCopyDoNotMakeCurrentCopyCatchUp(long seed) {
+    Scenario scenario = new Scenario(seed);
+    scenario.network.block(scenario.first.id, scenario.third.id);
+    List<KnownRevision> revisions = new ArrayList<>();
+    for (int index = 0; index < 20; index++) {
+      revisions.add(scenario.saveEdit(scenario.second, scenario.createUpdate(ID + index, null)));
+    }
+    scenario.awaitEqualCopies();
+    scenario.network.isolate(scenario.third.id);
+    for (int index = 0; index < revisions.size(); index++) {
+      scenario.saveEdit(scenario.second, scenario.createUpdate(ID + index, revisions.get(index)));
+    }
+    // A running copy remembers the digests that it replaced.
+    scenario.first.crashProcess();
+    scenario.startNode(scenario.first);
+    scenario.runForSeconds(10);
+
+    scenario.network.heal();
+    for (int step = 0; step < 2_000; step++) {
+      scenario.scheduler.runFor(Duration.ofMillis(1));
+      assertThat(getState(scenario.first)).isEqualTo(CopyStatus.State.SERVING);
+    }
+    scenario.awaitEqualCopies();
+  }
+
+  @SeededTest void isolatedCopyRefusesEveryRequest(long seed) {
     Scenario scenario = new Scenario(seed);
     KnownRevision revision = saveThenPurgeWithoutThird(scenario);
     SimulatedNode stale = scenario.third;
