@@ -7,7 +7,7 @@ import io.purgedb.storage.ShardStore;
  * one batch cover more updates of a document, and makes the next query wait longer.
  */
 final class BatchDeferral {
-  /** A copy that rarely gets queries defers this many times as long and as much. */
+  /** A copy that rarely gets queries defers this many times as much, but not longer: it must catch up at once when the queried copy fails. See journal/latency.md. */
   private static final int UNQUERIED_FACTOR = 4;
 
   private static final long MAX_QUERIED_BYTES = 2 << 20;
@@ -22,7 +22,7 @@ final class BatchDeferral {
 
   BatchDeferral(IndexResources resources, ShardStore copy, boolean isQueried) {
     this.copy = copy;
-    intervalNanos = resources.config.batchIntervalNanos() / (isQueried ? UNQUERIED_FACTOR : 1);
+    intervalNanos = resources.config.batchIntervalNanos();
     maxBytes = MAX_QUERIED_BYTES * (isQueried ? 1 : UNQUERIED_FACTOR);
     dueNanos = resources.drawTime(0, intervalNanos);
   }

@@ -20,7 +20,7 @@ final class BatchPacer {
   /**
    * Bounds the tasks that are queued together, because every later task of a read waits for all.
    */
-  private static final long MAX_SERIES_NANOS = 2_000_000;
+  private static final long MAX_SERIES_NANOS = 800_000;
 
   private final EventLoop loop;
   private final int maxDocumentCount;

@@ -8,8 +8,7 @@ import java.util.concurrent.TimeUnit;
  * @param erasureDeadlineNanos the time from a purge until no index file holds its terms or id
  * @param pollIntervalNanos how often due work and retries are started
  * @param commitIntervalNanos how often a changed index commits and advances its purge checkpoints
- * @param batchIntervalNanos how often an index reads its copy's changes while no query waits; four
- *     times as often unless it is a text index that searches avoid
+ * @param batchIntervalNanos how often an index reads its copy's changes while no query waits
  * @param bufferBudgetBytes the total size of the memory buffers above which the largest is flushed;
  *     bulk writes wait for a backlog of a quarter as many document bytes
  * @param maxBufferDocumentCount the number of documents at which one buffer is flushed
@@ -37,7 +36,7 @@ public record IndexConfig(
           TimeUnit.HOURS.toNanos(1),
           TimeUnit.SECONDS.toNanos(1),
           TimeUnit.SECONDS.toNanos(5),
-          TimeUnit.SECONDS.toNanos(60),
+          TimeUnit.SECONDS.toNanos(10),
           128L << 20,
           60_000,
           32,

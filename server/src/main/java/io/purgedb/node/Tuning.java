@@ -75,9 +75,11 @@ public record Tuning(ObjectNode source, Worker.Config worker, WriteRouting write
   }
 
   private static CatchUp readCatchUp(SettingReader reader, CatchUp defaults) {
-    int minRate = reader.readInteger("catch_up.min_rate", defaults.minRate(), 1, UNLIMITED_RATE);
-    int maxRate =
-        reader.readInteger("catch_up.max_rate", defaults.maxRate(), minRate, UNLIMITED_RATE);
+    int maxRate = reader.readInteger("catch_up.max_rate", defaults.maxRate(), 1, UNLIMITED_RATE);
+    int minRate =
+        reader.readInteger(
+            "catch_up.min_rate", Math.min(defaults.minRate(), maxRate), 1, UNLIMITED_RATE);
+    NodeConfig.checkRange("catch_up.max_rate", maxRate, minRate, UNLIMITED_RATE);
     Duration targetLatency =
         reader.readDuration(
             "catch_up.target_read_latency", defaults.targetReadLatency(), "1ms", "10s");

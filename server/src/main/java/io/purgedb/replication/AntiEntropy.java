@@ -30,6 +30,12 @@ final class AntiEntropy {
   /** One step for each copy at a time, or it would fetch the same documents from both peers. */
   private final Set<ShardCopy> steppingCopies = new HashSet<>();
 
+  /**
+   * The copies that keep their turn until they are current, once the purges of all are applied.
+   * Each one that finishes takes its share of the traffic off its peers.
+   */
+  private final Set<ShardCopy> continuingCopies = new HashSet<>();
+
   private int nextCopyIndex;
 
   AntiEntropy(
@@ -84,10 +90,16 @@ final class AntiEntropy {
         count++) {
       nextCopyIndex = (nextCopyIndex + 1) % copyList.size();
       ShardCopy copy = copyList.get(nextCopyIndex);
-      if (findLinkToStep(copy) != null && steppingCopies.add(copy)) {
-        context.handleOutcome(budget.acquire(), _ -> runStep(copy), _ -> finishStep(copy));
-      }
+      tryStartStep(copy);
     }
+  }
+
+  private boolean tryStartStep(ShardCopy copy) {
+    if (findLinkToStep(copy) == null || !steppingCopies.add(copy)) {
+      return false;
+    }
+    context.handleOutcome(budget.acquire(), _ -> runStep(copy), _ -> finishStep(copy));
+    return true;
   }
 
   private @Nullable PeerLink findLinkToStep(ShardCopy copy) {
@@ -117,6 +129,19 @@ final class AntiEntropy {
 
   private void finishStep(ShardCopy copy) {
     steppingCopies.remove(copy);
+    continuingCopies.remove(copy);
+    if (continuingCopies.size() < MAX_CONCURRENT_STEPS - 1
+        && copy.isCatchingUp()
+        && !hasPendingPurges()
+        && tryStartStep(copy)) {
+      continuingCopies.add(copy);
+    }
     startSteps();
+  }
+
+  private boolean hasPendingPurges() {
+    return copyList.stream()
+        .flatMap(copy -> copy.links.stream())
+        .anyMatch(link -> link.hasPendingPurges);
   }
 }

@@ -63,6 +63,9 @@ final class PeerLink {
   /** Whether that backlog holds many changes that the copy lacks. */
   boolean isBehind;
 
+  /** Whether the latest page was full of purge records. */
+  boolean hasPendingPurges;
+
   /** Whether the other peer expired this copy, and this peer's next answer is outstanding. */
   boolean isExpiryUnconfirmed;
 
@@ -127,6 +130,7 @@ final class PeerLink {
     isPeerServing = false;
     isBacklogUnknown = true;
     isBehind = false;
+    hasPendingPurges = false;
     pendingCount = 0;
     copy.updateStaleness();
   }

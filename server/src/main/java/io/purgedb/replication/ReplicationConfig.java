@@ -22,7 +22,7 @@ public record ReplicationConfig(
           Duration.ofSeconds(10),
           Duration.ofMillis(200),
           1024,
-          new CatchUp(1_000, 200_000, Duration.ofMillis(20)),
+          new CatchUp(3_000, 200_000, Duration.ofMillis(20)),
           new Expiry(Duration.ofSeconds(10), Duration.ofHours(4), 256L << 20));
 
   /**

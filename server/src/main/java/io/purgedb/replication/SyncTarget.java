@@ -131,6 +131,7 @@ final class SyncTarget {
             link.isCheckpointStateUnknown = false;
             link.isExpiryUnconfirmed = false;
             link.isBacklogUnknown = false;
+            link.hasPendingPurges = page.purges().size() >= maxCount && page.pendingCount() > 0;
             applyPage(link, resetCount, page);
           } else {
             finishLink(link);

@@ -34,7 +34,7 @@ final class PacedIoEventLoop extends SingleThreadIoEventLoop {
   private long lastPollNanos;
   private long taskDeadlineNanos;
   private int olderTaskCount;
- private boolean isFirstTask;
+  private boolean isFirstTask;
   private boolean isPacing;
 
   PacedIoEventLoop(ThreadFactory threadFactory, long taskQuantumNanos) {
@@ -62,8 +62,9 @@ final class PacedIoEventLoop extends SingleThreadIoEventLoop {
 
   /**
    * Runs the tasks that were queued before this phase, and those that they queue until the quantum
-   * ends. Netty's own limit is checked only every 64 tasks, so a chain of background steps would keep the loop from its
-   * sockets for that long. A limit on the older tasks too would let a busy loop accept requests faster than it finishes them.
+   * ends. Netty's own limit is checked only every 64 tasks, so a chain of background steps would
+   * keep the loop from its sockets for that long. A limit on the older tasks too would let a busy
+   * loop accept requests faster than it finishes them.
    */
   @Override
   protected @Nullable Runnable pollTask() {

@@ -73,7 +73,8 @@ final class Peer {
   void flush() {
     isFlushRequested = false;
     Connection connection = findConnection();
-    if (connection != null && !frames.isEmpty()) { queuedBytes = 0;
+    if (connection != null && !frames.isEmpty()) {
+      queuedBytes = 0;
       while (!frames.isEmpty()) {
         connection.write(frames.remove());
       }

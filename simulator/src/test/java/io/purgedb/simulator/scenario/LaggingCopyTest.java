@@ -1,20 +1,20 @@
 package io.purgedb.simulator.scenario;
 
-import static io.purgedb.simulator.scenario.Scenario.getState;
-import  static io.purgedb.simulator.scenario.Scenario.ID;
+import static io.purgedb.simulator.scenario.Scenario.ID;
 import static io.purgedb.simulator.scenario.Scenario.createPurge;
 import static io.purgedb.simulator.scenario.Scenario.createReplay;
 import static io.purgedb.simulator.scenario.Scenario.getPurgeLog;
+import static io.purgedb.simulator.scenario.Scenario.getState;
 import static io.purgedb.simulator.scenario.Scenario.hasMarker;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.model.Edit;
+import io.purgedb.replication.CopyStatus;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.simulator.history.EditRequest;
 import io.purgedb.simulator.history.KnownRevision;
-import io.purgedb.replication.CopyStatus;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -66,7 +66,8 @@ class LaggingCopyTest {
     scenario.awaitEqualCopies();
   }
 
-  @SeededTest void isolatedCopyRefusesEveryRequest(long seed) {
+  @SeededTest
+  void isolatedCopyRefusesEveryRequest(long seed) {
     Scenario scenario = new Scenario(seed);
     KnownRevision revision = saveThenPurgeWithoutThird(scenario);
     SimulatedNode stale = scenario.third;
