@@ -7,7 +7,10 @@ import io.purgedb.storage.ShardStore;
  * one batch cover more updates of a document, and makes the next query wait longer.
  */
 final class BatchDeferral {
-  /** A copy that rarely gets queries defers this many times as much, but not longer: it must catch up at once when the queried copy fails. See journal/latency.md. */
+  /**
+   * A copy that rarely gets queries defers this many times as much, but not longer: it must catch
+   * up at once when the queried copy fails. See journal/latency.md.
+   */
   private static final int UNQUERIED_FACTOR = 4;
 
   private static final long MAX_QUERIED_BYTES = 2 << 20;
