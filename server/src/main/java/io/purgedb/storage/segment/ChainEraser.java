@@ -9,18 +9,23 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Zeroes the payloads along chains of records, on offload threads. The rest of a long chain is
- * zeroed round-robin in separate tasks, so it does not delay the other chains.
+ * Zeroes the payloads along chains of records, on offload threads. A pass sweeps the log from its
+ * end in paced steps, so that it syncs each file about once and commits wait behind few of its
+ * writes. What remains at the deadline is zeroed in parallel. The rest of a long chain is zeroed
+ * round-robin in separate tasks, so it does not delay the other chains.
  */
 final class ChainEraser {
   static final int MAX_FIRST_PASS_RECORD_COUNT = 32;
+
+  static final int RECORDS_PER_STEP = 128;
 
   private static final int MIN_CHAINS_PER_TASK = 512;
 
@@ -55,8 +60,8 @@ final class ChainEraser {
     }
   }
 
-  /** The unfinished rest of a chain, from the record at {@code position}. */
-  private record Chain(ChainGroup group, long position) {}
+  /** The rest of a chain from {@code position}, after {@code zeroedCount} records of this pass. */
+  private record Chain(ChainGroup group, long position, int zeroedCount) {}
 
   private final SegmentStore store;
   private final Log log;
@@ -68,21 +73,65 @@ final class ChainEraser {
     this.log = store.log;
   }
 
-  /** Completes when each chain of the sealed {@code groups} is zeroed, or queued as a long one. */
-  CompletableFuture<Void> runFirstPass(List<ChainGroup> groups) {
+  /**
+   * Completes when each chain of the sealed {@code groups} is zeroed, or queued as a long one.
+   *
+   * @param pacedNanos the time over which the writes are spread
+   */
+  CompletableFuture<Void> runFirstPass(List<ChainGroup> groups, long pacedNanos) {
+    long deadlineNanos = store.loop.getNanos() + pacedNanos;
     int chainCount = groups.stream().mapToInt(group -> group.purgePositions.size()).sum();
-    int taskCount = Math.clamp(chainCount / MIN_CHAINS_PER_TASK, 1, MAX_TASK_COUNT);
-    List<CompletableFuture<Task>> tasks = new ArrayList<>();
-    for (int index = 0; index < taskCount; index++) {
-      int partIndex = index;
-      tasks.add(startTask(task -> task.zeroGroups(groups, partIndex, taskCount)));
-    }
-    return finishTasks(tasks)
+    PriorityQueue<Chain> chains =
+        new PriorityQueue<>(Comparator.comparingLong(Chain::position).reversed());
+    return startTasks(
+            chainCount, (task, index, count) -> task.findHeads(groups, index, count, chains))
+        .thenAccept(tasks -> tasks.forEach(this::applyResult))
+        .thenCompose(_ -> runSteps(chains, deadlineNanos))
         .thenRun(
             () -> {
               groups.forEach(ChainGroup::finishPart);
               continueLongChains();
             });
+  }
+
+  private CompletableFuture<Void> runSteps(PriorityQueue<Chain> chains, long deadlineNanos) {
+    if (chains.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    long startNanos = store.loop.getNanos();
+    if (startNanos - deadlineNanos >= 0) {
+      return finishTasks(
+          startTasks(chains.size(), (task, index, count) -> task.zeroPart(chains, index, count)));
+    }
+    int chainCount = chains.size();
+    return startTask(task -> task.zeroNewestRecords(chains))
+        .thenCompose(
+            task -> {
+              applyResult(task);
+              // Each finished chain earns its share of the time, less a step's share as a margin.
+              long shareNanos =
+                  (deadlineNanos - startNanos)
+                      * (chainCount - chains.size())
+                      / (chainCount + RECORDS_PER_STEP);
+              long delayNanos = startNanos + shareNanos - store.loop.getNanos();
+              return chains.isEmpty() || store.isClosing()
+                  ? runSteps(chains, startNanos)
+                  : store
+                      .loop
+                      .delay(Math.max(0, delayNanos))
+                      .thenCompose(_ -> runSteps(chains, deadlineNanos));
+            });
+  }
+
+  /** Divides the work on {@code chainCount} chains among parallel tasks. */
+  private CompletableFuture<List<Task>> startTasks(int chainCount, PartAction action) {
+    int taskCount = Math.clamp(chainCount / MIN_CHAINS_PER_TASK, 1, MAX_TASK_COUNT);
+    List<CompletableFuture<Task>> tasks = new ArrayList<>();
+    for (int index = 0; index < taskCount; index++) {
+      int partIndex = index;
+      tasks.add(startTask(task -> action.run(task, partIndex, taskCount)));
+    }
+    return Futures.collectAll(tasks);
   }
 
   private void continueLongChains() {
@@ -96,7 +145,7 @@ final class ChainEraser {
       chains.add(longChains.remove());
     }
     log.haltOnFailure(
-        finishTasks(List.of(startTask(task -> task.zeroLongChains(chains))))
+        finishTasks(startTask(task -> task.zeroLongChains(chains)).thenApply(List::of))
             .thenRun(
                 () -> {
                   chains.forEach(chain -> chain.group.finishPart());
@@ -118,13 +167,12 @@ final class ChainEraser {
   }
 
   /** Syncs each file once, so that adjacent pages share a disk write, and queues long chains. */
-  private CompletableFuture<Void> finishTasks(List<CompletableFuture<Task>> futures) {
-    return Futures.collectAll(futures)
-        .thenCompose(
-            tasks ->
-                log.getFiles()
-                    .run(view -> view.syncWrites(tasks.stream().map(task -> task.writer).toList()))
-                    .thenRun(() -> tasks.forEach(this::applyResult)));
+  private CompletableFuture<Void> finishTasks(CompletableFuture<List<Task>> completion) {
+    return completion.thenCompose(
+        tasks ->
+            log.getFiles()
+                .run(view -> view.syncWrites(tasks.stream().map(task -> task.writer).toList()))
+                .thenRun(() -> tasks.forEach(this::applyResult)));
   }
 
   private void applyResult(Task task) {
@@ -139,6 +187,10 @@ final class ChainEraser {
 
   private interface TaskAction {
     void run(Task task) throws IOException;
+  }
+
+  private interface PartAction {
+    void run(Task task, int partIndex, int partCount) throws IOException;
   }
 
   /** Follows chains of records on an offload thread. */
@@ -158,9 +210,10 @@ final class ChainEraser {
       this.startPosition = startPosition;
     }
 
-    /** Zeroes one of {@code partCount} parts of each group, in log order for cache locality. */
-    void zeroGroups(List<ChainGroup> groups, int partIndex, int partCount) throws IOException {
-      List<Chain> chains = new ArrayList<>();
+    /** Adds one of {@code partCount} parts of each group to {@code chains}, which tasks share. */
+    void findHeads(List<ChainGroup> groups, int partIndex, int partCount, Collection<Chain> chains)
+        throws IOException {
+      List<Chain> heads = new ArrayList<>();
       for (ChainGroup group : groups) {
         for (int index = partIndex; index < group.purgePositions.size(); index += partCount) {
           long position = group.purgePositions.getLong(index);
@@ -169,34 +222,68 @@ final class ChainEraser {
             position =
                 purge == null ? LogRecord.NO_POSITION : DataRecords.readSupersededPosition(purge);
           }
-          chains.add(new Chain(group, position));
+          if (position >= startPosition) {
+            heads.add(new Chain(group, position, 0));
+          }
         }
       }
-      chains.sort(Comparator.comparingLong(Chain::position));
-      // Parallel tasks start in different files, because writes to one file exclude each other.
-      Collections.rotate(chains, chains.size() / partCount * partIndex);
-      for (Chain chain : chains) {
-        zeroChain(chain, MAX_FIRST_PASS_RECORD_COUNT);
+      synchronized (chains) {
+        chains.addAll(heads);
+      }
+    }
+
+    /** Zeroes and syncs one step's records. A link leads backward, so the sweep never returns. */
+    void zeroNewestRecords(PriorityQueue<Chain> chains) throws IOException {
+      for (int count = 0; count < RECORDS_PER_STEP && !chains.isEmpty(); count++) {
+        Chain rest = zeroChain(chains.remove(), 1);
+        if (rest != null) {
+          (rest.zeroedCount < MAX_FIRST_PASS_RECORD_COUNT ? chains : unfinishedChains).add(rest);
+        }
+      }
+      writer.sync();
+    }
+
+    /**
+     * Zeroes one of {@code partCount} ranges of the log, because writes to a file exclude each
+     * other.
+     */
+    void zeroPart(Collection<Chain> chains, int partIndex, int partCount) throws IOException {
+      List<Chain> sorted = new ArrayList<>(chains);
+      sorted.sort(Comparator.comparingLong(Chain::position));
+      int size = sorted.size();
+      for (Chain chain :
+          sorted.subList(size * partIndex / partCount, size * (partIndex + 1) / partCount)) {
+        zeroOrDefer(chain, MAX_FIRST_PASS_RECORD_COUNT - chain.zeroedCount);
       }
     }
 
     void zeroLongChains(List<Chain> chains) throws IOException {
       for (Chain chain : chains) {
-        zeroChain(chain, LONG_CHAIN_RECORDS_PER_TASK / chains.size());
+        zeroOrDefer(chain, LONG_CHAIN_RECORDS_PER_TASK / chains.size());
       }
     }
 
-    private void zeroChain(Chain chain, int maxRecordCount) throws IOException {
+    private void zeroOrDefer(Chain chain, int maxRecordCount) throws IOException {
+      Chain rest = zeroChain(chain, maxRecordCount);
+      if (rest != null) {
+        unfinishedChains.add(rest);
+      }
+    }
+
+    /** Returns the rest of {@code chain} after {@code maxRecordCount}, or null if there is none. */
+    private @Nullable Chain zeroChain(Chain chain, int maxRecordCount) throws IOException {
       long position = chain.position;
       for (int count = 0; count < maxRecordCount; count++) {
         LogRecord record = findHeader(position);
         if (record == null) {
-          return;
+          return null;
         }
         writer.writeZeros(record.getPayloadPosition(), record.endPosition());
         position = record.previousPosition();
       }
-      unfinishedChains.add(new Chain(chain.group, position));
+      return position < startPosition
+          ? null
+          : new Chain(chain.group, position, chain.zeroedCount + maxRecordCount);
     }
 
     private @Nullable LogRecord findHeader(long position) throws IOException {

@@ -28,10 +28,15 @@ final class Eraser {
   private final SegmentStore store;
   private final Log log;
   private final ChainEraser chainEraser;
+  private final long periodNanos;
   private int elapsedPeriodCount = MAX_PERIODS_PER_ROUND;
+  private long lastRoundNanos;
+  private boolean hadBacklog;
   private boolean isRunning;
 
-  Eraser(SegmentStore store) {
+  Eraser(SegmentStore store, long periodNanos) {
+    this.periodNanos = periodNanos;
+    this.lastRoundNanos = store.loop.getNanos();
     this.store = store;
     this.log = store.log;
     this.chainEraser = new ChainEraser(store);
@@ -129,10 +134,19 @@ final class Eraser {
     if (groups.isEmpty()) {
       return CompletableFuture.completedFuture(false);
     }
-    elapsedPeriodCount = hasBacklog ? MAX_PERIODS_PER_ROUND : 0;
+    // A round spreads its writes over half of the time in which its purges arrived.
+    long pacedNanos =
+        hasBacklog || hadBacklog
+            ? 0
+            : Math.min(store.loop.getNanos() - lastRoundNanos, MAX_PERIODS_PER_ROUND * periodNanos)
+                / 2;
+    lastRoundNanos = store.loop.getNanos();
+    hadBacklog = hasBacklog;
+    // The random start keeps the rounds of the workers that share a disk apart.
+    elapsedPeriodCount = hasBacklog ? MAX_PERIODS_PER_ROUND : store.loop.getRandom().nextInt(2);
     boolean result = hasBacklog;
     return log.awaitSeal(log.getEndPosition())
-        .thenCompose(_ -> chainEraser.runFirstPass(groups))
+        .thenCompose(_ -> chainEraser.runFirstPass(groups, pacedNanos))
         .thenApply(_ -> result);
   }
 

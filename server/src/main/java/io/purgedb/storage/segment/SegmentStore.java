@@ -63,7 +63,7 @@ public final class SegmentStore implements Store {
     this.compactor = new Compactor(this, config);
     this.snapshotter = new Snapshotter(this, fileSystem, directory, config, recovery);
     this.registries = new RegistryMaintenance(this, fileSystem, directory, config);
-    this.eraser = new Eraser(this);
+    this.eraser = new Eraser(this, config.maintenancePeriodNanos());
   }
 
   /**

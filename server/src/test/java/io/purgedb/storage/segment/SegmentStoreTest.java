@@ -16,6 +16,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SegmentStoreTest {
   private final StoreFixture fixture = StoreFixture.createWithShard(1, 16 << 10);
@@ -93,6 +95,36 @@ class SegmentStoreTest {
       }
       fixture.purge("id" + index);
       fixture.scheduler.runFor(StoreFixture.MAINTENANCE_PERIOD);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 60, 300, 600})
+  void erasesRoundOfManyStepsWithinSevenMaintenancePeriodsOfPowerLoss(int operationCount) {
+    StoreFixture large = StoreFixture.createWithShard(operationCount, 1 << 20);
+    int documentCount = 4 * ChainEraser.RECORDS_PER_STEP;
+    for (int generation = 0; generation < 3; generation++) {
+      for (int index = 0; index < documentCount; index++) {
+        large.write("id" + index, (index % 2 == 0 ? "secret" : "kept") + generation);
+      }
+    }
+    large.runMaintenance();
+    for (int index = 0; index < documentCount; index += 2) {
+      large.purge("id" + index);
+    }
+    large.sync();
+    if (operationCount > 0) {
+      long crashCount = large.fileSystem.getOperationCount() + operationCount;
+      large.scheduler.runUntil(() -> large.fileSystem.getOperationCount() >= crashCount);
+      large.process.crash();
+      large.fileSystem.losePower();
+      large.open();
+    }
+    assertThat(large.fileSystem.hasSyncedText("secret")).isTrue();
+    large.scheduler.runFor(StoreFixture.MAINTENANCE_PERIOD.multipliedBy(7));
+    assertThat(large.fileSystem.hasSyncedText("secret")).isFalse();
+    for (int index = 1; index < documentCount; index += 2) {
+      assertThat(large.load("id" + index).leaves()).hasSize(1);
     }
   }
 
