@@ -23,6 +23,12 @@ public interface FileHandle extends Closeable {
   /** Writes all remaining bytes of {@code source} at {@code offset}. Blocks. */
   void write(ByteBuffer source, long offset) throws IOException;
 
+  /**
+   * Like {@link #write}, and makes only that range durable, so it does not wait for other writes to
+   * the file. {@code source} is a direct buffer. Blocks.
+   */
+  void writeDurably(ByteBuffer source, long offset) throws IOException;
+
   /** Makes the content and size durable (fdatasync). Blocks. */
   void sync() throws IOException;
 

@@ -45,6 +45,20 @@ public abstract class FileSystemContract {
   }
 
   @Test
+  void durableWriteNeedsDirectBufferAndConsumesIt() throws IOException {
+    ByteBuffer source = ByteBuffer.allocateDirect(4).putInt(0x01020304).position(1);
+    ByteBuffer target = ByteBuffer.allocate(4);
+    try (FileHandle file = fileSystem.open(directory.resolve("file"))) {
+      file.writeDurably(source, 5);
+      file.read(target, 4);
+      assertThat(source.remaining()).isZero();
+      assertThat(target.getInt(0)).isEqualTo(0x020304);
+      assertThatThrownBy(() -> file.writeDurably(ByteBuffer.allocate(1), 0))
+          .isInstanceOf(IllegalArgumentException.class);
+    }
+  }
+
+  @Test
   void refusesAccessAfterClose() throws IOException {
     FileHandle file = fileSystem.open(directory.resolve("file"));
     file.close();

@@ -54,6 +54,14 @@ final class FileInode implements Inode {
     durableSizeBytes = sizeBytes;
   }
 
+  /** Makes the sectors of a range durable, and the size if the range extends the file. */
+  void syncRange(int startOffset, int endOffset) {
+    durableSectors
+        .subMap(startOffset / SECTOR_SIZE_BYTES, Math.ceilDiv(endOffset, SECTOR_SIZE_BYTES))
+        .clear();
+    durableSizeBytes = Math.max(durableSizeBytes, endOffset);
+  }
+
   void flipBit(int offset, int bitIndex) {
     content[offset] ^= (byte) (1 << bitIndex);
   }

@@ -359,6 +359,18 @@ public final class SimulatedFileSystem implements FileSystem {
     }
 
     @Override
+    public void writeDurably(ByteBuffer source, long offset) throws IOException {
+      if (!source.isDirect()) {
+        throw new IllegalArgumentException("source must be a direct buffer in a write of " + path);
+      }
+      long endOffset = offset + source.remaining();
+      write(source, offset);
+      beginMutation();
+      file.syncRange((int) offset, (int) endOffset);
+      syncListener.run();
+    }
+
+    @Override
     public void sync() throws IOException {
       checkOpen();
       beginMutation();

@@ -32,6 +32,7 @@ final class Libc {
   private static final int OWNER_ONLY_FILE_MODE = 0600;
   private static final int OWNER_ONLY_DIRECTORY_MODE = 0700;
   private static final int SEEK_END = 2;
+  private static final int RWF_DSYNC = 2;
   private static final int RWF_NOWAIT = 8;
   private static final int PROT_READ = 1;
   private static final int MAP_SHARED = 1;
@@ -68,6 +69,8 @@ final class Libc {
       linkWithErrno("pread", JAVA_LONG, JAVA_INT, ADDRESS, JAVA_LONG, JAVA_LONG);
   private static final MethodHandle PWRITE =
       linkWithErrno("pwrite", JAVA_LONG, JAVA_INT, ADDRESS, JAVA_LONG, JAVA_LONG);
+  private static final MethodHandle PWRITEV2 =
+      linkWithErrno("pwritev2", JAVA_LONG, JAVA_INT, ADDRESS, JAVA_INT, JAVA_LONG, JAVA_INT);
   private static final MethodHandle LSEEK =
       linkWithErrno("lseek", JAVA_LONG, JAVA_INT, JAVA_LONG, JAVA_INT);
   private static final MethodHandle FTRUNCATE =
@@ -151,11 +154,19 @@ final class Libc {
         state -> (long) PWRITE.invokeExact(state, descriptor, source, source.byteSize(), offset));
   }
 
+  /** Like {@link #pwrite} followed by an fdatasync of the written range only. */
+  static long pwriteAndSync(int descriptor, MemorySegment source, long offset, Path path)
+      throws IOException {
+    MemorySegment vector = toIoVector(source);
+    return callChecked(
+        "pwritev2",
+        path,
+        state -> (long) PWRITEV2.invokeExact(state, descriptor, vector, 1, offset, RWF_DSYNC));
+  }
+
   /** Reads from the page cache only. Returns the byte count, or -1 for any failure. */
   static long preadWithoutWaiting(int descriptor, MemorySegment target, long offset) {
-    MemorySegment vector = IO_VECTOR.get();
-    vector.setAtIndex(JAVA_LONG, 0, target.address());
-    vector.setAtIndex(JAVA_LONG, 1, target.byteSize());
+    MemorySegment vector = toIoVector(target);
     try {
       return (long) PREADV2.invokeExact(descriptor, vector, 1, offset, RWF_NOWAIT);
     } catch (Throwable failure) {
@@ -241,6 +252,14 @@ final class Libc {
       callChecked(
           "rename", source, state -> (int) RENAME.invokeExact(state, sourceName, targetName));
     }
+  }
+
+  /** Returns the thread's {@code iovec}, set to the native {@code buffer}. */
+  private static MemorySegment toIoVector(MemorySegment buffer) {
+    MemorySegment vector = IO_VECTOR.get();
+    vector.setAtIndex(JAVA_LONG, 0, buffer.address());
+    vector.setAtIndex(JAVA_LONG, 1, buffer.byteSize());
+    return vector;
   }
 
   private static long callChecked(String function, Path path, NativeCall call) throws IOException {

@@ -72,6 +72,19 @@ sealed class LinuxFileHandle implements FileHandle permits MappedFileHandle {
   }
 
   @Override
+  public void writeDurably(ByteBuffer source, long offset) throws IOException {
+    if (!source.isDirect()) {
+      throw new IllegalArgumentException("source must be a direct buffer: " + source);
+    }
+    MemorySegment segment = MemorySegment.ofBuffer(source);
+    for (long start = 0; start < segment.byteSize(); ) {
+      start +=
+          Libc.pwriteAndSync(getOpenDescriptor(), segment.asSlice(start), offset + start, path);
+    }
+    source.position(source.limit());
+  }
+
+  @Override
   public void sync() throws IOException {
     Libc.fdatasync(getOpenDescriptor(), path);
   }

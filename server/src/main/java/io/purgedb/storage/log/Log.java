@@ -10,6 +10,7 @@ import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.TaskLimiter;
 import io.purgedb.storage.StoreConfig;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -64,6 +65,7 @@ public final class Log {
   private final TaskLimiter readLimiter = new TaskLimiter(MAX_RUNNING_READ_COUNT);
   private final byte[] readBuffer = new byte[MAX_CACHED_READ_BYTES];
   private final byte[] scanBuffer = new byte[SCAN_WINDOW_BYTES];
+  private ByteBuffer stagingBuffer = ByteBuffer.allocateDirect(0);
   private ByteBuf metadataBuffer = createBuffer();
   private ByteBuf payloadBuffer = createBuffer();
   private Batch openBatch = new Batch();
@@ -384,14 +386,16 @@ public final class Log {
     long position = closedBatch.position;
     byte[] bytes = closedBatch.buffer.array();
     int length = closedBatch.buffer.writerIndex();
+    if (stagingBuffer.capacity() < Math.min(length, MAX_RETAINED_BUFFER_BYTES)) {
+      stagingBuffer =
+          ByteBuffer.allocateDirect(
+              (int) Math.min(2L * Integer.highestOneBit(length), MAX_RETAINED_BUFFER_BYTES));
+    }
+    ByteBuffer staging = stagingBuffer;
+    // A sync of the whole file would also wait for the pages that the eraser overwrote in it.
     haltOnFailure(
         files
-            .run(
-                view -> {
-                  SegmentView.Writer writer = view.createWriter();
-                  writer.write(position, bytes, length);
-                  writer.sync();
-                })
+            .run(view -> view.writeDurably(position, bytes, length, staging))
             .thenRun(this::finishCommit));
   }
 

@@ -22,19 +22,6 @@ public final class SegmentView {
   public final class Writer {
     private final BitSet dirtyIndexes = new BitSet();
 
-    void write(long position, byte[] source, int length) throws IOException {
-      forEachRange(
-          position,
-          position + length,
-          MAX_TRANSFER_BYTES,
-          (index, from, to) -> {
-            Segment segment = segments.get(index);
-            ByteBuffer range = ByteBuffer.wrap(source, (int) (from - position), (int) (to - from));
-            segment.file().write(range, segment.toOffset(from));
-            dirtyIndexes.set(index);
-          });
-    }
-
     public void writeZeros(long fromPosition, long toPosition) throws IOException {
       forEachRange(
           fromPosition,
@@ -118,6 +105,20 @@ public final class SegmentView {
   /** Returns the position after the last segment, or 0 if there is none. */
   public long getEndPosition() {
     return segments.isEmpty() ? 0 : segments.getLast().getEndPosition();
+  }
+
+  /** Writes and syncs the start of {@code source}, through the direct buffer {@code staging}. */
+  void writeDurably(long position, byte[] source, int length, ByteBuffer staging)
+      throws IOException {
+    forEachRange(
+        position,
+        position + length,
+        staging.capacity(),
+        (index, from, to) -> {
+          Segment segment = segments.get(index);
+          staging.clear().put(source, (int) (from - position), (int) (to - from)).flip();
+          segment.file().writeDurably(staging, segment.toOffset(from));
+        });
   }
 
   byte[] read(long position, int length) throws IOException {

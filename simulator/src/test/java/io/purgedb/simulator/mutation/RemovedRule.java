@@ -48,7 +48,7 @@ public enum RemovedRule {
           "links.forEach(each -> each.isSyncRequired = false);")),
   FSYNC_BEFORE_ACKNOWLEDGEMENT(
       "DiskFaultTest#powerLossOfAllNodesRightAfterTheResponseLosesNothing",
-      new Patch("storage/log/Log", "writer.sync();", "")),
+      new Patch("storage/log/SegmentView", "file().writeDurably(", "file().write(")),
   INCARNATION_VOTES(
       "DiskFaultTest#acknowledgementFromASinceLostDiskDoesNotCount",
       new Patch(
