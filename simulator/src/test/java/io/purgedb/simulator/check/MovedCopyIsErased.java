@@ -1,7 +1,6 @@
 package io.purgedb.simulator.check;
 
 import io.purgedb.cluster.DatabaseInfo;
-import io.purgedb.simulator.cluster.ClusterConfig;
 import io.purgedb.simulator.cluster.SimulatedCluster;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.simulator.history.DocumentHistory;
@@ -30,7 +29,7 @@ final class MovedCopyIsErased implements Checker {
       return;
     }
     DatabaseInfo database = cluster.getDatabase();
-    long deadlineNanos = cluster.scheduler.getNanos() + ClusterConfig.ERASURE_DEADLINE.toNanos();
+    ErasureDeadlines deadlines = new ErasureDeadlines(cluster);
     for (DocumentHistory document : history.getDocuments()) {
       List<String> texts = new ArrayList<>(List.of(document.id));
       document.getRevisions().forEach(known -> texts.add(KnownRevision.getMarker(known.content)));
@@ -38,7 +37,7 @@ final class MovedCopyIsErased implements Checker {
       for (SimulatedNode node : cluster.nodes) {
         for (String text : nodeIds.contains(node.id) ? List.<String>of() : texts) {
           while (!node.disk.findFilesContaining(text).isEmpty()) {
-            if (cluster.scheduler.getNanos() >= deadlineNanos) {
+            if (deadlines.isOverdue(node.disk.findFilesContaining(text))) {
               throw new InvariantViolation(
                   "I15", node, node.disk.findFilesContaining(text) + " hold the moved " + text);
             }

@@ -1,6 +1,5 @@
 package io.purgedb.simulator.check;
 
-import io.purgedb.simulator.cluster.ClusterConfig;
 import io.purgedb.simulator.cluster.SimulatedCluster;
 import io.purgedb.simulator.cluster.SimulatedCopy;
 import io.purgedb.simulator.cluster.SimulatedNode;
@@ -29,28 +28,31 @@ final class PurgedBytesAreErased implements Checker {
 
   @Override
   public void checkFinalState() {
-    long deadlineNanos = cluster.scheduler.getNanos() + ClusterConfig.ERASURE_DEADLINE.toNanos();
+    ErasureDeadlines deadlines = new ErasureDeadlines(cluster);
     for (DocumentHistory document : history.getDocuments()) {
       // A bypassed copy may still run a create, so each attempt determines the texts again.
-      for (String leak = findLeak(document); leak != null; leak = findLeak(document)) {
-        if (cluster.scheduler.getNanos() >= deadlineNanos) {
-          throw new InvariantViolation("I15", document.id, leak);
-        }
+      while (hasLeak(document, deadlines)) {
         cluster.scheduler.runFor(POLL_PERIOD);
       }
     }
   }
 
-  private String findLeak(DocumentHistory document) {
+  /** Throws if a file of the leak is past its deadline. */
+  private boolean hasLeak(DocumentHistory document, ErasureDeadlines deadlines) {
+    boolean hasLeak = false;
     for (String text : getErasedTexts(document)) {
       for (SimulatedNode node : cluster.nodes) {
         List<Path> paths = node.disk.findFilesContaining(text);
-        if (!paths.isEmpty()) {
-          return "%s of %s hold %s; %s".formatted(paths, node, text, describePurgeLogs(node));
+        if (deadlines.isOverdue(paths)) {
+          throw new InvariantViolation(
+              "I15",
+              document.id,
+              "%s of %s hold %s; %s".formatted(paths, node, text, describePurgeLogs(node)));
         }
+        hasLeak |= !paths.isEmpty();
       }
     }
-    return null;
+    return hasLeak;
   }
 
   private static List<String> describePurgeLogs(SimulatedNode node) {
