@@ -28,6 +28,9 @@ That rule needed three more changes. A pass rewrites only segments that predate 
 always appends one, and the first pass over data of 0.1.0 rewrites every segment with a dead document. A pass also waits for running
 reads, which hold ordinals. And commits have strictly increasing numbers, so that a copy can refuse an index directory from before the pass.
 
+Waiting for the periodic pass alone would let a reseed fill the heap with a registry of any size, so a pass also starts when the new
+purged keys outnumber the documents. That rewrites at most one document for each purge.
+
 A key without an ordinal counts as synced, so a flush waits for a sync first. `getDigest(key)` may answer "unknown", which every caller
 treats as a mismatch; a small cache of lookups makes the retry succeed.
 

@@ -22,6 +22,9 @@ final class IndexMember implements IndexConsumer {
   /** The running erasure pass removes what was purged up to this purge sequence. */
   long erasureSequence;
 
+  /** The copy's registry count at the start of the last erasure pass, or else at the opening. */
+  long registryCountAtErasure;
+
   boolean isClosed;
 
   private final SegmentIndex index;
@@ -35,6 +38,7 @@ final class IndexMember implements IndexConsumer {
     this.index = index;
     this.analyzer = analyzer;
     this.copy = copy;
+    this.registryCountAtErasure = copy.getStatistics().registryCount();
     this.shard = copy.getShard().index();
   }
 

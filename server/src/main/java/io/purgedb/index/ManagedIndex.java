@@ -27,6 +27,11 @@ final class ManagedIndex {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ManagedIndex.class);
 
+  /**
+   * The number of new keys with covers, about 32 MiB of heap, that starts an erasure pass early.
+   */
+  private static final long MIN_EARLY_PURGE_COUNT = 1 << 19;
+
   final long databaseId;
   final long indexId;
   final Analyzer analyzer;
@@ -44,6 +49,7 @@ final class ManagedIndex {
   private boolean isDropped;
   private long nextCommitNanos;
   private long nextErasureNanos;
+  private CompletableFuture<Void> lastErasure = CompletableFuture.completedFuture(null);
 
   /** {@code invalidationListener} must remove the copies that it receives, and may add new ones. */
   ManagedIndex(
@@ -106,17 +112,32 @@ final class ManagedIndex {
       return;
     }
     IndexConfig config = resources.config;
-    if (nowNanos - nextErasureNanos >= 0) {
+    if (nowNanos - nextErasureNanos >= 0 || (lastErasure.isDone() && retainsTooManyKeys())) {
       nextErasureNanos =
           resources.drawTime(config.erasureDeadlineNanos() / 2, config.erasureDeadlineNanos() / 6);
       // Version 0.1.0 could remove a last leaf without a purge record, so a first pass trusts none.
-      handleOutcome(
-          erasePurged(copies.stream().anyMatch(copy -> copy.feeder.awaitsFirstErasure())));
+      lastErasure = erasePurged(copies.stream().anyMatch(copy -> copy.feeder.awaitsFirstErasure()));
+      handleOutcome(lastErasure);
     }
     if (nowNanos - nextCommitNanos >= 0 && commitLock.isIdle()) {
       nextCommitNanos = nowNanos + config.commitIntervalNanos();
       handleOutcome(commitIfChanged());
     }
+  }
+
+  /**
+   * Returns whether the purged keys that wait for a pass to leave memory outnumber the documents
+   * that it may rewrite. A reseed or a restore can deliver a registry that exceeds the heap.
+   */
+  private boolean retainsTooManyKeys() {
+    long purgeCount = 0;
+    long documentCount = 0;
+    for (FedCopy copy : copies) {
+      ShardStore.Statistics statistics = copy.member.copy.getStatistics();
+      purgeCount += statistics.registryCount() - copy.member.registryCountAtErasure;
+      documentCount += statistics.documentCount();
+    }
+    return purgeCount >= Math.max(MIN_EARLY_PURGE_COUNT, documentCount);
   }
 
   /**
@@ -149,6 +170,7 @@ final class ManagedIndex {
     List<Runnable> releases = new ArrayList<>();
     for (FedCopy copy : copies) {
       long updateSequence = copy.member.copy.getUpdateSequence();
+      copy.member.registryCountAtErasure = copy.member.copy.getStatistics().registryCount();
       releases.add(() -> copy.feeder.finishErasure(updateSequence));
     }
     CompletableFuture<Void> catchUp =

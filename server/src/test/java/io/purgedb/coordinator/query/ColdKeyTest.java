@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.coordinator.admin.VerifyResult;
 import io.purgedb.index.IdRange;
+import io.purgedb.model.Covers;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Edit;
@@ -113,6 +114,25 @@ class ColdKeyTest {
     cluster.scheduler.runFor(Duration.ofSeconds(10));
     assertThat(getCopy(1).getStatistics().registryCount()).isEqualTo(PURGE_COUNT);
     checkCopiesAreIdentical();
+  }
+
+  @Test
+  void movesALargeRegistryOutOfMemoryLongBeforeTheErasureDeadline() {
+    cluster.network.isolate(0);
+    // The first periodic pass is over after a tenth of the deadline, and the next follows half of
+    // it.
+    cluster.scheduler.runFor(Duration.ofMinutes(7));
+    ShardStore copy = getCopy(0);
+    int keyCount = 1 << 19;
+    for (int index = 0; index < keyCount; index++) {
+      Document absent = cluster.await(copy.load(new DocumentKey(index, index), false));
+      copy.put(absent, absent.applyCovers(new Covers(1, List.of())), new byte[0]);
+      if (index % 10_000 == 0) {
+        cluster.await(copy.awaitSync());
+      }
+    }
+    cluster.scheduler.runFor(Duration.ofSeconds(20));
+    assertThat(copy.estimateColdCount(0)).isGreaterThan(keyCount - PURGE_COUNT);
   }
 
   private void releaseKeys() {
