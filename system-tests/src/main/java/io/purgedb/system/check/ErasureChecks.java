@@ -1,10 +1,12 @@
 package io.purgedb.system.check;
 
 import io.purgedb.system.history.DocumentHistory;
+import io.purgedb.system.history.Edit;
 import io.purgedb.system.history.Exchange;
 import io.purgedb.system.history.Exchange.Kind;
 import io.purgedb.system.history.History;
 import io.purgedb.system.history.Purge;
+import io.purgedb.system.history.Revision;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -43,18 +45,17 @@ final class ErasureChecks {
     }
   }
 
-  /** After a receipt says {@code erased}, no file holds a body that was saved before the order. */
+  /**
+   * After a receipt says {@code erased}, no file holds a body of its documents that was saved
+   * before the order. After a selector order, none holds any superseded body.
+   */
   static void checkFiles(History history, Consumer<String> violations) {
     List<Exchange> searches = history.listExchanges(Kind.FILE_SEARCH);
     List<Exchange> rollbacks = history.listExchanges(Kind.DISK_ROLLBACK);
     for (Exchange order : listAcceptedOrders(history)) {
       Set<String> writeIds =
           history.getDocuments().stream()
-              .filter(document -> order.ids().contains(document.getId()))
-              .flatMap(document -> document.getEdits().stream())
-              .filter(
-                  edit ->
-                      edit.outcome() == Exchange.Outcome.SAVED && edit.exchange().precedes(order))
+              .flatMap(document -> streamErasedEdits(document, order))
               .flatMap(edit -> Stream.ofNullable(edit.writeId()))
               .collect(Collectors.toSet());
       Optional<Exchange> receipt =
@@ -85,8 +86,35 @@ final class ErasureChecks {
     }
   }
 
+  /** Returns the edits that were saved before {@code order}, and whose bodies it has to erase. */
+  private static Stream<Edit> streamErasedEdits(DocumentHistory document, Exchange order) {
+    boolean isPurged =
+        document.getPurges().stream()
+            .map(Purge::exchange)
+            .anyMatch(purge -> purge.status() == 202 && purge.response().equals(order.response()));
+    if (!isPurged && order.kind() != Kind.SELECTOR_ORDER) {
+      return Stream.empty();
+    }
+    return document.getEdits().stream()
+        .filter(edit -> edit.exchange().precedes(order))
+        .filter(
+            edit ->
+                edit.revision() != null
+                    && (isPurged || isSuperseded(document, edit.revision(), order)));
+  }
+
+  /** A copy that lags may store a replay of a superseded revision, also after the order. */
+  private static boolean isSuperseded(DocumentHistory document, Revision revision, Exchange order) {
+    return document.isSupersededBefore(revision, order)
+        && document.getReplays().stream()
+            .filter(replay -> !replay.precedes(order))
+            .map(replay -> replay.request().requiredAt("/docs/0/_rev").stringValue())
+            .noneMatch(revision.toString()::equals);
+  }
+
   private static List<Exchange> listAcceptedOrders(History history) {
-    return history.listExchanges(Kind.ERASURE_ORDER).stream()
+    return Stream.of(Kind.ERASURE_ORDER, Kind.SELECTOR_ORDER)
+        .flatMap(kind -> history.listExchanges(kind).stream())
         .filter(order -> order.status() == 202)
         .toList();
   }

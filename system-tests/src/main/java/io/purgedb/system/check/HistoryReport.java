@@ -13,7 +13,12 @@ public final class HistoryReport {
 
   /** The {@code record} command assumes no healthy period, and has no access to files. */
   private static final Set<Exchange.Kind> OPTIONAL_KINDS =
-      Set.of(Exchange.Kind.RACING_PUT, Exchange.Kind.FILE_SEARCH, Exchange.Kind.DISK_ROLLBACK);
+      Set.of(
+          Exchange.Kind.RACING_PUT,
+          Exchange.Kind.FILE_SEARCH,
+          Exchange.Kind.DISK_ROLLBACK,
+          Exchange.Kind.DISK_WIPE,
+          Exchange.Kind.NODE_FENCE);
 
   private HistoryReport() {}
 

@@ -24,6 +24,8 @@ public enum Promise {
   PURGE_FEED_SKIPS_NOTHING,
   ERASURE_ORDER_COMPLETES,
   ERASED_BODY_IS_IN_NO_FILE,
+  REVOKED_USER_IS_REFUSED,
+  FENCED_NODE_GIVES_NO_VERDICT,
   RESPONSES_FOLLOW_API,
   NODES_CONVERGE;
 
@@ -47,6 +49,8 @@ public enum Promise {
       case PURGE_FEED_SKIPS_NOTHING -> checkHistory(history, ErasureChecks::checkPurgeFeed);
       case ERASURE_ORDER_COMPLETES -> checkHistory(history, ErasureChecks::checkOrders);
       case ERASED_BODY_IS_IN_NO_FILE -> checkHistory(history, ErasureChecks::checkFiles);
+      case REVOKED_USER_IS_REFUSED -> checkHistory(history, AccessChecks::checkRevocations);
+      case FENCED_NODE_GIVES_NO_VERDICT -> checkHistory(history, AccessChecks::checkFencedNodes);
       case RESPONSES_FOLLOW_API -> checkHistory(history, ResponseChecks::checkFormats);
       case NODES_CONVERGE -> checkHistory(history, ResponseChecks::checkFinalRound);
     };

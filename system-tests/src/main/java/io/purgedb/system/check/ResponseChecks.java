@@ -32,7 +32,9 @@ final class ResponseChecks {
     if (!exchange.kind().permitsStatus(exchange.status())) {
       return false;
     }
-    if (exchange.kind() == Exchange.Kind.ATTACHMENT || exchange.ids().isEmpty()) {
+    if (exchange.kind() == Exchange.Kind.ATTACHMENT
+        || !exchange.kind().needsQuorum()
+        || exchange.ids().isEmpty()) {
       return true;
     }
     if (exchange.status() == 404) {

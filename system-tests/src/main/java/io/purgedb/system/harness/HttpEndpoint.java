@@ -40,6 +40,10 @@ public final class HttpEndpoint {
         .build();
   }
 
+  public HttpEndpoint withCredentials(String user, String password) {
+    return new HttpEndpoint(client, url, user, password);
+  }
+
   public String getUrl() {
     return url;
   }

@@ -65,6 +65,12 @@ public final class NodeFiles {
     return contentByPath;
   }
 
+  /** Returns whether some copy has moved purged keys out of memory. */
+  public boolean hasRegistryFile() {
+    return listTree(directory.resolve("data")).stream()
+        .anyMatch(path -> path.toString().endsWith(".registry"));
+  }
+
   /** Returns the total size of the files in the data directory. */
   public long measureDataBytes() {
     return listTree(directory.resolve("data")).stream()

@@ -152,6 +152,16 @@ public final class DocumentHistory {
     return (save != null && save.precedes(other)) || (read != null && read.precedes(other));
   }
 
+  /** Returns whether a child of {@code revision} was saved before {@code other} started. */
+  public boolean isSupersededBefore(Revision revision, Exchange other) {
+    return edits.stream()
+        .anyMatch(
+            edit ->
+                edit.outcome() == Outcome.SAVED
+                    && revision.equals(edit.parent())
+                    && edit.exchange().precedes(other));
+  }
+
   /** Returns whether a purge may have removed {@code revision} before {@code other} ended. */
   public boolean mayBePurged(Revision revision, Exchange other) {
     return purges.stream().anyMatch(purge -> purge.mayAffect(other) && mayCover(purge, revision));

@@ -12,7 +12,8 @@ import tools.jackson.databind.JsonNode;
  *
  * @param finalRound 0 under load, and otherwise the number of the round of final reads
  * @param startMicros taken before the request is sent, on the recorder's monotonic clock
- * @param ids the documents that the request names, or that are in the range of the query
+ * @param ids the documents that the request names, or that are in the range of the query; or the
+ *     user that it concerns
  */
 public record Exchange(
     Kind kind,
@@ -66,12 +67,26 @@ public record Exchange(
     CONTINUOUS(200),
     DATABASE_INFO(200),
     ERASURE_ORDER(202),
+    /** An erasure order for the member {@code write} of one body of the id. */
+    SELECTOR_ORDER(202),
     RECEIPT(200),
     FEED_REGISTER(201, 412),
     FEED_UNREGISTER(200, 404),
     /** The next batch of the purge feed. */
     FEED_READ(200, 404, 410),
     FEED_COMMIT(200, 404, 410),
+    /** Creates or removes a user or a database for {@link #GRANT}. */
+    ACCESS_SETUP(200, 201, 404, 412),
+    /** Lets the user in {@code ids} read a database. */
+    GRANT(200, 201),
+    /** Changes {@code _security} or the user's document, or deletes the database. */
+    REVOKE(200, 201, 404, 409),
+    /** A request as the user in {@code ids}, which needs the rights of a member. */
+    USER_READ(200, 401, 403, 404),
+    /** Not a request: the node was removed or declared lost. */
+    NODE_FENCE(200),
+    /** Not a request: the data directory of a node was deleted. */
+    DISK_WIPE(200),
     /** Not a request: the members {@code write} of the bodies in the files of a node. */
     FILE_SEARCH(200),
     /** Not a request: an old copy of its data directory replaced that of a node. */
@@ -86,6 +101,15 @@ public record Exchange(
 
     public boolean isChangeFeed() {
       return this == CHANGES || this == LONGPOLL || this == CONTINUOUS;
+    }
+
+    /** Returns whether the API lets no node answer this kind from its own copy alone. */
+    public boolean needsQuorum() {
+      return switch (this) {
+        case ACCESS_SETUP, GRANT, REVOKE, USER_READ -> false;
+        case NODE_FENCE, DISK_WIPE, FILE_SEARCH, DISK_ROLLBACK -> false;
+        default -> true;
+      };
     }
 
     public boolean permitsStatus(int status) {

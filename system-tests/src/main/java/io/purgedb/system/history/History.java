@@ -38,6 +38,7 @@ public final class History {
             .collect(Collectors.groupingBy(Exchange::parseLastSegment));
     exchanges.forEach(this::addExchange);
     documentById.values().forEach(DocumentHistory::resolveCreators);
+    listExchanges(Kind.SELECTOR_ORDER).forEach(this::addSelectorOrder);
   }
 
   /** Reads a file with one {@link Exchange} per line, as JSON. */
@@ -121,8 +122,16 @@ public final class History {
           response.path("results").forEach(row -> addChange(exchange, row));
       case ERASURE_ORDER -> addErasureOrder(exchange);
       case REPLAY -> getDocument(exchange.ids().getFirst()).addReplay(exchange);
+      // Its effect depends on the document's other exchanges, so it is added last.
+      case SELECTOR_ORDER -> {}
       // These show no revision.
       case DATABASE_INFO,
+          ACCESS_SETUP,
+          GRANT,
+          REVOKE,
+          USER_READ,
+          NODE_FENCE,
+          DISK_WIPE,
           RECEIPT,
           FEED_REGISTER,
           FEED_UNREGISTER,
@@ -182,20 +191,43 @@ public final class History {
     }
   }
 
-  /** An order is a purge with "*" that lasts until a receipt says that it is saved. */
   private void addErasureOrder(Exchange order) {
-    Exchange purge =
-        order.status() != 202
-            ? order
-            : listReceipts(order).stream()
-                .filter(
-                    receipt ->
-                        Set.of("saved", "erased")
-                            .contains(receipt.response().path("state").asString()))
-                .findFirst()
-                .map(receipt -> order.withEnd(receipt.endMicros(), order.status()))
-                .orElse(order.withEnd(order.endMicros(), Reply.NO_RESPONSE));
+    Exchange purge = convertToPurge(order);
     order.ids().forEach(id -> getDocument(id).addPurge(new Purge(purge, List.of(), List.of())));
+  }
+
+  /**
+   * An order purges the document if the selected body is a leaf, and spares it if that body was
+   * superseded before. If the history proves neither, the outcome is unknown.
+   */
+  private void addSelectorOrder(Exchange order) {
+    DocumentHistory document = getDocument(order.ids().getFirst());
+    Edit edit =
+        document.findEdit(order.request().requiredAt("/selector/write/$in/0").stringValue());
+    Revision revision = edit == null ? null : edit.revision();
+    if (revision != null && document.isSupersededBefore(revision, order)) {
+      return;
+    }
+    Exchange purge = convertToPurge(order);
+    if (purge.getOutcome() == Outcome.SAVED
+        && (revision == null || !document.isCertainlyLeaf(revision, purge))) {
+      purge = purge.withEnd(purge.endMicros(), Reply.NO_RESPONSE);
+    }
+    document.addPurge(new Purge(purge, List.of(), List.of()));
+  }
+
+  /** An order is a purge with "*" that lasts until a receipt says that it is saved. */
+  private Exchange convertToPurge(Exchange order) {
+    if (order.status() != 202) {
+      return order;
+    }
+    return listReceipts(order).stream()
+        .filter(
+            receipt ->
+                Set.of("saved", "erased").contains(receipt.response().path("state").asString()))
+        .findFirst()
+        .map(receipt -> order.withEnd(receipt.endMicros(), order.status()))
+        .orElse(order.withEnd(order.endMicros(), Reply.NO_RESPONSE));
   }
 
   /** Adds the rows of {@code open_revs=all}, or of one document in {@code _bulk_get}. */

@@ -30,6 +30,10 @@ final class DocumentClient {
   }
 
   void runOperation() {
+    if (random.nextInt(100) == 0) {
+      revisitDocument(keys.selectRevisitedKey(random));
+      return;
+    }
     if (random.nextBoolean()) {
       changeDocument(keys.selectWriteKey(random));
       return;
@@ -46,6 +50,21 @@ final class DocumentClient {
       case 7 -> client.findRange(key);
       default -> useEarlierRevision(key, requireNonNull(earlier));
     }
+  }
+
+  /** Purges a live document, or else replays an earlier revision and then writes the id again. */
+  private void revisitDocument(int key) {
+    JsonNode current = readDocument(key);
+    if (current != null && random.nextInt(4) != 0) {
+      List<String> leaves = History.parseLeaves(current).stream().map(Revision::toString).toList();
+      purgeDocument(key, random.nextBoolean() ? "*" : leaves);
+      return;
+    }
+    JsonNode earlier = keys.selectReadDocument(key, random);
+    if (earlier != null && random.nextBoolean()) {
+      replicateDocument(Kind.REPLAY, key, replaceStubs(earlier));
+    }
+    changeDocument(key);
   }
 
   private void useEarlierRevision(int key, JsonNode earlier) {

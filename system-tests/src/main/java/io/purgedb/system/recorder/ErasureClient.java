@@ -7,13 +7,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import tools.jackson.databind.JsonNode;
 
 /** Submits erasure orders and polls their receipts, each request through a random URL. */
 final class ErasureClient {
+  private static final int ORDERS_PER_SELECTOR_ORDER = 10;
+
   private final List<RecordingClient> clients;
   private final KeySpace keys;
   private final RandomGenerator random;
   private final List<String> unfinishedOrderIds = new ArrayList<>();
+  private int submitCount;
 
   ErasureClient(List<RecordingClient> clients, KeySpace keys, RandomGenerator random) {
     this.clients = clients;
@@ -43,19 +47,38 @@ final class ErasureClient {
   }
 
   private void submitOrder() {
+    if (++submitCount % ORDERS_PER_SELECTOR_ORDER == 0) {
+      submitSelectorOrder();
+      return;
+    }
     List<String> ids =
         IntStream.range(0, 2)
             .mapToObj(_ -> KeySpace.formatId(keys.selectWriteKey(random)))
             .distinct()
             .toList();
-    Exchange order =
-        selectClient()
-            .sendRequest(
-                Kind.ERASURE_ORDER,
-                ids,
-                "POST",
-                "/_erasures",
-                Map.of("ids", ids, "reference", "recorder"));
+    sendOrder(Kind.ERASURE_ORDER, ids, "ids", ids);
+  }
+
+  /** Selects the current body of an old key, or one that is probably superseded. */
+  private void submitSelectorOrder() {
+    Integer key = keys.takeSelectorKey();
+    if (key == null) {
+      return;
+    }
+    JsonNode document =
+        random.nextBoolean()
+            ? selectClient().readDocument(key).response()
+            : keys.selectReadDocument(key, random);
+    if (document != null && document.has("write")) {
+      // With an equality, the stored selector would look like a body to the search of the files.
+      Object selector = Map.of("write", Map.of("$in", List.of(document.required("write"))));
+      sendOrder(Kind.SELECTOR_ORDER, List.of(KeySpace.formatId(key)), "selector", selector);
+    }
+  }
+
+  private void sendOrder(Kind kind, List<String> ids, String targetName, Object target) {
+    Object body = Map.of(targetName, target, "reference", "recorder");
+    Exchange order = selectClient().sendRequest(kind, ids, "POST", "/_erasures", body);
     if (order.status() == 202) {
       unfinishedOrderIds.add(order.response().required("id").stringValue());
     }

@@ -14,8 +14,8 @@ import tools.jackson.databind.node.ObjectNode;
 /**
  * The keys that all clients contend for, and the documents that they have read.
  *
- * <p>Writes go to a window of keys that advances with them. Keys behind the window are only read
- * and replayed, so whatever state a fault left in them stays visible until the end of the run.
+ * <p>Writes go to a window of keys that advances with them. Most keys behind the window are only
+ * read and replayed, so whatever state a fault left in them stays visible until the end of the run.
  */
 final class KeySpace {
   static final int GROUP_SIZE = 8;
@@ -26,8 +26,12 @@ final class KeySpace {
   private static final int WINDOW_SIZE = 12;
   private static final int WRITES_PER_KEY = 40;
 
+  /** Of this many keys behind the window, one is revisited, and one may get a selector order. */
+  private static final int OLD_KEY_STRIDE = 4;
+
   private final Map<Integer, List<JsonNode>> readDocumentsByKey = new HashMap<>();
   private int writeCount;
+  private int selectorKey = RACE_KEY_COUNT + 1;
 
   static String formatId(int key) {
     return "key%07d".formatted(key);
@@ -57,6 +61,21 @@ final class KeySpace {
 
   synchronized int selectWriteKey(RandomGenerator random) {
     return RACE_KEY_COUNT + writeCount++ / WRITES_PER_KEY + random.nextInt(WINDOW_SIZE);
+  }
+
+  /** Selects a key for a rare write, so that a purge of it has time to reach a registry file. */
+  int selectRevisitedKey(RandomGenerator random) {
+    return RACE_KEY_COUNT
+        + OLD_KEY_STRIDE * random.nextInt((getKeyCount() - RACE_KEY_COUNT) / OLD_KEY_STRIDE);
+  }
+
+  /** Returns a key behind the window that no earlier call returned, or null if there is none. */
+  synchronized @Nullable Integer takeSelectorKey() {
+    if (selectorKey >= getKeyCount() - WINDOW_SIZE) {
+      return null;
+    }
+    selectorKey += OLD_KEY_STRIDE;
+    return selectorKey - OLD_KEY_STRIDE;
   }
 
   /** Selects within the window, just behind it, or among all keys. */

@@ -19,6 +19,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.NullNode;
@@ -29,6 +30,8 @@ public final class Recorder {
   private static final int MAX_FINAL_ROUND_COUNT = 10;
   private static final Duration THINK_TIME = Duration.ofMillis(10);
   private static final Duration FEED_PERIOD = Duration.ofMillis(50);
+  private static final Duration ACCESS_CHANGE_PERIOD = Duration.ofMillis(200);
+  private static final Duration FILLER_PERIOD = Duration.ofMillis(200);
   private static final Duration FEED_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration FINAL_ROUND_DELAY = Duration.ofSeconds(3);
@@ -47,6 +50,7 @@ public final class Recorder {
   private final RaceClient raceClient;
   private final ErasureClient erasureClient;
   private final PurgeFeedClient purgeFeedClient;
+  private final AccessClient accessClient;
   private volatile boolean isStopped;
 
   private Recorder(
@@ -62,6 +66,8 @@ public final class Recorder {
         new ErasureClient(createClients(NO_CLIENT_INDEX, FEED_TIMEOUT), keys, random.split());
     purgeFeedClient =
         new PurgeFeedClient(createClients(NO_CLIENT_INDEX, FEED_TIMEOUT), random.split());
+    accessClient =
+        new AccessClient(createClients(NO_CLIENT_INDEX, REQUEST_TIMEOUT), random.split());
   }
 
   /**
@@ -69,6 +75,7 @@ public final class Recorder {
    *
    * @param clientCount rounded up to the URL count; each such client keeps to one URL
    * @param faultPhase must leave every URL serving
+   * @param finalPhase runs after the load, once the erasure orders are complete
    */
   public static History recordHistory(
       List<HttpEndpoint> endpoints,
@@ -76,11 +83,13 @@ public final class Recorder {
       Path outputFile,
       int clientCount,
       long seed,
-      Consumer<Recorder> faultPhase) {
+      Consumer<Recorder> faultPhase,
+      Consumer<Recorder> finalPhase) {
     try (HistoryFile file = new HistoryFile(outputFile)) {
       SplittableRandom random = new SplittableRandom(seed);
       Recorder recorder = new Recorder(endpoints, databaseName, file, random);
       recorder.createJsonIndex();
+      recorder.accessClient.createUsersDatabase();
       recorder.startClients(Math.max(clientCount, endpoints.size()), random);
       try {
         faultPhase.accept(recorder);
@@ -89,7 +98,9 @@ public final class Recorder {
         recorder.clientTasks.forEach(CompletableFuture::join);
       }
       recorder.finishErasure();
+      finalPhase.accept(recorder);
       recorder.readFinalState();
+      recorder.accessClient.deleteResources();
     }
     return History.readFile(outputFile);
   }
@@ -99,8 +110,40 @@ public final class Recorder {
     IntStream.range(0, raceCount).forEach(_ -> raceClient.runRace());
   }
 
-  /** Runs and records an action on the files of {@code node}, with its result as the response. */
-  public void recordFileAction(Exchange.Kind kind, TestNode node, Supplier<Object> action) {
+  /** Reads the latest keys through {@code node}, which the other clients need not use. */
+  public void readThroughNode(TestNode node) {
+    RecordingClient client = createClient(node.getEndpoint(), NO_CLIENT_INDEX, 0, FEED_TIMEOUT);
+    int key = keys.getKeyCount() - 1;
+    Stream.<Runnable>of(
+            () -> client.readDocument(key),
+            () -> client.readGroupLeaves(key),
+            () -> client.listGroup(key),
+            () -> client.searchGroup(key))
+        .map(request -> CompletableFuture.runAsync(request, VIRTUAL_THREADS))
+        .toList()
+        .forEach(CompletableFuture::join);
+  }
+
+  /** Records the bodies in the files of each node. */
+  public void searchFiles(List<TestNode> nodes) {
+    nodes.parallelStream()
+        .forEach(
+            node -> recordAction(Exchange.Kind.FILE_SEARCH, node, () -> findStoredWriteIds(node)));
+  }
+
+  /** Runs and records a change of the membership or the files of {@code node}. */
+  public void recordChange(Exchange.Kind kind, TestNode node, Runnable change) {
+    recordAction(
+        kind,
+        node,
+        () -> {
+          change.run();
+          return List.of();
+        });
+  }
+
+  /** Runs and records an action on {@code node}, with its result as the response. */
+  private void recordAction(Exchange.Kind kind, TestNode node, Supplier<Object> action) {
     long startMicros = file.getElapsedMicros();
     JsonNode result = JsonMapper.shared().valueToTree(action.get());
     file.appendExchange(
@@ -166,6 +209,14 @@ public final class Recorder {
     }
     startLoop(erasureClient::runOperation, FEED_PERIOD);
     startLoop(purgeFeedClient::readBatch, FEED_PERIOD);
+    startLoop(accessClient::runOperation, ACCESS_CHANGE_PERIOD);
+    for (RecordingClient client : createClients(NO_CLIENT_INDEX, FEED_TIMEOUT)) {
+      SplittableRandom readerRandom = random.split();
+      startLoop(() -> accessClient.readAsUser(client, readerRandom), THINK_TIME);
+    }
+    RegistryFiller filler =
+        new RegistryFiller(createClients(NO_CLIENT_INDEX, FEED_TIMEOUT), random.split());
+    startLoop(filler::purgeBatch, FILLER_PERIOD);
   }
 
   private void startLoop(Runnable operation, Duration delay) {

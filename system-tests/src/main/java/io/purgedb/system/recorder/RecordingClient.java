@@ -24,6 +24,20 @@ record RecordingClient(
     Duration timeout) {
   private static final Duration FAILURE_BACKOFF = Duration.ofMillis(100);
 
+  RecordingClient withCredentials(String user, String password) {
+    return new RecordingClient(
+        file,
+        endpoint.withCredentials(user, password),
+        databasePath,
+        clientIndex,
+        finalRound,
+        timeout);
+  }
+
+  RecordingClient withDatabasePath(String path) {
+    return new RecordingClient(file, endpoint, path, clientIndex, finalRound, timeout);
+  }
+
   Exchange readDocument(int key) {
     String id = KeySpace.formatId(key);
     String suffix = "/" + id + "?revs=true&conflicts=true&deleted_conflicts=true";

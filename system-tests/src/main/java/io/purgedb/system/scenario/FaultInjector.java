@@ -1,5 +1,7 @@
 package io.purgedb.system.scenario;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.purgedb.system.harness.Polling;
 import io.purgedb.system.harness.TestCluster;
 import io.purgedb.system.harness.TestDatabase;
@@ -35,7 +37,9 @@ final class FaultInjector {
     REBOOT,
     REBOOT_ALL,
     WIPE,
-    ROLL_BACK
+    ROLL_BACK,
+    /** The node starts again on its declared data directory, and then on an empty one. */
+    DECLARE_LOST
   }
 
   private final TestCluster cluster;
@@ -68,11 +72,16 @@ final class FaultInjector {
       waitRandomly();
       membership.listMembers().forEach(TestNode::saveBackup);
       for (Fault fault : faults) {
-        membership.startChangeIfStable();
-        if (fault == Fault.WIPE || fault == Fault.ROLL_BACK) {
-          membership.prepareDiskLoss();
+        membership.startChangeIfStable(recorder);
+        if (fault == Fault.WIPE || fault == Fault.ROLL_BACK || fault == Fault.DECLARE_LOST) {
+          membership.prepareDiskLoss(recorder);
         }
-        List<Integer> candidates = new ArrayList<>(membership.getMemberIndexes());
+        // Only the initial nodes have clients that would see an answer of a declared node.
+        List<Integer> candidates =
+            new ArrayList<>(
+                fault == Fault.DECLARE_LOST
+                    ? membership.listInitialIndexes()
+                    : membership.getMemberIndexes());
         Collections.shuffle(candidates, random);
         int nodeIndex = candidates.get(0);
         int peerIndex = candidates.get(1);
@@ -84,13 +93,14 @@ final class FaultInjector {
         }
         injectFault(fault, nodeIndex, peerIndex);
         waitRandomly();
-        searchFiles();
+        // A stopped or isolated node still lacks the latest purges.
+        recorder.searchFiles(membership.listMembers());
         cluster.getNetwork().healLinks();
         membership.restoreMembers();
         Polling.sleepFor(Duration.ofMillis(random.nextInt(1_000)));
       }
     }
-    membership.finishChange();
+    membership.finishChange(recorder);
   }
 
   private void injectFault(Fault fault, int nodeIndex, int peerIndex) {
@@ -121,8 +131,9 @@ final class FaultInjector {
       case REBOOT -> rebootNode(node);
       case REBOOT_ALL ->
           membership.listMembers().parallelStream().forEach(FaultInjector::rebootNode);
-      case WIPE -> loseDisk(nodeIndex, peerIndex, node.getFiles()::deleteData);
+      case WIPE -> loseDisk(nodeIndex, peerIndex, () -> wipeDisk(node));
       case ROLL_BACK -> loseDisk(nodeIndex, peerIndex, () -> restoreBackup(node));
+      case DECLARE_LOST -> declareLost(nodeIndex, peerIndex);
     }
   }
 
@@ -147,23 +158,35 @@ final class FaultInjector {
     waitRandomly();
   }
 
-  private void restoreBackup(TestNode node) {
-    recorder.recordFileAction(
-        Kind.DISK_ROLLBACK,
+  private void declareLost(int nodeIndex, int peerIndex) {
+    TestNode node = cluster.getNode(nodeIndex);
+    node.killProcess();
+    recorder.recordChange(
+        Kind.NODE_FENCE,
         node,
-        () -> {
-          node.getFiles().restoreBackup();
-          return List.of();
-        });
+        () ->
+            cluster.getNode(peerIndex).runCommand(0, "declare-lost", "" + nodeIndex, "--confirm"));
+    // The node listens to clients before it can learn of the declaration.
+    cluster.getNetwork().isolateNodes(List.of(nodeIndex));
+    node.startProcess();
+    node.waitUntilListening();
+    waitRandomly();
+    cluster.getNetwork().healLinks();
+    Polling.waitUntil("the exit of the declared " + node, node::isRunning, isRunning -> !isRunning);
+    assertThat(node.readLog()).contains("was declared lost");
+    wipeDisk(node);
+    node.startProcess();
+    node.waitUntilUp();
+    // The earlier backup is a copy of the declared directory.
+    node.saveBackup();
   }
 
-  /** Runs before a fault ends, while a stopped or isolated node still lacks the latest purges. */
-  private void searchFiles() {
-    membership.listMembers().parallelStream()
-        .forEach(
-            node ->
-                recorder.recordFileAction(
-                    Kind.FILE_SEARCH, node, () -> Recorder.findStoredWriteIds(node)));
+  private void wipeDisk(TestNode node) {
+    recorder.recordChange(Kind.DISK_WIPE, node, node.getFiles()::deleteData);
+  }
+
+  private void restoreBackup(TestNode node) {
+    recorder.recordChange(Kind.DISK_ROLLBACK, node, node.getFiles()::restoreBackup);
   }
 
   private void forEachPeer(int nodeIndex, IntConsumer action) {

@@ -53,8 +53,9 @@ final class FaultsScenario extends ClusterScenario {
 
   @Override
   Map<String, Object> getSettings() {
-    // Erasure passes then overlap the faults.
-    return Map.of("erasure_deadline", "5s");
+    // Erasure passes then overlap the faults. At the default catch-up rate, most of a run would be
+    // spent on the transfer of the registry to empty disks.
+    return Map.of("erasure_deadline", "5s", "catch_up.min_rate", 30_000);
   }
 
   @Override
@@ -79,9 +80,17 @@ final class FaultsScenario extends ClusterScenario {
                       new Random(seed),
                       this::printProgress)
                   .runRounds(roundCount);
+              Polling.waitUntil(
+                  "a registry file on each member",
+                  () ->
+                      membership.listMembers().stream()
+                          .filter(node -> !node.getFiles().hasRegistryFile())
+                          .toList(),
+                  List::isEmpty);
               admin.waitUntilCaughtUp();
               recorder.runRaces(RACE_COUNT);
-            });
+            },
+            recorder -> recorder.searchFiles(membership.listMembers()));
     HistoryReport.assertPromises(history);
     admin.assertCopiesIdentical();
     assertPurgedBodiesErased(membership.listMembers(), history);

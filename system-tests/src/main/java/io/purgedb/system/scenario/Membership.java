@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.purgedb.system.harness.Polling;
 import io.purgedb.system.harness.TestCluster;
 import io.purgedb.system.harness.TestNode;
+import io.purgedb.system.history.Exchange.Kind;
+import io.purgedb.system.recorder.Recorder;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -30,9 +32,11 @@ final class Membership {
   private final int maxAddedCount;
   private final Consumer<String> log;
   private final List<Integer> memberIndexes = new ArrayList<>();
+  private final int initialCount;
   private int changeCount;
   private int addedCount;
   private @Nullable Integer leavingIndex;
+  private @Nullable TestNode lostNode;
 
   /** Whether the current change overlaps the loss of a disk, whose recovery only its end proves. */
   private boolean hasLostDisk;
@@ -41,7 +45,12 @@ final class Membership {
     this.cluster = cluster;
     this.maxAddedCount = maxAddedCount;
     this.log = log;
-    IntStream.range(0, cluster.getNodes().size()).forEach(memberIndexes::add);
+    initialCount = cluster.getNodes().size();
+    IntStream.range(0, initialCount).forEach(memberIndexes::add);
+  }
+
+  List<Integer> listInitialIndexes() {
+    return memberIndexes.subList(0, initialCount);
   }
 
   /** Includes a node that is joining or leaving. */
@@ -63,16 +72,17 @@ final class Membership {
   }
 
   /** Starts the next change if the previous one is complete, and does not wait for its moves. */
-  void startChangeIfStable() {
+  void startChangeIfStable(Recorder recorder) {
     if (addedCount == maxAddedCount || !isStable(readTopology())) {
       return;
     }
-    finishChange();
+    finishChange(recorder);
     Change change = Change.values()[changeCount++ % Change.values().length];
     int lastIndex = memberIndexes.getLast();
     Map<String, Object> request = new HashMap<>();
     if (change == Change.REPLACE_LOST) {
-      cluster.getNode(lastIndex).killProcess();
+      lostNode = cluster.getNode(lastIndex);
+      lostNode.killProcess();
       memberIndexes.removeLast();
       hasLostDisk = true;
       request.putAll(Map.of("remove", List.of(lastIndex), "lost", true));
@@ -95,22 +105,38 @@ final class Membership {
   }
 
   /** Waits until a further loss of a disk is within the fault model. */
-  void prepareDiskLoss() {
+  void prepareDiskLoss(Recorder recorder) {
     if (hasLostDisk) {
-      finishChange();
+      finishChange(recorder);
     }
     hasLostDisk = changeCount > 0;
   }
 
   /** Waits for the end of the current change, and stops the node that it removed. */
-  void finishChange() {
+  void finishChange(Recorder recorder) {
     Polling.waitUntil("the end of the moves", this::readTopology, Membership::isStable);
     if (leavingIndex != null) {
-      cluster.getNode(leavingIndex).killProcess();
+      stopFormerMember(cluster.getNode(leavingIndex), recorder);
       memberIndexes.remove(/* element */ leavingIndex);
       leavingIndex = null;
     }
+    if (lostNode != null) {
+      lostNode.startProcess();
+      stopFormerMember(lostNode, recorder);
+      lostNode = null;
+    }
     hasLostDisk = false;
+  }
+
+  /** Requires that the node answers no document request, and erases its copies. */
+  private static void stopFormerMember(TestNode node, Recorder recorder) {
+    recorder.recordChange(Kind.NODE_FENCE, node, node::waitUntilListening);
+    recorder.readThroughNode(node);
+    Polling.waitUntil(
+        "the erasure of the bodies on the former member " + node,
+        () -> Recorder.findStoredWriteIds(node).size(),
+        bodyCount -> bodyCount == 0);
+    node.killProcess();
   }
 
   private JsonNode startNode() {

@@ -79,7 +79,8 @@ final class RecordCommand implements Runnable {
               Polling.sleepFor(Duration.ofSeconds(seconds));
               System.out.println("Waiting for every URL to serve");
               endpoints.forEach(this::waitUntilUp);
-            }));
+            },
+            _ -> {}));
   }
 
   private void waitUntilUp(HttpEndpoint endpoint) {

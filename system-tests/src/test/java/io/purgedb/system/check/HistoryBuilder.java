@@ -163,6 +163,16 @@ final class HistoryBuilder {
     return addExchange(Kind.ERASURE_ORDER, "", null, 202, Map.of("id", "order"));
   }
 
+  HistoryBuilder addSelectorOrder(String writeId) {
+    Object body = Map.of("selector", Map.of("write", Map.of("$in", List.of(writeId))));
+    return addExchange(Kind.SELECTOR_ORDER, "", body, 202, Map.of("id", "order"));
+  }
+
+  /** Adds an exchange of which only the status matters. */
+  HistoryBuilder addStatus(Kind kind, int status) {
+    return addExchange(kind, "", null, status, Map.of());
+  }
+
   HistoryBuilder addReceipt(String state) {
     return addExchange(Kind.RECEIPT, "/order", null, 200, Map.of("state", state));
   }

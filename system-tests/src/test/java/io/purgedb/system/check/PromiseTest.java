@@ -6,6 +6,7 @@ import static io.purgedb.system.check.Promise.CONTENT_MATCHES_WRITE;
 import static io.purgedb.system.check.Promise.EDIT_OF_PURGED_REVISION_IS_REFUSED;
 import static io.purgedb.system.check.Promise.ERASED_BODY_IS_IN_NO_FILE;
 import static io.purgedb.system.check.Promise.ERASURE_ORDER_COMPLETES;
+import static io.purgedb.system.check.Promise.FENCED_NODE_GIVES_NO_VERDICT;
 import static io.purgedb.system.check.Promise.NODES_CONVERGE;
 import static io.purgedb.system.check.Promise.ONE_CONCURRENT_UPDATE_IS_SAVED;
 import static io.purgedb.system.check.Promise.PURGED_REVISION_NEVER_RETURNS;
@@ -14,6 +15,7 @@ import static io.purgedb.system.check.Promise.READS_ARE_MONOTONIC;
 import static io.purgedb.system.check.Promise.REFUSED_WRITE_IS_NOT_STORED;
 import static io.purgedb.system.check.Promise.REPLAY_OF_PURGED_REVISION_IS_REFUSED;
 import static io.purgedb.system.check.Promise.RESPONSES_FOLLOW_API;
+import static io.purgedb.system.check.Promise.REVOKED_USER_IS_REFUSED;
 import static io.purgedb.system.check.Promise.SAVED_WRITE_IS_REFLECTED;
 import static io.purgedb.system.check.Promise.SUPERSEDED_REVISION_NEVER_RETURNS;
 import static io.purgedb.system.check.Promise.VERDICT_USES_CURRENT_STATE;
@@ -347,6 +349,78 @@ class PromiseTest {
                       .addErasureOrder()
                       .addReceipt("erased")
                       .addFileAction(Kind.FILE_SEARCH, "w1")),
+          new Case(
+              PURGED_REVISION_NEVER_RETURNS,
+              "selector order for a leaf",
+              history -> history.addSelectorOrder("w1").addReceipt("erased"),
+              HistoryBuilder::addMissingRead,
+              history -> history.addRead("1-a", "w1")),
+          new Case(
+              PURGED_REVISION_NEVER_RETURNS,
+              "selector order that overlaps an update",
+              _ -> {},
+              history ->
+                  history
+                      .addSelectorOrder("w1")
+                      .addPut("w2", "1-a", 201, "2-b")
+                      .addReceipt("erased")
+                      .addRead("2-b", "w2"),
+              history ->
+                  history
+                      .addSelectorOrder("w1")
+                      .addReceipt("erased")
+                      .addPut("w2", "1-a", 503, null)
+                      .addRead("2-b", "w2")),
+          new Case(
+              SAVED_WRITE_IS_REFLECTED,
+              "selector order for a superseded revision",
+              UPDATE.andThen(history -> history.addSelectorOrder("w1").addReceipt("erased")),
+              history -> history.addRead("2-b", "w2"),
+              HistoryBuilder::addMissingRead),
+          new Case(
+              ERASED_BODY_IS_IN_NO_FILE,
+              "superseded body after a selector order",
+              UPDATE.andThen(history -> history.addSelectorOrder("w1").addReceipt("erased")),
+              history -> history.addFileAction(Kind.FILE_SEARCH, "w2"),
+              history -> history.addFileAction(Kind.FILE_SEARCH, "w1", "w2")),
+          new Case(
+              ERASURE_ORDER_COMPLETES,
+              "selector order",
+              history -> history.addSelectorOrder("w1"),
+              history -> history.addReceipt("erased"),
+              history -> history.addReceipt("saved")),
+          new Case(
+              REVOKED_USER_IS_REFUSED,
+              "saved revocation",
+              history -> history.addStatus(Kind.GRANT, 200).addStatus(Kind.REVOKE, 200),
+              history ->
+                  history
+                      .overlapPrevious()
+                      .addStatus(Kind.USER_READ, 200)
+                      .addStatus(Kind.USER_READ, 403),
+              history -> history.addStatus(Kind.USER_READ, 200)),
+          new Case(
+              REVOKED_USER_IS_REFUSED,
+              "unknown outcome",
+              history -> history.addStatus(Kind.GRANT, 200).addStatus(Kind.REVOKE, 503),
+              history -> history.addStatus(Kind.USER_READ, 200),
+              history -> history.addStatus(Kind.REVOKE, 200).addStatus(Kind.USER_READ, 200)),
+          new Case(
+              FENCED_NODE_GIVES_NO_VERDICT,
+              "read",
+              history -> history.addFileAction(Kind.NODE_FENCE),
+              history ->
+                  history
+                      .addStatus(Kind.READ, 503)
+                      .addFileAction(Kind.DISK_WIPE)
+                      .addRead("1-a", "w1"),
+              history -> history.addRead("1-a", "w1").addFileAction(Kind.DISK_WIPE)),
+          new Case(
+              FENCED_NODE_GIVES_NO_VERDICT,
+              "write",
+              history -> history.addFileAction(Kind.DISK_WIPE).addFileAction(Kind.NODE_FENCE),
+              history -> history.addPut("w2", "1-a", 503, null).addFileAction(Kind.DISK_WIPE),
+              UPDATE),
           new Case(
               RESPONSES_FOLLOW_API,
               "status",
