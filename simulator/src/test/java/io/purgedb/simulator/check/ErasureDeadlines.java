@@ -2,8 +2,7 @@ package io.purgedb.simulator.check;
 
 import io.purgedb.simulator.cluster.ClusterConfig;
 import io.purgedb.simulator.cluster.SimulatedCluster;
-import java.nio.file.Path;
-import java.util.List;
+import io.purgedb.simulator.cluster.SimulatedNode;
 
 /** The deadlines of erasure from now. Index files have the one that the run has configured. */
 final class ErasureDeadlines {
@@ -15,15 +14,17 @@ final class ErasureDeadlines {
     startNanos = cluster.scheduler.getNanos();
   }
 
-  /** Returns whether one of {@code paths} should no longer hold erased bytes. */
-  boolean isOverdue(List<Path> paths) {
+  /** Returns whether {@code text}, which {@code node} still holds, should have been erased. */
+  boolean isOverdue(SimulatedNode node, String text) {
     long elapsedNanos = cluster.scheduler.getNanos() - startNanos;
-    return paths.stream().anyMatch(path -> elapsedNanos >= getTimeoutNanos(path));
+    return elapsedNanos >= ClusterConfig.ERASURE_DEADLINE.toNanos()
+        || (elapsedNanos >= cluster.config.worker().index().erasureDeadlineNanos()
+            && node.disk.findFilesContaining(text).stream()
+                .anyMatch(path -> path.toString().contains("/indexes/")));
   }
 
-  private long getTimeoutNanos(Path path) {
-    return path.toString().contains("/indexes/")
-        ? cluster.config.worker().index().erasureDeadlineNanos()
-        : ClusterConfig.ERASURE_DEADLINE.toNanos();
+  static String describeLeak(SimulatedNode node, String text) {
+    return "the files %s of %s, or two adjacent log segments, hold %s"
+        .formatted(node.disk.findFilesContaining(text), node, text);
   }
 }

@@ -36,10 +36,10 @@ final class MovedCopyIsErased implements Checker {
       List<Integer> nodeIds = database.placement().get(database.getShard(document.key).index());
       for (SimulatedNode node : cluster.nodes) {
         for (String text : nodeIds.contains(node.id) ? List.<String>of() : texts) {
-          while (!node.disk.findFilesContaining(text).isEmpty()) {
-            if (deadlines.isOverdue(node.disk.findFilesContaining(text))) {
+          while (node.disk.containsText(text)) {
+            if (deadlines.isOverdue(node, text)) {
               throw new InvariantViolation(
-                  "I15", node, node.disk.findFilesContaining(text) + " hold the moved " + text);
+                  "I15", node, "after its move, " + ErasureDeadlines.describeLeak(node, text));
             }
             cluster.scheduler.runFor(POLL_PERIOD);
           }

@@ -8,7 +8,6 @@ import io.purgedb.simulator.history.History;
 import io.purgedb.simulator.history.InvariantViolation;
 import io.purgedb.simulator.history.KnownRevision;
 import io.purgedb.storage.ShardStore;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -42,14 +41,15 @@ final class PurgedBytesAreErased implements Checker {
     boolean hasLeak = false;
     for (String text : getErasedTexts(document)) {
       for (SimulatedNode node : cluster.nodes) {
-        List<Path> paths = node.disk.findFilesContaining(text);
-        if (deadlines.isOverdue(paths)) {
-          throw new InvariantViolation(
-              "I15",
-              document.id,
-              "%s of %s hold %s; %s".formatted(paths, node, text, describePurgeLogs(node)));
+        if (node.disk.containsText(text)) {
+          if (deadlines.isOverdue(node, text)) {
+            throw new InvariantViolation(
+                "I15",
+                document.id,
+                ErasureDeadlines.describeLeak(node, text) + "; " + describePurgeLogs(node));
+          }
+          hasLeak = true;
         }
-        hasLeak |= !paths.isEmpty();
       }
     }
     return hasLeak;
