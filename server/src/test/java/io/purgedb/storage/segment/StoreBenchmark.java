@@ -11,6 +11,8 @@ import io.purgedb.model.Revision;
 import io.purgedb.model.ShardId;
 import io.purgedb.runtime.linux.EpollEventLoop;
 import io.purgedb.runtime.linux.LinuxFileSystem;
+import io.purgedb.storage.PurgeCheckpoint;
+import io.purgedb.storage.PurgeLog;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.storage.StoreConfig;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -19,6 +21,7 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -43,15 +46,19 @@ public final class StoreBenchmark {
   private static final long DELAY_SAMPLE_NANOS = 5_000_000;
   private static final long POLL_NANOS = 100_000_000;
 
+  private record PurgeSample(long sequence, long nanos) {}
+
   private final EpollEventLoop loop = new EpollEventLoop("store", StoreBenchmark::halt);
   private final SplittableRandom random = new SplittableRandom(1);
   private final List<ShardStore> shards = new ArrayList<>();
   private final LongArrayList loopDelays = new LongArrayList();
+  private final ArrayDeque<PurgeSample> purgeSamples = new ArrayDeque<>();
   private final Path directory;
   private final int documentCount;
   private final Content content;
   private final SegmentStore store;
   private volatile double peakDiskRatio;
+  private volatile long maxErasureNanos;
 
   private StoreBenchmark(Path directory, int documentCount, int bodyBytes) throws IOException {
     this.directory = directory;
@@ -104,6 +111,7 @@ public final class StoreBenchmark {
         () -> {
           loopDelays.clear();
           peakDiskRatio = 0;
+          maxErasureNanos = 0;
         });
     long startPosition =
         runOnLoop(() -> CompletableFuture.completedFuture(store.log.getEndPosition()));
@@ -128,11 +136,13 @@ public final class StoreBenchmark {
     long[] delays = runOnLoop(() -> CompletableFuture.completedFuture(loopDelays.toLongArray()));
     Arrays.sort(delays);
     System.out.printf(
-        "  %d B appended and %d B read from disk each; timer delay p99 %.2f ms, max %.2f ms%n",
+        "  %d B appended and %d B read from disk each; timer delay p99 %.2f ms, max %.2f ms;"
+            + " slowest erasure %.1f s%n",
         (endPosition - startPosition) / count,
         (getDiskReadBytes() - startReadBytes) / count,
         delays[delays.length * 99 / 100] / 1e6,
-        delays[delays.length - 1] / 1e6);
+        delays[delays.length - 1] / 1e6,
+        maxErasureNanos / 1e9);
   }
 
   private CompletableFuture<Void> startPhase(String phase, int count) {
@@ -262,12 +272,24 @@ public final class StoreBenchmark {
     return ("patient-" + index).getBytes(UTF_8);
   }
 
+  /** Tracks the time from a purge in the first shard until the eraser's checkpoint covers it. */
+  private void measureErasureTime() {
+    PurgeLog purgeLog = shards.getFirst().getPurgeLog();
+    long nowNanos = System.nanoTime();
+    long erasedSequence = purgeLog.findCheckpoint(PurgeCheckpoint.ERASER).sequence();
+    purgeSamples.add(new PurgeSample(purgeLog.getSequence(), nowNanos));
+    while (!purgeSamples.isEmpty() && purgeSamples.peek().sequence() <= erasedSequence) {
+      maxErasureNanos = Math.max(maxErasureNanos, nowNanos - purgeSamples.remove().nanos());
+    }
+  }
+
   private void measureLoopDelay() {
     long dueNanos = System.nanoTime() + DELAY_SAMPLE_NANOS;
     loop.schedule(
         DELAY_SAMPLE_NANOS,
         () -> {
           loopDelays.add(System.nanoTime() - dueNanos);
+          measureErasureTime();
           peakDiskRatio =
               Math.max(
                   peakDiskRatio,
