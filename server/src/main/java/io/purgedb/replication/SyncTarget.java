@@ -181,16 +181,11 @@ final class SyncTarget {
 
     private void applyChanges(PeerLink link, int resetCount, Page page, int appliedPurgeCount) {
       long[] changes = page.changes();
-      List<DocumentKey> keys = new ArrayList<>(changes.length / SyncProtocol.WORDS_PER_CHANGE);
-      for (int offset = 0; offset < changes.length; offset += SyncProtocol.WORDS_PER_CHANGE) {
-        keys.add(new DocumentKey(changes[offset], changes[offset + 1]));
-      }
-      link.copy.store.prefetchKeys(keys);
       List<DocumentKey> missingKeys = new ArrayList<>();
-      for (int index = 0; index < keys.size(); index++) {
-        long digest = changes[index * SyncProtocol.WORDS_PER_CHANGE + 2];
-        if (!writer.includesState(link.copy, keys.get(index), digest)) {
-          missingKeys.add(keys.get(index));
+      for (int offset = 0; offset < changes.length; offset += SyncProtocol.WORDS_PER_CHANGE) {
+        DocumentKey key = new DocumentKey(changes[offset], changes[offset + 1]);
+        if (!writer.includesState(link.copy, key, changes[offset + 2])) {
+          missingKeys.add(key);
         }
       }
       if (!isCatchUp && missingKeys.size() > getMaxRegularFetchCount()) {

@@ -3,7 +3,6 @@ package io.purgedb.storage;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.ShardId;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -61,9 +60,6 @@ public interface ShardStore {
   int getOrdinalCount();
 
   DocumentKey getKey(int ordinal);
-
-  /** Makes the following lookups of {@code keys} cheaper, by overlapping their CPU cache misses. */
-  void prefetchKeys(List<DocumentKey> keys);
 
   /** Returns the {@link Document#computeDigest} of the current state. */
   long getDigest(int ordinal);

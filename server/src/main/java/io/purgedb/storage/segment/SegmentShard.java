@@ -74,11 +74,6 @@ final class SegmentShard implements ShardStore {
   }
 
   @Override
-  public void prefetchKeys(List<DocumentKey> documentKeys) {
-    keys.prefetchKeys(documentKeys);
-  }
-
-  @Override
   public int getFlags(int ordinal) {
     return keys.getFlags(ordinal);
   }

@@ -6,18 +6,14 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntToLongFunction;
 
 /**
- * The ordinals in the order of their latest update sequence, at about 9 bytes each. Removals mark
- * their entries in batches, whose cache misses overlap, and a block is rewritten once a quarter of
- * it is marked. A scan recognizes an entry that is not marked yet by its ordinal's sequence.
+ * The ordinals in the order of their latest update sequence, at about 9 bytes each. A removal marks
+ * its entry, and a block is rewritten once a quarter of it is marked.
  */
 public final class ChangeList {
   private static final int BLOCK_CAPACITY = 1024;
   private static final int REMOVED = -1;
-  private static final int REMOVALS_PER_BATCH = 64;
-  private static final int SCAN_PREFETCH_COUNT = 32;
 
   /** An entry is the distance from the block's base sequence above a 32-bit ordinal. */
   private static final class Block {
@@ -35,10 +31,6 @@ public final class ChangeList {
       lastDistance = distance;
     }
 
-    int estimateIndex(long distance) {
-      return (int) Math.min(entryCount, distance * entryCount / (lastDistance + 1));
-    }
-
     /** Returns the index of the first entry whose distance is at least {@code distance}. */
     int findIndex(long distance) {
       if (distance > Integer.MAX_VALUE) {
@@ -46,7 +38,7 @@ public final class ChangeList {
       }
       // Interpolation is exact in a block without gaps, and saves most cache misses in the others.
       long bound = Math.max(0, distance) << 32;
-      int low = estimateIndex(bound >>> 32);
+      int low = (int) Math.min(entryCount, (bound >>> 32) * entryCount / (lastDistance + 1));
       int high = low;
       for (int step = 1; low > 0 && entries[low - 1] >= bound; step *= 2) {
         high = low - 1;
@@ -72,17 +64,6 @@ public final class ChangeList {
 
   private final List<Block> blocks = new ArrayList<>();
   private final LongArrayList baseSequences = new LongArrayList();
-  private final LongArrayList pendingRemovals = new LongArrayList();
-  private final IntToLongFunction getCurrentSequence;
-
-  /** Only keeps the compiler from removing the loads that prefetch. */
-  @SuppressWarnings("UnusedVariable")
-  private long prefetchedSum;
-
-  /** {@code getCurrentSequence} maps an ordinal to its latest sequence, or to 0 if it is free. */
-  ChangeList(IntToLongFunction getCurrentSequence) {
-    this.getCurrentSequence = getCurrentSequence;
-  }
 
   /** Lists the entries of {@code keys}, including those with the absent state. */
   public static ChangeList build(KeyTable keys) {
@@ -96,7 +77,7 @@ public final class ChangeList {
       }
     }
     LongArrays.radixSort(sequences, ordinals, 0, count);
-    ChangeList changes = new ChangeList(keys::getSequence);
+    ChangeList changes = new ChangeList();
     for (int index = 0; index < count; index++) {
       changes.add(sequences[index], (int) ordinals[index]);
     }
@@ -119,46 +100,8 @@ public final class ChangeList {
     blocks.get(lastIndex).add(sequence - baseSequences.getLong(lastIndex), ordinal);
   }
 
-  /** Removes the listed change with {@code sequence}, which its ordinal loses in this task. */
+  /** Removes the change with {@code sequence}, which must be listed. */
   public void remove(long sequence) {
-    pendingRemovals.add(sequence);
-    if (pendingRemovals.size() == REMOVALS_PER_BATCH) {
-      prefetchEntries();
-      pendingRemovals.forEach(this::markRemoved);
-      pendingRemovals.clear();
-    }
-  }
-
-  /** Loads the probable entries of the pending removals, in loops without dependent loads. */
-  private void prefetchEntries() {
-    int[] blockIndexes = new int[REMOVALS_PER_BATCH];
-    int[] entryIndexes = new int[REMOVALS_PER_BATCH];
-    for (int index = 0; index < REMOVALS_PER_BATCH; index++) {
-      blockIndexes[index] = findBlockIndex(pendingRemovals.getLong(index));
-    }
-    for (int index = 0; index < REMOVALS_PER_BATCH; index++) {
-      long distance = pendingRemovals.getLong(index) - baseSequences.getLong(blockIndexes[index]);
-      entryIndexes[index] = blocks.get(blockIndexes[index]).estimateIndex(distance);
-    }
-    long sum = 0;
-    for (int index = 0; index < REMOVALS_PER_BATCH; index++) {
-      sum += blocks.get(blockIndexes[index]).entries[entryIndexes[index]];
-    }
-    prefetchedSum = sum;
-  }
-
-  /** Loads the next keys of a scan in one loop, whose cache misses overlap. */
-  private void prefetchSequences(Block block, int fromIndex) {
-    int toIndex = Math.min(block.entryCount, fromIndex + SCAN_PREFETCH_COUNT);
-    long sum = 0;
-    for (int index = fromIndex; index < toIndex; index++) {
-      int ordinal = (int) block.entries[index];
-      sum += ordinal == REMOVED ? 0 : getCurrentSequence.applyAsLong(ordinal);
-    }
-    prefetchedSum = sum;
-  }
-
-  private void markRemoved(long sequence) {
     int blockIndex = findBlockIndex(sequence);
     Block block = blocks.get(blockIndex);
     block.entries[block.findIndex(sequence - baseSequences.getLong(blockIndex))] |= 0xFFFFFFFFL;
@@ -174,17 +117,11 @@ public final class ChangeList {
     for (int blockIndex = findBlockIndex(afterSequence); blockIndex < blocks.size(); blockIndex++) {
       Block block = blocks.get(blockIndex);
       long baseSequence = baseSequences.getLong(blockIndex);
-      int firstIndex = block.findIndex(afterSequence - baseSequence + 1);
-      for (int index = firstIndex; index < block.entryCount; index++) {
-        if ((index - firstIndex) % SCAN_PREFETCH_COUNT == 0) {
-          prefetchSequences(block, index);
-        }
+      for (int index = block.findIndex(afterSequence - baseSequence + 1);
+          index < block.entryCount;
+          index++) {
         long entry = block.entries[index];
-        long sequence = baseSequence + (entry >>> 32);
-        int ordinal = (int) entry;
-        if (ordinal != REMOVED
-            && getCurrentSequence.applyAsLong(ordinal) == sequence
-            && !visitor.visit(sequence, ordinal)) {
+        if ((int) entry != REMOVED && !visitor.visit(baseSequence + (entry >>> 32), (int) entry)) {
           return false;
         }
       }
@@ -234,11 +171,7 @@ public final class ChangeList {
 
   /** Returns the last block whose base is at most {@code sequence}, or else 0. */
   private int findBlockIndex(long sequence) {
-    int lastIndex = baseSequences.size() - 1;
-    if (lastIndex <= 0 || sequence >= baseSequences.getLong(lastIndex)) {
-      return Math.max(0, lastIndex);
-    }
-    int index = Arrays.binarySearch(baseSequences.elements(), 0, lastIndex, sequence);
+    int index = Arrays.binarySearch(baseSequences.elements(), 0, blocks.size(), sequence);
     return index >= 0 ? index : Math.max(0, -index - 2);
   }
 }

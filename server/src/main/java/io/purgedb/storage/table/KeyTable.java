@@ -4,7 +4,6 @@ import io.purgedb.model.DocumentKey;
 import io.purgedb.storage.ShardStore;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
-import java.util.List;
 
 /**
  * The current record of each key: 48 bytes by ordinal, and a hash table of ordinals. The hash table
@@ -149,23 +148,8 @@ public final class KeyTable {
 
   /** Starts to load an entry into the CPU cache. The misses of consecutive calls overlap. */
   public void prefetchEntry(int ordinal) {
-    if (ordinal >= 0 && ordinal < ordinalCount) {
+    if (ordinal < ordinalCount) {
       prefetchedWord += getField(ordinal, KEY_HIGH) + getField(ordinal, SIZE_AND_FLAGS);
-    }
-  }
-
-  /** Like {@link #prefetchEntry}, for the probable slots and entries of {@code keys}. */
-  public void prefetchKeys(List<DocumentKey> keys) {
-    int[] ordinals = new int[keys.size()];
-    for (int index = 0; index < ordinals.length; index++) {
-      long hash = computeHash(keys.get(index).high(), keys.get(index).low());
-      int partitionIndex = getPartitionIndex(hash);
-      int slotMask = slotMasks[partitionIndex];
-      int firstProbe = partitions[partitionIndex][(int) hash & slotMask];
-      ordinals[index] = (firstProbe & getOrdinalMask(slotMask)) - 1;
-    }
-    for (int ordinal : ordinals) {
-      prefetchEntry(ordinal);
     }
   }
 

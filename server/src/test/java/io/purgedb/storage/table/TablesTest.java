@@ -68,9 +68,9 @@ class TablesTest {
 
   @Test
   void changeListScansLatestChangesInOrder() {
-    Map<Integer, Long> sequences = new HashMap<>();
-    ChangeList changes = new ChangeList(sequences::get);
+    ChangeList changes = new ChangeList();
     TreeMap<Long, Integer> expected = new TreeMap<>();
+    Map<Integer, Long> sequences = new HashMap<>();
     long sequence = 0;
     for (int step = 1; step <= 200_000; step++) {
       int ordinal = random.nextInt(1 << random.nextInt(step / 10_000 % 2 == 0 ? 14 : 2));
