@@ -30,7 +30,7 @@ final class Snapshotter {
   private static final int REPLAY_COST_PER_RECORD = 512;
 
   /** A snapshot is due when the replay cost, in bytes, reaches this for each key. */
-  private static final int MAX_REPLAY_COST_PER_KEY = 1024;
+  private static final int MAX_REPLAY_COST_PER_KEY = 256;
 
   private final SegmentStore store;
   private final Log log;
