@@ -76,7 +76,8 @@ none had 20M copies per node. Renumbering and sorting postings is about half of 
 
 ## Second pass
 
-The goal was to halve the CPU of indexes and queries. **It fell by 35%, so the goal is missed.**
+The goal was to halve the CPU of indexes and queries. **It fell by 35%, so the goal is missed.** A later
+return to a short deferral gives back an estimated 1.5% of all CPU.
 
 Two clusters ran at the same time on one 8-core virtual machine: three nodes with one worker each,
 1M documents, closed loop, one node profiled for 200 s. Shares are of that node's CPU. The second
@@ -105,7 +106,7 @@ Each gain below is from one run per side, either of that part's share or of a mi
 |---|---|
 | First copies have their own text index, so a search reads a third of the postings | Searching 2.7% to 1.4%, with two workers |
 | The tokenizer emits hash keys; collisions and full blocks get loops of their own | Inserting 4.0% to 3.1%, tokenizing 1.5% to 1.3% |
-| Other copies defer 60 s or 8 MiB instead of 15 s or 2,048 changes | About 40% fewer documents indexed on them |
+| Other copies defer 60 s or 8 MiB instead of 15 s or 2,048 changes | About 40% fewer documents indexed on them. Reverted to 10 s for [failovers](latency.md), after the table above was measured |
 | A flush follows the posting chunks of 64 terms side by side | Reading a buffer 1.9 to 0.8 us per document |
 | A merge looks up new numbers in one loop and drops the dead in another | 22 to 8 ns per posting, at 2.4M documents |
 | A radix sort of postings instead of a two-level bitmap | Sorting and encoding 12 to 6 ns per posting |
