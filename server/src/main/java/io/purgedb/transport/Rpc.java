@@ -9,7 +9,6 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -22,9 +21,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Remote calls over a {@link Network}, with timeouts and a failure detector. A request runs at most
- * once. A call fails with a {@link DatabaseException}: the handler's, or one with status 503 if the
- * outcome is unknown.
+ * Remote calls over a {@link Network}, with timeouts and a {@link FailureDetector}. A request runs
+ * at most once. A call fails with a {@link DatabaseException}: the handler's, or one with status
+ * 503 if the outcome is unknown.
  *
  * <p>A message is a kind byte and a 64-bit call id. A request adds the method id and its body, a
  * response its body, and a failure its status, error and reason.
@@ -63,28 +62,21 @@ public final class Rpc implements Network.Listener {
   private static final int PONG = 5;
   private static final long SWEEP_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-  /** A silent node is pinged after this time, and is unresponsive if it stays silent as long. */
-  private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-
-  private static final long UNREACHABLE_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-  /** A node is slow if its round trip exceeds twice the median by this much. */
-  private static final long SLOW_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
-
   private final EventLoop loop;
   private final Network network;
+  private final FailureDetector detector;
   private final int localNodeId;
   private final @Nullable Registration<?, ?>[] registrations = new Registration<?, ?>[256];
   private final Long2ObjectMap<PendingCall<?>> pendingCalls = new Long2ObjectLinkedOpenHashMap<>();
   private final Int2ObjectMap<PeerState> peers = new Int2ObjectOpenHashMap<>();
   private Set<Integer> fencedNodeIds = Set.of();
-  private boolean probesRoundTrips = true;
   private long nextCallId;
   private boolean isSweepScheduled;
 
   public Rpc(EventLoop loop, Network network) {
     this.loop = loop;
     this.network = network;
+    this.detector = new FailureDetector(network, nodeId -> sendEmpty(nodeId, PING));
     this.localNodeId = network.getLocalNodeId();
     // A random start keeps a response to an earlier process from matching a call of this one.
     this.nextCallId = loop.getRandom().nextLong();
@@ -93,7 +85,7 @@ public final class Rpc implements Network.Listener {
 
   /** Saves the ping beside each call, for a channel that never asks {@link #isSlow}. */
   public void disableRoundTripProbes() {
-    probesRoundTrips = false;
+    detector.disableRoundTripProbes();
   }
 
   public int getLocalNodeId() {
@@ -138,8 +130,8 @@ public final class Rpc implements Network.Listener {
                   method.requestCodec().writer().accept(buffer, request);
                 });
     long nowNanos = loop.getNanos();
-    expectMessage(peer, nowNanos);
-    probeIfDue(peer, nowNanos);
+    detector.recordCall(peer, nowNanos);
+    scheduleSweep();
     if (!isQueued) {
       return CompletableFuture.failedFuture(createNoResponseError(nodeId));
     }
@@ -191,10 +183,7 @@ public final class Rpc implements Network.Listener {
     if (peer.isFenced) {
       return;
     }
-    peer.isAwaitingMessage = false;
-    peer.isUnresponsive = false;
-    peer.isUnreachable = false;
-    peer.isDown = false;
+    FailureDetector.recordMessage(peer);
     int kind = message.readByte();
     long callId = message.readLong();
     switch (kind) {
@@ -212,9 +201,8 @@ public final class Rpc implements Network.Listener {
   @Override
   public void onDisconnect(int nodeId) {
     PeerState peer = getPeer(nodeId);
-    peer.isUnresponsive = true;
-    peer.isUnreachable = true;
-    expectMessage(peer, loop.getNanos());
+    FailureDetector.recordDisconnect(peer, loop.getNanos());
+    scheduleSweep();
     failCalls(call -> call.nodeId() == nodeId);
   }
 
@@ -311,15 +299,6 @@ public final class Rpc implements Network.Listener {
     peer.isFenced = fencedNodeIds.contains(peer.nodeId) || fencedNodeIds.contains(localNodeId);
   }
 
-  private void expectMessage(PeerState peer, long nowNanos) {
-    if (!peer.isAwaitingMessage) {
-      peer.isAwaitingMessage = true;
-      peer.awaitingSinceNanos = nowNanos;
-      peer.lastPingNanos = nowNanos;
-    }
-    scheduleSweep();
-  }
-
   private void scheduleSweep() {
     if (!isSweepScheduled) {
       isSweepScheduled = true;
@@ -331,56 +310,11 @@ public final class Rpc implements Network.Listener {
   private void sweep() {
     isSweepScheduled = false;
     long nowNanos = loop.getNanos();
-    boolean hasSilentPeer = false;
-    for (PeerState peer : peers.values()) {
-      hasSilentPeer |= peer.isAwaitingMessage;
-
-      if (peer.isAwaitingMessage && nowNanos - peer.lastPingNanos >= SILENCE_NANOS) {
-        // An unanswered ping, not a slow call or a pause of this node, marks the peer.
-        long silenceNanos = nowNanos - peer.awaitingSinceNanos;
-        peer.isDown |= peer.isUnreachable && silenceNanos >= 2 * UNREACHABLE_NANOS;
-        peer.isUnreachable |= peer.isUnresponsive && silenceNanos >= UNREACHABLE_NANOS;
-        peer.isUnresponsive |= peer.lastPingNanos != peer.awaitingSinceNanos;
-        peer.lastPingNanos = nowNanos;
-        sendEmpty(peer.nodeId, PING);
-      }
-    }
-    markSlowPeers(nowNanos);
+    boolean hasSilentPeer = detector.checkPeers(peers.values(), nowNanos);
     if (hasSilentPeer || !pendingCalls.isEmpty()) {
       scheduleSweep();
     }
     failCalls(call -> nowNanos - call.deadlineNanos() >= 0);
-  }
-
-  private void probeIfDue(PeerState peer, long nowNanos) {
-    if (probesRoundTrips && peer.probe.tryStartPing(nowNanos)) {
-      sendEmpty(peer.nodeId, PING);
-    }
-  }
-
-  /** Compares with the median, because a busy local loop lengthens every round trip. */
-  private void markSlowPeers(long nowNanos) {
-    long[] estimates = new long[peers.size()];
-    int count = 0;
-    for (PeerState peer : peers.values()) {
-      if (peer.isSlow) {
-        // It may get no call that would carry a ping.
-        probeIfDue(peer, nowNanos);
-      }
-      if (!peer.isUnreachable && peer.probe.isCurrent(nowNanos)) {
-        estimates[count++] = peer.probe.estimateNanos(nowNanos);
-      }
-    }
-    Arrays.sort(estimates, 0, count);
-    long limitNanos =
-        count == 0 ? Long.MAX_VALUE : 2 * estimates[(count - 1) / 2] + SLOW_MARGIN_NANOS;
-    for (PeerState peer : peers.values()) {
-      peer.isSlow =
-          !peer.isUnreachable
-              && peer.probe.isCurrent(nowNanos)
-              && peer.probe.estimateNanos(nowNanos)
-                  > (peer.isSlow ? limitNanos - limitNanos / 4 : limitNanos);
-    }
   }
 
   private void failCalls(Predicate<PendingCall<?>> predicate) {
