@@ -19,3 +19,15 @@ loop read cached data without a thread handoff, and it reports a full disk only 
 
 On a 32-core machine shared with other work, `bin/purgedb dev --nodes 60` served after 29 s, a rebuild included. With one
 database of 128 shards and no traffic, the nodes together used 9.9 GB of memory and, 5 to 10 s after its creation, 2.2 cores.
+
+## Spacing the flushes on 60 nodes
+
+With 59 peers nearly every message is a packet of its own. The commit "Space the flushes to a peer on a congested network" let a worker wait a third of
+the median round trip, at most 8 ms, between two flushes to one peer. It was switched on and off every 12 s on one running cluster of 60 machines.
+
+| | Off | On |
+|---|---|---|
+| Closed loop, requests/s | 212,000 and 207,000 | 216,000 and 216,000; 220,000 with half the round trip |
+| Open loop at 163,000/s, read p99 of the median generator | 59 and 56 ms | 53 ms |
+
+About 3% on a network that is unusually expensive per packet did not justify a second feedback loop, so it was removed.

@@ -15,12 +15,11 @@ final class FailureDetector {
   /** A node is slow if its round trip exceeds twice the median by this much. */
   private static final long SLOW_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
-  private final Network network;
   private final IntConsumer pingSender;
   private boolean probesRoundTrips = true;
 
-  FailureDetector(Network network, IntConsumer pingSender) {
-    this.network = network;
+  FailureDetector(IntConsumer pingSender) {
+
     this.pingSender = pingSender;
   }
 
@@ -95,7 +94,7 @@ final class FailureDetector {
     }
     Arrays.sort(estimates, 0, count);
     long medianNanos = count == 0 ? 0 : estimates[(count - 1) / 2];
-    network.observeRoundTrip(medianNanos, count);
+
     long limitNanos = 2 * medianNanos + SLOW_MARGIN_NANOS;
     for (PeerState peer : peers) {
       peer.isSlow =

@@ -30,9 +30,4 @@ public interface Network {
    * @return false if the message was dropped because the node is unknown or its queue is full
    */
   boolean send(int targetNodeId, Consumer<ByteBuf> encoder);
-
-  /**
-   * Reports the median round trip to the {@code peerCount} nodes in use, as a hint for batching.
-   */
-  default void observeRoundTrip(long roundTripNanos, int peerCount) {}
 }

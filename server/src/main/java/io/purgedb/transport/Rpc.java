@@ -76,7 +76,7 @@ public final class Rpc implements Network.Listener {
   public Rpc(EventLoop loop, Network network) {
     this.loop = loop;
     this.network = network;
-    this.detector = new FailureDetector(network, nodeId -> sendEmpty(nodeId, PING));
+    this.detector = new FailureDetector(nodeId -> sendEmpty(nodeId, PING));
     this.localNodeId = network.getLocalNodeId();
     // A random start keeps a response to an earlier process from matching a call of this one.
     this.nextCallId = loop.getRandom().nextLong();

@@ -42,13 +42,9 @@ final class Peer {
 
   private @Nullable String unreachableReason;
 
-  /** When the latest flush ran or is due, while flushes are spaced. */
-  long lastFlushNanos;
-
   Peer(TcpNetwork network, int nodeId) {
     this.network = network;
     this.nodeId = nodeId;
-    lastFlushNanos = network.getLoop().getNanos();
   }
 
   boolean send(Consumer<ByteBuf> encoder) {

@@ -10,7 +10,6 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -18,19 +17,12 @@ import org.jspecify.annotations.Nullable;
  * One channel of a node. It makes one system call per peer for all messages of a loop iteration.
  */
 final class TcpNetwork implements Network {
-  private static final long FLUSH_INTERVAL_NANOS_PER_PEER = TimeUnit.MICROSECONDS.toNanos(150);
-  private static final long MIN_FLUSH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
-  private static final long MAX_FLUSH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
-
   private final TcpTransport transport;
   private final int channelIndex;
   private final EpollEventLoop loop;
   private final Int2ObjectMap<Peer> peers = new Int2ObjectOpenHashMap<>();
   private final Queue<Peer> unflushedPeers = new ArrayDeque<>();
   private @Nullable Listener listener;
-
-  /** The least time between two flushes of one peer. */
-  private long flushIntervalNanos;
 
   TcpNetwork(TcpTransport transport, int channelIndex, EpollEventLoop loop) {
     this.transport = transport;
@@ -70,33 +62,7 @@ final class TcpNetwork implements Network {
     getOrCreatePeer(nodeId).attachAcceptedSocket(socket);
   }
 
-  @Override
-  public void observeRoundTrip(long roundTripNanos, int peerCount) {
-    flushIntervalNanos = computeFlushIntervalNanos(roundTripNanos, peerCount);
-  }
-
-  /**
-   * With many peers nearly every message is a packet of its own, and a congested network is limited
-   * by packets. Waiting for part of the round trip then shortens it. See journal/transport.md.
-   */
-  static long computeFlushIntervalNanos(long roundTripNanos, int peerCount) {
-    long intervalNanos =
-        Math.min(
-            roundTripNanos / 3,
-            Math.min(peerCount * FLUSH_INTERVAL_NANOS_PER_PEER, MAX_FLUSH_INTERVAL_NANOS));
-    return intervalNanos < MIN_FLUSH_INTERVAL_NANOS ? 0 : intervalNanos;
-  }
-
   void requestFlush(Peer peer) {
-    if (flushIntervalNanos > 0) {
-      long nowNanos = loop.getNanos();
-      long delayNanos = Math.max(0, peer.lastFlushNanos + flushIntervalNanos - nowNanos);
-      peer.lastFlushNanos = nowNanos + delayNanos;
-      if (delayNanos > 0) {
-        loop.schedule(delayNanos, peer::flush);
-        return;
-      }
-    }
     if (unflushedPeers.isEmpty()) {
       loop.executeAfterIteration(this::flushPeers);
     }
