@@ -72,3 +72,15 @@ The first 225,000 seeds after moves were added had five failures. CI's few hundr
 | 19752, 128492 | A copy on an old disk released its link to a lost node, kept it released for that node's successor, and recovered from one peer (I3, I14) | A new placement generation during a recovery requires both rounds again |
 | 23521 | The checker was wrong. A copy synced a write, then found the document's archive record damaged and wiped the document before the response | That disk counts. Two syncs are still required |
 | 218480 | The checker was wrong. Both surviving holders had metadata from before a cut-over, so the successor could not have voted | The checker compares the cached placements |
+
+## The long run for 0.2.0
+
+Two of 210,000 seeds failed at commit 169f98e. Both were defects of the server, and no checker changed.
+
+| Seed | Finding | Fix |
+|---|---|---|
+| 2216457 | A move never cut over (I6). A recovering copy took incarnation 3, which only the move's target recorded. It then lost its disk and took incarnation 2, because a recovery asks only the two peers. The target discarded every later response as stale | A holder answers the target's pulls only while it serves, when its peers have recorded its incarnation. The cut-over waits for that anyway |
+| 2460028 | A copy had both peers expired (I13). One peer was expired and reseeded, and then the other was expired. A flipped bit destroyed the record that ended the first expiry, so the replay restored both expiries | On opening, two expired peers count as unreadable checkpoints and restart at sequence 0. The log's floor still forces a reseed where records are gone |
+
+For the first, the target could have accepted a lower incarnation instead. That does not detect a number that a second
+disk reuses, and it must stop at the cut-over, when the target starts to vote.

@@ -126,7 +126,9 @@ final class CopyRole {
       return null;
     }
     if (hasTarget && nodeId == targetLink.nodeId) {
-      return targetLink;
+      // A recovery does not ask the target for incarnations, so the target must learn none that
+      // the peers have not recorded. They have recorded that of a serving holder.
+      return getKind() == Kind.OUTGOING || copy.isServing() ? targetLink : null;
     }
     PeerLink link = isMember() ? copy.findLink(copyIndex) : null;
     return link != null && link.nodeId == nodeId ? link : null;

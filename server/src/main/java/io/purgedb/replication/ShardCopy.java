@@ -7,6 +7,7 @@ import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Encoding;
 import io.purgedb.model.ShardId;
+import io.purgedb.storage.PurgeLog;
 import io.purgedb.storage.Sequences;
 import io.purgedb.storage.ShardStore;
 import java.util.ArrayList;
@@ -75,12 +76,9 @@ final class ShardCopy {
     this.copyIndex = copyIndex;
     lastCompleteRoundNanos = nowNanos - SyncTarget.GAP_NANOS;
     for (int offset = 1; offset < copyCount; offset++) {
-      PeerLink link = new PeerLink(this, (copyIndex + offset) % copyCount, nowNanos);
-      links.add(link);
-      if (store.getPurgeLog().findCheckpoint(link.consumer) == null) {
-        store.getPurgeLog().registerCheckpoint(link.consumer, 0);
-      }
+      links.add(new PeerLink(this, (copyIndex + offset) % copyCount, nowNanos));
     }
+    registerUnreadableCheckpoints();
     role = new CopyRole(this, copyIndex, nowNanos);
     chunks = new ChunkTable(store, nowNanos);
     byte[] saved = store.getAttribute(ATTRIBUTE);
@@ -313,6 +311,25 @@ final class ShardCopy {
 
   void close() {
     isClosed = true;
+  }
+
+  /**
+   * Registers each missing or unreadable peer checkpoint at sequence 0. Two expired peers mean that
+   * the record that ended one expiry was lost; either may be stale, so both count as unreadable. A
+   * peer whose cursor is below the log's floor still has to reseed.
+   */
+  private void registerUnreadableCheckpoints() {
+    PurgeLog log = store.getPurgeLog();
+    long expiredCount =
+        links.stream()
+            .map(link -> log.findCheckpoint(link.consumer))
+            .filter(checkpoint -> checkpoint != null && checkpoint.isExpired())
+            .count();
+    for (PeerLink link : links) {
+      if (expiredCount > 1 || log.findCheckpoint(link.consumer) == null) {
+        log.registerCheckpoint(link.consumer, 0);
+      }
+    }
   }
 
   private void awaitConfirmations(long nowNanos) {

@@ -3,6 +3,7 @@ package io.purgedb.simulator.scenario;
 import static io.purgedb.simulator.scenario.Scenario.createPurge;
 import static io.purgedb.simulator.scenario.Scenario.getPurgeLog;
 import static io.purgedb.simulator.scenario.Scenario.getState;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,8 +17,10 @@ import io.purgedb.simulator.cluster.ClusterConfig;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.simulator.history.KnownRevision;
 import io.purgedb.storage.PurgeCheckpoint;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
@@ -117,6 +120,36 @@ class CheckpointTest {
     expireThird(scenario);
     scenario.first.eraseDisk();
     scenario.startNode(scenario.first);
+    scenario.assertConvergesTo(revision);
+  }
+
+  @SeededTest
+  void damagedCheckpointRecordDoesNotLeaveBothPeersExpired(long seed) {
+    Scenario scenario = new Scenario(seed);
+    SimulatedNode first = scenario.first;
+    KnownRevision revision = scenario.saveUpdate(first, null);
+    scenario.expireCheckpoint(first, THIRD_CONSUMER);
+    scenario.scheduler.runUntil(
+        () -> !getPurgeLog(first).findCheckpoint(THIRD_CONSUMER).isExpired());
+    scenario.network.isolate(first.id);
+    scenario.expireCheckpoint(first, "peer/1");
+    scenario.scheduler.await(first.call(Scenario.getCopy(first).store()::awaitSync));
+    first.crashProcess();
+    // Damages the record that ended the expiry of the third copy.
+    Path segment =
+        first.disk.findFilesContaining(THIRD_CONSUMER).stream()
+            .filter(path -> path.toString().endsWith(".segment"))
+            .max(Comparator.naturalOrder())
+            .orElseThrow();
+    first.disk.flipBit(
+        segment,
+        new String(first.disk.readAllBytes(segment), ISO_8859_1).lastIndexOf(THIRD_CONSUMER));
+    scenario.startNode(first);
+
+    assertThat(getPurgeLog(first).getCheckpoints())
+        .filteredOn(checkpoint -> checkpoint.consumer().startsWith(PurgeCheckpoint.PEER_PREFIX))
+        .hasSize(2)
+        .anyMatch(checkpoint -> !checkpoint.isExpired());
     scenario.assertConvergesTo(revision);
   }
 

@@ -24,6 +24,9 @@ import java.util.stream.Stream;
 
 /** The first copy moves to a spare node, the target. */
 class MoveTest {
+  private static final int METHOD_ID_OFFSET = 1 + Long.BYTES;
+  private static final int PULL_METHOD_ID = 4;
+
   private Scenario scenario;
   private SimulatedNode target;
 
@@ -237,6 +240,38 @@ class MoveTest {
 
     assertThat(Sequences.getIncarnation(getCopy(target).store().getUpdateSequence(0)))
         .isGreaterThan(1 + recoveryCount);
+  }
+
+  @SeededTest
+  void moveFinishesAfterAPeerLosesAnIncarnationThatNoHolderRecorded(long seed) {
+    createScenario(seed);
+    SimulatedNode third = scenario.third;
+    KnownRevision revision = scenario.saveUpdate(scenario.first, null);
+    preCopyWithoutCutOver();
+    // The third copy takes incarnations 2 and 3, but only the target can pull from it.
+    scenario.network.holdMessagesUnless(
+        (sourceId, destinationId, message) ->
+            !isPullRequest(message)
+                || sourceId == target.id
+                || (sourceId != third.id && destinationId != third.id));
+    for (int count = 0; count < 2; count++) {
+      third.cutPower();
+      scenario.startNode(third);
+      scenario.runForSeconds(10);
+      assertThat(getState(third)).isEqualTo(State.RECOVERING);
+    }
+    // Its peers know only incarnation 1, so the empty disk takes incarnation 2.
+    third.eraseDisk();
+    scenario.network.holdMessagesUnless((_, _, _) -> true);
+    scenario.startNode(third);
+    target.metadata.setConnected(true);
+
+    scenario.assertConvergesTo(revision);
+    assertThat(getMove()).isNull();
+  }
+
+  private static boolean isPullRequest(byte[] message) {
+    return Scenario.isRequest(message) && message[METHOD_ID_OFFSET] == PULL_METHOD_ID;
   }
 
   /** With {@code isRestarted}, the new placement reaches the old disk's node while it is down. */
