@@ -14,7 +14,7 @@ class ScenarioTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "faults --rounds=1 --seed=1 --moves",
+        "faults --rounds=1 --seed=1 --moves --rewrites",
         "long-split --purges=30000 --documents=5000 --shards=8 --set=checkpoint_expiry.max_silence=8s"
             + " --set=checkpoint_expiry.check_period=500ms --set=catch_up.max_rate=2000",
         "index-crashes --kills=5 --documents=70000 --shards=1 --purge-rate=1000",

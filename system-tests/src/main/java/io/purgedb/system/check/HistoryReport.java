@@ -11,9 +11,13 @@ import java.util.stream.Collectors;
 public final class HistoryReport {
   private static final int MAX_EXAMPLE_COUNT = 5;
 
-  /** The {@code record} command assumes no healthy period, and has no access to files. */
+  /**
+   * The {@code record} command assumes no healthy period, and has no access to nodes. In {@code
+   * faults}, selector orders are an option.
+   */
   private static final Set<Exchange.Kind> OPTIONAL_KINDS =
       Set.of(
+          Exchange.Kind.SELECTOR_ORDER,
           Exchange.Kind.RACING_PUT,
           Exchange.Kind.FILE_SEARCH,
           Exchange.Kind.DISK_ROLLBACK,

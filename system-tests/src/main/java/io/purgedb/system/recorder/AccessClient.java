@@ -33,6 +33,8 @@ final class AccessClient {
   /** A low count lets a restarted node verify many users at once. */
   private static final int HASH_ITERATION_COUNT = 10;
 
+  private static final int USERS_PER_SCRATCH_DATABASE = 16;
+
   private final List<RecordingClient> clients;
   private final RandomGenerator random;
   private final String databasePath;
@@ -45,6 +47,7 @@ final class AccessClient {
   private final List<String> scratchDatabasePaths = new ArrayList<>();
   private final List<Grant> grants = new CopyOnWriteArrayList<>();
   private @Nullable Runnable pendingRevocation;
+  private volatile boolean deletesDatabases;
 
   AccessClient(List<RecordingClient> clients, RandomGenerator random) {
     this.clients = clients;
@@ -58,6 +61,10 @@ final class AccessClient {
     sendUntilDefinite("PUT", databasePath + "/_security", createSecurity(List.of()));
   }
 
+  void enableDatabaseDeletions() {
+    deletesDatabases = true;
+  }
+
   /** Alternates between a grant to a new user and its revocation. */
   void runOperation() {
     Runnable revocation = pendingRevocation;
@@ -68,10 +75,12 @@ final class AccessClient {
     }
     String user = role + "-" + userNames.size();
     userNames.add(user);
-    switch (userNames.size() % 4) {
-      case 0 -> grantScratchDatabase(user);
-      case 2 -> grantByRole(user);
-      default -> grantByName(user);
+    if (deletesDatabases && userNames.size() % USERS_PER_SCRATCH_DATABASE == 0) {
+      grantScratchDatabase(user);
+    } else if (userNames.size() % 4 == 2) {
+      grantByRole(user);
+    } else {
+      grantByName(user);
     }
   }
 

@@ -18,11 +18,16 @@ final class ErasureClient {
   private final RandomGenerator random;
   private final List<String> unfinishedOrderIds = new ArrayList<>();
   private int submitCount;
+  private volatile boolean sendsSelectorOrders;
 
   ErasureClient(List<RecordingClient> clients, KeySpace keys, RandomGenerator random) {
     this.clients = clients;
     this.keys = keys;
     this.random = random;
+  }
+
+  void enableSelectorOrders() {
+    sendsSelectorOrders = true;
   }
 
   /** Prefers the newest order, so that the history bounds the time of its purges closely. */
@@ -47,7 +52,7 @@ final class ErasureClient {
   }
 
   private void submitOrder() {
-    if (++submitCount % ORDERS_PER_SELECTOR_ORDER == 0) {
+    if (sendsSelectorOrders && ++submitCount % ORDERS_PER_SELECTOR_ORDER == 0) {
       submitSelectorOrder();
       return;
     }

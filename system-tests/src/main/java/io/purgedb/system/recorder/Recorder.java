@@ -105,6 +105,15 @@ public final class Recorder {
     return History.readFile(outputFile);
   }
 
+  /**
+   * Adds selector orders and deletions of databases. Both rewrite whole logs, which would hide a
+   * purged body that a node had failed to overwrite.
+   */
+  public void enableLogRewrites() {
+    erasureClient.enableSelectorOrders();
+    accessClient.enableDatabaseDeletions();
+  }
+
   /** Runs rounds of concurrent updates. The caller guarantees that the cluster is healthy. */
   public void runRaces(int raceCount) {
     IntStream.range(0, raceCount).forEach(_ -> raceClient.runRace());

@@ -7,6 +7,7 @@ import io.purgedb.system.harness.Polling;
 import io.purgedb.system.harness.TestCluster;
 import io.purgedb.system.harness.TestDatabase;
 import io.purgedb.system.harness.TestNode;
+import io.purgedb.system.history.Exchange.Kind;
 import io.purgedb.system.history.History;
 import io.purgedb.system.recorder.Recorder;
 import java.util.List;
@@ -41,6 +42,11 @@ final class FaultsScenario extends ClusterScenario {
   @Option(names = "--moves", description = "Adds, replaces and removes nodes during the faults.")
   private boolean changesNodes;
 
+  @Option(
+      names = "--rewrites",
+      description = "Adds selector orders and deletions of databases, which rewrite the logs.")
+  private boolean rewritesLogs;
+
   @Override
   int getSpareNodeCount() {
     return changesNodes ? ADDED_NODES_PER_ROUND * roundCount : 0;
@@ -71,6 +77,9 @@ final class FaultsScenario extends ClusterScenario {
             clientCount,
             seed,
             recorder -> {
+              if (rewritesLogs) {
+                recorder.enableLogRewrites();
+              }
               recorder.runRaces(RACE_COUNT);
               new FaultInjector(
                       cluster,
@@ -92,6 +101,11 @@ final class FaultsScenario extends ClusterScenario {
             },
             recorder -> recorder.searchFiles(membership.listMembers()));
     HistoryReport.assertPromises(history);
+    if (rewritesLogs) {
+      assertThat(history.listExchanges(Kind.SELECTOR_ORDER))
+          .as("selector orders")
+          .anyMatch(order -> order.status() == 202);
+    }
     admin.assertCopiesIdentical();
     assertPurgedBodiesErased(membership.listMembers(), history);
   }

@@ -75,6 +75,7 @@ final class RecordCommand implements Runnable {
             clientCount,
             seed,
             recorder -> {
+              recorder.enableLogRewrites();
               recorder.runRaces(raceCount);
               Polling.sleepFor(Duration.ofSeconds(seconds));
               System.out.println("Waiting for every URL to serve");
