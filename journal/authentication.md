@@ -39,6 +39,10 @@ a shard's quorum but no voter kept the old object.
 The first version needed a majority of every shard, so the failure of two voters that shared a shard made the whole database
 answer 503. One shard that is not moving suffices for the intersection, and the poll also waits for the other responsive holders.
 
+The intersection failed during a move. After a cut-over from C to D, B and D confirmed a revocation, while A and C had missed both
+changes and granted leases to each other. A revocation now needs a majority of both placements, and a node that is being removed
+as lost no longer counts as having confirmed.
+
 The administrator needs no lease. Other callers cost a map lookup and a clock read, and each active database two polls
 of the voters per second and node.
 

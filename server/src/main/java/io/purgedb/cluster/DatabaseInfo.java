@@ -59,6 +59,20 @@ public record DatabaseInfo(
     return placement.stream().allMatch(nodeIds -> Placement.isMajority(nodeIds, isIncluded));
   }
 
+  /** Also needs a majority of each moving shard's placement before and after the cut-over. */
+  boolean hasMajorityOfEachPlacement(Predicate<Integer> isIncluded) {
+    for (Move move : moves.values()) {
+      for (int nodeId : List.of(move.sourceNodeId(), move.targetNodeId())) {
+        List<Integer> nodeIds =
+            replaceElement(placement.get(move.shardIndex()), move.copyIndex(), nodeId);
+        if (!Placement.isMajority(nodeIds, isIncluded)) {
+          return false;
+        }
+      }
+    }
+    return hasMajorityOfEachShard(isIncluded);
+  }
+
   /** Ignores the shards that are moving, whose placement may already have changed. */
   boolean hasMajorityOfAnyShard(Predicate<Integer> isIncluded) {
     return IntStream.range(0, getShardCount())
@@ -100,7 +114,7 @@ public record DatabaseInfo(
         newMoves);
   }
 
-  private DatabaseInfo withPlacement(
+  DatabaseInfo withPlacement(
       List<List<Integer>> newPlacement,
       List<Integer> newGenerations,
       SortedMap<Integer, Move> newMoves) {

@@ -36,11 +36,15 @@ final class Revocations {
     if (database == null || missingIds.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
+    // An unconfirmed node may have missed a cut-over, or the removal of a peer that still runs.
+    DatabaseInfo latest = state.databases().getOrDefault(database.name(), database);
     if (state.hasVoterMajority(missingIds::contains)
-        || !database.hasMajorityOfEachShard(nodeId -> !missingIds.contains(nodeId))) {
+        || !database.hasMajorityOfEachPlacement(confirmedIds::contains)
+        || (latest.id() == database.id()
+            && !latest.hasMajorityOfEachPlacement(confirmedIds::contains))) {
       return CompletableFuture.failedFuture(
           DatabaseException.createUnavailable(
-              "The change is committed, but the nodes %s form a quorum and have not confirmed it."
+              "The change is committed, but the nodes %s may be in a quorum that has not confirmed it."
                   .formatted(missingIds)));
     }
     return loop.delay(DELAY_NANOS);
