@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The layout of a registry file: pages of 2 KiB. Page 0 holds a {@link
- * io.purgedb.storage.log.FileHeader} with the file's id and the first page after the entries. Each
- * later section starts on a new page.
+ * io.purgedb.storage.log.FileHeader} with the file's id and the first page after the entries, and a
+ * {@link RegistryLabel}. Each later section starts on a new page.
  *
  * <pre>
  * entries        in sequence order: sequence delta, key, covers, version, stem version

@@ -25,6 +25,7 @@ public final class RegistryWriter {
 
   private final FileHandle file;
   private final long fileId;
+  private final int shardHandle;
   private final ByteBuf output = Log.createBuffer().writeZero(PAGE_BYTES);
   private final ByteBuf content = Log.createBuffer();
   private final LongArrayList entryFences = new LongArrayList();
@@ -37,7 +38,8 @@ public final class RegistryWriter {
   private int pageCount = FIRST_ENTRY_PAGE;
   private int indexWordCount;
 
-  public RegistryWriter(FileHandle file, long fileId) {
+  public RegistryWriter(FileHandle file, long fileId, int shardHandle) {
+    this.shardHandle = shardHandle;
     this.file = file;
     this.fileId = fileId;
   }
@@ -110,7 +112,7 @@ public final class RegistryWriter {
     appendWord(word);
   }
 
-  /** Writes the remaining sections and the header, and syncs the file but not its directory. */
+  /** Writes the remaining sections and page 0, and syncs the file but not its directory. */
   RegistryFile finishFile(long lastSequence) throws IOException {
     finishWordPage();
     RegistryFile.Summary summary =
@@ -124,11 +126,12 @@ public final class RegistryWriter {
     writeOutput();
     new FileHeader(fileId, summary.getIndexPage(), 0).write(file, 0);
     file.sync();
-    return new RegistryFile(
-        new RegistryFile.Descriptor(fileId, indexWordCount, lastSequence),
-        file,
-        pageCount,
-        summary);
+    RegistryFile.Descriptor descriptor =
+        new RegistryFile.Descriptor(fileId, indexWordCount, lastSequence);
+    long firstSequence = entryFences.isEmpty() ? lastSequence : entryFences.getLong(0);
+    new RegistryLabel(shardHandle, firstSequence, descriptor).write(file);
+    file.sync();
+    return new RegistryFile(descriptor, file, pageCount, summary);
   }
 
   /** Syncs what was written, which limits the dirty pages that commits would queue behind. */

@@ -26,6 +26,9 @@ final class Recovery {
   /** The start position of the snapshot that was used, or 0. */
   long snapshotPosition;
 
+  /** Whether the log lacks records that were durable. */
+  boolean hasLoss;
+
   long endPosition;
   long recordCount;
 
@@ -33,6 +36,19 @@ final class Recovery {
 
   /** Recovers the state; {@code syncedPosition} is the position that the marker names, or 0. */
   static Recovery run(
+      FileSystem fileSystem, Path directory, SegmentFiles files, long syncedPosition)
+      throws IOException {
+    Recovery recovery = readState(fileSystem, directory, files, syncedPosition);
+    recovery.hasLoss =
+        !recovery.gaps.isEmpty() || recovery.endPosition < files.getDurablePositionAtOpen();
+    if (recovery.hasLoss) {
+      RegistrySalvage.listCompleteFiles(fileSystem, directory, recovery.state);
+    }
+    recovery.state.shards.values().forEach(recovery::removeReleasedKeys);
+    return recovery;
+  }
+
+  private static Recovery readState(
       FileSystem fileSystem, Path directory, SegmentFiles files, long syncedPosition)
       throws IOException {
     fileSystem.delete(directory.resolve(SnapshotFormat.TEMPORARY_NAME));
@@ -73,7 +89,6 @@ final class Recovery {
       throws IOException {
     endPosition =
         LogReplay.replay(files.getView(), startPosition, syncedPosition, this::replayRecord);
-    state.shards.values().forEach(this::removeReleasedKeys);
   }
 
   /**

@@ -39,7 +39,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A job makes its file and the directory durable, and then appends one state record that lists
  * the copy's files. Replaced files are deleted once that record is sealed. So after a crash the log
- * lists complete files, and {@link #openFiles} deletes all others.
+ * lists complete files, and {@link #openFiles} deletes all others. After damage to the log, {@link
+ * RegistrySalvage} completes the lists first.
  */
 final class RegistryMaintenance {
   private static final Logger LOGGER = LoggerFactory.getLogger(RegistryMaintenance.class);
@@ -258,7 +259,7 @@ final class RegistryMaintenance {
   private CompletableFuture<Optional<RegistryFile>> writeFile(
       SegmentShard shard, long fileId, FileHandle file, RegistryRewrite rewrite) {
     openFilesById.put(fileId, file);
-    return runSteps(shard, rewrite, new RegistryWriter(file, fileId));
+    return runSteps(shard, rewrite, new RegistryWriter(file, fileId, shard.state.handle));
   }
 
   private CompletableFuture<Optional<RegistryFile>> runSteps(

@@ -76,8 +76,7 @@ public final class SegmentStore implements Store {
     SegmentFiles files = new SegmentFiles(loop, fileSystem, directory, config);
     SyncMarker marker = new SyncMarker(fileSystem.openMarker(directory));
     Recovery recovery = Recovery.run(fileSystem, directory, files, marker.getSyncedPosition());
-    boolean hasLoss =
-        !recovery.gaps.isEmpty() || recovery.endPosition < files.getDurablePositionAtOpen();
+    boolean hasLoss = recovery.hasLoss;
     boolean isCurrent =
         !hasLoss && marker.provesCurrent(recovery.state.continuityId, recovery.endPosition);
     boolean isRolledBack = marker.provesRollback(recovery.state.continuityId, recovery.endPosition);
@@ -313,6 +312,10 @@ public final class SegmentStore implements Store {
     for (SegmentShard shard : getSegmentShards()) {
       if (hasLoss) {
         renewIntegrityId(shard);
+        if (shard.state.coldSequence > 0) {
+          // Recovery may have changed the list of files.
+          shard.saveRegistry(shard.registry.getFiles());
+        }
       } else {
         shard.saveState();
       }

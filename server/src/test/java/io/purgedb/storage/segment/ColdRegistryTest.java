@@ -228,6 +228,88 @@ class ColdRegistryTest {
     assertThat(fixture.getShard().getStatistics().documentCount()).isEqualTo(1);
   }
 
+  @Test
+  void keepsTheCoversOfAMergedFileAfterTheLossOfTheRecordThatListsIt() {
+    checkLossOfLastFileList(50, 50, 1);
+  }
+
+  @Test
+  void keepsTheCoversOfAFlushedFileAfterTheLossOfTheRecordThatListsIt() {
+    checkLossOfLastFileList(20, 200, 2);
+  }
+
+  @Test
+  void keepsEachCoverOnceAfterLogDamageAndAPowerLossAtEachFileOperation() {
+    for (int operationCount = 1; ; operationCount++) {
+      createUncompactedStore(operationCount, 10);
+      Document unrelated = fixture.write("unrelated", "text");
+      fixture.getShard().getPurgeLog().registerCheckpoint(INDEX, 0);
+      purgeNewKeys(60);
+      fixture.runMaintenance();
+      fixture.getShard().getPurgeLog().removeCheckpoint(INDEX);
+      fixture.fileSystem.crashAtOperation(operationCount, fixture.process::crash);
+      fixture.scheduler.tryRunUntil(fixture.process::isCrashed, Duration.ofSeconds(1));
+      if (!fixture.process.isCrashed()) {
+        return;
+      }
+      fixture.kill();
+      fixture.fileSystem.losePower();
+      fixture.flipHeaderBit(unrelated);
+      fixture.open();
+      checkStates();
+      fixture.getShard().getPurgeLog().removeCheckpoint(INDEX);
+      fixture.runMaintenance();
+      checkColdEntries();
+    }
+  }
+
+  /** Purges two batches of keys, and damages the record that lists the last file. */
+  private void checkLossOfLastFileList(int flushCount, int firstKeyCount, int expectedFileCount) {
+    createUncompactedStore(8, flushCount);
+    purgeNewKeys(firstKeyCount);
+    fixture.runMaintenance();
+    while (fixture.listRegistryFiles().size() > 1) {
+      purgeNewKeys(flushCount);
+      fixture.runMaintenance();
+    }
+    purgeNewKeys(flushCount);
+    fixture.runMaintenance();
+    assertThat(fixture.listRegistryFiles()).hasSize(expectedFileCount);
+    // These reuse the ordinals, so replay does not restore the released keys.
+    IntStream.range(0, 300).forEach(index -> fixture.write("live" + index, "text"));
+    fixture.runMaintenance();
+    long fileId = ((SegmentShard) fixture.getShard()).state.registryFiles.getLast().id();
+    fixture.kill();
+    fixture.flipBitAt(ByteBuffer.allocate(Long.BYTES).putLong(fileId).array(), 0);
+    fixture.open();
+    assertThat(fixture.getShard().getLossId()).isNotZero();
+    fixture.runMaintenance();
+    checkColdEntries();
+
+    purgeNewKeys(flushCount);
+    fixture.runMaintenance();
+    fixture.restart();
+    checkColdEntries();
+  }
+
+  private void checkColdEntries() {
+    checkStates();
+    assertThat(fixture.readColdEntries(fixture.getShard()).stream().map(ColdEntry::state))
+        .map(StoreFixture::encode)
+        .containsExactlyElementsOf(expected.values().stream().map(StoreFixture::encode).toList());
+    assertThat(fixture.listRegistryFiles())
+        .hasSize(RegistryFiles.getCounts(fixture.getShard()).fileCount());
+  }
+
+  /** Creates a store without snapshots whose records fit into one segment. */
+  private void createUncompactedStore(long seed, int flushCount) {
+    expected.clear();
+    fixture =
+        new StoreFixture(
+            seed, StoreFixture.createConfig(1 << 20, Long.MAX_VALUE, 64 << 20, flushCount));
+    fixture.store.createShard(SHARD);
+  }
+
   private void createStore(long seed, int flushCount) {
     expected.clear();
     fixture =
