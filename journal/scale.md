@@ -22,7 +22,7 @@ A bulk load still outruns the index, and searches wait or get 503 until it has c
   measured on an ordinary network. Fewer, larger packets would need a longer flush delay or fewer peers per node.
 - **The first seconds of a heal** (450 to 700 ms). Code that has not run for 5 minutes hits uncommon traps: over 60 deoptimizations
   in one second, then the compiler at 26% of the CPU. Changing the trap limits cost about 15% of the throughput and did not remove the
-  spike, nor did less inlining. Both were rejected.
+  spike, nor did less inlining. Both were rejected. That diagnosis was wrong; see `latency.md`.
 - **The rest of a heal.** The limiter brings the median second from 143 ms to 53 to 61, but the healthy cluster is already at 25 to 41
   at that load. One worker per node was worse (93 ms). On three separate machines the first 65 s were at 27 to 103 ms; then two of them lost
   0.7 cores to their hosts, and the overload reached 8 s. Nothing sheds load, so a cluster above its capacity queues. Chunk
