@@ -27,7 +27,9 @@ final class FormatCompatibilityTest {
   private static final int CLUSTER_SIZE = 3;
   private static final Path MODULE = Path.of(System.getProperty("purgedb.home"), "server");
 
-  /** Limits so small that the sample fills several log segments and index segments. */
+  /**
+   * Limits so small that the sample fills several log segments, index segments and registry files.
+   */
   private static final Worker.Config SMALL_LIMITS = createSmallLimits();
 
   @TempDir private Path directory;
@@ -65,6 +67,14 @@ final class FormatCompatibilityTest {
     try (FileSystem zip = FileSystems.newFileSystem(archive)) {
       copyDataDirectories(zip.getPath("/"), target);
     }
+    boolean isFirstRelease = archive.endsWith("0.1.0.zip");
+    if (!isFirstRelease) {
+      try (Stream<Path> paths = Files.walk(target)) {
+        assertThat(paths.map(Path::toString))
+            .anyMatch(path -> path.endsWith(".registry"))
+            .anyMatch(path -> path.contains("-first/") && path.endsWith(".segment"));
+      }
+    }
     // An unreadable index or cache is rebuilt, which only the log reveals.
     ByteArrayOutputStream log = new ByteArrayOutputStream();
     PrintStream standardError = System.err;
@@ -73,6 +83,9 @@ final class FormatCompatibilityTest {
       SampleData sample = new SampleData(cluster.startNodes());
       sample.checkAll();
       sample.checkEdits();
+      if (!isFirstRelease) {
+        sample.checkSecondRelease();
+      }
     } finally {
       System.setErr(standardError);
       standardError.print(log.toString(UTF_8));
@@ -108,7 +121,7 @@ final class FormatCompatibilityTest {
             store.minFreeBytes(),
             store.maxUnsyncedBytes(),
             store.compactionBytesPerSecond(),
-            store.registryFlushCount()),
+            4),
         Worker.Config.DEFAULT.replication(),
         new IndexConfig(
             index.erasureDeadlineNanos(),

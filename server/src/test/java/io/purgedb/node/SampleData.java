@@ -3,17 +3,28 @@ package io.purgedb.node;
 import static io.purgedb.node.LocalCluster.ADMIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /**
  * The content of the archives of {@link FormatCompatibilityTest}. Released archives never change,
  * so a check of added content must skip those that predate it.
+ *
+ * @param database the database of this instance's requests
  */
-record SampleData(LocalCluster cluster) {
+record SampleData(LocalCluster cluster, String database) {
+  /** The database with the content that release 0.2.0 added. */
+  private static final String ERASED_DATABASE = "erased";
+
+  private static final int COLD_KEY_COUNT = 24;
   private static final int SHARD_COUNT = 2;
   private static final int RECORD_COUNT = 60;
   private static final int REVS_LIMIT = 50;
@@ -22,7 +33,13 @@ record SampleData(LocalCluster cluster) {
   private static final String INLINE_ATTACHMENT = "A short note";
   private static final Map<String, String> MEMBER = LocalCluster.createBasicHeader("ann", "ann");
 
+  SampleData(LocalCluster cluster) {
+    this(cluster, "sample");
+  }
+
   void writeAll() throws Exception {
+    // This comes first, because a selector order compacts the logs.
+    new SampleData(cluster, ERASED_DATABASE).writeErasedDatabase();
     cluster.createDatabase("_users");
     cluster.createUser("ann", "clinic");
     cluster.send(0, ADMIN, "PUT", "/sample?q=" + SHARD_COUNT, "").expectStatus(201);
@@ -64,10 +81,7 @@ record SampleData(LocalCluster cluster) {
         201);
     sendRequest("PUT", "recreated", "{'text':'again'}", 201);
     // The purge consumer keeps this order at the state "saved".
-    sendRequest("POST", "_erasures", "{'ids':['record1'],'reference':'case 17'}", 202);
-    while (!readResource("_erasures").at("/erasures/0/state").asString().equals("saved")) {
-      Thread.sleep(20);
-    }
+    submitOrder("{'ids':['record1'],'reference':'case 17'}", "saved");
     checkAll();
   }
 
@@ -117,7 +131,7 @@ record SampleData(LocalCluster cluster) {
                 .valueStream()
                 .map(JsonNode::asString))
         .contains("partly-purged", "purged", "recreated", "record0", "record1");
-    verifyCopies();
+    verifyCopies(SHARD_COUNT);
   }
 
   /** Checks that the stored covers and histories still decide edits. */
@@ -135,16 +149,92 @@ record SampleData(LocalCluster cluster) {
     cluster.createDatabase("later");
   }
 
-  /** Reads every stored record and index of every copy. */
-  private void verifyCopies() throws Exception {
+  /** Checks the content that release 0.2.0 added. */
+  void checkSecondRelease() throws Exception {
+    new SampleData(cluster, ERASED_DATABASE).checkErasedDatabase();
+  }
+
+  /** Leaves cold keys, a finished and an unfinished selector order, and an advanced feed cursor. */
+  private void writeErasedDatabase() throws Exception {
+    cluster.createDatabase(database);
+    for (int index = 0; index < COLD_KEY_COUNT; index++) {
+      storeLeaf("cold" + index, "ba", 201);
+    }
+    submitOrder("{'selector':{'_id':{'$gte':'cold'}},'reference':'case 18'}", "erased");
     for (int nodeId = 0; nodeId < 3; nodeId++) {
-      for (int shardIndex = 0; shardIndex < SHARD_COUNT; shardIndex++) {
-        JsonNode step =
-            sendRequest(
-                "POST", "_verify?shard=%d&node=%d&cursor=0".formatted(shardIndex, nodeId), "", 200);
-        assertThat(step.path("checked_count").asInt()).isPositive();
-        assertThat(step.path("differences")).isEmpty();
-        assertThat(step.path("next_cursor").isNull()).isTrue();
+      while (listStoreFileNames(nodeId).stream().noneMatch(name -> name.endsWith(".registry"))) {
+        Thread.sleep(20);
+      }
+    }
+
+    String cursor =
+        sendRequest("PUT", "_purge_consumers/mirror", "", 201).path("cursor").asString();
+    storeLeaf("consumed", "a", 201);
+    sendRequest("POST", "_purge", "{'consumed':'*'}", 201);
+    cursor =
+        readResource("_purge_consumers/mirror/purges?cursor=" + cursor).path("cursor").asString();
+    sendRequest("PUT", "_local/mirror", "{'cursor':'%s'}".formatted(cursor), 201);
+    sendRequest("PUT", "matched", "{'patient':'p1'}", 201);
+    sendRequest("PUT", "spared", "{'patient':'p2'}", 201);
+    submitOrder("{'selector':{'patient':'p1'},'reference':'case 19'}", "saved");
+  }
+
+  private void checkErasedDatabase() throws Exception {
+    assertThat(readResource("_all_docs").findValuesAsString("id")).containsExactly("spared");
+    for (int index = 0; index < COLD_KEY_COUNT; index++) {
+      storeLeaf("cold" + index, "ba", 403);
+    }
+    JsonNode receipts = readResource("_erasures");
+    assertThat(receipts.findValuesAsString("kind")).containsExactly("selector", "selector");
+    assertThat(receipts.findValuesAsString("state")).containsExactly("saved", "erased");
+    assertThat(receipts.findValuesAsString("matched_count"))
+        .containsExactly("1", String.valueOf(COLD_KEY_COUNT));
+
+    String cursor = readResource("_local/mirror").path("cursor").asString();
+    assertThat(Base64.getUrlDecoder().decode(cursor)[0]).isGreaterThanOrEqualTo((byte) 2);
+    JsonNode batch = readResource("_purge_consumers/mirror/purges?cursor=" + cursor);
+    assertThat(batch.path("ids").valueStream().map(JsonNode::asString)).contains("matched");
+    verifyCopies(1);
+
+    sendRequest("DELETE", "_purge_consumers/mirror", "", 200);
+    waitForLatestOrder("erased");
+  }
+
+  private List<String> listStoreFileNames(int nodeId) throws IOException {
+    try (Stream<Path> paths =
+        Files.list(cluster.getConfigFile(nodeId).resolveSibling("data/worker0/store"))) {
+      return paths.map(path -> path.getFileName().toString()).toList();
+    }
+  }
+
+  private void submitOrder(String body, String expectedState) throws Exception {
+    sendRequest("POST", "_erasures", body, 202);
+    waitForLatestOrder(expectedState);
+  }
+
+  private void waitForLatestOrder(String expectedState) throws Exception {
+    while (!readResource("_erasures").at("/erasures/0/state").asString().equals(expectedState)) {
+      Thread.sleep(20);
+    }
+  }
+
+  /** Reads every stored record and index of every copy. */
+  private void verifyCopies(int shardCount) throws Exception {
+    for (int nodeId = 0; nodeId < 3; nodeId++) {
+      for (int shardIndex = 0; shardIndex < shardCount; shardIndex++) {
+        int checkedCount = 0;
+        for (String cursor = "0"; cursor != null; ) {
+          JsonNode step =
+              sendRequest(
+                  "POST",
+                  "_verify?shard=%d&node=%d&cursor=%s".formatted(shardIndex, nodeId, cursor),
+                  "",
+                  200);
+          assertThat(step.path("differences")).isEmpty();
+          checkedCount += step.path("checked_count").asInt();
+          cursor = step.path("next_cursor").isNull() ? null : step.path("next_cursor").asString();
+        }
+        assertThat(checkedCount).isPositive();
       }
     }
   }
@@ -177,7 +267,7 @@ record SampleData(LocalCluster cluster) {
     boolean isQuery = method.equals("GET") || path.equals("_find") || path.startsWith("_verify");
     while (true) {
       LocalCluster.Reply reply =
-          cluster.send(0, ADMIN, method, "/sample/" + path, body.replace('\'', '"'));
+          cluster.send(0, ADMIN, method, "/" + database + "/" + path, body.replace('\'', '"'));
       if (!isQuery || reply.getStatus() != 503) {
         return reply.expectStatus(expectedStatus);
       }
