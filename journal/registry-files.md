@@ -54,3 +54,7 @@ The filters still grow, by 24 MB per node and day at 3,000 purges/s on 60 nodes.
 
 Replay cannot name the key of a damaged header, and a damaged body or registry block loses covers, so any later answer may be wrong.
 Repeating ordinals in commit records would narrow the first case only. The copy therefore refuses service until an operator decides.
+
+The first version deleted every unlisted file at a start, so one damaged state record lost all covers of a merged file. A file now
+gets a label with its copy and sequence range once it is synced, and a start after damage lists every labelled file again. That is safe
+even for a file that was never listed, because it holds only synced states. It costs a second sync for each file.
