@@ -16,7 +16,7 @@ Profiles with timestamps compared the second after an event with the seconds bef
 ## The wrong guess
 
 The spike had been blamed on deoptimization, because over 60 traps and a busy compiler coincide with it. They do, but
-interpreted and C1 code is only 2 to 4% of the majority's loop time in that second. So no synthetic warm-up and no AOT cache was built.
+interpreted and C1 code is only 2 to 4% of the majority's loop time in that second. So deoptimization is not the main cause, and no synthetic warm-up and no AOT cache was built.
 
 ## Causes and fixes
 
@@ -36,7 +36,7 @@ These four were measured together: the heal's seconds over the limit went from 3
 | Index work queued up to 32 tasks at once, by an assumed cost | A cold node was at 100 to 180 ms with no stall over 26 ms | A series ends after 0.8 ms of measured time. Searches slow down instead: to 1.1 s with 15,000 connections |
 | A failover made an index read 60 s of changes for 43 shards | Index work rose from 100 to 345 ms per second | Defer 10 s. By the key distribution that costs about 1% of CPU; it was not measured |
 | A rolling restart stopped the next node in the previous one's first second | 100 to 180 ms at 10,000 requests/s | `/_up` waits for the compiler. With the index change, 22 of 26 seconds over the limit at 20,000/s became 2 of 40, but the first run had more steal time |
-| At a floor of 1,000 documents/s, a 5-minute backlog would take over 6 minutes, with the peers carrying all of its reads | Computed | A floor of 3,000, a target of 20 ms, and shards finish in turn |
+| At a floor of 1,000 documents/s, a 5-minute backlog would take over 6 minutes, with the peers carrying all of its reads | Computed | A floor of 3,000, a target of 20 ms, and shards finish in turn. It now takes about 40 s |
 
 ## Compiler and scheduler options
 
@@ -45,7 +45,7 @@ The first three rows ran at the same time, one option for each node of a cluster
 | Option | User CPU of the loops | Result |
 |---|--:|---|
 | `PerMethodTrapLimit=1` | -1% | Kept: 52 traps at the heal against 102, and a third of the compiler's time |
-| `PerMethodTrapLimit=0` | +12%; +5 to 8% without `OmitStackTraceInFastThrow` | 6 traps. Rejected, since traps are not the cause |
+| `PerMethodTrapLimit=0` | +12%; +5 to 8% without `OmitStackTraceInFastThrow` | 6 traps. Rejected for its cost |
 | `InlineSmallCode=1000`, `MaxInlineLevel=9` | 0% | No visible gain |
 | C2's threads in `SCHED_IDLE` | | Much worse: loops stalled for 200 to 300 ms at arbitrary frames, probably on locks that a compiler held |
 | `CompilerThreadPriority=10` | | No gain |
@@ -58,6 +58,12 @@ of them, but only one copy's writes, about 12% of the work. Two nodes therefore 
 92% utilization; their loops measured 83 to 97%. Any second in which the host, the compiler or catch-up takes a tenth more
 then fills the generator's 2,048 connections, and reads queue in the generator. Cheaper copies make the ratio worse, toward 67%.
 In the second of a heal, the majority loses about 13% to run-queue time, 4% to slow code, and about 4% each to the index and catch-up.
+
+**Headroom is not the only cause.** At half of the capacity the split stayed within 40 ms, but the first second of the heal was at 125 ms, and
+two later ones exceeded the limit, at up to 94 ms. In a profiled heal, the first 0.6 s had stalls of 15 to 47 ms on every node: 30 to 40 traps, the linking of the
+first status request's lambdas, and waits for a core. They were not separated. The next experiment is that run with `PerMethodTrapLimit=0` on all
+nodes and one status request before the split. If that passes, a warm-up of the rare paths is worth building after all.
+Compaction, chunk fetches and index builds are still outside the catch-up budget; only the length of their tasks is bounded.
 
 Refusing searches while a node is missing would free about 15%. It was not built, because no request may fail through the other nodes.
 
