@@ -38,8 +38,13 @@ final class CopyWriter {
 
   /** Returns whether {@code copy} is known to include the state that has {@code digest}. */
   boolean includesState(ShardCopy copy, DocumentKey key, long digest) {
+    return copy.store.getDigest(key) == digest || isFormerState(copy, digest);
+  }
+
+  /** Returns whether {@code copy} recently replaced the state that has {@code digest}. */
+  boolean isFormerState(ShardCopy copy, long digest) {
     long tag = computeTag(copy, digest);
-    return copy.store.getDigest(key) == digest || formerDigests[getSlot(tag)] == tag;
+    return formerDigests[getSlot(tag)] == tag;
   }
 
   /** Forgets the replaced states, because a copy lost or dropped their successors. */

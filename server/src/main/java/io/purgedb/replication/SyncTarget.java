@@ -13,6 +13,7 @@ import io.purgedb.runtime.Futures;
 import io.purgedb.storage.PurgeRecord;
 import io.purgedb.storage.ShardStore;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -163,35 +164,55 @@ final class SyncTarget {
         budget.chargePage(
             page.purges().size(), page.changes().length / SyncProtocol.WORDS_PER_CHANGE);
       }
-      List<CompletableFuture<Document>> purges = new ArrayList<>();
-      for (PurgeRecord record : page.purges()) {
-        Document entry = record.state();
-        if (!writer.includesState(link.copy, entry.key(), entry.computeDigest())) {
-          purges.add(writer.merge(link.copy, entry, record.id()));
-        }
-      }
-      if (isCatchUp) {
-        budget.chargePurges(purges.size());
-      }
       context.handleOutcome(
-          Futures.collectAll(purges),
-          _ -> applyChanges(link, resetCount, page, purges.size()),
+          applyPurges(link.copy, page.purges()),
+          appliedPurgeCount ->
+              context.handleOutcome(
+                  new ChangeComparison(writer, link.copy, page.changes()).findMissingKeys(),
+                  missingKeys ->
+                      applyChanges(link, resetCount, page, appliedPurgeCount, missingKeys),
+                  _ -> failLink(link)),
           _ -> failLink(link));
     }
 
-    private void applyChanges(PeerLink link, int resetCount, Page page, int appliedPurgeCount) {
-      long[] changes = page.changes();
-      List<DocumentKey> missingKeys = new ArrayList<>();
-      for (int offset = 0; offset < changes.length; offset += SyncProtocol.WORDS_PER_CHANGE) {
-        DocumentKey key = new DocumentKey(changes[offset], changes[offset + 1]);
-        if (!writer.includesState(link.copy, key, changes[offset + 2])) {
-          missingKeys.add(key);
+    /**
+     * Completes with the number of {@code records} whose state differed from the local one. Only
+     * the merge shows that for a cold key whose digest needs the disk.
+     */
+    private CompletableFuture<Integer> applyPurges(ShardCopy copy, List<PurgeRecord> records) {
+      List<CompletableFuture<Boolean>> merges = new ArrayList<>();
+      for (PurgeRecord record : records) {
+        Document entry = record.state();
+        long digest = entry.computeDigest();
+        if (!writer.includesState(copy, entry.key(), digest)) {
+          merges.add(
+              writer
+                  .merge(copy, entry, record.id())
+                  .thenApply(previous -> previous.computeDigest() != digest));
         }
       }
+      return Futures.collectAll(merges)
+          .thenApply(
+              mismatches -> {
+                int appliedCount = Collections.frequency(mismatches, true);
+                if (isCatchUp) {
+                  budget.chargePurges(appliedCount);
+                }
+                return appliedCount;
+              });
+    }
+
+    private void applyChanges(
+        PeerLink link,
+        int resetCount,
+        Page page,
+        int appliedPurgeCount,
+        List<DocumentKey> missingKeys) {
       if (!isCatchUp && missingKeys.size() > getMaxRegularFetchCount()) {
         link.isLagging = true;
         link.isBehind = true;
-        link.pendingCount = page.pendingCount() + changes.length / SyncProtocol.WORDS_PER_CHANGE;
+        link.pendingCount =
+            page.pendingCount() + page.changes().length / SyncProtocol.WORDS_PER_CHANGE;
         finishLink(link);
         return;
       }

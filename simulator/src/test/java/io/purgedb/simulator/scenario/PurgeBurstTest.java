@@ -17,6 +17,7 @@ import io.purgedb.simulator.cluster.ClusterConfig;
 import io.purgedb.simulator.cluster.SimulatedCluster;
 import io.purgedb.simulator.cluster.SimulatedCopy;
 import io.purgedb.simulator.cluster.SimulatedNode;
+import io.purgedb.storage.ShardStore;
 import io.purgedb.testing.Scheduler;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -27,6 +28,9 @@ import org.junit.jupiter.api.Test;
 
 /** The cost of purges, in catch-up budget and in messages. */
 class PurgeBurstTest {
+  /** Exceeds a registry's cache of lookups. */
+  private static final int COLD_KEY_COUNT = 300;
+
   private final Scheduler scheduler = new Scheduler(1);
   private SimulatedCluster cluster;
   private SimulatedNode node;
@@ -37,17 +41,41 @@ class PurgeBurstTest {
     // 100 purges per second overflow a round. Applying them would take twice the whole budget.
     for (int index = 0; index < 2000; index++) {
       Edit purge = new Edit.PurgeAll((ID + index).getBytes(UTF_8));
-      scheduler.schedule(Duration.ofSeconds(index / 100).toNanos(), () -> sendEdit(purge));
+      scheduler.schedule(Duration.ofSeconds(index / 100).toNanos(), () -> sendEdit(node, purge));
     }
     scheduler.runFor(Duration.ofSeconds(10));
-    SimulatedCopy copy = Scenario.getCopy(node);
 
-    List<ShardId> passedShards =
-        scheduler.await(
-            node.call(
-                () -> copy.worker().getReplication().getBarrier().await(List.of(copy.getShard()))));
+    assertBarrierPasses();
+  }
 
-    assertThat(passedShards).containsExactly(copy.getShard());
+  @Test
+  void barrierPassesOverColdKeysThatAreNotInThePageCache() {
+    startCluster();
+    SimulatedNode relay = cluster.nodes.get(1);
+    SimulatedNode peer = cluster.nodes.get(2);
+    // Both node and peer get every purge from relay, and their cursors in each other stay behind.
+    cluster.network.block(node.id, peer.id);
+    for (int index = 0; index < COLD_KEY_COUNT; index++) {
+      scheduler.await(sendEdit(relay, new Edit.PurgeAll((ID + index).getBytes(UTF_8))));
+    }
+    scheduler.runUntil(() -> cluster.findDivergence() == null);
+    scheduler.runFor(ClusterConfig.ERASURE_DEADLINE.multipliedBy(3));
+    ShardStore store = Scenario.getCopy(node).store();
+    assertThat(store.getColdSequence()).isEqualTo(store.getUpdateSequence());
+    // One cold key does differ, so a comparison without a lookup would miss a saved write.
+    cluster.network.block(node.id, relay.id);
+    byte[] recreatedId = (ID + 0).getBytes(UTF_8);
+    scheduler.await(sendEdit(relay, new Edit.Update(recreatedId, null, Content.TOMBSTONE)));
+    node.disk.setCacheMissRate(1);
+    cluster.network.heal();
+    cluster.network.isolate(relay.id);
+    scheduler.runUntil(() -> Scenario.getCopy(node).status().pendingCount() > 0);
+
+    assertBarrierPasses();
+
+    assertThat(Scenario.getCopy(node).getDigests())
+        .hasSize(COLD_KEY_COUNT)
+        .isEqualTo(Scenario.getCopy(peer).getDigests());
   }
 
   @Test
@@ -56,7 +84,7 @@ class PurgeBurstTest {
     byte[] id = ID.getBytes(UTF_8);
     Revision tombstone =
         scheduler
-            .await(sendEdit(new Edit.Update(id, null, Content.TOMBSTONE)))
+            .await(sendEdit(node, new Edit.Update(id, null, Content.TOMBSTONE)))
             .revisions()
             .getFirst();
     scheduler.runFor(Duration.ofSeconds(1));
@@ -68,7 +96,7 @@ class PurgeBurstTest {
     List<String> messages = new ArrayList<>();
     cluster.network.setFilter((_, _, message) -> messages.add(new String(message, ISO_8859_1)));
 
-    assertThat(scheduler.await(sendEdit(new Edit.PurgeAll(id))).revisions())
+    assertThat(scheduler.await(sendEdit(node, new Edit.PurgeAll(id))).revisions())
         .containsExactly(tombstone);
 
     assertThat(messages)
@@ -102,7 +130,16 @@ class PurgeBurstTest {
     scheduler.runUntil(() -> cluster.findDivergence() == null);
   }
 
-  private CompletableFuture<EditResult> sendEdit(Edit edit) {
-    return node.call(() -> node.getDocuments().edit(cluster.getDatabase(), edit));
+  private void assertBarrierPasses() {
+    SimulatedCopy copy = Scenario.getCopy(node);
+    List<ShardId> passedShards =
+        scheduler.await(
+            node.call(
+                () -> copy.worker().getReplication().getBarrier().await(List.of(copy.getShard()))));
+    assertThat(passedShards).containsExactly(copy.getShard());
+  }
+
+  private CompletableFuture<EditResult> sendEdit(SimulatedNode coordinator, Edit edit) {
+    return coordinator.call(() -> coordinator.getDocuments().edit(cluster.getDatabase(), edit));
   }
 }
