@@ -128,7 +128,7 @@ final class EditForwarding implements HedgeTimer.Operation {
     }
     if (error.getStatus() < 500) {
       result.completeExceptionally(error);
-    } else if (Refusals.isUnknownOutcome(error)) {
+    } else if (Refusals.isFinal(error)) {
       result.completeExceptionally(DatabaseException.createUnavailable(error.getReason()));
     } else {
       mayBeStored |= !Refusals.isDefinite(error);

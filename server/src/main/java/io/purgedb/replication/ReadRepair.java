@@ -52,6 +52,12 @@ final class ReadRepair implements HedgeTimer.Operation {
   }
 
   void start() {
+    if (!replicaSet.hasResponsiveQuorum()) {
+      // One copy's state completes nothing, and the requests of all coordinators would overload it.
+      noteUnresponsiveCopy();
+      retryIfStalled();
+      return;
+    }
     ReadRequest request = new ReadRequest(replicaSet.getShard(), key, Detail.FULL_HISTORY, false);
     callCopies(QuorumProtocol.READ, request, this::receiveState);
     context.hedgeTimer().watch(this, context.loop().getNanos());
@@ -109,18 +115,23 @@ final class ReadRepair implements HedgeTimer.Operation {
     holders.add(vote);
   }
 
-  /** Calls each responsive copy that is not yet a holder of the merged state. */
-  private <Q, R> void callCopies(Method<Q, R> method, Q request, Consumer<R> onResponse) {
+  /** Returns the responsive copies that are not yet holders of the merged state. */
+  private List<Integer> listTargets() {
+    noteUnresponsiveCopy();
     List<Integer> targets = new ArrayList<>();
     for (int copyIndex = 0; copyIndex < pendingCounts.length; copyIndex++) {
       int candidate = copyIndex;
-      if (!replicaSet.isResponsive(copyIndex)) {
-        lastError = Refusals.createUnresponsive(replicaSet.getNodeId(copyIndex));
-      } else if (holders.stream().noneMatch(holder -> holder.copyIndex() == candidate)) {
+      if (replicaSet.isResponsive(copyIndex)
+          && holders.stream().noneMatch(holder -> holder.copyIndex() == candidate)) {
         targets.add(copyIndex);
-        pendingCounts[copyIndex]++;
       }
     }
+    return targets;
+  }
+
+  private <Q, R> void callCopies(Method<Q, R> method, Q request, Consumer<R> onResponse) {
+    List<Integer> targets = listTargets();
+    targets.forEach(copyIndex -> pendingCounts[copyIndex]++);
     for (int copyIndex : targets) {
       context.handleOutcome(
           context
@@ -136,6 +147,14 @@ final class ReadRepair implements HedgeTimer.Operation {
             lastError = error;
             finishCall(copyIndex);
           });
+    }
+  }
+
+  private void noteUnresponsiveCopy() {
+    for (int copyIndex = 0; copyIndex < pendingCounts.length; copyIndex++) {
+      if (!replicaSet.isResponsive(copyIndex)) {
+        lastError = Refusals.createUnresponsive(replicaSet.getNodeId(copyIndex));
+      }
     }
   }
 

@@ -1,11 +1,13 @@
 package io.purgedb.replication;
 
 import io.purgedb.model.DatabaseException;
+import io.purgedb.model.ShardId;
 
 /** The errors with which a copy declines a request, which prove that it stored nothing. */
 public final class Refusals {
   private static final String COPY_UNAVAILABLE = "copy_unavailable";
   private static final String OUTCOME_UNKNOWN = "outcome_unknown";
+  private static final String OVERLOADED = "overloaded";
   private static final int DISK_FULL_STATUS = 507;
 
   private Refusals() {}
@@ -39,8 +41,17 @@ public final class Refusals {
         503, OUTCOME_UNKNOWN, "The outcome of the request is unknown. " + reason);
   }
 
-  public static boolean isUnknownOutcome(DatabaseException error) {
-    return error.getError().equals(OUTCOME_UNKNOWN);
+  /**
+   * Returns the error for an operation whose shard has too many retries. Its outcome is unknown.
+   */
+  static DatabaseException createOverloaded(ShardId shard, DatabaseException cause) {
+    return new DatabaseException(
+        503, OVERLOADED, "Shard " + shard + " has too many retries. " + cause.getReason());
+  }
+
+  /** Returns whether a coordinator must not take the edit to another copy after {@code error}. */
+  public static boolean isFinal(DatabaseException error) {
+    return error.getError().equals(OUTCOME_UNKNOWN) || error.getError().equals(OVERLOADED);
   }
 
   public static boolean isDiskFull(DatabaseException error) {

@@ -17,6 +17,8 @@ public final class ReplicaSet {
   private static final int RANK_AVOIDED = 1;
   private static final int RANK_UNRESPONSIVE = 2;
 
+  final RetryBudget retryBudget;
+
   private final ShardId shard;
   private final int[] nodeIds;
   private final @Nullable ShardCopy localCopy;
@@ -31,6 +33,7 @@ public final class ReplicaSet {
     this.nodeIds = nodeIds.stream().mapToInt(Integer::intValue).toArray();
     this.localCopy = localCopy;
     this.rpc = rpc;
+    retryBudget = new RetryBudget(nowNanos);
     int copyCount = nodeIds.size();
     // A fixed order keeps a node's messages on few connections, where they share system calls.
     int firstIndex = localCopy != null ? localCopy.getCopyIndex() : rpc.getLocalNodeId();
@@ -76,6 +79,10 @@ public final class ReplicaSet {
 
   public boolean hasReachableQuorum() {
     return isMajority(rpc::isReachable);
+  }
+
+  boolean hasResponsiveQuorum() {
+    return isMajority(rpc::isResponsive);
   }
 
   boolean isMajorityDown() {

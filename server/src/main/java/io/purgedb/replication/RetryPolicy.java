@@ -13,6 +13,9 @@ public final class RetryPolicy {
   /** How long it waits once they have been so for seconds: enough for one more ping to return. */
   private static final long PROBE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
 
+  /** Younger operations retry because of contention or a failover, and need no budget. */
+  private static final long LATE_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
   private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
@@ -26,7 +29,8 @@ public final class RetryPolicy {
 
   /**
    * Runs {@code attempt} after a random backoff that grows with the operation's age, or fails
-   * {@code result} with status 503 and the reason of {@code cause} if the operation has timed out.
+   * {@code result} with status 503 and the reason of {@code cause} if the operation has timed out,
+   * or the shard has no {@link RetryBudget} left.
    */
   public void retry(
       ReplicaSet replicaSet,
@@ -40,6 +44,9 @@ public final class RetryPolicy {
       result.completeExceptionally(
           DatabaseException.createUnavailable(
               "Shard " + replicaSet.getShard() + " has no quorum. " + cause.getReason()));
+    } else if (ageNanos > LATE_RETRY_NANOS
+        && !replicaSet.retryBudget.tryTakeRetry(loop.getNanos())) {
+      result.completeExceptionally(Refusals.createOverloaded(replicaSet.getShard(), cause));
     } else {
       long backoffNanos = Math.clamp(ageNanos / 2, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
       loop.schedule(Math.min(loop.getRandom().nextLong(backoffNanos), remainingNanos), attempt);
