@@ -36,11 +36,6 @@ final class CopyWriter {
     return chunkFetcher;
   }
 
-  /** Returns whether {@code copy} is known to include the state that has {@code digest}. */
-  boolean includesState(ShardCopy copy, DocumentKey key, long digest) {
-    return copy.store.getDigest(key) == digest || isFormerState(copy, digest);
-  }
-
   /** Returns whether {@code copy} recently replaced the state that has {@code digest}. */
   boolean isFormerState(ShardCopy copy, long digest) {
     long tag = computeTag(copy, digest);

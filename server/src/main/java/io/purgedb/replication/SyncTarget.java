@@ -13,7 +13,6 @@ import io.purgedb.runtime.Futures;
 import io.purgedb.storage.PurgeRecord;
 import io.purgedb.storage.ShardStore;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -168,38 +167,45 @@ final class SyncTarget {
           applyPurges(link.copy, page.purges()),
           appliedPurgeCount ->
               context.handleOutcome(
-                  new ChangeComparison(writer, link.copy, page.changes()).findMissingKeys(),
+                  findMissingKeys(link.copy, page.changes()),
                   missingKeys ->
                       applyChanges(link, resetCount, page, appliedPurgeCount, missingKeys),
                   _ -> failLink(link)),
           _ -> failLink(link));
     }
 
-    /**
-     * Completes with the number of {@code records} whose state differed from the local one. Only
-     * the merge shows that for a cold key whose digest needs the disk.
-     */
+    /** Merges the {@code records} that {@code copy} may lack, and completes with their number. */
     private CompletableFuture<Integer> applyPurges(ShardCopy copy, List<PurgeRecord> records) {
-      List<CompletableFuture<Boolean>> merges = new ArrayList<>();
-      for (PurgeRecord record : records) {
-        Document entry = record.state();
-        long digest = entry.computeDigest();
-        if (!writer.includesState(copy, entry.key(), digest)) {
-          merges.add(
-              writer
-                  .merge(copy, entry, record.id())
-                  .thenApply(previous -> previous.computeDigest() != digest));
-        }
-      }
-      return Futures.collectAll(merges)
-          .thenApply(
-              mismatches -> {
-                int appliedCount = Collections.frequency(mismatches, true);
+      DigestComparison comparison = new DigestComparison(writer, copy);
+      records.forEach(
+          record -> comparison.addState(record.state().key(), record.state().computeDigest()));
+      return comparison
+          .findMissingIndexes()
+          .thenCompose(
+              indexes -> {
+                List<CompletableFuture<Document>> merges = new ArrayList<>();
+                indexes.stream()
+                    .mapToObj(records::get)
+                    .forEach(record -> merges.add(writer.merge(copy, record.state(), record.id())));
                 if (isCatchUp) {
-                  budget.chargePurges(appliedCount);
+                  budget.chargePurges(merges.size());
                 }
-                return appliedCount;
+                return Futures.collectAll(merges).thenApply(List::size);
               });
+    }
+
+    private CompletableFuture<List<DocumentKey>> findMissingKeys(ShardCopy copy, long[] changes) {
+      DigestComparison comparison = new DigestComparison(writer, copy);
+      for (int offset = 0; offset < changes.length; offset += SyncProtocol.WORDS_PER_CHANGE) {
+        comparison.addState(getKey(changes, offset), changes[offset + 2]);
+      }
+      return comparison
+          .findMissingIndexes()
+          .thenApply(
+              indexes ->
+                  indexes.stream()
+                      .mapToObj(index -> getKey(changes, index * SyncProtocol.WORDS_PER_CHANGE))
+                      .toList());
     }
 
     private void applyChanges(
@@ -303,6 +309,10 @@ final class SyncTarget {
         onFinish.run();
       }
     }
+  }
+
+  private static DocumentKey getKey(long[] changes, int offset) {
+    return new DocumentKey(changes[offset], changes[offset + 1]);
   }
 
   private static CompletableFuture<List<Document>> loadRegistryEntries(

@@ -3,6 +3,7 @@ package io.purgedb.storage;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.ShardId;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -124,6 +125,12 @@ public interface ShardStore {
    * the future with status 503.
    */
   CompletableFuture<ColdPage> readColdEntries(long afterSequence, int maxCount);
+
+  /**
+   * Returns the digests that {@code coldKeys}, which have no ordinal, have at the time of the call.
+   * It reads the registry files in one offloaded task, unless their filters exclude every key.
+   */
+  CompletableFuture<long[]> readColdDigests(List<DocumentKey> coldKeys);
 
   /** Returns an upper bound of the cold entries after {@code afterSequence}. Memory only. */
   long estimateColdCount(long afterSequence);

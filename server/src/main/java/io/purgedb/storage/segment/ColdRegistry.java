@@ -97,6 +97,24 @@ final class ColdRegistry {
             });
   }
 
+  /** See {@link io.purgedb.storage.ShardStore#readColdDigests}. */
+  CompletableFuture<long[]> readDigests(List<DocumentKey> keys) {
+    long[] digests = new long[keys.size()];
+    if (keys.stream().noneMatch(this::mightContain)) {
+      Arrays.fill(digests, Document.ABSENT_DIGEST);
+      return CompletableFuture.completedFuture(digests);
+    }
+    RegistryFile[] snapshot = files;
+    return read(
+        _ -> {
+          for (int index = 0; index < digests.length; index++) {
+            digests[index] =
+                findState(snapshot, keys.get(index), PageReader.BLOCKING).computeDigest();
+          }
+          return digests;
+        });
+  }
+
   /** See {@link io.purgedb.storage.ShardStore#readColdEntries}. */
   CompletableFuture<ColdPage> readEntries(long afterSequence, int maxCount) {
     if (afterSequence >= getLastSequence(files)) {

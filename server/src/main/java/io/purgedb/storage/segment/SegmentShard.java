@@ -196,6 +196,11 @@ final class SegmentShard implements ShardStore {
   }
 
   @Override
+  public CompletableFuture<long[]> readColdDigests(List<DocumentKey> coldKeys) {
+    return registry.readDigests(coldKeys);
+  }
+
+  @Override
   public long estimateColdCount(long afterSequence) {
     return registry.estimateCount(afterSequence);
   }
