@@ -31,8 +31,25 @@ reads, which hold ordinals. And commits have strictly increasing numbers, so tha
 Waiting for the periodic pass alone would let a reseed fill the heap with a registry of any size, so a pass also starts when the new
 purged keys outnumber the documents. That rewrites at most one document for each purge.
 
-A key without an ordinal counts as synced, so a flush waits for a sync first. `getDigest(key)` may answer "unknown", which every caller
-treats as a mismatch; a small cache of lookups makes the retry succeed.
+A key without an ordinal counts as synced, so a flush waits for a sync first. `getDigest(key)` may answer "unknown", which edits and reads
+treat as a mismatch; a small cache of lookups makes the retry succeed.
+
+## Cold keys in anti-entropy
+
+Anti-entropy first treated "unknown" as a mismatch too. After a restart it compares thousands of keys that `_compact` has made cold,
+so a current copy fetched them at the catch-up rate, reported `catching_up` and passed no barrier. Searches got 503, and none was wrong.
+The answer is "unknown" when a read without waiting fails: for an evicted page, and on tmpfs for every page.
+
+`index-crashes --kills 25 --heap-megabytes 2048` on 4 shared CPUs; single runs, all but the last stopped early.
+
+| Comparison of a cold key | Files | Kills | Result |
+|---|---|---|---|
+| "Unknown" is a mismatch | ext4, cached | 17 | No unknown digest and no barrier timeout |
+| "Unknown" is a mismatch | tmpfs | 8 | 102 barrier timeouts; 71% of the 431,043 "missing" keys were unknown |
+| One offloaded load for each unknown key, 64 at a time | tmpfs | 16 | About 70 timeouts. A page of 4,096 changes took up to 1.5 s, since each batch waited for the busy loop |
+| One offloaded task for all cold keys of a page | tmpfs | 25 | Chosen. No timeout, and no 503 in 5,628 searches |
+
+The catch-up budget charges these lookups like comparisons in memory. Their effect on reads with registry files on a slow disk is unmeasured.
 
 ## Figures
 
