@@ -84,3 +84,9 @@ Two of 210,000 seeds failed at commit 169f98e. Both were defects of the server, 
 
 For the first, the target could have accepted a lower incarnation instead. That does not detect a number that a second
 disk reuses, and it must stop at the cut-over, when the target starts to vote.
+
+## Call ids of a restarted process
+
+Seeds 4021113 and 4118798 at 59010a8 ended with a node that no peer answered. Its random first call id was less than 2^40 below the last one of its
+predecessor, so peers took every request for a duplicate: 6e-8 for each restart of a worker. The window is now 2^24 calls, far more than a
+duplicate can lag, which leaves 1e-12. Removing that rest needs a process id in each request.

@@ -4,8 +4,11 @@ package io.purgedb.transport;
 final class PeerState {
   private static final int REPLAY_SLOT_COUNT = 256;
 
-  /** Call ids start at a random value, so a larger distance means another process. */
-  private static final long MAX_CALL_ID_DISTANCE = 1L << 40;
+  /**
+   * Call ids start at a random value, so a larger distance means another process. One that starts
+   * within this distance below its predecessor is ignored, which has a probability of 1e-12.
+   */
+  private static final long MAX_CALL_ID_DISTANCE = 1L << 24;
 
   final int nodeId;
   final RoundTripProbe probe;
