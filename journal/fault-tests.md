@@ -31,3 +31,25 @@ the constructed histories of `PromiseTest`, not on a patched server.
 They found no wrong answer, but one history of a healthy cluster had a create that took 10 s and ended in
 "no quorum". An earlier attempt may have been stored, so the copy could not promise that its 409 stored nothing
 and answered 503, which the coordinator retried on every copy until the timeout. That answer is now final.
+
+**Revocations, fenced nodes, selector orders and registry files** were added for 0.2.0. The server of 0.1.0, which
+promises none of them, served as the faulty one:
+
+| Checker | On 0.1.0 |
+|---|---|
+| `FENCED_NODE_GIVES_NO_VERDICT` | 27,249 violations; the declared node also never exited |
+| `REVOKED_USER_IS_REFUSED` | **None** in two short runs. The window needs a cut-off node that is asked for the last user within a fault of at most 3 s |
+| `ERASED_BODY_IS_IN_NO_FILE`, for superseded bodies | **None.** The first run rewrote its logs all the time (see below), and the second ended before a selector order was seen `erased` |
+
+The last two have therefore failed only in `PromiseTest`.
+
+- A grant with an unknown outcome may take effect after any later revocation, which would excuse every later 200.
+  Each grant therefore goes to a new user, and is sent once.
+- The first version deleted a database every few seconds and sent selector orders in every run. Both rewrite whole logs,
+  so the searches of the files could no longer have found a body that the eraser had missed. They became `--rewrites`.
+- Repeating the filler's ids does not bound the registry: an id that is purged again adds an entry. At 2,500 purges/s
+  and the default catch-up rate, an empty disk took 50 s to recover after 3 minutes. The filler now sends half as many,
+  and `faults` raises `catch_up.min_rate`.
+- No request shows whether an id is in a registry file. A copy writes one about every 30 s of a run. Three rounds had 216
+  replays and 115 new documents of ids that were wholly purged more than 60 s earlier.
+- A 503 from overload has no checker of its own, because the API gives every 503 an unknown outcome.
