@@ -53,3 +53,6 @@ The last two have therefore failed only in `PromiseTest`.
 - No request shows whether an id is in a registry file. A copy writes one about every 30 s of a run. Three rounds had 216
   replays and 115 new documents of ids that were wholly purged more than 60 s earlier.
 - A 503 from overload has no checker of its own, because the API gives every 503 an unknown outcome.
+
+**Runs for 0.2.0.** Nine runs of `faults` on the builds that led to it (seeds 301 to 304, 311 to 313, 321 and 322; 1.77M
+requests) and two of `record` on separate machines found no violation.
