@@ -37,3 +37,24 @@ A bulk load still outruns the index, and searches wait or get 503 until it has c
 
 `write-routing.md` compares the two ways to admit a write, and `storage-speed.md` pread and mmap.
 `request-path.md` compares per-write anti-entropy checks with batch digests.
+
+## A retry storm on 60 nodes
+
+At 163,000 requests/s, one machine lost 2.3 of its 4 cores to its host. While a zone was cut off, each quorum of its shards needed it. All 24,000 client
+connections came to wait for those shards, and throughput fell to a few thousand a second. **It stayed there after the heal**, for the two minutes until the load was stopped.
+
+One worker on each of the three nodes was at 100%. One of them held 84,000 edits and 126,000 read repairs, and half of its profile was
+`ReadRepair.start`. Its iterations took seconds, so the copies were unresponsive to each other, every repair failed, and each failure scheduled the next.
+Coordinators tripled the edits by bypassing. Load shedding did not act, because the coordinators' own loops were idle.
+
+Three changes were made together: a budget of late retries for each shard, an `overloaded` error that ends the bypassing, and no repair messages while fewer than two copies
+respond. With the same faults, and that machine still slow, throughput held and 0.4% of the requests failed. That is one run each.
+
+What remains on 60 nodes:
+
+- **Read p99 of 59 ms while healthy.** The server used about 1.0 core of a node and the tunnel 1.1 to 1.2, with workers 30 to 55% busy. The median read took about 20 ms for
+  its two round trips. Spacing the flushes gained little (`transport.md`).
+- **One slow machine delays every query**, because each visits every shard. After the heal, at 197,000 requests/s, most took over 5 s. Whether that machine or the
+  overload was the cause was not separated. One query took 0.2 s once the load ended.
+- **One node timed out reads during the split** that other nodes served. It was not investigated.
+- The ceiling rose from 115,000 to 181,000 requests/s since 0.1.0, but on other machines, so the gain cannot be assigned to the code.
