@@ -14,9 +14,8 @@ A bulk load still outruns the index, and searches wait or get 503 until it has c
 
 ## Causes of the misses
 
-- **109 µs against 75.** The index costs 17 to 23 µs per copy, not the roofline's 13, and storage 39 µs per request. A cache miss
-  takes 170 to 400 ns on these machines. With 200,000 documents on 8 cores the same code measured 73 to 109 µs. See `index-speed.md`
-  and `storage-speed.md` for the profiles.
+- **93 µs against 75, and 8.2 x MongoDB against 10.** See "One machine" below. In 0.1.0 the index cost 17 to 23 µs per copy, not the roofline's 13,
+  and storage 39 µs per request. A cache miss takes 170 to 400 ns on these machines. See `index-speed.md` and `storage-speed.md` for their profiles.
 - **Scaling.** With 60 nodes the workers were 30 to 60% busy and each JVM used about 1.1 cores, while the tunnel's packet
   processing took about 1.3. Messages to 59 peers rarely share a packet, so the limit is packets, not requests. It was not
   measured on an ordinary network. Fewer, larger packets would need a longer flush delay or fewer peers per node.
@@ -27,11 +26,73 @@ A bulk load still outruns the index, and searches wait or get 503 until it has c
   at that load. One worker per node was worse (93 ms). On three separate machines the first 65 s were at 27 to 103 ms; then two of them lost
   0.7 cores to their hosts, and the overload reached 8 s. Nothing sheds load, so a cluster above its capacity queues. Chunk
   fetches, index builds and compaction are outside the catch-up budget.
-- **Latency at 70% on one machine.** Not identified. It is not the servers' garbage collector. The runs were short and
-  followed saturation, so background debt and the generator's warm-up are both candidates.
-- **Purge bursts.** A purge costs 41 to 48 µs per copy in the store alone, so 30,000 a second take about 4 cores, of the 6 workers that
-  the three machines had. The run was an overload, and was not repeated on larger machines.
+- **Latency at 70% on one machine.** See "One machine" below. The first guesses, background debt and the generator's warm-up, do not explain it:
+  it remains on a settled cluster after a warm-up.
+- **Purge bursts.** A purge costs 41 to 48 µs per copy in the store alone, so 30,000 a second take about 4 cores. Three machines with 6 workers in all were
+  overloaded by that (read p99 8 to 11 s). With 12 workers at half of their capacity, read p99 is 19 ms. At 70% it was 178 ms, in one run at `1a7c119`.
 - **Restart.** The six slow nodes were not profiled.
+
+## One machine
+
+| Closed loop, 5M documents, median of 3 | Requests/s | CPU per request | Series |
+|---|--:|--:|---|
+| `e7aba46` | 75,606 | 177 µs | 1 |
+| `913a5d6` | 115,364 | 109 µs | 1 |
+| 0.1.0 | 97,908 | 116 µs | 2 |
+| `13ea0b7` | 125,812 | 93 µs | 2 |
+
+Only rows of one series alternated on one machine. Series 1 measured right after the load, and series 2 after another closed loop of 65 s.
+In that earlier step of series 2, with 5 generator threads, both commits took the same CPU (101 and 100 µs), and their ranges of throughput overlap.
+The step's position and its thread count were not separated. The gain of 20% therefore holds for the later step only.
+
+**The disk was the limit, not the CPU.** Seconds of a closed loop ranged from 34,000 to 152,000 requests/s. In the slow ones the nodes used fewer cores, and only
+writes were slow. Single runs at `b52aacf`, on 1M documents:
+
+| Data directory | Requests/s | CPU per request | Update p99 | Read p99 at 70% |
+|---|--:|--:|--:|--:|
+| ext4 | 107,513 | 103 µs | 168 ms | 41 ms |
+| tmpfs, as a control without durability | 167,077 | 76 µs | 28 ms | 20 ms |
+
+On one node, 7.1 threads were blocked in `fdatasync` of a segment on average, 5.4 of them in the block layer's writeback throttle. Thread dumps had 258 samples
+in the eraser's syncs and 71 in commits. `storage-speed.md` has the three changes that followed. A lock that allowed one eraser sync per node was
+inconclusive, because the host took 1 to 5 cores during that trial, and was not kept.
+
+Stalls remain at `13ea0b7`: each closed loop had a second of 39,000 to 82,000 requests/s, and update p99 at 70% is 219 ms. They were not sampled again.
+At 70% that commit writes 560 to 580 MB/s, against 285 to 414 for 0.1.0 at a rate 22% lower. The writer of the difference was not identified.
+
+**CPU.** One node's profile at `1a7c119`, on 5M documents:
+
+| Part | Share |
+|---|--:|
+| HTTP, of which 16.4 points write responses to loopback sockets and wake the generator | 24% |
+| Outside the project's code: epoll, socket reads, Netty, the JIT compiler (1.5) and the collector (1.4) | 20% |
+| Storage: log, key table and segments | 16% |
+| Index | 14% |
+| Transport between nodes | 9% |
+| Model, mostly encoding | 8% |
+| Replication | 6% |
+
+No Java method has more than 2.2% by itself. Cost per request rises as batches shrink: 93 µs at saturation, 117 µs at 70%.
+
+**Read latency at 70%.** The median second has a read p99 of about 13 ms, and the median read takes 2.8 ms. The tmpfs control also had 10 ms or more in
+every second, so the disk does not explain the miss of 5 ms. The nodes use 10 cores for 12 workers at that rate, and the workers run index work between reads; that is the likely cause.
+With 2,048 connections the open loop reported a read p99 of about 1 s: stalled writes held every connection, so reads queued in the generator. It now uses 8,192.
+
+**Settings**, from single runs:
+
+| System | Trial | CPU per request |
+|---|---|--:|
+| PurgeDB, 1M documents | 4 workers, 2,048 connections: 132,000 requests/s, read p99 33 ms | 100 µs |
+| | 4 workers, 4,096 connections: 156,000 requests/s, read p99 63 ms, so not used | 88 µs |
+| | 6 workers, 2,048 connections: 156,000 requests/s, read p99 26 ms | 104 µs |
+| MongoDB | 96, 256 and 1,024 connections | 688, 631 and 601 µs |
+| | 256 connections, warm-up of 20 s instead of 4 | 750 µs |
+| CouchDB, 50,000 documents | 3 schedulers; `q` of 2, 8 and 32 | 7,398, 8,680 and 8,587 µs |
+| | 2 schedulers, `q=8` | 7,349 µs |
+| CouchDB, 20,000 documents | `q=2`; 1, 2 and 3 schedulers | 4,539, 8,427 and 10,302 µs |
+| | 1 scheduler, `q=8`; 2 schedulers, `q=1` | 8,243; 7,310 µs |
+
+The ratio to CouchDB was 84 with `q=128` and 3 schedulers. It fell to 68 because CouchDB is now tuned better.
 
 ## Trade-offs
 
