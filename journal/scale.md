@@ -10,7 +10,7 @@ The figures are in `docs/performance.md`.
 | Throughput collapsed at saturation | A saturated copy was silent for 40 ms, so coordinators bypassed it, which doubled the work of its replica set | The bypass waits 150 ms |
 | Out of memory with a 7 GB heap | Any number of searches could read segments at one time | At most 8 do |
 
-A bulk load still outruns the index, and searches wait or get 503 until it has caught up.
+In 0.1.0 a bulk load outran the index, and searches waited or got 503; `_bulk_docs` now waits for it.
 
 ## Causes of the misses
 
@@ -30,7 +30,7 @@ A bulk load still outruns the index, and searches wait or get 503 until it has c
   it remains on a settled cluster after a warm-up.
 - **Purge bursts.** A purge costs 41 to 48 µs per copy in the store alone, so 30,000 a second take about 4 cores. Three machines with 6 workers in all were
   overloaded by that (read p99 8 to 11 s). With 12 workers at half of their capacity, read p99 is 19 ms. At 70% it was 178 ms, in one run at `1a7c119`.
-- **Restart.** The six slow nodes were not profiled.
+- **Restart.** Six nodes of 0.1.0 were slow, and were not profiled. In 0.2.0 only the machine that had lost half of its cores was.
 
 ## One machine
 
