@@ -54,5 +54,5 @@ The last two have therefore failed only in `PromiseTest`.
   replays and 115 new documents of ids that were wholly purged more than 60 s earlier.
 - A 503 from overload has no checker of its own, because the API gives every 503 an unknown outcome.
 
-**Runs for 0.2.0.** Nine runs of `faults` on the builds that led to it (seeds 301 to 304, 311 to 313, 321 and 322; 1.77M
+**Runs for 0.2.0.** Ten runs of `faults` on the builds that led to it (seeds 301 to 304, 311 to 313, 321 to 323; 1.96M
 requests) and two of `record` on separate machines found no violation.
