@@ -69,6 +69,8 @@ Refusing searches while a node is missing would free about 15%. It was not built
 
 **Six nodes on 14 vCPUs wait for a core.** In the slow seconds of `topology` at 20,000 requests/s, three new JVMs compile on 4 to 5 cores, and
 each loop of the old nodes spends 25 to 50% of its time in a run queue, although 2 to 4 vCPUs are idle. This guest's kernel packs tasks.
+At 10,000 requests/s one second was over the limit (78 ms), and a lower priority for the compiler gave worst seconds of 81 to 291 ms. The one run on all
+32 vCPUs, at `f480ffe` with nothing else running, passed with a worst second of 34 ms.
 
 ## Load shedding
 
