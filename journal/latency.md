@@ -72,6 +72,10 @@ each loop of the old nodes spends 25 to 50% of its time in a run queue, although
 At 10,000 requests/s one second was over the limit (78 ms), and a lower priority for the compiler gave worst seconds of 81 to 291 ms. The one run on all
 32 vCPUs, at `f480ffe` with nothing else running, passed with a worst second of 34 ms.
 
+**A heal on all 32 vCPUs was the worst one.** At `f480ffe`, with 2 workers per node and nothing else running, capacity measured only 61,853 requests/s. The first 2 s
+were at 58 ms, but from about the ninth second the cluster fell behind 43,297 requests/s, and the median second of the catch-up was at 1,458 ms. It was not profiled, and steal time was not
+recorded. The floor of 3,000 documents/s, which the limiter cannot go below, and the cold-key lookups of `59010a8` are the first things to check.
+
 ## Load shedding
 
 A fixed low limit would refuse many slow downloads on an idle node, and a limit from latency would refuse requests that wait for a quorum. Late timers
