@@ -33,17 +33,37 @@ final class DataDirectory implements Closeable {
   static DataDirectory open(FileSystem fileSystem, Path path, int nodeId, int workerCount)
       throws IOException {
     fileSystem.createDirectories(path);
-    FileChannel lockChannel = FileChannel.open(path.resolve("lock"), CREATE, WRITE);
+    FileChannel lockChannel =
+        lockDirectory(path, "data_directory " + path + " is in use by another process");
     try {
-      if (lockChannel.tryLock() == null) {
-        throw new ConfigException("data_directory " + path + " is in use by another process");
-      }
       checkIdentity(fileSystem, path, IDENTITY_PREFIX + "node" + nodeId + "-workers" + workerCount);
       return new DataDirectory(path.toRealPath(), lockChannel);
     } catch (IOException | RuntimeException failure) {
       lockChannel.close();
       throw failure;
     }
+  }
+
+  /**
+   * Locks {@code directory} until the result is closed.
+   *
+   * @throws ConfigException with {@code conflictMessage} if another process holds the lock
+   */
+  static FileChannel lockDirectory(Path directory, String conflictMessage) throws IOException {
+    FileChannel channel = FileChannel.open(directory.resolve("lock"), CREATE, WRITE);
+    try {
+      if (channel.tryLock() == null) {
+        throw new ConfigException(conflictMessage);
+      }
+      return channel;
+    } catch (IOException | RuntimeException failure) {
+      channel.close();
+      throw failure;
+    }
+  }
+
+  Path getPath() {
+    return path;
   }
 
   Path getMetadataDirectory() {

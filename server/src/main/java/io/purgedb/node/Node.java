@@ -11,6 +11,7 @@ import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.FileSystem;
 import io.purgedb.runtime.linux.EpollEventLoop;
 import io.purgedb.runtime.linux.LinuxFileSystem;
+import io.purgedb.runtime.linux.SharedMemoryMarker;
 import io.purgedb.transport.tcp.TcpTransport;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -46,7 +47,7 @@ public final class Node implements AutoCloseable {
 
   private final NodeConfig config;
   private final Consumer<Throwable> haltHandler;
-  private final FileSystem fileSystem = new LinuxFileSystem();
+
   private final Deque<AutoCloseable> startedParts = new ArrayDeque<>();
   private List<Route> routes = List.of();
 
@@ -104,11 +105,12 @@ public final class Node implements AutoCloseable {
     TlsContexts tls = TlsContexts.load(config, baseDirectory);
     DataDirectory directory =
         DataDirectory.open(
-            fileSystem,
+            new LinuxFileSystem(),
             baseDirectory.resolve(config.dataDirectory()),
             config.nodeId(),
             workerCount);
     startedParts.push(directory);
+    FileSystem fileSystem = new LinuxFileSystem(directory.getPath(), lockMarkerDirectory());
     writePidFile(baseDirectory.resolve(config.pidFile()));
 
     EpollEventLoop metadataLoop = startLoop("metadata");
@@ -120,10 +122,11 @@ public final class Node implements AutoCloseable {
         new TcpTransport(
             config.nodeId(), config.cluster().secret(), tls.cluster(), workerLoops, metadataLoop);
     transport.listen(resolveAddress(config.cluster().listen()));
-    RaftMetadataService metadata = startMetadataService(metadataLoop, transport, directory);
+    RaftMetadataService metadata =
+        startMetadataService(metadataLoop, transport, fileSystem, directory);
     // A removed or lost node must learn that before its copies take part in any quorum.
     waitForResult(metadata.awaitFirstPolls());
-    List<Worker> workers = startWorkers(workerLoops, transport, metadata, directory);
+    List<Worker> workers = startWorkers(workerLoops, transport, metadata, fileSystem, directory);
 
     HttpServer httpServer =
         HttpApi.start(
@@ -147,6 +150,17 @@ public final class Node implements AutoCloseable {
         workerCount);
   }
 
+  private Path lockMarkerDirectory() throws IOException {
+    Path markerDirectory = config.computeMarkerDirectory();
+    SharedMemoryMarker.createNodeDirectory(markerDirectory);
+    startedParts.push(
+        DataDirectory.lockDirectory(
+            markerDirectory,
+            "another process on this machine has node_id %d and the same cluster.secret"
+                .formatted(config.nodeId())));
+    return markerDirectory;
+  }
+
   private EpollEventLoop startLoop(String name) {
     EpollEventLoop loop = new EpollEventLoop(name, haltHandler);
     startedParts.push(loop);
@@ -154,7 +168,8 @@ public final class Node implements AutoCloseable {
   }
 
   private RaftMetadataService startMetadataService(
-      EventLoop loop, TcpTransport transport, DataDirectory directory) throws IOException {
+      EventLoop loop, TcpTransport transport, FileSystem fileSystem, DataDirectory directory)
+      throws IOException {
     List<NodeInfo> members =
         config.cluster().nodes().stream()
             .map(node -> new NodeInfo(node.id(), node.zone(), node.host(), node.port(), false))
@@ -187,6 +202,7 @@ public final class Node implements AutoCloseable {
       List<EpollEventLoop> loops,
       TcpTransport transport,
       MetadataService metadata,
+      FileSystem fileSystem,
       DataDirectory directory)
       throws IOException {
     List<CompletableFuture<Worker>> futures = new ArrayList<>();

@@ -1,6 +1,8 @@
 package io.purgedb.node;
 
 import io.purgedb.http.auth.PasswordHash;
+import io.purgedb.runtime.linux.SharedMemoryMarker;
+import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -40,6 +42,11 @@ public record NodeConfig(
         .filter(member -> member.id() == nodeId)
         .findFirst()
         .orElseThrow();
+  }
+
+  /** Returns the directory in memory-backed storage that holds this node's markers. */
+  public Path computeMarkerDirectory() {
+    return SharedMemoryMarker.getNodeDirectory(cluster.secret(), nodeId);
   }
 
   /** A local address to bind. */

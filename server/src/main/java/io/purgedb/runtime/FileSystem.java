@@ -41,6 +41,10 @@ public interface FileSystem {
   /** Returns the free bytes of the file system that holds {@code directory}. */
   long getFreeBytes(Path directory) throws IOException;
 
-  /** Opens the marker that belongs to {@code directory}, creating it with zeros if it is absent. */
+  /**
+   * Opens this node's marker for {@code directory}, creating it with zeros if it is absent. Only
+   * the path within the data directory counts, so a copied or moved data directory has the same
+   * markers.
+   */
   Marker openMarker(Path directory) throws IOException;
 }

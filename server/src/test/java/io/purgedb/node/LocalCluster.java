@@ -24,6 +24,7 @@ import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
@@ -44,6 +45,7 @@ final class LocalCluster implements AutoCloseable {
 
   private final Path directory;
   private final int nodeCount;
+  private final String secret = UUID.randomUUID().toString();
   private final List<Integer> ports = new ArrayList<>();
   private final List<Node> nodes = new ArrayList<>();
   private final List<Throwable> haltCauses = new CopyOnWriteArrayList<>();
@@ -208,9 +210,14 @@ final class LocalCluster implements AutoCloseable {
   public void close() throws IOException {
     client.shutdownNow();
     nodes.forEach(Node::close);
-    try (Stream<Path> paths = Files.walk(directory)) {
-      for (Path subdirectory : paths.filter(Files::isDirectory).toList()) {
-        Files.deleteIfExists(SharedMemoryMarker.getPath(subdirectory));
+    for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
+      Path markerDirectory = SharedMemoryMarker.getNodeDirectory(secret, nodeId);
+      if (Files.exists(markerDirectory)) {
+        try (Stream<Path> paths = Files.walk(markerDirectory)) {
+          for (Path path : paths.toList().reversed()) {
+            Files.delete(path);
+          }
+        }
       }
     }
     assertThat(haltCauses).isEmpty();
@@ -234,11 +241,11 @@ final class LocalCluster implements AutoCloseable {
               cluster_tls: {certificate_file: node.pem, key_file: node.key, ca_file: ca.pem}
               cors_origins: ["%s"]
             cluster:
-              secret: a-secret-of-at-least-32-characters
+              secret: %s
               worker_count: 1
               nodes:
             """
-                .formatted(nodeId, getHttpPort(nodeId), ADMIN_HASH, ALLOWED_ORIGIN));
+                .formatted(nodeId, getHttpPort(nodeId), ADMIN_HASH, ALLOWED_ORIGIN, secret));
     for (int memberId = 0; memberId < nodeCount; memberId++) {
       yaml.append("    - {id: %d, port: %d}\n".formatted(memberId, getClusterPort(memberId)));
     }

@@ -3,14 +3,16 @@ package io.purgedb.system;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.purgedb.runtime.linux.SharedMemoryMarker;
+import io.purgedb.node.NodeConfigFile;
 import io.purgedb.system.harness.Launcher;
+import io.purgedb.system.harness.NodeFiles;
 import io.purgedb.system.harness.Polling;
 import io.purgedb.system.harness.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -57,8 +59,9 @@ class ReleaseTest {
   @AfterAll
   void deleteMarkers() throws IOException {
     try (Stream<Path> paths = Files.walk(directory)) {
-      for (Path subdirectory : paths.filter(Files::isDirectory).toList()) {
-        Files.deleteIfExists(SharedMemoryMarker.getPath(subdirectory));
+      for (Path file :
+          paths.filter(path -> path.endsWith("node.yaml") && !path.startsWith(home)).toList()) {
+        NodeFiles.deleteTree(NodeConfigFile.read(file).computeMarkerDirectory());
       }
     }
   }
@@ -94,7 +97,7 @@ class ReleaseTest {
         directory.resolve("node.yaml"),
         Files.readString(home.resolve("deploy/node.yaml"))
             .replace("<purgedb hash-password>", hash.strip())
-            .replace("<openssl rand -hex 32>", "a".repeat(64))
+            .replace("<openssl rand -hex 32>", UUID.randomUUID().toString())
             .replace("/var/lib/purgedb", "data")
             .replace("/run/purgedb/", "")
             .replace("0.0.0.0", "127.0.0.1")

@@ -11,11 +11,28 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The machine's file system. New files and directories are accessible to their owner only. */
 public final class LinuxFileSystem implements FileSystem {
   private final PageFaultGuard pageFaultGuard =
       new PageFaultGuard(Libc::getMajorFaultCount, System.nanoTime());
+  private final @Nullable Path dataDirectory;
+  private final @Nullable Path markerDirectory;
+
+  /** Creates a file system without markers. */
+  public LinuxFileSystem() {
+    dataDirectory = null;
+    markerDirectory = null;
+  }
+
+  /**
+   * Keeps the markers of the subdirectories of {@code dataDirectory} in {@code markerDirectory}.
+   */
+  public LinuxFileSystem(Path dataDirectory, Path markerDirectory) {
+    this.dataDirectory = dataDirectory;
+    this.markerDirectory = markerDirectory;
+  }
 
   @Override
   public FileHandle openMapped(Path path, long sizeBytes) throws IOException {
@@ -89,6 +106,10 @@ public final class LinuxFileSystem implements FileSystem {
 
   @Override
   public Marker openMarker(Path directory) throws IOException {
-    return SharedMemoryMarker.open(directory);
+    if (dataDirectory == null || markerDirectory == null) {
+      throw new IllegalStateException("no markerDirectory is set for " + directory);
+    }
+    String name = dataDirectory.relativize(directory).toString().replace('/', '-');
+    return SharedMemoryMarker.open(markerDirectory.resolve(name));
   }
 }

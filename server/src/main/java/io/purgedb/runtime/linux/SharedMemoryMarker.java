@@ -21,13 +21,12 @@ import java.nio.file.Path;
 import java.util.UUID;
 
 /**
- * A {@link Marker} in the mapped file {@code /dev/shm/purgedb-<user id>/<hash of the directory's
- * absolute path>}. The file holds {@link Marker#FIELD_COUNT} 64-bit fields in native byte order. It
- * never reaches a disk, so it has no checksum.
+ * A {@link Marker} in a mapped file, which holds {@link Marker#FIELD_COUNT} 64-bit fields in native
+ * byte order. It never reaches a disk, so it has no checksum.
  */
 public final class SharedMemoryMarker implements Marker {
   private static final long USER_ID = new UnixSystem().getUid();
-  private static final Path MARKER_DIRECTORY = Path.of("/dev/shm", "purgedb-" + USER_ID);
+  private static final Path USER_DIRECTORY = Path.of("/dev/shm", "purgedb-" + USER_ID);
   private static final int SIZE_BYTES = FIELD_COUNT * Long.BYTES;
   private static final VarHandle FIELD = ValueLayout.JAVA_LONG.varHandle();
 
@@ -37,20 +36,30 @@ public final class SharedMemoryMarker implements Marker {
     this.fields = fields;
   }
 
-  /** Returns the marker file of {@code directory}. Deleting that file has a reboot's effect. */
-  public static Path getPath(Path directory) {
-    byte[] name = directory.toAbsolutePath().normalize().toString().getBytes(UTF_8);
-    return MARKER_DIRECTORY.resolve(UUID.nameUUIDFromBytes(name).toString());
+  /**
+   * Returns the directory of a node's markers. Deleting it has a reboot's effect.
+   *
+   * <p>Its name depends on neither the path nor the content of the data directory, so every
+   * directory that the node starts on, even an empty one, is compared with the same markers.
+   */
+  public static Path getNodeDirectory(String clusterSecret, int nodeId) {
+    UUID clusterName = UUID.nameUUIDFromBytes(("marker:" + clusterSecret).getBytes(UTF_8));
+    return USER_DIRECTORY.resolve(clusterName + "-node" + nodeId);
   }
 
-  static Marker open(Path directory) throws IOException {
-    Libc.mkdir(MARKER_DIRECTORY);
-    int ownerId = (Integer) Files.getAttribute(MARKER_DIRECTORY, "unix:uid", NOFOLLOW_LINKS);
+  /** Creates a result of {@link #getNodeDirectory}, unless another user could modify it. */
+  public static void createNodeDirectory(Path nodeDirectory) throws IOException {
+    Libc.mkdir(USER_DIRECTORY);
+    int ownerId = (Integer) Files.getAttribute(USER_DIRECTORY, "unix:uid", NOFOLLOW_LINKS);
     if (Integer.toUnsignedLong(ownerId) != USER_ID) {
       throw new AccessDeniedException(
-          MARKER_DIRECTORY.toString(), null, "owned by user " + ownerId + ", expected " + USER_ID);
+          USER_DIRECTORY.toString(), null, "owned by user " + ownerId + ", expected " + USER_ID);
     }
-    try (FileChannel channel = FileChannel.open(getPath(directory), CREATE, READ, WRITE)) {
+    Libc.mkdir(nodeDirectory);
+  }
+
+  static Marker open(Path file) throws IOException {
+    try (FileChannel channel = FileChannel.open(file, CREATE, READ, WRITE)) {
       if (channel.size() < SIZE_BYTES) {
         // Allocates the page now: on a full tmpfs, a store to a hole would raise SIGBUS.
         channel.write(ByteBuffer.allocate(SIZE_BYTES), 0);

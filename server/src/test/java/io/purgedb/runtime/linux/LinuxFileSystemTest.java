@@ -76,16 +76,19 @@ class LinuxFileSystemTest extends FileSystemContract {
   }
 
   @Test
-  void markerBelongsToOneDirectoryAndSurvivesReopening() throws IOException {
-    Path other = directory.resolve("other");
-    try {
-      fileSystem.openMarker(directory).set(7, -5);
-      assertThat(fileSystem.openMarker(directory).get(7)).isEqualTo(-5);
-      assertThat(fileSystem.openMarker(other).get(7)).isZero();
-      assertThat(directory).isEmptyDirectory();
-    } finally {
-      Files.delete(SharedMemoryMarker.getPath(directory));
-      Files.delete(SharedMemoryMarker.getPath(other));
-    }
+  void markerSurvivesReopeningAndIgnoresThePathOfTheDataDirectory() throws IOException {
+    new LinuxFileSystem(Path.of("data"), directory)
+        .openMarker(Path.of("data/worker0/store"))
+        .set(7, -5);
+    LinuxFileSystem reopened = new LinuxFileSystem(Path.of("data2"), directory);
+    assertThat(reopened.openMarker(Path.of("data2/worker0/store")).get(7)).isEqualTo(-5);
+    assertThat(reopened.openMarker(Path.of("data2/worker1/store")).get(7)).isZero();
+  }
+
+  @Test
+  void eachClusterAndNodeHasItsOwnMarkers() {
+    assertThat(SharedMemoryMarker.getNodeDirectory("first", 0))
+        .isNotEqualTo(SharedMemoryMarker.getNodeDirectory("first", 1))
+        .isNotEqualTo(SharedMemoryMarker.getNodeDirectory("second", 0));
   }
 }

@@ -11,6 +11,7 @@ import io.purgedb.model.Revision;
 import io.purgedb.model.ShardId;
 import io.purgedb.runtime.linux.EpollEventLoop;
 import io.purgedb.runtime.linux.LinuxFileSystem;
+import io.purgedb.runtime.linux.SharedMemoryMarker;
 import io.purgedb.storage.PurgeCheckpoint;
 import io.purgedb.storage.PurgeLog;
 import io.purgedb.storage.ShardStore;
@@ -64,10 +65,16 @@ public final class StoreBenchmark {
     this.directory = directory;
     this.documentCount = documentCount;
     this.content = StoreFixture.createContent("x".repeat(bodyBytes));
+    Path markerDirectory = SharedMemoryMarker.getNodeDirectory(directory.toString(), 0);
+    SharedMemoryMarker.createNodeDirectory(markerDirectory);
     long startNanos = System.nanoTime();
     store =
         (SegmentStore)
-            SegmentStore.open(loop, new LinuxFileSystem(), directory, StoreConfig.DEFAULT);
+            SegmentStore.open(
+                loop,
+                new LinuxFileSystem(directory.getParent(), markerDirectory),
+                directory,
+                StoreConfig.DEFAULT);
     System.out.printf("open: %.2f s%n", (System.nanoTime() - startNanos) / 1e9);
     runOnLoop(
         () -> {
@@ -84,7 +91,9 @@ public final class StoreBenchmark {
   public static void main(String[] arguments) throws IOException {
     StoreBenchmark benchmark =
         new StoreBenchmark(
-            Path.of(arguments[0]), Integer.parseInt(arguments[1]), Integer.parseInt(arguments[2]));
+            Path.of(arguments[0]).toAbsolutePath(),
+            Integer.parseInt(arguments[1]),
+            Integer.parseInt(arguments[2]));
     for (int index = 3; index < arguments.length; index++) {
       benchmark.measurePhase(arguments[index]);
     }

@@ -2,7 +2,7 @@ package io.purgedb.system.harness;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import io.purgedb.runtime.linux.SharedMemoryMarker;
+import io.purgedb.node.NodeConfigFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileVisitResult;
@@ -26,7 +26,7 @@ public final class NodeFiles {
 
   /** Has the effect of a reboot, which clears shared memory. */
   public void deleteMarkers() {
-    listMarkers().forEach(NodeFiles::deleteTree);
+    listMarkers().reversed().forEach(NodeFiles::deleteTree);
   }
 
   /** Has the effect of a replaced disk. The markers stay. */
@@ -94,10 +94,14 @@ public final class NodeFiles {
   }
 
   private List<Path> listMarkers() {
-    return listTree(directory).stream()
-        .map(SharedMemoryMarker::getPath)
-        .filter(Files::exists)
-        .toList();
+    Path configFile = directory.resolve("node.yaml");
+    try {
+      return Files.exists(configFile)
+          ? listTree(NodeConfigFile.read(configFile).computeMarkerDirectory())
+          : List.of();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
   }
 
   private static void copyTree(Path source, Path target) {
