@@ -27,6 +27,7 @@ class ArchitectureTest {
           "metrics",
           "http",
           "coordinator",
+          "shard",
           "replication",
           "index",
           "storage",
@@ -38,6 +39,7 @@ class ArchitectureTest {
 
   private static final String[] PROTOCOL_PACKAGES = {
     "io.purgedb.coordinator..",
+    "io.purgedb.shard..",
     "io.purgedb.replication..",
     "io.purgedb.index..",
     "io.purgedb.storage..",

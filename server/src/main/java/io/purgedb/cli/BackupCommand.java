@@ -3,10 +3,10 @@ package io.purgedb.cli;
 import static io.purgedb.http.backup.BackupProtocol.encodeBody;
 
 import io.purgedb.cli.BackupFile.FrameType;
-import io.purgedb.coordinator.query.StateScan;
 import io.purgedb.http.backup.BackupProtocol;
 import io.purgedb.model.Chunks;
 import io.purgedb.model.Document;
+import io.purgedb.shard.StateScan;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

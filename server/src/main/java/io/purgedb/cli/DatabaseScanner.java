@@ -1,9 +1,9 @@
 package io.purgedb.cli;
 
-import io.purgedb.coordinator.query.StateScan;
 import io.purgedb.http.backup.BackupProtocol;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
+import io.purgedb.shard.StateScan;
 import java.io.IOException;
 import java.util.List;
 

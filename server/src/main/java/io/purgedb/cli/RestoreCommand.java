@@ -1,9 +1,9 @@
 package io.purgedb.cli;
 
-import io.purgedb.coordinator.query.StateScan;
 import io.purgedb.http.Json;
 import io.purgedb.http.backup.BackupProtocol;
 import io.purgedb.node.ConfigException;
+import io.purgedb.shard.StateScan;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;

@@ -4,12 +4,12 @@ import static io.purgedb.http.backup.BackupProtocol.decodeBody;
 import static io.purgedb.http.backup.BackupProtocol.encodeBody;
 
 import io.netty.buffer.Unpooled;
-import io.purgedb.coordinator.query.StateScan;
 import io.purgedb.http.backup.BackupProtocol;
 import io.purgedb.model.Chunks;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Encoding;
+import io.purgedb.shard.StateScan;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;

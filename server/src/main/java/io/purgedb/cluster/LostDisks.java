@@ -4,7 +4,7 @@ import io.purgedb.cluster.MetadataCommand.SetClusterProperty;
 import io.purgedb.cluster.raft.StateFile;
 import io.purgedb.model.Encoding;
 import io.purgedb.runtime.EventLoop;
-import io.purgedb.runtime.FileSystem;
+import io.purgedb.runtime.io.FileSystem;
 import io.purgedb.transport.Codec;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -3,7 +3,7 @@ package io.purgedb.cluster;
 import io.purgedb.cluster.raft.StateFile;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
-import io.purgedb.runtime.FileSystem;
+import io.purgedb.runtime.io.FileSystem;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

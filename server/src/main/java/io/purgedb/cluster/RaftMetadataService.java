@@ -7,7 +7,7 @@ import io.purgedb.cluster.raft.VoterHost;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Encoding;
 import io.purgedb.runtime.EventLoop;
-import io.purgedb.runtime.FileSystem;
+import io.purgedb.runtime.io.FileSystem;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
 import io.purgedb.transport.Network;

@@ -6,7 +6,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.util.AsciiString;
 import io.purgedb.cluster.DatabaseInfo;
-import io.purgedb.coordinator.DocumentService;
+import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.http.auth.Caller;
 import io.purgedb.http.auth.Client;
 import io.purgedb.http.auth.MemberDocuments;

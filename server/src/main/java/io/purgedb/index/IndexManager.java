@@ -1,12 +1,37 @@
 package io.purgedb.index;
 
 import io.purgedb.cluster.IndexDefinition;
-import io.purgedb.index.ManagedIndex.FedCopy;
+import io.purgedb.index.analysis.Analyzer;
+import io.purgedb.index.analysis.IdAnalyzer;
+import io.purgedb.index.analysis.JsonAnalyzer;
+import io.purgedb.index.analysis.Query;
+import io.purgedb.index.analysis.TermList;
+import io.purgedb.index.analysis.TextAnalyzer;
+import io.purgedb.index.feed.AuditReader;
+import io.purgedb.index.feed.IndexCheckpoint;
+import io.purgedb.index.feed.ManagedIndex;
+import io.purgedb.index.feed.ManagedIndex.FedCopy;
+import io.purgedb.index.postings.DocumentSet;
+import io.purgedb.index.search.GroupSearch;
+import io.purgedb.index.search.IdPage;
+import io.purgedb.index.search.IdRange;
+import io.purgedb.index.search.IdScan;
+import io.purgedb.index.search.QueryEvaluator;
+import io.purgedb.index.search.SearchRequest;
+import io.purgedb.index.search.SearchResult;
+import io.purgedb.index.segment.DirectoryEraser;
+import io.purgedb.index.segment.IndexAudit;
+import io.purgedb.index.segment.IndexConfig;
+import io.purgedb.index.segment.IndexResources;
+import io.purgedb.index.segment.LocationTable;
+import io.purgedb.index.segment.PartSet;
+import io.purgedb.index.segment.PostingBuffer;
+import io.purgedb.index.segment.SegmentIndex;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.runtime.EventLoop;
-import io.purgedb.runtime.FileSystem;
 import io.purgedb.runtime.TaskLimiter;
+import io.purgedb.runtime.io.FileSystem;
 import io.purgedb.storage.ShardStore;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -37,7 +62,7 @@ public final class IndexManager {
       List<ShardStore> copies, long indexId, List<@Nullable FedCopy> results) {}
 
   /** The index id of the id-order index that every copy has. */
-  public static final long ID_INDEX = -1;
+  public static final long ID_INDEX = IndexCheckpoint.ID_INDEX;
 
   /** A scan sorts or counts this many buffered terms in the time that indexing a document takes. */
   private static final int SCANNED_TERMS_PER_DOCUMENT = 128;

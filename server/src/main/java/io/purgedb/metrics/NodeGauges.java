@@ -10,7 +10,7 @@ import io.purgedb.coordinator.admin.Convergence;
 import io.purgedb.coordinator.admin.CopyReport;
 import io.purgedb.coordinator.admin.WorkerReport;
 import io.purgedb.index.IndexStatus;
-import io.purgedb.replication.CopyStatus;
+import io.purgedb.replication.copy.CopyStatus;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;

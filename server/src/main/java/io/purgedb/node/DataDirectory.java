@@ -3,7 +3,7 @@ package io.purgedb.node;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import io.purgedb.runtime.FileSystem;
+import io.purgedb.runtime.io.FileSystem;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;

@@ -2,11 +2,11 @@ package io.purgedb.node;
 
 import io.netty.handler.ssl.SslContext;
 import io.purgedb.cluster.MetadataService;
-import io.purgedb.coordinator.DocumentCoordinator;
-import io.purgedb.coordinator.DocumentService;
 import io.purgedb.coordinator.admin.AdminService;
 import io.purgedb.coordinator.attachment.AttachmentService;
 import io.purgedb.coordinator.backup.BackupService;
+import io.purgedb.coordinator.document.DocumentCoordinator;
+import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.coordinator.erasure.ErasureService;
 import io.purgedb.coordinator.feed.PurgeFeed;
 import io.purgedb.coordinator.query.QueryService;

@@ -8,7 +8,7 @@ import io.purgedb.http.HttpServer;
 import io.purgedb.http.Route;
 import io.purgedb.node.NodeConfig.Listen;
 import io.purgedb.runtime.EventLoop;
-import io.purgedb.runtime.FileSystem;
+import io.purgedb.runtime.io.FileSystem;
 import io.purgedb.runtime.linux.EpollEventLoop;
 import io.purgedb.runtime.linux.LinuxFileSystem;
 import io.purgedb.runtime.linux.SharedMemoryMarker;

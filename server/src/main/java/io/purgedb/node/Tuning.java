@@ -1,10 +1,10 @@
 package io.purgedb.node;
 
-import io.purgedb.coordinator.WriteRouting;
-import io.purgedb.index.IndexConfig;
-import io.purgedb.replication.ReplicationConfig;
-import io.purgedb.replication.ReplicationConfig.CatchUp;
-import io.purgedb.replication.ReplicationConfig.Expiry;
+import io.purgedb.coordinator.document.WriteRouting;
+import io.purgedb.index.segment.IndexConfig;
+import io.purgedb.replication.copy.ReplicationConfig;
+import io.purgedb.replication.copy.ReplicationConfig.CatchUp;
+import io.purgedb.replication.copy.ReplicationConfig.Expiry;
 import io.purgedb.storage.StoreConfig;
 import java.time.Duration;
 import java.util.List;

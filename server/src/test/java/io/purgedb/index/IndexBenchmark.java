@@ -3,6 +3,11 @@ package io.purgedb.index;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.purgedb.cluster.IndexDefinition;
+import io.purgedb.index.analysis.Query;
+import io.purgedb.index.postings.ByteBuilder;
+import io.purgedb.index.search.IdRange;
+import io.purgedb.index.search.SearchRequest;
+import io.purgedb.index.segment.IndexConfig;
 import io.purgedb.model.Content;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Edit;

@@ -9,10 +9,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.purgedb.index.IndexStatus.State;
+import io.purgedb.index.search.IdRange;
+import io.purgedb.index.search.SearchResult;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Edit;
 import io.purgedb.model.Revision;
-import io.purgedb.runtime.FileHandle;
+import io.purgedb.runtime.io.FileHandle;
 import io.purgedb.storage.PurgeCheckpoint;
 import io.purgedb.storage.PurgeLog;
 import io.purgedb.testing.SimulatedFileSystem;

@@ -3,6 +3,10 @@ package io.purgedb.index;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.purgedb.index.analysis.Query;
+import io.purgedb.index.search.IdPage;
+import io.purgedb.index.search.IdRange;
+import io.purgedb.index.search.SearchResult;
 import io.purgedb.model.Content;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;

@@ -3,6 +3,8 @@ package io.purgedb.index;
 import static io.purgedb.index.IndexFixture.TEXT_INDEX;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.purgedb.index.search.IdRange;
+import io.purgedb.index.segment.IndexConfig;
 import io.purgedb.storage.PurgeLog;
 import java.time.Duration;
 import java.util.SplittableRandom;

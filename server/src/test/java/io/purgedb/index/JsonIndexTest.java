@@ -4,6 +4,12 @@ import static io.purgedb.index.IndexFixture.ERASURE_DEADLINE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.cluster.IndexDefinition;
+import io.purgedb.index.analysis.JsonAnalyzer;
+import io.purgedb.index.feed.IndexCheckpoint;
+import io.purgedb.index.postings.Bytes;
+import io.purgedb.index.search.IdPage;
+import io.purgedb.index.search.IdRange;
+import io.purgedb.index.segment.IndexConsumer;
 import io.purgedb.model.Content;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.storage.PurgeLog;

@@ -4,6 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.purgedb.index.analysis.JsonStrings;
+import io.purgedb.index.analysis.Query;
+import io.purgedb.index.analysis.TermList;
+import io.purgedb.index.analysis.WordTokenizer;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.Edit;

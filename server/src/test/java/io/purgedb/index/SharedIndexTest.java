@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.index.IndexModel.Search;
 import io.purgedb.index.IndexStatus.State;
+import io.purgedb.index.analysis.Query;
+import io.purgedb.index.search.SearchRequest;
+import io.purgedb.index.search.SearchResult;
+import io.purgedb.index.segment.IndexConfig;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.ShardId;
 import io.purgedb.storage.ShardStore;

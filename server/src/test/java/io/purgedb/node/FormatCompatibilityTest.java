@@ -3,7 +3,7 @@ package io.purgedb.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.purgedb.index.IndexConfig;
+import io.purgedb.index.segment.IndexConfig;
 import io.purgedb.storage.StoreConfig;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

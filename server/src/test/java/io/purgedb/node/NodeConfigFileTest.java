@@ -3,9 +3,9 @@ package io.purgedb.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.purgedb.coordinator.WriteRouting;
+import io.purgedb.coordinator.document.WriteRouting;
 import io.purgedb.http.auth.PasswordHash;
-import io.purgedb.index.IndexConfig;
+import io.purgedb.index.segment.IndexConfig;
 import io.purgedb.node.NodeConfig.Listen;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -3,6 +3,8 @@ package io.purgedb.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.purgedb.runtime.io.FileHandle;
+import io.purgedb.runtime.io.FileSystem;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -3,10 +3,10 @@ package io.purgedb.testing;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.purgedb.runtime.DiskFullException;
-import io.purgedb.runtime.FileHandle;
-import io.purgedb.runtime.FileSystem;
-import io.purgedb.runtime.Marker;
+import io.purgedb.runtime.io.DiskFullException;
+import io.purgedb.runtime.io.FileHandle;
+import io.purgedb.runtime.io.FileSystem;
+import io.purgedb.runtime.io.Marker;
 import io.purgedb.storage.log.FileHeader;
 import io.purgedb.testing.Inode.Directory;
 import java.io.EOFException;

@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.purgedb.runtime.DiskFullException;
-import io.purgedb.runtime.FileHandle;
 import io.purgedb.runtime.FileSystemContract;
+import io.purgedb.runtime.io.DiskFullException;
+import io.purgedb.runtime.io.FileHandle;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;

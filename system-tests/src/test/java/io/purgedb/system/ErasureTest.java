@@ -2,7 +2,7 @@ package io.purgedb.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.purgedb.index.IndexConfig;
+import io.purgedb.index.segment.IndexConfig;
 import io.purgedb.system.harness.ClusterOptions;
 import io.purgedb.system.harness.Polling;
 import io.purgedb.system.harness.TestCluster;

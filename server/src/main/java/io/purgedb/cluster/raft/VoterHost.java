@@ -4,7 +4,7 @@ import io.microraft.model.message.RaftMessage;
 import io.netty.buffer.ByteBuf;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
-import io.purgedb.runtime.FileSystem;
+import io.purgedb.runtime.io.FileSystem;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
 import io.purgedb.transport.Rpc;

@@ -3,7 +3,7 @@ package io.purgedb.coordinator.admin;
 import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataService;
-import io.purgedb.replication.CopyStatus;
+import io.purgedb.replication.copy.CopyStatus;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;

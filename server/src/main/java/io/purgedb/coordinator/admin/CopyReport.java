@@ -1,7 +1,7 @@
 package io.purgedb.coordinator.admin;
 
 import io.purgedb.index.IndexStatus;
-import io.purgedb.replication.CopyStatus;
+import io.purgedb.replication.copy.CopyStatus;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -4,13 +4,13 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.coordinator.admin.VerifyResult.Difference;
 import io.purgedb.coordinator.admin.VerifyResult.Kind;
-import io.purgedb.index.IndexAudit;
+import io.purgedb.index.segment.IndexAudit;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.ShardId;
-import io.purgedb.replication.ChunkTable;
-import io.purgedb.replication.CopyStatus;
+import io.purgedb.replication.copy.ChunkTable;
+import io.purgedb.replication.copy.CopyStatus;
 import io.purgedb.runtime.Futures;
 import io.purgedb.storage.ColdEntry;
 import io.purgedb.storage.ColdPage;

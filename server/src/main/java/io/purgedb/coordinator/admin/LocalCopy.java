@@ -3,7 +3,7 @@ package io.purgedb.coordinator.admin;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.IndexDefinition;
 import io.purgedb.index.IndexManager;
-import io.purgedb.replication.CopyStatus;
+import io.purgedb.replication.copy.CopyStatus;
 import io.purgedb.storage.PurgeCheckpoint;
 import io.purgedb.storage.ShardStore;
 import java.util.LinkedHashMap;

@@ -1,6 +1,6 @@
 package io.purgedb.coordinator.admin;
 
-import io.purgedb.replication.CopyStatus;
+import io.purgedb.replication.copy.CopyStatus;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

@@ -3,7 +3,7 @@ package io.purgedb.coordinator.admin;
 import io.purgedb.coordinator.admin.WorkerReport.Task;
 import io.purgedb.index.IndexStatus;
 import io.purgedb.model.ShardId;
-import io.purgedb.replication.CopyStatus;
+import io.purgedb.replication.copy.CopyStatus;
 import io.purgedb.storage.PurgeCheckpoint;
 import io.purgedb.storage.PurgeLog;
 import io.purgedb.storage.ShardStore;

@@ -3,9 +3,9 @@ package io.purgedb.coordinator.attachment;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.cluster.DatabaseInfo;
-import io.purgedb.coordinator.ChunkService;
-import io.purgedb.coordinator.DocumentService;
-import io.purgedb.coordinator.DocumentServiceDecorator;
+import io.purgedb.coordinator.document.ChunkService;
+import io.purgedb.coordinator.document.DocumentService;
+import io.purgedb.coordinator.document.DocumentServiceDecorator;
 import io.purgedb.model.Attachment;
 import io.purgedb.model.Content;
 import io.purgedb.model.DatabaseException;

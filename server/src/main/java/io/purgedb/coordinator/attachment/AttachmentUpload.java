@@ -3,7 +3,7 @@ package io.purgedb.coordinator.attachment;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.cluster.DatabaseInfo;
-import io.purgedb.coordinator.ChunkService;
+import io.purgedb.coordinator.document.ChunkService;
 import io.purgedb.model.Attachment;
 import io.purgedb.model.Chunks;
 import io.purgedb.model.DatabaseException;

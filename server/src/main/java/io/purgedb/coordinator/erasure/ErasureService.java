@@ -5,8 +5,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.purgedb.cluster.DatabaseInfo;
-import io.purgedb.coordinator.DocumentService;
-import io.purgedb.coordinator.query.ChangeFeed;
+import io.purgedb.coordinator.changes.ChangeFeed;
+import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.coordinator.query.QueryService;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;

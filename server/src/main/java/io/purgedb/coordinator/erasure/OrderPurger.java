@@ -3,8 +3,8 @@ package io.purgedb.coordinator.erasure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.purgedb.coordinator.DocumentService;
-import io.purgedb.coordinator.query.ChangeFeed;
+import io.purgedb.coordinator.changes.ChangeFeed;
+import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.selector.Selector;

@@ -3,11 +3,11 @@ package io.purgedb.coordinator.erasure;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.cluster.DatabaseInfo;
-import io.purgedb.coordinator.DocumentService;
 import io.purgedb.coordinator.admin.AdminJson;
+import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.coordinator.query.QueryService;
-import io.purgedb.coordinator.query.RangeReader;
-import io.purgedb.index.IdRange;
+import io.purgedb.coordinator.range.RangeReader;
+import io.purgedb.index.search.IdRange;
 import io.purgedb.model.Content;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;

@@ -4,12 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.cluster.DatabaseInfo;
-import io.purgedb.coordinator.query.ChangeFeed;
-import io.purgedb.coordinator.query.ChangeFilter;
+import io.purgedb.coordinator.changes.ChangeFeed;
 import io.purgedb.coordinator.query.QueryService;
 import io.purgedb.model.Document;
 import io.purgedb.runtime.Futures;
 import io.purgedb.selector.Selector;
+import io.purgedb.shard.ChangeFilter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

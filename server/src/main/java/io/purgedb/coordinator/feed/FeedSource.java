@@ -11,7 +11,7 @@ import io.purgedb.coordinator.feed.FeedProtocol.Response;
 import io.purgedb.coordinator.feed.FeedProtocol.Status;
 import io.purgedb.model.Document;
 import io.purgedb.model.ShardId;
-import io.purgedb.replication.CopyStatus;
+import io.purgedb.replication.copy.CopyStatus;
 import io.purgedb.runtime.Futures;
 import io.purgedb.storage.PurgeCheckpoint;
 import io.purgedb.storage.PurgeLog;

@@ -1,8 +1,8 @@
 package io.purgedb.http.auth;
 
 import io.purgedb.cluster.DatabaseInfo;
-import io.purgedb.coordinator.DocumentService;
-import io.purgedb.coordinator.DocumentServiceDecorator;
+import io.purgedb.coordinator.document.DocumentService;
+import io.purgedb.coordinator.document.DocumentServiceDecorator;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.Edit;

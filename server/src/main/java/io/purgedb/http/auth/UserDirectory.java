@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataService;
-import io.purgedb.coordinator.DocumentService;
+import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.model.DatabaseException;
 import java.time.Duration;
 import java.util.Map;

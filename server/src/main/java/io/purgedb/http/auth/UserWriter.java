@@ -5,8 +5,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.purgedb.cluster.DatabaseInfo;
-import io.purgedb.coordinator.DocumentService;
-import io.purgedb.coordinator.DocumentServiceDecorator;
+import io.purgedb.coordinator.document.DocumentService;
+import io.purgedb.coordinator.document.DocumentServiceDecorator;
 import io.purgedb.model.Content;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Edit;

@@ -1,7 +1,7 @@
 package io.purgedb.http.document;
 
 import io.purgedb.cluster.DatabaseInfo;
-import io.purgedb.coordinator.DocumentService;
+import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.http.Failures;
 import io.purgedb.http.Request;
 import io.purgedb.model.DatabaseException;

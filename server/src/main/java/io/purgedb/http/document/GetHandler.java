@@ -1,8 +1,8 @@
 package io.purgedb.http.document;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
-import io.purgedb.coordinator.DocumentService;
 import io.purgedb.coordinator.attachment.AttachmentService;
+import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.http.DocumentRenderer;
 import io.purgedb.http.Handler;
 import io.purgedb.http.Parameters;

@@ -1,8 +1,8 @@
 package io.purgedb.http.document;
 
 import io.purgedb.cluster.DatabaseInfo;
-import io.purgedb.coordinator.DocumentService;
-import io.purgedb.coordinator.DocumentServiceDecorator;
+import io.purgedb.coordinator.document.DocumentService;
+import io.purgedb.coordinator.document.DocumentServiceDecorator;
 import io.purgedb.http.DocumentRenderer;
 import io.purgedb.http.JsonWriter;
 import io.purgedb.http.Response;

@@ -1,7 +1,7 @@
 package io.purgedb.http.document;
 
-import io.purgedb.coordinator.DocumentService;
 import io.purgedb.coordinator.attachment.AttachmentService;
+import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.http.DocumentRenderer;
 import io.purgedb.http.JsonWriter;
 import io.purgedb.http.Parameters;

@@ -1,7 +1,7 @@
 package io.purgedb.http.document;
 
 import io.purgedb.cluster.DatabaseInfo;
-import io.purgedb.coordinator.DocumentService;
+import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.http.JsonWriter;
 import io.purgedb.http.RowStream;
 import io.purgedb.model.DatabaseException;

@@ -1,6 +1,6 @@
 package io.purgedb.http.document;
 
-import io.purgedb.coordinator.DocumentService;
+import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.http.Handler;
 import io.purgedb.http.JsonWriter;
 import io.purgedb.http.Request;

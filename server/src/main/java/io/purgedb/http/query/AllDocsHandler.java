@@ -1,10 +1,9 @@
 package io.purgedb.http.query;
 
 import io.purgedb.cluster.DatabaseInfo;
-import io.purgedb.coordinator.query.DocumentFetcher;
-import io.purgedb.coordinator.query.IdRanges;
 import io.purgedb.coordinator.query.QueryService;
-import io.purgedb.coordinator.query.RangeReader;
+import io.purgedb.coordinator.range.DocumentFetcher;
+import io.purgedb.coordinator.range.RangeReader;
 import io.purgedb.http.DocumentRenderer;
 import io.purgedb.http.Handler;
 import io.purgedb.http.Json;
@@ -13,10 +12,11 @@ import io.purgedb.http.Parameters;
 import io.purgedb.http.Request;
 import io.purgedb.http.Response;
 import io.purgedb.http.RowStream;
-import io.purgedb.index.IdRange;
+import io.purgedb.index.search.IdRange;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.Leaf;
+import io.purgedb.shard.IdRanges;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;

@@ -1,6 +1,6 @@
 package io.purgedb.http.query;
 
-import io.purgedb.coordinator.query.ChangeFeed;
+import io.purgedb.coordinator.changes.ChangeFeed;
 import io.purgedb.http.DocumentRenderer;
 import io.purgedb.http.JsonWriter;
 import io.purgedb.model.Document;

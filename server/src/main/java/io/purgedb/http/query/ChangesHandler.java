@@ -1,8 +1,7 @@
 package io.purgedb.http.query;
 
 import io.purgedb.cluster.DatabaseInfo;
-import io.purgedb.coordinator.query.ChangeFeed;
-import io.purgedb.coordinator.query.ChangeFilter;
+import io.purgedb.coordinator.changes.ChangeFeed;
 import io.purgedb.coordinator.query.QueryService;
 import io.purgedb.http.DocumentRenderer;
 import io.purgedb.http.Handler;
@@ -14,6 +13,7 @@ import io.purgedb.http.RowStream;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.selector.Selector;
+import io.purgedb.shard.ChangeFilter;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;

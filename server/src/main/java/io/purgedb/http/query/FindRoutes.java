@@ -2,9 +2,9 @@ package io.purgedb.http.query;
 
 import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.cluster.IndexDefinition;
-import io.purgedb.coordinator.query.Bookmark;
-import io.purgedb.coordinator.query.FindReader;
-import io.purgedb.coordinator.query.FindRequest;
+import io.purgedb.coordinator.fanout.Bookmark;
+import io.purgedb.coordinator.find.FindReader;
+import io.purgedb.coordinator.find.FindRequest;
 import io.purgedb.coordinator.query.QueryService;
 import io.purgedb.http.Access;
 import io.purgedb.http.DocumentRenderer;

@@ -1,11 +1,11 @@
 package io.purgedb.http.query;
 
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.coordinator.design.DesignDocuments;
 import io.purgedb.coordinator.query.DatabaseSummary;
-import io.purgedb.coordinator.query.DesignDocuments;
 import io.purgedb.coordinator.query.QueryService;
-import io.purgedb.coordinator.query.RangeReader;
-import io.purgedb.index.IdRange;
+import io.purgedb.coordinator.range.RangeReader;
+import io.purgedb.index.search.IdRange;
 import io.purgedb.model.Document;
 import io.purgedb.model.HiddenIds;
 import io.purgedb.model.Leaf;

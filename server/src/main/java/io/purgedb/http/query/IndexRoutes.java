@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.cluster.DatabaseInfo;
-import io.purgedb.coordinator.query.DesignDocuments;
-import io.purgedb.coordinator.query.JsonViews;
+import io.purgedb.coordinator.design.DesignDocuments;
+import io.purgedb.coordinator.design.JsonViews;
 import io.purgedb.coordinator.query.QueryService;
-import io.purgedb.coordinator.query.RangeReader;
+import io.purgedb.coordinator.range.RangeReader;
 import io.purgedb.http.Access;
 import io.purgedb.http.Json;
 import io.purgedb.http.Request;

@@ -1,11 +1,11 @@
 package io.purgedb.http.query;
 
 import io.netty.handler.codec.http.HttpMethod;
-import io.purgedb.coordinator.query.Bookmark;
-import io.purgedb.coordinator.query.DocumentFetcher;
+import io.purgedb.coordinator.fanout.Bookmark;
 import io.purgedb.coordinator.query.QueryService;
-import io.purgedb.coordinator.query.SearchHits;
-import io.purgedb.coordinator.query.SearchHits.Hit;
+import io.purgedb.coordinator.range.DocumentFetcher;
+import io.purgedb.coordinator.search.SearchHits;
+import io.purgedb.coordinator.search.SearchHits.Hit;
 import io.purgedb.http.Access;
 import io.purgedb.http.DocumentRenderer;
 import io.purgedb.http.JsonWriter;

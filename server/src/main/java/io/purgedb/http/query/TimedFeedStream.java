@@ -1,6 +1,6 @@
 package io.purgedb.http.query;
 
-import io.purgedb.coordinator.query.ChangeFeed;
+import io.purgedb.coordinator.changes.ChangeFeed;
 import io.purgedb.http.BodySource;
 import io.purgedb.http.JsonWriter;
 import java.util.List;

@@ -4,7 +4,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataService;
-import io.purgedb.coordinator.DocumentService;
+import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.http.Access;
 import io.purgedb.http.Admission;
 import io.purgedb.http.Json;

@@ -7,7 +7,7 @@ import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.cluster.RestoreRules;
-import io.purgedb.coordinator.DocumentService;
+import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.http.Access;
 import io.purgedb.http.Json;
 import io.purgedb.http.JsonWriter;

@@ -1,8 +1,8 @@
 package io.purgedb.runtime.linux;
 
-import io.purgedb.runtime.FileHandle;
-import io.purgedb.runtime.FileSystem;
-import io.purgedb.runtime.Marker;
+import io.purgedb.runtime.io.FileHandle;
+import io.purgedb.runtime.io.FileSystem;
+import io.purgedb.runtime.io.Marker;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;

@@ -1,7 +1,7 @@
 package io.purgedb.storage.log;
 
-import io.purgedb.runtime.FileHandle;
-import io.purgedb.runtime.FileSystem;
+import io.purgedb.runtime.io.FileHandle;
+import io.purgedb.runtime.io.FileSystem;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;

@@ -1,9 +1,9 @@
 package io.purgedb.storage.log;
 
 import io.purgedb.model.DatabaseException;
-import io.purgedb.runtime.DiskFullException;
 import io.purgedb.runtime.EventLoop;
-import io.purgedb.runtime.FileSystem;
+import io.purgedb.runtime.io.DiskFullException;
+import io.purgedb.runtime.io.FileSystem;
 import io.purgedb.storage.StoreConfig;
 import java.io.IOException;
 import java.nio.file.Path;

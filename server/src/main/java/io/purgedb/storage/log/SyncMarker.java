@@ -1,6 +1,6 @@
 package io.purgedb.storage.log;
 
-import io.purgedb.runtime.Marker;
+import io.purgedb.runtime.io.Marker;
 
 /**
  * The proof that a data directory is current: the continuity id and the last synced position of its

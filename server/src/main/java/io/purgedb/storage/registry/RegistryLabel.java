@@ -1,7 +1,7 @@
 package io.purgedb.storage.registry;
 
 import io.netty.buffer.ByteBuf;
-import io.purgedb.runtime.FileHandle;
+import io.purgedb.runtime.io.FileHandle;
 import io.purgedb.storage.log.FileHeader;
 import io.purgedb.storage.log.Log;
 import io.purgedb.storage.log.RecordFormat;

@@ -6,7 +6,7 @@ import static io.purgedb.storage.registry.RegistryFormat.PAGE_MASK;
 import static io.purgedb.storage.registry.RegistryFormat.WORDS_PER_PAGE;
 
 import io.netty.buffer.ByteBuf;
-import io.purgedb.runtime.FileHandle;
+import io.purgedb.runtime.io.FileHandle;
 import io.purgedb.storage.ColdEntry;
 import io.purgedb.storage.log.FileHeader;
 import io.purgedb.storage.log.Log;

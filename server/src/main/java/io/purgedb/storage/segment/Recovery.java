@@ -2,8 +2,8 @@ package io.purgedb.storage.segment;
 
 import io.netty.buffer.ByteBuf;
 import io.purgedb.model.Encoding;
-import io.purgedb.runtime.FileHandle;
-import io.purgedb.runtime.FileSystem;
+import io.purgedb.runtime.io.FileHandle;
+import io.purgedb.runtime.io.FileSystem;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.storage.log.FileHeader;
 import io.purgedb.storage.log.LogRecord;

@@ -1,7 +1,7 @@
 package io.purgedb.storage.segment;
 
-import io.purgedb.runtime.FileHandle;
-import io.purgedb.runtime.FileSystem;
+import io.purgedb.runtime.io.FileHandle;
+import io.purgedb.runtime.io.FileSystem;
 import io.purgedb.storage.registry.RegistryFile.Descriptor;
 import io.purgedb.storage.registry.RegistryFormat;
 import io.purgedb.storage.registry.RegistryLabel;

@@ -2,7 +2,7 @@ package io.purgedb.storage.segment;
 
 import io.purgedb.model.ShardId;
 import io.purgedb.runtime.EventLoop;
-import io.purgedb.runtime.FileSystem;
+import io.purgedb.runtime.io.FileSystem;
 import io.purgedb.storage.PurgeCheckpoint;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.storage.Store;

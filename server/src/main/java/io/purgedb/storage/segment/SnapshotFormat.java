@@ -7,7 +7,7 @@ import static io.purgedb.model.Encoding.writeVarLong;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.purgedb.model.DocumentCodec;
-import io.purgedb.runtime.FileHandle;
+import io.purgedb.runtime.io.FileHandle;
 import io.purgedb.storage.log.FileHeader;
 import io.purgedb.storage.log.Log;
 import io.purgedb.storage.log.LogRecord;

@@ -2,9 +2,9 @@ package io.purgedb.storage.segment;
 
 import io.netty.buffer.ByteBuf;
 import io.purgedb.model.DatabaseException;
-import io.purgedb.runtime.DiskFullException;
-import io.purgedb.runtime.FileHandle;
-import io.purgedb.runtime.FileSystem;
+import io.purgedb.runtime.io.DiskFullException;
+import io.purgedb.runtime.io.FileHandle;
+import io.purgedb.runtime.io.FileSystem;
 import io.purgedb.storage.StoreConfig;
 import io.purgedb.storage.log.FileHeader;
 import io.purgedb.storage.log.Log;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.purgedb.coordinator.query.QueryCluster;
-import io.purgedb.replication.CopyStatus;
+import io.purgedb.replication.copy.CopyStatus;
 import io.purgedb.testing.SimulatedFileSystem;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -3,7 +3,7 @@ package io.purgedb.coordinator.query;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.model.ShardId;
-import io.purgedb.replication.Barrier;
+import io.purgedb.replication.sync.Barrier;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -3,6 +3,7 @@ package io.purgedb.coordinator.query;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.purgedb.coordinator.fanout.BulkThrottle;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;

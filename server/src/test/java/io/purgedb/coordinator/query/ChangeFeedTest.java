@@ -4,7 +4,8 @@ import static io.purgedb.coordinator.query.QueryCluster.createIds;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.purgedb.coordinator.query.ChangeFeed.Row;
+import io.purgedb.coordinator.changes.ChangeFeed;
+import io.purgedb.coordinator.changes.ChangeFeed.Row;
 import io.purgedb.testing.SimulatedFileSystem;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.InMemoryMetadataService;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.shard.ChangeToken;
+import io.purgedb.shard.ShardPosition;
 import io.purgedb.storage.Sequences;
 import java.nio.charset.StandardCharsets;
 import java.util.SplittableRandom;

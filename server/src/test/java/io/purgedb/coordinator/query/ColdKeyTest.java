@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.coordinator.admin.VerifyResult;
-import io.purgedb.index.IdRange;
+import io.purgedb.index.search.IdRange;
 import io.purgedb.model.Covers;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
@@ -13,7 +13,8 @@ import io.purgedb.model.Edit;
 import io.purgedb.model.Revision;
 import io.purgedb.model.ShardId;
 import io.purgedb.node.Worker;
-import io.purgedb.replication.CopyStatus;
+import io.purgedb.replication.copy.CopyStatus;
+import io.purgedb.shard.StateScan;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.storage.StoreConfig;
 import io.purgedb.storage.registry.RegistryFormat;

@@ -5,9 +5,11 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.purgedb.coordinator.query.ChangeFeed.Wakeup;
+import io.purgedb.coordinator.changes.ChangeFeed;
+import io.purgedb.coordinator.changes.ChangeFeed.Wakeup;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.selector.Selector;
+import io.purgedb.shard.ChangeFilter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;

@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.InMemoryMetadataService;
-import io.purgedb.coordinator.DocumentCoordinator;
-import io.purgedb.coordinator.DocumentService;
-import io.purgedb.coordinator.WriteRouting;
 import io.purgedb.coordinator.admin.AdminService;
+import io.purgedb.coordinator.document.DocumentCoordinator;
+import io.purgedb.coordinator.document.DocumentService;
+import io.purgedb.coordinator.document.WriteRouting;
 import io.purgedb.model.Content;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;

@@ -4,7 +4,8 @@ import static io.purgedb.coordinator.query.QueryCluster.createIds;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.purgedb.index.IdRange;
+import io.purgedb.coordinator.range.RangeReader;
+import io.purgedb.index.search.IdRange;
 import io.purgedb.model.Document;
 import java.util.ArrayList;
 import java.util.List;

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.InMemoryMetadataService;
 import io.purgedb.cluster.MetadataCommand;
-import io.purgedb.coordinator.DocumentService;
+import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.http.document.InMemoryDocumentService;
 import io.purgedb.model.Content;
 import io.purgedb.model.DatabaseException;

@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.InMemoryMetadataService;
-import io.purgedb.coordinator.ChunkService;
 import io.purgedb.coordinator.attachment.AttachmentService;
+import io.purgedb.coordinator.document.ChunkService;
 import io.purgedb.http.HttpLimits;
 import io.purgedb.http.RouteTable;
 import io.purgedb.http.TestConnection;

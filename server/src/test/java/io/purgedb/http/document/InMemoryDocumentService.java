@@ -3,7 +3,7 @@ package io.purgedb.http.document;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.purgedb.cluster.DatabaseInfo;
-import io.purgedb.coordinator.DocumentService;
+import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;

@@ -2,8 +2,8 @@ package io.purgedb.runtime.linux;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.purgedb.runtime.FileHandle;
 import io.purgedb.runtime.FileSystemContract;
+import io.purgedb.runtime.io.FileHandle;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

@@ -9,7 +9,7 @@ import io.purgedb.model.Covers;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.Revision;
-import io.purgedb.runtime.FileHandle;
+import io.purgedb.runtime.io.FileHandle;
 import io.purgedb.storage.ColdEntry;
 import io.purgedb.storage.ReleaseBounds;
 import io.purgedb.storage.ShardStore;

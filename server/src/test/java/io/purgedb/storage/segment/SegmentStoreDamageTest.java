@@ -9,7 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
-import io.purgedb.runtime.FileHandle;
+import io.purgedb.runtime.io.FileHandle;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.storage.log.FileHeader;
 import io.purgedb.testing.SimulatedFileSystem;

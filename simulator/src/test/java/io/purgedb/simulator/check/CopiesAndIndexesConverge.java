@@ -1,10 +1,10 @@
 package io.purgedb.simulator.check;
 
-import io.purgedb.index.IdRange;
 import io.purgedb.index.IndexManager;
-import io.purgedb.index.Query;
-import io.purgedb.index.SearchRequest;
-import io.purgedb.index.SearchResult;
+import io.purgedb.index.analysis.Query;
+import io.purgedb.index.search.IdRange;
+import io.purgedb.index.search.SearchRequest;
+import io.purgedb.index.search.SearchResult;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;

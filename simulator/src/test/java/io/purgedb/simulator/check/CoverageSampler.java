@@ -1,6 +1,6 @@
 package io.purgedb.simulator.check;
 
-import io.purgedb.replication.CopyStatus;
+import io.purgedb.replication.copy.CopyStatus;
 import io.purgedb.simulator.cluster.Coverage.Event;
 import io.purgedb.simulator.cluster.SimulatedCluster;
 import io.purgedb.simulator.cluster.SimulatedCopy;

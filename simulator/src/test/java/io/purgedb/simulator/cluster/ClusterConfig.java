@@ -1,9 +1,9 @@
 package io.purgedb.simulator.cluster;
 
-import io.purgedb.coordinator.WriteRouting;
-import io.purgedb.index.IndexConfig;
+import io.purgedb.coordinator.document.WriteRouting;
+import io.purgedb.index.segment.IndexConfig;
 import io.purgedb.node.Worker;
-import io.purgedb.replication.ReplicationConfig;
+import io.purgedb.replication.copy.ReplicationConfig;
 import io.purgedb.storage.StoreConfig;
 import java.time.Duration;
 import java.util.random.RandomGenerator;

@@ -5,7 +5,7 @@ import io.purgedb.cluster.InMemoryMetadataService;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.ShardId;
-import io.purgedb.replication.CopyStatus;
+import io.purgedb.replication.copy.CopyStatus;
 import io.purgedb.testing.Scheduler;
 import io.purgedb.testing.SimulatedNetwork;
 import java.time.Duration;

@@ -1,13 +1,13 @@
 package io.purgedb.simulator.cluster;
 
 import io.purgedb.cluster.ClusterMetadata;
-import io.purgedb.coordinator.DocumentCoordinator;
-import io.purgedb.coordinator.DocumentService;
 import io.purgedb.coordinator.attachment.AttachmentService;
+import io.purgedb.coordinator.document.DocumentCoordinator;
+import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.coordinator.query.QueryService;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.node.Worker;
-import io.purgedb.replication.CopyStatus;
+import io.purgedb.replication.copy.CopyStatus;
 import io.purgedb.simulator.cluster.Coverage.Event;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.testing.SimulatedEventLoop;

@@ -7,7 +7,9 @@ public enum RemovedRule {
   PULL_BEFORE_PUSH(
       "LaggingCopyTest#antiEntropyDoesNotSendAPurgedBody",
       new Patch(
-          "replication/SyncSource", "writer.merge(copy, entry, NO_ID)", "completedFuture(null)")),
+          "replication/sync/SyncSource",
+          "writer.merge(copy, entry, NO_ID)",
+          "completedFuture(null)")),
   ANCESTOR_COVERS(
       "ConcurrentEditTest#purgeOfARevisionThatTheQuorumLacksCoversItsAncestors",
       new Patch("model/DocumentMerger", "leaf.getPath(Integer.MAX_VALUE)", "leaf.getPath(1)"),
@@ -18,13 +20,13 @@ public enum RemovedRule {
   REGISTRY_CHECK(
       "LaggingCopyTest#delayedResponseDoesNotRestoreAPurgedRevision",
       new Patch(
-          "replication/CopyWriter",
+          "replication/copy/CopyWriter",
           "previous.merge(incoming)",
           "previous.leaves().isEmpty() && !incoming.leaves().isEmpty() ? incoming : previous.merge(incoming)")),
   COMMIT_BEFORE_CHECKPOINT(
       "IndexCrashTest#crashAtEveryFileOperationLeavesTheCheckpointAtOrBelowTheCommit",
       new Patch(
-          "index/IndexFeeder",
+          "index/feed/IndexFeeder",
           "boolean isBuilt = state == State.READY;",
           "checkpoint.advanceTo(position.purgeSequence()); boolean isBuilt = state == State.READY;")),
   COMPACTION_BOUND(
@@ -37,13 +39,13 @@ public enum RemovedRule {
   BARRIER(
       "LaggingCopyTest#isolatedCopyRefusesEveryRequest",
       new Patch(
-          "replication/BarrierService",
+          "replication/sync/BarrierService",
           "lastWaiter = new Waiter(shards);",
           "if (true) { return CompletableFuture.completedFuture(shards); }")),
   SYNC_FROM_BOTH_PEERS(
       "DiskFaultTest#emptyDiskWaitsForTheOnlyHolderOfASavedWrite",
       new Patch(
-          "replication/ShardCopy",
+          "replication/copy/ShardCopy",
           "link.isSyncRequired = false;",
           "links.forEach(each -> each.isSyncRequired = false);")),
   FSYNC_BEFORE_ACKNOWLEDGEMENT(
@@ -52,17 +54,20 @@ public enum RemovedRule {
   INCARNATION_VOTES(
       "DiskFaultTest#acknowledgementFromASinceLostDiskDoesNotCount",
       new Patch(
-          "replication/Vote", "incarnations[other.copyIndex] <= other.getIncarnation()", "true"),
-      new Patch("replication/Vote", "other.incarnations[copyIndex] <= getIncarnation()", "true")),
+          "replication/copy/Vote",
+          "incarnations[other.copyIndex] <= other.getIncarnation()",
+          "true"),
+      new Patch(
+          "replication/copy/Vote", "other.incarnations[copyIndex] <= getIncarnation()", "true")),
   MOVE_HANDOVER(
       "MoveTest#targetWaitsForTheLastWriteOfTheOutgoingCopy",
-      new Patch("replication/CopyRole", "!(hasSource && sourceLink.isSyncRequired)", "true")),
+      new Patch("replication/copy/CopyRole", "!(hasSource && sourceLink.isSyncRequired)", "true")),
   PLACEMENT_GENERATION(
       "MoveTest#oldDiskWithStaleMetadataDoesNotRecoverFromTheFormerHolder",
-      new Patch("replication/CopyRole", "return assignment.generation();", "return 0;")),
+      new Patch("replication/copy/CopyRole", "return assignment.generation();", "return 0;")),
   CURRENT_PLACEMENT_WITHOUT_PEERS(
       "MoveTest#oldDiskWhoseMetadataMarksBothPeersLostDoesNotRecoverAlone",
-      new Patch("replication/Recovery", "copies.hasReachedHorizon()", "true")),
+      new Patch("replication/sync/Recovery", "copies.hasReachedHorizon()", "true")),
   LOST_NODE_FENCE(
       "MoveTest#lostNodeThatStillRunsIsNoPartOfAQuorum",
       new Patch("transport/Rpc", "fencedNodeIds = nodeIds;", "")),
@@ -71,20 +76,20 @@ public enum RemovedRule {
       new Patch("model/DocumentMerger", "leaf.version() > other.stemVersion()", "true")),
   ASSUMED_COVERS(
       "ConcurrentEditTest#lateCreateDoesNotRestoreAPurgedDocument",
-      new Patch("replication/EditAdmission", "return !hasAssumption", "return true")),
+      new Patch("replication/quorum/EditAdmission", "return !hasAssumption", "return true")),
   UNRESOLVED_WATERMARK(
       "ConcurrentEditTest#purgePromisesNoRemainingLeafWhileItsWatermarkMayStillArrive",
-      new Patch("replication/EditAdmission", "mayHaveStoredWatermark &&", "false &&"),
-      new Patch("coordinator/EditForwarding", "edit instanceof Edit.Purge", "false")),
+      new Patch("replication/quorum/EditAdmission", "mayHaveStoredWatermark &&", "false &&"),
+      new Patch("coordinator/document/EditForwarding", "edit instanceof Edit.Purge", "false")),
   DAMAGE_DURING_QUERY(
       "DiskFaultTest#changeFeedSkipsNoWriteWhenItsCopyFindsDamageDuringTheQuery",
       new Patch(
-          "coordinator/query/ShardResponder",
+          "shard/ShardResponder",
           "!Arrays.equals(integrityIds, getIntegrityIds(copies))",
           "false")),
   EXPIRY_CONFIRMATION(
       "CheckpointTest#copyToldOfOneExpiryWaitsForItsOtherPeer",
-      new Patch("replication/PeerLink", "nowNanos - confirmationDeadlineNanos < 0", "false")),
+      new Patch("replication/copy/PeerLink", "nowNanos - confirmationDeadlineNanos < 0", "false")),
   ERASURE(
       "DiskFaultTest#purgeErasesBodiesTermsAndTheIdFromEveryFile",
       new Patch(

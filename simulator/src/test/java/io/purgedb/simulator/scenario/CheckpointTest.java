@@ -7,12 +7,12 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.purgedb.coordinator.WriteRouting;
-import io.purgedb.index.IndexConfig;
+import io.purgedb.coordinator.document.WriteRouting;
+import io.purgedb.index.segment.IndexConfig;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.node.Worker;
-import io.purgedb.replication.CopyStatus.State;
-import io.purgedb.replication.ReplicationConfig;
+import io.purgedb.replication.copy.CopyStatus.State;
+import io.purgedb.replication.copy.ReplicationConfig;
 import io.purgedb.simulator.cluster.ClusterConfig;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.simulator.history.KnownRevision;

@@ -7,7 +7,7 @@ import static io.purgedb.simulator.scenario.Scenario.hasMarker;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.purgedb.coordinator.WriteRouting;
+import io.purgedb.coordinator.document.WriteRouting;
 import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
 import io.purgedb.simulator.cluster.ClusterConfig;

@@ -12,7 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Edit;
-import io.purgedb.replication.CopyStatus.State;
+import io.purgedb.replication.copy.CopyStatus.State;
 import io.purgedb.simulator.cluster.ClusterConfig;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.simulator.history.EditRequest;

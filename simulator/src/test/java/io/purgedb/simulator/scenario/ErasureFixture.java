@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.NodeInfo;
-import io.purgedb.coordinator.WriteRouting;
+import io.purgedb.coordinator.document.WriteRouting;
 import io.purgedb.coordinator.erasure.ErasureService;
 import io.purgedb.coordinator.feed.PurgeFeed;
 import io.purgedb.model.Content;

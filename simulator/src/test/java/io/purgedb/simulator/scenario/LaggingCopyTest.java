@@ -11,7 +11,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.model.Edit;
-import io.purgedb.replication.CopyStatus;
+import io.purgedb.replication.copy.CopyStatus;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.simulator.history.EditRequest;
 import io.purgedb.simulator.history.KnownRevision;

@@ -12,7 +12,7 @@ import io.purgedb.cluster.MetadataCommand.AdvanceMoves;
 import io.purgedb.cluster.MetadataCommand.ChangeNodes;
 import io.purgedb.cluster.Move;
 import io.purgedb.cluster.NodeInfo;
-import io.purgedb.replication.CopyStatus.State;
+import io.purgedb.replication.copy.CopyStatus.State;
 import io.purgedb.simulator.cluster.ClusterConfig;
 import io.purgedb.simulator.cluster.SimulatedCluster;
 import io.purgedb.simulator.cluster.SimulatedNode;

@@ -5,14 +5,14 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.purgedb.coordinator.WriteRouting;
+import io.purgedb.coordinator.document.WriteRouting;
 import io.purgedb.model.Content;
 import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
 import io.purgedb.model.Revision;
 import io.purgedb.model.ShardId;
 import io.purgedb.node.Worker;
-import io.purgedb.replication.ReplicationConfig;
+import io.purgedb.replication.copy.ReplicationConfig;
 import io.purgedb.simulator.cluster.ClusterConfig;
 import io.purgedb.simulator.cluster.SimulatedCluster;
 import io.purgedb.simulator.cluster.SimulatedCopy;

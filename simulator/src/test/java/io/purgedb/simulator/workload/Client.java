@@ -2,10 +2,10 @@ package io.purgedb.simulator.workload;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.purgedb.coordinator.query.ChangeFeed;
-import io.purgedb.coordinator.query.RangeReader;
-import io.purgedb.coordinator.query.SearchHits;
-import io.purgedb.index.IdRange;
+import io.purgedb.coordinator.changes.ChangeFeed;
+import io.purgedb.coordinator.range.RangeReader;
+import io.purgedb.coordinator.search.SearchHits;
+import io.purgedb.index.search.IdRange;
 import io.purgedb.model.Content;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;

@@ -1,0 +1,260 @@
+package io.purgedb.coordinator.changes;
+
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.coordinator.fanout.FanOut;
+import io.purgedb.model.Document;
+import io.purgedb.model.Revision;
+import io.purgedb.shard.ChangeFilter;
+import io.purgedb.shard.ChangeToken;
+import io.purgedb.shard.ChangesEvaluator;
+import io.purgedb.shard.ChangesEvaluator.Change;
+import io.purgedb.shard.ChangesEvaluator.ShardChanges;
+import io.purgedb.shard.ChangesEvaluator.ShardRange;
+import io.purgedb.shard.ShardPosition;
+import io.purgedb.shard.ShardQuery;
+import io.purgedb.shard.ShardQuery.Answer;
+import io.purgedb.shard.Sweep;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the changes of a database, in batches that each follow a new barrier. A pass ends at the
+ * row limit, or when every shard has reached its head once or completed a {@link Sweep}. A waiting
+ * feed is a series of passes: {@link #awaitChanges}, {@link #resume}, {@link #readBatch}. A caller
+ * has at most one read or wait pending.
+ */
+public final class ChangeFeed {
+  /**
+   * The parameters of a pass.
+   *
+   * @param since {@code 0}, {@code now} or a token
+   * @param tokenInterval every row at a multiple of this count carries a token
+   */
+  public record Options(
+      String since, long limit, int tokenInterval, boolean includesBodies, ChangeFilter filter) {
+    public Options(String since, long limit, int tokenInterval, boolean includesBodies) {
+      this(since, limit, tokenInterval, includesBodies, ChangeFilter.NONE);
+    }
+  }
+
+  /**
+   * One changed document.
+   *
+   * @param token resumes after this row; ASCII that needs no escaping
+   * @param rejectedLeaves the leaves that the filter tested and did not accept
+   */
+  public record Row(Document document, byte @Nullable [] token, List<Revision> rejectedLeaves) {}
+
+  /** The shards that have changes after a feed's position, and their current placement. */
+  public record Wakeup(DatabaseInfo database, BitSet shards) {}
+
+  private static final int MAX_BATCH_SIZE = 1024;
+  private static final int MAX_CANDIDATE_COUNT = 4096;
+  private static final long UNKNOWN_COUNT = Long.MAX_VALUE;
+
+  private final FanOut fanOut;
+  private final ChangeWatcher watcher;
+  private final Options options;
+  private final ChangeToken token;
+  private final long[] pendingCounts;
+  private final BitSet unfinishedShards;
+  private final BitSet filteredShards;
+  private DatabaseInfo database;
+
+  /** The sweeps in progress, by shard. */
+  private final Map<Integer, Sweep> sweeps = new HashMap<>();
+
+  /** For each shard, the documents that this pass may still scan in sequence order. */
+  private final long[] scanBudgets;
+
+  /** The documents that a copy may load for each row. It grows while a selector rejects some. */
+  private int candidatesPerRow = 1;
+
+  private boolean hasStarted;
+  private long rowCount;
+
+  /** If {@code isAtHead}, the feed is finished at once. */
+  public ChangeFeed(
+      FanOut fanOut,
+      ChangeWatcher watcher,
+      DatabaseInfo database,
+      Options options,
+      ChangeToken token,
+      boolean isAtHead) {
+    this.watcher = watcher;
+    this.fanOut = fanOut;
+    this.database = database;
+    this.options = options;
+    this.token = token;
+    this.pendingCounts = new long[database.getShardCount()];
+    this.scanBudgets = new long[database.getShardCount()];
+    this.filteredShards = options.filter().getShards(database);
+    this.unfinishedShards = new BitSet();
+    if (!isAtHead) {
+      startPass(filteredShards);
+    }
+  }
+
+  /**
+   * Completes, after a finished pass, once some shard may have further rows. Cancel the future to
+   * stop waiting. It fails with status 404 if the database is deleted, or 503 if it is unreadable.
+   */
+  public CompletableFuture<Wakeup> awaitChanges() {
+    return watcher.awaitChanges(database, token.copyPositions(), filteredShards);
+  }
+
+  /** Starts the next pass. The row limit covers all passes. */
+  public void resume(Wakeup wakeup) {
+    database = wakeup.database();
+    startPass(wakeup.shards());
+  }
+
+  private void startPass(BitSet shards) {
+    unfinishedShards.or(shards);
+    shards.stream().forEach(shard -> pendingCounts[shard] = UNKNOWN_COUNT);
+    candidatesPerRow = 1;
+    hasStarted = false;
+  }
+
+  public long getRowCount() {
+    return rowCount;
+  }
+
+  public boolean isFinished() {
+    return unfinishedShards.isEmpty() || (hasStarted && rowCount == options.limit());
+  }
+
+  /** Returns the next rows. There may be none although the feed is not finished. */
+  public CompletableFuture<List<Row>> readBatch() {
+    if (isFinished()) {
+      return CompletableFuture.completedFuture(List.of());
+    }
+    int[] rowLimits = allocateRows((int) Math.min(MAX_BATCH_SIZE, options.limit() - rowCount));
+    // The first batch asks every shard, to learn its pending count.
+    BitSet shards = new BitSet();
+    unfinishedShards.stream()
+        .filter(shard -> !hasStarted || rowLimits[shard] > 0)
+        .forEach(shards::set);
+    hasStarted = true;
+    ShardPosition[] starts = token.copyPositions();
+    Map<Integer, Sweep> startSweeps = Map.copyOf(sweeps);
+    int candidateFactor = candidatesPerRow;
+    if (options.filter().selector() != null
+        && 2L * candidateFactor * Math.max(Arrays.stream(rowLimits).sum(), 1)
+            <= MAX_CANDIDATE_COUNT) {
+      candidatesPerRow *= 2;
+    }
+    int shardCount = database.getShardCount();
+    return fanOut
+        .run(
+            new ShardQuery<>(
+                database,
+                ChangesEvaluator.METHOD,
+                shards,
+                subset ->
+                    new ChangesEvaluator.Parameters(
+                        subset.stream()
+                            .mapToObj(
+                                shard ->
+                                    new ShardRange(
+                                        shard,
+                                        starts[shard],
+                                        rowLimits[shard],
+                                        rowLimits[shard] * candidateFactor,
+                                        startSweeps.get(shard)))
+                            .toList(),
+                        options.includesBodies(),
+                        options.filter().restrictTo(subset, shardCount)),
+                shard -> starts[shard].getPreferredCopy()))
+        .thenApply(this::applyAnswers);
+  }
+
+  /** Returns the token after every row that was read. */
+  public byte[] formatToken() {
+    return token.format();
+  }
+
+  /** Returns, once the feed is finished, an upper bound of the rows after its token. */
+  public long getPendingCount() {
+    return Arrays.stream(pendingCounts).sum();
+  }
+
+  /**
+   * Divides {@code batchSize} among the unfinished shards: first by what each is known to have, and
+   * then evenly, so that a shard that keeps receiving writes can reach its head. The first shard
+   * varies with the position, so that a small limit starves none.
+   */
+  private int[] allocateRows(int batchSize) {
+    int[] shards = unfinishedShards.stream().toArray();
+    int[] rowLimits = new int[database.getShardCount()];
+    int offset = (int) (((token.getCounterSum() * 0x9E3779B97F4A7C15L) >>> 33) % shards.length);
+    int remainingCount = batchSize;
+    for (int pass = 0; pass < 2; pass++) {
+      for (int index = 0; index < shards.length; index++) {
+        int shard = shards[(offset + index) % shards.length];
+        int share = Math.ceilDiv(remainingCount, shards.length - index);
+        int count = pass == 0 ? (int) Math.min(share, pendingCounts[shard]) : share;
+        rowLimits[shard] += count;
+        remainingCount -= count;
+      }
+    }
+    return rowLimits;
+  }
+
+  private List<Row> applyAnswers(List<Answer<List<ShardChanges>>> answers) {
+    // Shards without rows advance first, so that the last row carries the final token.
+    List<ShardChanges> resultsWithRows = new ArrayList<>();
+    for (Answer<List<ShardChanges>> answer : answers) {
+      for (ShardChanges result : answer.result()) {
+        updateProgress(result);
+        if (result.changes().isEmpty()) {
+          token.setPosition(result.shard(), result.end());
+        } else {
+          resultsWithRows.add(result);
+        }
+      }
+    }
+    List<Row> rows = new ArrayList<>();
+    resultsWithRows.forEach(result -> addRows(rows, result));
+    return rows;
+  }
+
+  /** A shard whose backlog doubles during the pass may never reach its head, so it is swept. */
+  private void updateProgress(ShardChanges result) {
+    int shard = result.shard();
+    scanBudgets[shard] =
+        pendingCounts[shard] == UNKNOWN_COUNT
+            ? 2 * result.pendingCount() + MAX_BATCH_SIZE
+            : scanBudgets[shard] - result.scannedCount();
+    pendingCounts[shard] = result.pendingCount();
+    unfinishedShards.set(shard, !result.isComplete());
+    if (result.isComplete()) {
+      sweeps.remove(shard);
+    } else if (scanBudgets[shard] < 0) {
+      sweeps.put(shard, Objects.requireNonNullElse(result.sweep(), Sweep.UNSTARTED));
+    }
+  }
+
+  private void addRows(List<Row> rows, ShardChanges result) {
+    int shard = result.shard();
+    ShardPosition start = token.getPosition(shard);
+    for (int index = 0; index < result.changes().size(); index++) {
+      Change change = result.changes().get(index);
+      boolean hasToken = ++rowCount % options.tokenInterval() == 0;
+      if (index == result.changes().size() - 1) {
+        token.setPosition(shard, result.end());
+      } else if (hasToken) {
+        token.setPosition(shard, start.advanceTo(result.end().issuer(), change.sequence()));
+      }
+      rows.add(
+          new Row(change.document(), hasToken ? token.format() : null, change.rejectedLeaves()));
+    }
+  }
+}

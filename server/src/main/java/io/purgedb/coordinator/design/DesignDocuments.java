@@ -1,0 +1,154 @@
+package io.purgedb.coordinator.design;
+
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.IndexDefinition;
+import io.purgedb.index.search.IdRange;
+import io.purgedb.model.Content;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Document;
+import io.purgedb.model.Edit;
+import io.purgedb.model.Leaf;
+import io.purgedb.selector.JsonTrees;
+import io.purgedb.selector.SortField;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.MissingNode;
+
+/** Derives index definitions from design documents. Such a definition has the id 0. */
+public final class DesignDocuments {
+  private static final byte[] PREFIX = Document.DESIGN_PREFIX.getBytes(StandardCharsets.UTF_8);
+
+  /** Every design document id: {@code 0} is the character after the slash. */
+  public static final IdRange RANGE =
+      new IdRange(PREFIX, true, "_design0".getBytes(StandardCharsets.UTF_8), false, false, false);
+
+  /** Keeps the definitions of one design document within the size of a metadata command. */
+  private static final int MAX_DEFINITION_BYTES = 16 << 10;
+
+  private DesignDocuments() {}
+
+  static boolean storesValidationFunction(Edit edit) {
+    Content content =
+        switch (edit) {
+          case Edit.Update update -> update.content();
+          case Edit.Replicate replicate -> replicate.content();
+          default -> Content.TOMBSTONE;
+        };
+    return !JsonTrees.parseMembers(content.body(), "validate_doc_update"::equals).isEmpty();
+  }
+
+  /** Throws a {@link DatabaseException} with status 400 if {@code body} has a malformed index. */
+  static void validate(byte[] body) {
+    parseDefinitions(
+        "",
+        body,
+        reason -> {
+          throw new DatabaseException(400, "invalid_design_doc", reason);
+        });
+  }
+
+  /**
+   * Returns the definitions in the winner of {@code document}. A replicated revision is stored
+   * without validation, so malformed definitions are left out.
+   */
+  static List<IndexDefinition> getDefinitions(Document document) {
+    Leaf winner = document.getWinner();
+    return winner == null || winner.isDeleted()
+        ? List.of()
+        : parseDefinitions(
+            new String(document.id(), StandardCharsets.UTF_8), winner.content().body(), _ -> {});
+  }
+
+  /** Returns the index of {@code database} that equals {@code definition} except for its id. */
+  static @Nullable IndexDefinition findIndex(DatabaseInfo database, IndexDefinition definition) {
+    for (IndexDefinition index : database.indexes()) {
+      if (index.designDocumentId().equals(definition.designDocumentId())
+          && index.name().equals(definition.name())
+          && index.type() == definition.type()
+          && index.fields().equals(definition.fields())) {
+        return index;
+      }
+    }
+    return null;
+  }
+
+  /** Returns whether the indexes of {@code designId} are exactly {@code definitions}. */
+  static boolean hasIndexes(
+      DatabaseInfo database, String designId, List<IndexDefinition> definitions) {
+    long indexCount =
+        database.indexes().stream()
+            .filter(index -> index.designDocumentId().equals(designId))
+            .count();
+    return indexCount == definitions.size()
+        && definitions.stream().allMatch(definition -> findIndex(database, definition) != null);
+  }
+
+  private static List<IndexDefinition> parseDefinitions(
+      String designId, byte[] body, Consumer<String> reportError) {
+    JsonNode root;
+    try {
+      root = JsonMapper.shared().readTree(body);
+    } catch (JacksonException exception) {
+      reportError.accept("The design document exceeds a limit: " + exception.getOriginalMessage());
+      return List.of();
+    }
+    List<IndexDefinition> definitions = new ArrayList<>();
+    JsonViews.parseViews(checkSection("views", JsonViews.getViews(root), reportError), reportError)
+        .forEach(
+            (name, fields) ->
+                definitions.add(
+                    new IndexDefinition(
+                        0,
+                        designId,
+                        name,
+                        IndexDefinition.Type.JSON,
+                        fields.stream().map(SortField::name).toList())));
+    JsonNode indexes = checkSection("nouveau", root.path("nouveau"), reportError);
+    for (Map.Entry<String, JsonNode> index : indexes.properties()) {
+      JsonNode fields = index.getValue().path("fields");
+      if (!index.getKey().isEmpty() && isFieldList(fields)) {
+        definitions.add(
+            new IndexDefinition(
+                0,
+                designId,
+                index.getKey(),
+                IndexDefinition.Type.TEXT,
+                fields.valueStream().map(JsonNode::stringValue).toList()));
+      } else {
+        reportError.accept(
+            "The index `"
+                + index.getKey()
+                + "` needs a name and `fields`: a non-empty array of field paths, or [\"*\"].");
+      }
+    }
+    return definitions;
+  }
+
+  /** Returns {@code section}, or a missing node if it is too large. */
+  private static JsonNode checkSection(
+      String name, JsonNode section, Consumer<String> reportError) {
+    if (!section.isMissingNode() && !section.isObject()) {
+      reportError.accept("`" + name + "` must be an object.");
+    }
+    if (section.toString().getBytes(StandardCharsets.UTF_8).length > MAX_DEFINITION_BYTES) {
+      reportError.accept("`" + name + "` exceeds " + MAX_DEFINITION_BYTES + " bytes.");
+      return MissingNode.getInstance();
+    }
+    return section;
+  }
+
+  private static boolean isFieldList(JsonNode fields) {
+    return fields.isArray()
+        && !fields.isEmpty()
+        && fields
+            .valueStream()
+            .allMatch(field -> field.isString() && !field.stringValue().isEmpty());
+  }
+}

@@ -1,0 +1,152 @@
+package io.purgedb.coordinator.design;
+
+import io.purgedb.cluster.ClusterMetadata;
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.IndexDefinition;
+import io.purgedb.cluster.MetadataCommand;
+import io.purgedb.cluster.MetadataService;
+import io.purgedb.coordinator.document.DocumentService;
+import io.purgedb.coordinator.document.DocumentServiceDecorator;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Document;
+import io.purgedb.model.Edit;
+import io.purgedb.model.EditResult;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps {@link DatabaseInfo#indexes} equal to the design documents, which are the source of truth.
+ * As a {@link DocumentService} it updates the metadata after each edit of one. If that step is
+ * lost, the next search of the index or the {@link IndexAuditor} repeats it. Thread-safe.
+ */
+public final class IndexSynchronizer extends DocumentServiceDecorator {
+  /** Each further attempt follows a concurrent change of an index of the same database. */
+  private static final int MAX_ATTEMPT_COUNT = 32;
+
+  private final MetadataService metadata;
+  private final DefinitionCache definitionCache = new DefinitionCache();
+
+  public IndexSynchronizer(DocumentService documents, MetadataService metadata) {
+    super(documents);
+    this.metadata = metadata;
+  }
+
+  @Override
+  public CompletableFuture<EditResult> edit(DatabaseInfo database, Edit edit) {
+    if (!Document.isDesignId(edit.id())) {
+      return documents.edit(database, edit);
+    }
+    if (DesignDocuments.storesValidationFunction(edit)) {
+      // Replicators skip a forbidden document, and abort on most other errors.
+      return CompletableFuture.failedFuture(
+          DatabaseException.createForbidden(
+              "`validate_doc_update` is not supported, because PurgeDB runs no JavaScript."));
+    }
+    if (edit instanceof Edit.Update update && !update.content().isDeleted()) {
+      try {
+        DesignDocuments.validate(update.content().body());
+      } catch (DatabaseException exception) {
+        return CompletableFuture.failedFuture(exception);
+      }
+    }
+    String designId = new String(edit.id(), StandardCharsets.UTF_8);
+    // The edit is saved, so its result stands even if the metadata group is unavailable.
+    return documents
+        .edit(database, edit)
+        .thenCompose(result -> synchronize(database, designId).handle((_, _) -> result));
+  }
+
+  /**
+   * Returns the text index that the current design document defines under {@code name}, or fails
+   * with status 404. The metadata alone could be behind a saved edit of that document.
+   */
+  public CompletableFuture<IndexDefinition> resolveIndex(
+      DatabaseInfo database, String designId, String name) {
+    return readDefinitions(database, designId)
+        .thenCompose(
+            definitions -> {
+              for (IndexDefinition definition : definitions) {
+                if (definition.type() == IndexDefinition.Type.TEXT
+                    && definition.name().equals(name)) {
+                  IndexDefinition index = DesignDocuments.findIndex(database, definition);
+                  return index != null
+                      ? CompletableFuture.completedFuture(index)
+                      : synchronize(database, designId)
+                          .thenApply(current -> getIndex(current, designId, name));
+                }
+              }
+              throw createMissingIndexError();
+            });
+  }
+
+  /** Returns the database once its indexes of {@code designId} equal that design document. */
+  CompletableFuture<DatabaseInfo> synchronize(DatabaseInfo database, String designId) {
+    return synchronize(database, designId, metadata.getCurrent(), 1);
+  }
+
+  private CompletableFuture<DatabaseInfo> synchronize(
+      DatabaseInfo database, String designId, ClusterMetadata state, int attemptNumber) {
+    DatabaseInfo current = state.databases().get(database.name());
+    if (current == null || current.id() != database.id()) {
+      return CompletableFuture.failedFuture(DatabaseException.createDatabaseNotFound());
+    }
+    return readDefinitions(current, designId)
+        .thenCompose(
+            definitions -> {
+              if (DesignDocuments.hasIndexes(current, designId, definitions)) {
+                return CompletableFuture.completedFuture(current);
+              }
+              if (attemptNumber == MAX_ATTEMPT_COUNT) {
+                throw DatabaseException.createUnavailable("The index definitions keep changing.");
+              }
+              // The document is read again afterwards, because an edit during the command may
+              // have found the earlier metadata equal to itself.
+              return submitIndexes(current, designId, definitions, state.version())
+                  .thenCompose(next -> synchronize(current, designId, next, attemptNumber + 1));
+            });
+  }
+
+  private CompletableFuture<ClusterMetadata> submitIndexes(
+      DatabaseInfo database, String designId, List<IndexDefinition> definitions, long readVersion) {
+    return metadata
+        .submit(new MetadataCommand.SetIndexes(database.id(), designId, definitions, readVersion))
+        .exceptionallyCompose(
+            failure ->
+                DatabaseException.hasStatus(failure, 409)
+                    ? metadata.readLatest()
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private CompletableFuture<List<IndexDefinition>> readDefinitions(
+      DatabaseInfo database, String designId) {
+    return documents
+        .read(database, designId.getBytes(StandardCharsets.UTF_8), false)
+        .thenApply(definitionCache::getDefinitions);
+  }
+
+  public static @Nullable IndexDefinition findTextIndex(
+      DatabaseInfo database, String designId, String name) {
+    for (IndexDefinition index : database.indexes()) {
+      if (index.type() == IndexDefinition.Type.TEXT
+          && index.designDocumentId().equals(designId)
+          && index.name().equals(name)) {
+        return index;
+      }
+    }
+    return null;
+  }
+
+  private static IndexDefinition getIndex(DatabaseInfo database, String designId, String name) {
+    IndexDefinition index = findTextIndex(database, designId, name);
+    if (index == null) {
+      throw createMissingIndexError();
+    }
+    return index;
+  }
+
+  private static DatabaseException createMissingIndexError() {
+    return DatabaseException.createNotFound("The design document or its index does not exist.");
+  }
+}

@@ -1,0 +1,25 @@
+package io.purgedb.coordinator.document;
+
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/** Stores and reads the {@link io.purgedb.model.Chunks} of large attachments. Thread-safe. */
+public interface ChunkService {
+  /**
+   * Makes a chunk available to a following edit of {@code owner}, which is a state that was read
+   * before the upload. Fails with status 503 if a purge has followed that state, and with 409 if
+   * {@code chunkId} is in use for other bytes.
+   */
+  CompletableFuture<Void> storeChunk(
+      DatabaseInfo database, Document owner, long chunkId, byte[] bytes);
+
+  /**
+   * Returns a chunk that passes {@code isExpected}, from a copy that may not know of a purge: check
+   * the owner afterwards.
+   */
+  CompletableFuture<byte[]> readChunk(
+      DatabaseInfo database, DocumentKey owner, long chunkId, Predicate<byte[]> isExpected);
+}

@@ -1,0 +1,86 @@
+package io.purgedb.coordinator.document;
+
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
+import io.purgedb.model.Edit;
+import io.purgedb.model.EditResult;
+import io.purgedb.model.ShardId;
+import io.purgedb.replication.Replication;
+import io.purgedb.replication.copy.QuorumContext;
+import io.purgedb.replication.copy.ReplicaSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Predicate;
+
+/** Runs each document request on the worker that owns its shard. */
+public final class DocumentCoordinator implements DocumentService, ChunkService {
+  private final List<Replication> workers;
+  private final WriteRouting routing;
+
+  /** {@code workers} is ordered by worker index. */
+  public DocumentCoordinator(List<Replication> workers, WriteRouting routing) {
+    this.workers = List.copyOf(workers);
+    this.routing = routing;
+  }
+
+  @Override
+  public CompletableFuture<Document> read(
+      DatabaseInfo database, byte[] id, boolean needsFullHistory) {
+    DocumentKey key = database.computeKey(id);
+    return runOnWorker(
+        database.getShard(key),
+        (worker, replicaSet) -> worker.read(replicaSet, key, id, needsFullHistory));
+  }
+
+  @Override
+  public CompletableFuture<EditResult> edit(DatabaseInfo database, Edit edit) {
+    DocumentKey key = database.computeKey(edit.id());
+    return runOnWorker(
+        database.getShard(key),
+        (worker, replicaSet) ->
+            new EditForwarding(worker.getContext(), replicaSet, routing, key, edit).start());
+  }
+
+  @Override
+  public CompletableFuture<Void> storeChunk(
+      DatabaseInfo database, Document owner, long chunkId, byte[] bytes) {
+    return runOnWorker(
+        database.getShard(owner.key()),
+        (worker, replicaSet) ->
+            worker.getChunkClient().storeChunk(replicaSet, owner, chunkId, bytes));
+  }
+
+  @Override
+  public CompletableFuture<byte[]> readChunk(
+      DatabaseInfo database, DocumentKey owner, long chunkId, Predicate<byte[]> isExpected) {
+    return runOnWorker(
+        database.getShard(owner),
+        (worker, replicaSet) ->
+            worker.getChunkClient().readChunk(replicaSet, owner, chunkId, isExpected));
+  }
+
+  /** Runs {@code operation} on the loop of the worker that owns {@code shard}. */
+  public <T> CompletableFuture<T> runOnWorker(
+      ShardId shard, BiFunction<Replication, ReplicaSet, CompletableFuture<T>> operation) {
+    Replication worker = workers.get(shard.getWorkerIndex(workers.size()));
+    QuorumContext context = worker.getContext();
+    CompletableFuture<T> result = new CompletableFuture<>();
+    context
+        .loop()
+        .execute(
+            () -> {
+              try {
+                context.handleOutcome(
+                    operation.apply(worker, worker.getReplicaSet(shard)),
+                    result::complete,
+                    result::completeExceptionally);
+              } catch (DatabaseException error) {
+                result.completeExceptionally(error);
+              }
+            });
+    return result;
+  }
+}

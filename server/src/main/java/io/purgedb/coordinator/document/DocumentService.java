@@ -1,0 +1,25 @@
+package io.purgedb.coordinator.document;
+
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.model.Document;
+import io.purgedb.model.Edit;
+import io.purgedb.model.EditResult;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Quorum reads and edits of single documents. Thread-safe: each call runs on the worker that owns
+ * the document's shard, and its future completes there. A future fails with a {@link
+ * io.purgedb.model.DatabaseException}; after a 4xx status nothing was stored.
+ */
+public interface DocumentService {
+  /**
+   * Returns a state that is durable on two copies and reflects every edit saved before the call.
+   */
+  CompletableFuture<Document> read(DatabaseInfo database, byte[] id, boolean needsFullHistory);
+
+  /**
+   * Completes once {@code edit} is durable on two copies. To order two edits of one id, start the
+   * second after the first completes. A batch should keep at most a few hundred edits in flight.
+   */
+  CompletableFuture<EditResult> edit(DatabaseInfo database, Edit edit);
+}

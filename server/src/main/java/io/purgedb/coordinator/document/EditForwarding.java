@@ -1,0 +1,173 @@
+package io.purgedb.coordinator.document;
+
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.DocumentKey;
+import io.purgedb.model.Edit;
+import io.purgedb.model.EditResult;
+import io.purgedb.replication.copy.HedgeTimer;
+import io.purgedb.replication.copy.QuorumContext;
+import io.purgedb.replication.copy.Refusals;
+import io.purgedb.replication.copy.ReplicaSet;
+import io.purgedb.replication.quorum.EditProtocol;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** Hands one edit to a copy of its shard, and bypasses a copy that declines it or falls silent. */
+final class EditForwarding implements HedgeTimer.Operation {
+  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(15);
+
+  /** A saturated copy falls silent briefly, and bypassing it then would double its set's work. */
+  private static final long BYPASS_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+
+  private final QuorumContext context;
+  private final ReplicaSet replicaSet;
+  private final WriteRouting routing;
+  private final DocumentKey key;
+  private final Edit edit;
+  private final long startNanos;
+  private final CompletableFuture<EditResult> result = new CompletableFuture<>();
+  private long removalDigest;
+  private boolean mayBeStored;
+
+  /** Identifies the attempt whose response counts. */
+  private int attemptNumber;
+
+  /** The copy of the attempt in flight, or -1. */
+  private int targetIndex = -1;
+
+  /** One bit for each copy index that failed since the last backoff. */
+  private int failedCopies;
+
+  private boolean isWatched;
+  private long lastResponsiveNanos;
+
+  EditForwarding(
+      QuorumContext context,
+      ReplicaSet replicaSet,
+      WriteRouting routing,
+      DocumentKey key,
+      Edit edit) {
+    this.context = context;
+    this.replicaSet = replicaSet;
+    this.routing = routing;
+    this.key = key;
+    this.edit = edit;
+    this.startNanos = context.loop().getNanos();
+    this.lastResponsiveNanos = startNanos;
+  }
+
+  CompletableFuture<EditResult> start() {
+    sendTo(getOrder(startNanos)[0]);
+    return result;
+  }
+
+  @Override
+  public boolean isFinished() {
+    return result.isDone();
+  }
+
+  @Override
+  public void onHedgeDelay() {
+    long nowNanos = context.loop().getNanos();
+    if (targetIndex < 0 || replicaSet.isResponsive(targetIndex)) {
+      lastResponsiveNanos = nowNanos;
+    } else if (nowNanos - lastResponsiveNanos >= BYPASS_DELAY_NANOS) {
+      mayBeStored = true;
+      bypassTarget(Refusals.createUnresponsive(replicaSet.getNodeId(targetIndex)));
+    }
+    context.hedgeTimer().watch(this, nowNanos);
+  }
+
+  private int[] getOrder(long nowNanos) {
+    return routing == WriteRouting.LOCAL_COPY
+        ? replicaSet.getLocalFirstOrder(nowNanos)
+        : replicaSet.getPlacementOrder(nowNanos);
+  }
+
+  private void sendTo(int copyIndex) {
+    int attempt = ++attemptNumber;
+    int nodeId = replicaSet.getNodeId(copyIndex);
+    targetIndex = copyIndex;
+    if (!replicaSet.isResponsive(copyIndex)) {
+      bypassTarget(Refusals.createUnresponsive(nodeId));
+      return;
+    }
+    if (!isWatched && nodeId != context.rpc().getLocalNodeId()) {
+      isWatched = true;
+      context.hedgeTimer().watch(this, context.loop().getNanos());
+    }
+    EditProtocol.Request request =
+        new EditProtocol.Request(replicaSet.getShard(), key, edit, removalDigest, mayBeStored);
+    context.handleOutcome(
+        context.rpc().call(nodeId, EditProtocol.EDIT, request, TIMEOUT_NANOS),
+        response -> receiveResponse(attempt, response),
+        error -> receiveError(attempt, error));
+  }
+
+  private void receiveResponse(int attempt, EditProtocol.Response response) {
+    switch (response) {
+      case EditProtocol.Saved(EditResult saved) -> {
+        if (mayBeStored && edit instanceof Edit.Purge && !saved.remaining().isEmpty()) {
+          result.completeExceptionally(Refusals.createUnresolvedPurge());
+        } else {
+          result.complete(saved);
+        }
+      }
+      case EditProtocol.Resend(long actualDigest) -> {
+        if (attempt == attemptNumber && !result.isDone()) {
+          removalDigest = actualDigest;
+          sendTo(targetIndex);
+        }
+      }
+    }
+  }
+
+  private void receiveError(int attempt, DatabaseException error) {
+    if (attempt != attemptNumber || result.isDone()) {
+      return;
+    }
+    if (error.getStatus() < 500) {
+      result.completeExceptionally(error);
+    } else if (Refusals.isFinal(error)) {
+      result.completeExceptionally(DatabaseException.createUnavailable(error.getReason()));
+    } else {
+      mayBeStored |= !Refusals.isDefinite(error);
+      bypassTarget(error);
+    }
+  }
+
+  private void bypassTarget(DatabaseException cause) {
+    long nowNanos = context.loop().getNanos();
+    replicaSet.avoidCopy(targetIndex, nowNanos);
+    failedCopies |= 1 << targetIndex;
+    targetIndex = -1;
+    attemptNumber++;
+    for (int copyIndex : getOrder(nowNanos)) {
+      if ((failedCopies & 1 << copyIndex) == 0 && replicaSet.isResponsive(copyIndex)) {
+        retryOn(copyIndex, cause);
+        return;
+      }
+    }
+    failedCopies = 0;
+    if (Refusals.isDiskFull(cause)) {
+      result.completeExceptionally(cause);
+    } else {
+      retryOn(getOrder(nowNanos)[0], cause);
+    }
+  }
+
+  private void retryOn(int copyIndex, DatabaseException cause) {
+    context
+        .retryPolicy()
+        .retry(
+            replicaSet,
+            startNanos,
+            cause,
+            result,
+            () -> {
+              if (!result.isDone()) {
+                sendTo(copyIndex);
+              }
+            });
+  }
+}

@@ -1,0 +1,104 @@
+package io.purgedb.coordinator.fanout;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Assigns shards to nodes. A shard goes to its preferred copy, else to the local copy, else to the
+ * node that holds most of the unassigned shards (a greedy set cover). A node that is not responsive
+ * is chosen only for a shard that has no other candidate.
+ */
+final class CopySelector {
+  private final int localNodeId;
+  private final IntPredicate isResponsive;
+
+  CopySelector(int localNodeId, IntPredicate isResponsive) {
+    this.localNodeId = localNodeId;
+    this.isResponsive = isResponsive;
+  }
+
+  /**
+   * Returns the shards for each node id, or null if {@code excludedNodes} holds every copy of one
+   * of {@code shards}.
+   */
+  @Nullable Int2ObjectMap<BitSet> assignShards(
+      List<List<Integer>> placement,
+      BitSet shards,
+      IntUnaryOperator getPreferredCopy,
+      BitSet excludedNodes) {
+    Int2ObjectMap<BitSet> assignment = new Int2ObjectLinkedOpenHashMap<>(4);
+    Int2ObjectMap<BitSet> candidates = new Int2ObjectLinkedOpenHashMap<>(4);
+    for (int shard = shards.nextSetBit(0); shard >= 0; shard = shards.nextSetBit(shard + 1)) {
+      List<Integer> nodeIds = placement.get(shard);
+      int copyIndex = getPreferredCopy.applyAsInt(shard);
+      if (copyIndex >= 0
+          && copyIndex < nodeIds.size()
+          && (assignment.containsKey((int) nodeIds.get(copyIndex))
+              || isAvailable(nodeIds.get(copyIndex), excludedNodes))) {
+        addShard(assignment, nodeIds.get(copyIndex), shard);
+      } else if (!excludedNodes.get(localNodeId) && nodeIds.contains(localNodeId)) {
+        addShard(assignment, localNodeId, shard);
+      } else if (!addCandidates(candidates, nodeIds, shard, excludedNodes)) {
+        return null;
+      }
+    }
+    while (!candidates.isEmpty()) {
+      int nodeId = findLargestCandidate(candidates);
+      BitSet covered = candidates.remove(nodeId);
+      assignment.computeIfAbsent(nodeId, _ -> new BitSet()).or(covered);
+      candidates.values().forEach(remaining -> remaining.andNot(covered));
+      candidates.values().removeIf(BitSet::isEmpty);
+    }
+    return assignment;
+  }
+
+  private boolean isAvailable(int nodeId, BitSet excludedNodes) {
+    return !excludedNodes.get(nodeId) && isResponsive.test(nodeId);
+  }
+
+  private boolean addCandidates(
+      Int2ObjectMap<BitSet> candidates, List<Integer> nodeIds, int shard, BitSet excludedNodes) {
+    boolean hasCandidate = false;
+    for (int nodeId : nodeIds) {
+      if (isAvailable(nodeId, excludedNodes)) {
+        addShard(candidates, nodeId, shard);
+        hasCandidate = true;
+      }
+    }
+    for (int index = 0; !hasCandidate && index < nodeIds.size(); index++) {
+      if (!excludedNodes.get(nodeIds.get(index))) {
+        addShard(candidates, nodeIds.get(index), shard);
+        hasCandidate = true;
+      }
+    }
+    return hasCandidate;
+  }
+
+  /**
+   * Breaks a tie by the distance from the local node id, so that coordinators choose differently.
+   */
+  private int findLargestCandidate(Int2ObjectMap<BitSet> candidates) {
+    int bestNodeId = -1;
+    int bestCount = 0;
+    for (Int2ObjectMap.Entry<BitSet> candidate : candidates.int2ObjectEntrySet()) {
+      int nodeId = candidate.getIntKey();
+      int count = candidate.getValue().cardinality();
+      boolean isNearer =
+          Integer.compareUnsigned(nodeId - localNodeId, bestNodeId - localNodeId) < 0;
+      if (count > bestCount || (count == bestCount && isNearer)) {
+        bestNodeId = nodeId;
+        bestCount = count;
+      }
+    }
+    return bestNodeId;
+  }
+
+  private static void addShard(Int2ObjectMap<BitSet> shardsByNode, int nodeId, int shard) {
+    shardsByNode.computeIfAbsent(nodeId, _ -> new BitSet()).set(shard);
+  }
+}

@@ -1,0 +1,50 @@
+package io.purgedb.coordinator.fanout;
+
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.model.ShardId;
+import io.purgedb.runtime.Futures;
+import io.purgedb.shard.ShardQuery;
+import io.purgedb.shard.ShardQuery.Answer;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+
+/** Splits a request among the local workers that own its shards. Thread-safe. */
+public final class FanOut {
+  private final List<QueryWorker> workers;
+
+  public FanOut(List<QueryWorker> workers) {
+    this.workers = workers;
+  }
+
+  /** Returns answers whose shards partition those of {@code query}, or fails with status 503. */
+  public <Q, R> CompletableFuture<List<Answer<R>>> run(ShardQuery<Q, R> query) {
+    return Futures.concatenateAll(
+        mapWorkers(
+            query.database(), query.shards(), (worker, shards) -> worker.route(query, shards)));
+  }
+
+  /**
+   * Applies {@code action} to each worker that owns some of {@code shards}, and to those shards.
+   */
+  public <T> List<T> mapWorkers(
+      DatabaseInfo database, BitSet shards, BiFunction<QueryWorker, BitSet, T> action) {
+    BitSet[] shardsByWorker = new BitSet[workers.size()];
+    for (int shard = shards.nextSetBit(0); shard >= 0; shard = shards.nextSetBit(shard + 1)) {
+      int workerIndex = new ShardId(database.id(), shard).getWorkerIndex(workers.size());
+      if (shardsByWorker[workerIndex] == null) {
+        shardsByWorker[workerIndex] = new BitSet(shards.length());
+      }
+      shardsByWorker[workerIndex].set(shard);
+    }
+    List<T> results = new ArrayList<>(workers.size());
+    for (int workerIndex = 0; workerIndex < workers.size(); workerIndex++) {
+      if (shardsByWorker[workerIndex] != null) {
+        results.add(action.apply(workers.get(workerIndex), shardsByWorker[workerIndex]));
+      }
+    }
+    return results;
+  }
+}

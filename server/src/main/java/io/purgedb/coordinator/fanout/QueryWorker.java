@@ -1,0 +1,89 @@
+package io.purgedb.coordinator.fanout;
+
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.MetadataService;
+import io.purgedb.index.IndexManager;
+import io.purgedb.replication.sync.Barrier;
+import io.purgedb.replication.sync.ChangeCursors;
+import io.purgedb.runtime.EventLoop;
+import io.purgedb.shard.ChangesEvaluator;
+import io.purgedb.shard.FetchEvaluator;
+import io.purgedb.shard.FindEvaluator;
+import io.purgedb.shard.IdScanEvaluator;
+import io.purgedb.shard.IndexInfoEvaluator;
+import io.purgedb.shard.PurgeLogEvaluator;
+import io.purgedb.shard.SearchEvaluator;
+import io.purgedb.shard.ShardQuery;
+import io.purgedb.shard.ShardQuery.Answer;
+import io.purgedb.shard.ShardResponder;
+import io.purgedb.shard.StateScan;
+import io.purgedb.shard.SummaryEvaluator;
+import io.purgedb.storage.Store;
+import io.purgedb.transport.Rpc;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * One worker's part in queries: it routes those of this node and answers those of any node. Create
+ * it on the worker's loop or before that starts; its methods are thread-safe.
+ */
+public final class QueryWorker {
+  private final EventLoop loop;
+  private final int localNodeId;
+  private final ShardRouter router;
+  private final CompactionService compactions;
+
+  public QueryWorker(
+      EventLoop loop,
+      Rpc rpc,
+      Store store,
+      Barrier barrier,
+      ChangeCursors cursors,
+      IndexManager indexes,
+      MetadataService metadata) {
+    this.loop = loop;
+    this.localNodeId = rpc.getLocalNodeId();
+    this.router = new ShardRouter(loop, rpc);
+    this.compactions = new CompactionService(rpc, store, barrier, indexes);
+    ShardResponder responder = new ShardResponder(rpc, store, barrier, metadata);
+    responder.register(PurgeLogEvaluator.METHOD, new PurgeLogEvaluator());
+    responder.register(StateScan.METHOD, new StateScan());
+    responder.register(FetchEvaluator.METHOD, new FetchEvaluator());
+    responder.register(ChangesEvaluator.METHOD, new ChangesEvaluator(cursors));
+    responder.register(SummaryEvaluator.METHOD, new SummaryEvaluator(cursors));
+    responder.register(IdScanEvaluator.METHOD, new IdScanEvaluator(indexes));
+    responder.register(FindEvaluator.METHOD, new FindEvaluator(indexes));
+    responder.register(IndexInfoEvaluator.METHOD, new IndexInfoEvaluator(indexes));
+    responder.register(SearchEvaluator.METHOD, new SearchEvaluator(indexes));
+    ShardResponder responderWithoutBarrier =
+        new ShardResponder(rpc, store, CompletableFuture::completedFuture, metadata);
+    responderWithoutBarrier.register(
+        BulkThrottle.METHOD,
+        (evaluation, _) ->
+            CompletableFuture.completedFuture(indexes.hasBacklog(evaluation.getCopies())));
+  }
+
+  public EventLoop getLoop() {
+    return loop;
+  }
+
+  public int getLocalNodeId() {
+    return localNodeId;
+  }
+
+  <Q, R> CompletableFuture<List<Answer<R>>> route(ShardQuery<Q, R> query, BitSet shards) {
+    return runOnLoop(() -> router.route(query, shards));
+  }
+
+  public CompletableFuture<Boolean> callCompactors(
+      DatabaseInfo database, BitSet shards, boolean startsCompaction) {
+    return runOnLoop(() -> compactions.callCopies(database, shards, startsCompaction));
+  }
+
+  private <T> CompletableFuture<T> runOnLoop(Supplier<CompletableFuture<T>> task) {
+    return CompletableFuture.supplyAsync(task, loop).thenCompose(Function.identity());
+  }
+}

@@ -1,0 +1,27 @@
+package io.purgedb.coordinator.find;
+
+import io.purgedb.cluster.IndexDefinition;
+import io.purgedb.index.IndexManager;
+import io.purgedb.index.search.IdRange;
+import io.purgedb.selector.Selector;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a {@link FindRequest} is answered.
+ *
+ * @param index null for the id-order index
+ * @param range the index entries to scan, which include those of all matches
+ * @param selector the request's selector, and the condition that every sort field exists
+ * @param warning for the client, or null
+ */
+public record FindPlan(
+    @Nullable IndexDefinition index, IdRange range, Selector selector, @Nullable String warning) {
+  long getIndexId() {
+    return index == null ? IndexManager.ID_INDEX : index.id();
+  }
+
+  List<String> getFields() {
+    return index == null ? List.of() : index.fields();
+  }
+}

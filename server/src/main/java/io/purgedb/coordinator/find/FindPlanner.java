@@ -1,0 +1,128 @@
+package io.purgedb.coordinator.find;
+
+import io.purgedb.cluster.IndexDefinition;
+import io.purgedb.coordinator.fanout.Bookmark;
+import io.purgedb.index.search.IdRange;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.selector.FieldPath;
+import io.purgedb.selector.JsonTrees;
+import io.purgedb.selector.Selector;
+import io.purgedb.selector.SortField;
+import io.purgedb.shard.IdRanges;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Chooses the index and the range for one {@link FindRequest}. Immutable. */
+final class FindPlanner {
+  private static final String FULL_SCAN_WARNING =
+      "No matching index found, create an index to optimize query time.";
+
+  private static final Comparator<IndexCandidate> PREFERENCE =
+      Comparator.comparingInt(IndexCandidate::getScore)
+          .reversed()
+          .thenComparing(candidate -> candidate.index == null)
+          .thenComparingInt(IndexCandidate::getFieldCount)
+          .thenComparingLong(IndexCandidate::getIndexId);
+
+  private final FindRequest request;
+  private final Selector selector;
+  private final List<FieldPath> sortPaths;
+
+  FindPlanner(FindRequest request) {
+    this.request = request;
+    this.selector = request.sort().isEmpty() ? request.selector() : requireSortFields(request);
+    this.sortPaths = request.sort().stream().map(field -> FieldPath.parse(field.name())).toList();
+  }
+
+  /** As in CouchDB, a document that lacks a sort field is not a result. */
+  private static Selector requireSortFields(FindRequest request) {
+    ObjectNode root = JsonNodeFactory.instance.objectNode();
+    ArrayNode conditions = root.putArray("$and").add(JsonTrees.parse(request.selector().getJson()));
+    for (SortField field : request.sort()) {
+      String name = field.name().startsWith("$") ? "\\" + field.name() : field.name();
+      conditions.addObject().putObject(name).put("$exists", true);
+    }
+    return Selector.parse(root);
+  }
+
+  /** Throws a {@link DatabaseException} with status 400 if no index can answer as requested. */
+  FindPlan createPlan(List<IndexDefinition> indexes) {
+    List<IndexCandidate> candidates = listUsableIndexes(indexes);
+    if (candidates.isEmpty()) {
+      throw new DatabaseException(
+          400,
+          "no_usable_index",
+          "No index exists for this sort, try indexing by the sort fields.");
+    }
+    Bookmark bookmark = request.bookmark();
+    if (bookmark != null) {
+      // The pages of a query stay on one index, even if a better one is created meanwhile.
+      candidates.removeIf(candidate -> candidate.getIndexId() != bookmark.indexId());
+      if (candidates.isEmpty()) {
+        throw Bookmark.createError("its index does not exist or does not fit this query");
+      }
+    }
+    IndexCandidate chosen =
+        candidates.stream().filter(this::isRequested).findFirst().orElse(candidates.getFirst());
+    String warning = findWarning(chosen);
+    if (warning != null && !request.allowsFallback()) {
+      throw new DatabaseException(400, "invalid_index", warning);
+    }
+    IdRange range =
+        chosen.createRange(!sortPaths.isEmpty() && request.sort().getFirst().isDescending());
+    if (bookmark != null && IdRanges.isAtOrAfterStart(range, bookmark.entry())) {
+      range = range.resumeAfter(bookmark.entry());
+    }
+    return new FindPlan(chosen.index, range, selector, warning);
+  }
+
+  /** Returns whether the id-order index may answer in place of the planned index. */
+  boolean canFallBack() {
+    return request.allowsFallback()
+        && request.bookmark() == null
+        && !listUsableIndexes(List.of()).isEmpty();
+  }
+
+  private List<IndexCandidate> listUsableIndexes(List<IndexDefinition> indexes) {
+    List<IndexCandidate> candidates = new ArrayList<>();
+    candidates.add(new IndexCandidate(null, selector.getCondition()));
+    for (IndexDefinition index : indexes) {
+      if (index.type() == IndexDefinition.Type.JSON) {
+        candidates.add(new IndexCandidate(index, selector.getCondition()));
+      }
+    }
+    candidates.removeIf(candidate -> !candidate.isUsable(sortPaths));
+    candidates.sort(PREFERENCE);
+    return candidates;
+  }
+
+  private boolean isRequested(IndexCandidate candidate) {
+    List<String> names = request.requestedIndex();
+    return names.isEmpty()
+        || (candidate.index != null
+            && List.of(candidate.index.designDocumentId(), candidate.index.name())
+                .subList(0, names.size())
+                .equals(names));
+  }
+
+  private @Nullable String findWarning(IndexCandidate chosen) {
+    List<String> warnings = new ArrayList<>();
+    List<String> names = request.requestedIndex();
+    if (!isRequested(chosen)) {
+      warnings.add(
+          String.join(", ", names)
+              + " was not used because it "
+              + (names.size() == 1 ? "does not contain" : "is not")
+              + " a valid index for this query.");
+    }
+    if (chosen.index == null && chosen.getScore() == 0 && sortPaths.isEmpty()) {
+      warnings.add(FULL_SCAN_WARNING);
+    }
+    return warnings.isEmpty() ? null : String.join("\n", warnings);
+  }
+}

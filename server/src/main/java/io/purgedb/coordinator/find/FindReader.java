@@ -1,0 +1,161 @@
+package io.purgedb.coordinator.find;
+
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.coordinator.fanout.Bookmark;
+import io.purgedb.coordinator.fanout.FanOut;
+import io.purgedb.coordinator.range.RangeReader;
+import io.purgedb.index.analysis.JsonAnalyzer;
+import io.purgedb.index.search.IdRange;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Document;
+import io.purgedb.shard.FindEvaluator;
+import io.purgedb.shard.FindEvaluator.Match;
+import io.purgedb.shard.FindEvaluator.Page;
+import io.purgedb.shard.IdRanges;
+import io.purgedb.shard.ShardQuery;
+import io.purgedb.shard.ShardQuery.Answer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the results of a {@link FindRequest} in index order. Each batch follows a new barrier, and
+ * no document is kept for a later batch. A caller has at most one read pending.
+ */
+public final class FindReader {
+  private static final int MAX_PAGE_SIZE = 4096;
+  private static final int PAGE_GROWTH_FACTOR = 4;
+
+  private final FanOut fanOut;
+  private final DatabaseInfo database;
+  private final FindPlanner planner;
+  private final boolean isSorted;
+
+  private FindPlan plan;
+  private @Nullable IdRange unscannedRange;
+  private @Nullable Bookmark bookmark;
+  private long remainingSkipCount;
+  private long remainingRowCount;
+  private int pageSize;
+  private long examinedCount;
+  private boolean hasReadPage;
+
+  public FindReader(FanOut fanOut, DatabaseInfo database, FindRequest request) {
+    this.fanOut = fanOut;
+    this.database = database;
+    this.planner = new FindPlanner(request);
+    this.isSorted = !request.sort().isEmpty();
+    this.plan = planner.createPlan(database.indexes());
+    this.unscannedRange = plan.range();
+    this.bookmark = request.bookmark();
+    this.remainingSkipCount = request.skipCount();
+    this.remainingRowCount = request.limit();
+    this.pageSize = getMatchLimit();
+  }
+
+  /** The first batch replaces the plan by a full scan if its index cannot answer. */
+  public FindPlan getPlan() {
+    return plan;
+  }
+
+  public boolean isFinished() {
+    return remainingRowCount == 0 || unscannedRange == null;
+  }
+
+  /** Returns the position of the last match that was returned or skipped. */
+  public @Nullable Bookmark getBookmark() {
+    return bookmark;
+  }
+
+  public long getExaminedCount() {
+    return examinedCount;
+  }
+
+  /** Returns the next documents. There may be none although the reader is not finished. */
+  public CompletableFuture<List<Document>> readBatch() {
+    IdRange range = unscannedRange;
+    if (range == null || remainingRowCount == 0) {
+      return CompletableFuture.completedFuture(List.of());
+    }
+    FindEvaluator.Parameters parameters =
+        new FindEvaluator.Parameters(
+            plan.getIndexId(),
+            plan.getFields(),
+            range,
+            plan.selector(),
+            RangeReader.computeShardPageSize(pageSize, database.getShardCount()),
+            getMatchLimit());
+    return fanOut
+        .run(
+            new ShardQuery<>(
+                database, FindEvaluator.METHOD, ShardQuery.getAllShards(database), _ -> parameters))
+        .thenApply(answers -> acceptPages(answers, range))
+        .exceptionallyCompose(this::fallBackToFullScan);
+  }
+
+  private int getMatchLimit() {
+    long neededCount =
+        Math.min(remainingSkipCount, MAX_PAGE_SIZE) + Math.min(remainingRowCount, MAX_PAGE_SIZE);
+    return Math.clamp(neededCount, 1, MAX_PAGE_SIZE);
+  }
+
+  /** Keeps a query working while a new index for it is built, or after its index is deleted. */
+  private CompletableFuture<List<Document>> fallBackToFullScan(Throwable failure) {
+    if (hasReadPage
+        || plan.index() == null
+        || !DatabaseException.hasStatus(failure, 503)
+        || !planner.canFallBack()) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    plan = planner.createPlan(List.of());
+    unscannedRange = plan.range();
+    return readBatch();
+  }
+
+  private List<Document> acceptPages(List<Answer<Page>> answers, IdRange range) {
+    List<Match> matches = new ArrayList<>();
+    byte[] boundary = null;
+    for (Answer<Page> answer : answers) {
+      matches.addAll(answer.result().matches());
+      boundary = IdRanges.selectEarlierBoundary(range, boundary, answer.result().boundary());
+      examinedCount += answer.result().examinedCount();
+    }
+    hasReadPage = true;
+    unscannedRange = boundary == null ? null : range.resumeAfter(boundary);
+    pageSize = Math.min(MAX_PAGE_SIZE, pageSize * PAGE_GROWTH_FACTOR);
+    matches.sort(Comparator.comparing(Match::entry, IdRanges.getScanOrder(range)));
+    List<Document> documents = new ArrayList<>();
+    for (Match match : matches) {
+      if (IdRanges.isAfterBoundary(range, match.entry(), boundary)) {
+        break;
+      }
+      requireExactOrder(match);
+      if (remainingRowCount == 0) {
+        break;
+      }
+      bookmark = new Bookmark(plan.getIndexId(), match.entry());
+      if (remainingSkipCount > 0) {
+        remainingSkipCount--;
+      } else {
+        remainingRowCount--;
+        documents.add(match.document());
+      }
+    }
+    return documents;
+  }
+
+  /** Entries whose truncated keys are equal are in id order, which is not the requested one. */
+  private void requireExactOrder(Match match) {
+    int maxLength = JsonAnalyzer.MAX_KEY_BYTES;
+    if (isSorted
+        && bookmark != null
+        && match.entry().length - match.document().id().length == maxLength
+        && Arrays.mismatch(bookmark.entry(), match.entry()) >= maxLength) {
+      throw DatabaseException.createBadRequest(
+          "Cannot sort documents whose index keys share their first " + maxLength + " bytes.");
+    }
+  }
+}

@@ -1,0 +1,22 @@
+package io.purgedb.coordinator.find;
+
+import io.purgedb.coordinator.fanout.Bookmark;
+import io.purgedb.selector.Selector;
+import io.purgedb.selector.SortField;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@code _find} query.
+ *
+ * @param requestedIndex {@code use_index}: empty, a design document id, or that and an index name
+ * @param allowsFallback whether another index or a full scan may answer
+ */
+public record FindRequest(
+    Selector selector,
+    List<SortField> sort,
+    List<String> requestedIndex,
+    boolean allowsFallback,
+    @Nullable Bookmark bookmark,
+    long skipCount,
+    long limit) {}

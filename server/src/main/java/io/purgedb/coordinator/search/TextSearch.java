@@ -1,0 +1,144 @@
+package io.purgedb.coordinator.search;
+
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.IndexDefinition;
+import io.purgedb.coordinator.fanout.Bookmark;
+import io.purgedb.coordinator.fanout.FanOut;
+import io.purgedb.coordinator.search.SearchHits.Hit;
+import io.purgedb.index.IndexManager;
+import io.purgedb.index.analysis.Query;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.DocumentKey;
+import io.purgedb.shard.SearchEvaluator;
+import io.purgedb.shard.SearchEvaluator.ShardHits;
+import io.purgedb.shard.ShardQuery;
+import io.purgedb.shard.ShardQuery.Answer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One text query. Hits are ordered by key, and so by shard, which lets it load little more than the
+ * hits that it returns.
+ *
+ * <p>The first round counts in every shard. Keys are uniform, so each message can tell from its own
+ * count which shards probably hold the first hits, and loads theirs. A further round asks only the
+ * shards whose hits are still missing.
+ */
+public final class TextSearch {
+  /** A third round needs a hit that changes between the search of its index and its load. */
+  private static final int MAX_ROUND_COUNT = 16;
+
+  /** Every coordinator prefers the same copy, so that the others can index in large batches. */
+  private static final int QUERIED_COPY = 0;
+
+  private final FanOut fanOut;
+  private final DatabaseInfo database;
+  private final IndexDefinition index;
+  private final String text;
+  private final Query query;
+  private final int limit;
+  private final @Nullable DocumentKey afterKey;
+  private final @Nullable ShardHits[] resultsByShard;
+  private int roundCount;
+
+  public TextSearch(
+      FanOut fanOut,
+      DatabaseInfo database,
+      IndexDefinition index,
+      String text,
+      Query query,
+      int limit,
+      @Nullable Bookmark bookmark) {
+    this.fanOut = fanOut;
+    this.database = database;
+    this.index = index;
+    this.text = text;
+    this.query = query;
+    this.limit = limit;
+    this.afterKey = bookmark == null ? null : bookmark.getKey(index.id());
+    this.resultsByShard = new ShardHits[database.getShardCount()];
+  }
+
+  public CompletableFuture<SearchHits> run() {
+    // The margin is two standard deviations of the number of hits in a range of keys.
+    int speculationLimit = limit + (int) (2 * Math.sqrt(limit));
+    int firstShard = SearchEvaluator.getFirstShard(afterKey, database.getShardCount());
+    int[] hitLimits = new int[firstShard + 1];
+    hitLimits[firstShard] = limit;
+    return runRound(ShardQuery.getAllShards(database), hitLimits, speculationLimit);
+  }
+
+  private CompletableFuture<SearchHits> runRound(
+      BitSet shards, int[] hitLimits, int speculationLimit) {
+    if (++roundCount > MAX_ROUND_COUNT) {
+      throw DatabaseException.createUnavailable("The matching documents keep changing.");
+    }
+    int shardCount = database.getShardCount();
+    return fanOut
+        .run(
+            new ShardQuery<>(
+                database,
+                SearchEvaluator.METHOD,
+                shards,
+                subset ->
+                    new SearchEvaluator.Parameters(
+                        index.id(),
+                        text,
+                        query,
+                        afterKey,
+                        hitLimits,
+                        Math.ceilDiv(speculationLimit * subset.cardinality(), shardCount)),
+                _ -> QUERIED_COPY))
+        .thenCompose(
+            answers -> {
+              for (int shard = shards.nextSetBit(0);
+                  shard >= 0;
+                  shard = shards.nextSetBit(shard + 1)) {
+                resultsByShard[shard] = null;
+              }
+              for (Answer<List<ShardHits>> answer : answers) {
+                answer.result().forEach(result -> resultsByShard[result.shard()] = result);
+              }
+              return collectHits();
+            });
+  }
+
+  private CompletableFuture<SearchHits> collectHits() {
+    List<Hit> hits = new ArrayList<>();
+    BitSet incompleteShards = new BitSet();
+    int[] hitLimits = new int[resultsByShard.length];
+    long totalCount = 0;
+    long eligibleCount = 0;
+    for (ShardHits result : resultsByShard) {
+      if (result == null) {
+        continue;
+      }
+      int remainingCount = (int) Math.max(0, limit - eligibleCount);
+      int neededCount = (int) Math.min(remainingCount, result.eligibleCount());
+      if (result.hits().size() < neededCount) {
+        incompleteShards.set(result.shard());
+        hitLimits[result.shard()] = remainingCount;
+      } else if (neededCount > 0) {
+        hits.addAll(result.hits().subList(0, neededCount));
+      }
+      totalCount += result.totalCount();
+      eligibleCount += result.eligibleCount();
+    }
+    return incompleteShards.isEmpty()
+        ? CompletableFuture.completedFuture(createResult(totalCount, hits))
+        : runRound(incompleteShards, Arrays.copyOf(hitLimits, incompleteShards.length()), 0);
+  }
+
+  private SearchHits createResult(long totalCount, List<Hit> hits) {
+    DocumentKey lastKey = hits.isEmpty() ? afterKey : database.computeKey(hits.getLast().id());
+    return new SearchHits(
+        totalCount,
+        hits,
+        lastKey == null ? null : Bookmark.createForKey(index.id(), lastKey),
+        document -> IndexManager.matches(index, query, document));
+  }
+}

@@ -1,0 +1,23 @@
+package io.purgedb.index.analysis;
+
+import java.util.List;
+
+/** A parsed full-text query. It is immutable, so one instance serves every shard and thread. */
+public sealed interface Query permits Query.All, Query.And, Query.Or, Query.Not, TermQuery {
+  /** Parses {@code text}, or throws a {@code DatabaseException} with status 400. */
+  static Query parse(String text) {
+    return QueryParser.parseQuery(text);
+  }
+
+  /** Matches every indexed document. */
+  record All() implements Query {}
+
+  /** Matches the documents that match every clause. */
+  record And(List<Query> clauses) implements Query {}
+
+  /** Matches the documents that match any clause. */
+  record Or(List<Query> clauses) implements Query {}
+
+  /** Matches the indexed documents that do not match the clause. */
+  record Not(Query clause) implements Query {}
+}

@@ -1,0 +1,229 @@
+package io.purgedb.index.analysis;
+
+import io.purgedb.index.postings.Bytes;
+import java.nio.charset.StandardCharsets;
+import java.text.Normalizer;
+
+/**
+ * Splits a JSON string into terms. A word is a run of letters, digits, combining marks and
+ * underscores, or one ideograph or hiragana. It is case-folded, put into normalization form C and
+ * truncated to {@link #MAX_WORD_BYTES}. A term is the word, a zero byte and the field path's hash.
+ */
+public final class WordTokenizer {
+  static final int MAX_WORD_BYTES = 255;
+  public static final int FIELD_HASH_BYTES = Long.BYTES;
+
+  private static final int MAX_TERM_BYTES = MAX_WORD_BYTES + 1 + FIELD_HASH_BYTES;
+  private static final long ONES = 0x0101010101010101L;
+  private static final long HIGH_BITS = ONES << 7;
+  private static final long CASE_BITS = 0x20 * ONES;
+
+  /** A character class is 0 for a separator, and otherwise the folded code point and flags. */
+  private static final int CODE_POINT_MASK = 0x1FFFFF;
+
+  private static final int NEEDS_NORMALIZATION = 1 << 21;
+  private static final int IS_WHOLE_WORD = 1 << 22;
+  private static final int SHARP_S = 0xDF;
+  private static final int[] CHARACTER_CLASSES = new int[0x800];
+
+  /** The bytes that end a word by themselves, and are neither an escape nor the closing quote. */
+  private static final boolean[] IS_PLAIN_SEPARATOR = new boolean[256];
+
+  /**
+   * For a code point below 0x800 that is part of a word and needs no special treatment: the length
+   * of its folded UTF-8 form, above that form. Otherwise 0.
+   */
+  private static final int[] FOLDED_CHARACTERS = new int[0x800];
+
+  static {
+    for (int codePoint = 0; codePoint < CHARACTER_CLASSES.length; codePoint++) {
+      int characterClass = classifyCharacter(codePoint);
+      CHARACTER_CLASSES[codePoint] = characterClass;
+      if (characterClass != 0 && characterClass < 0x800) {
+        byte[] folded = new byte[Integer.BYTES];
+        FOLDED_CHARACTERS[codePoint] =
+            writeFolded(folded, 0, characterClass) << 16 | Bytes.getInt(folded, 0);
+      }
+    }
+    for (int ascii = 0; ascii < 0x80; ascii++) {
+      IS_PLAIN_SEPARATOR[ascii] = CHARACTER_CLASSES[ascii] == 0 && ascii != '"' && ascii != '\\';
+    }
+  }
+
+  private WordTokenizer() {}
+
+  /**
+   * Appends the terms of the string whose content starts at {@code offset}.
+   *
+   * @return the offset after the closing quote
+   */
+  public static int tokenizeString(byte[] json, int offset, long fieldHash, TermList terms) {
+    int position = offset;
+    while (json[position] != '"') {
+      position =
+          tokenizeWord(
+              json, tokenizeAsciiWords(json, position, fieldHash, terms), fieldHash, terms);
+    }
+    return position + 1;
+  }
+
+  /**
+   * Appends words as long as they are short, alphanumeric ASCII and followed by a plain separator
+   * or the closing quote, and returns the offset after them. No branch depends on the length of a
+   * word.
+   */
+  private static int tokenizeAsciiWords(byte[] json, int offset, long fieldHash, TermList terms) {
+    long[] keys = terms.reserveKeys(1);
+    int count = terms.count;
+    int maxCount = keys.length / TermList.KEY_LENGTH;
+    int position = offset;
+    while (count < maxCount && position < json.length - TermList.MAX_INLINE_BYTES) {
+      long first = Bytes.getLong(json, position);
+      long second = Bytes.getLong(json, position + Long.BYTES);
+      long firstEnds = findNonAlphanumerics(first);
+      long secondEnds = findNonAlphanumerics(second);
+      int firstBitCount = Long.numberOfTrailingZeros(firstEnds);
+      long continuation = -(firstBitCount >>> 6);
+      int length =
+          (firstBitCount + (Long.numberOfTrailingZeros(secondEnds) & (int) continuation)) >>> 3;
+      int separator = json[position + length] & 0xFF;
+      if (!IS_PLAIN_SEPARATOR[separator] && (separator != '"' || length == 0)) {
+        break;
+      }
+      keys[TermList.KEY_LENGTH * count] = (first | CASE_BITS) & maskBytesBefore(firstEnds);
+      keys[TermList.KEY_LENGTH * count + 1] =
+          (second | CASE_BITS) & maskBytesBefore(secondEnds) & continuation;
+      keys[TermList.KEY_LENGTH * count + 2] = fieldHash;
+      count += -length >>> 31;
+      if (separator == '"') {
+        position += length;
+        break;
+      }
+      position += length + 1;
+    }
+    terms.count = count;
+    return position;
+  }
+
+  /**
+   * Appends the word at {@code offset}, if one starts there. Returns the offset after its
+   * separator, or that of the closing quote.
+   */
+  private static int tokenizeWord(byte[] json, int offset, long fieldHash, TermList terms) {
+    byte[] output = terms.content.reserve(MAX_TERM_BYTES);
+    int start = terms.content.size;
+    int end = start;
+    int position = offset;
+    int wordFlags = 0;
+    // Characters of one or two bytes take no branch on their length.
+    while (end < start + MAX_WORD_BYTES - 2 && position + 1 < json.length) {
+      int lead = json[position];
+      int continuation = lead >> 31;
+      int codePoint =
+          lead ^ ((lead ^ ((lead & 0x1F) << 6 | (json[position + 1] & 0x3F))) & continuation);
+      int folded = FOLDED_CHARACTERS[codePoint & 0x7FF];
+      if (folded == 0 || (lead & 0xFF) >= 0xE0) {
+        break;
+      }
+      Bytes.setChar(output, end, folded);
+      end += folded >>> 16;
+      position += 1 - continuation;
+    }
+    while (json[position] != '"' && (wordFlags & IS_WHOLE_WORD) == 0) {
+      int decoded = JsonStrings.decodeCharacter(json, position);
+      int characterClass = getCharacterClass(JsonStrings.getCodePoint(decoded));
+      if ((characterClass & IS_WHOLE_WORD) != 0 && end > start) {
+        break;
+      }
+      position += JsonStrings.getEncodedLength(decoded);
+      if (characterClass == 0) {
+        break;
+      }
+      end =
+          Math.min(
+              writeFolded(output, end, characterClass & CODE_POINT_MASK), start + MAX_WORD_BYTES);
+      wordFlags |= characterClass;
+    }
+    if (end > start) {
+      if ((wordFlags & NEEDS_NORMALIZATION) != 0) {
+        end = normalizeWord(output, start, end);
+      }
+      terms.addWord(end - start, fieldHash);
+    }
+    return position;
+  }
+
+  /** Sets the high bit of each byte that is not an ASCII letter or digit. */
+  private static long findNonAlphanumerics(long chunk) {
+    long ascii = chunk & ~HIGH_BITS;
+    long matches = matchRange(ascii | CASE_BITS, 'a', 'z') | matchRange(ascii, '0', '9');
+    return (~matches | chunk) & HIGH_BITS;
+  }
+
+  /** Returns a mask of the bytes below the first one whose high bit is set, or of all. */
+  private static long maskBytesBefore(long highBits) {
+    return (Long.lowestOneBit(highBits) >>> 7) - 1;
+  }
+
+  /** Sets the high bit of each 7-bit byte that is between {@code min} and {@code max}. */
+  private static long matchRange(long ascii, int min, int max) {
+    return (ascii + (0x80 - min) * ONES) & ~(ascii + (0x7F - max) * ONES);
+  }
+
+  private static int getCharacterClass(int codePoint) {
+    return codePoint < CHARACTER_CLASSES.length
+        ? CHARACTER_CLASSES[codePoint]
+        : classifyCharacter(codePoint);
+  }
+
+  private static int classifyCharacter(int codePoint) {
+    int type = Character.getType(codePoint);
+    boolean isHangulJamo = codePoint >= 0x1100 && codePoint <= 0x11FF;
+    if (type == Character.NON_SPACING_MARK
+        || type == Character.COMBINING_SPACING_MARK
+        || isHangulJamo) {
+      boolean isVariationSelector = codePoint >= 0xFE00 && codePoint <= 0xFE0F;
+      return isVariationSelector ? 0 : codePoint | NEEDS_NORMALIZATION;
+    }
+    if (Character.isIdeographic(codePoint) || (codePoint >= 0x3041 && codePoint <= 0x3096)) {
+      return codePoint | IS_WHOLE_WORD;
+    }
+    return Character.isLetterOrDigit(codePoint) || codePoint == '_'
+        ? Character.toLowerCase(Character.toUpperCase(codePoint))
+        : 0;
+  }
+
+  /** Writes {@code codePoint} as UTF-8, a sharp s as "ss", and returns the offset after it. */
+  private static int writeFolded(byte[] output, int offset, int codePoint) {
+    if (codePoint < 0x80) {
+      output[offset] = (byte) codePoint;
+      return offset + 1;
+    }
+    if (codePoint == SHARP_S) {
+      output[offset] = 's';
+      output[offset + 1] = 's';
+      return offset + 2;
+    }
+    if (codePoint < 0x800) {
+      Bytes.setChar(output, offset, 0x80C0 | codePoint >>> 6 | (codePoint & 0x3F) << 8);
+      return offset + 2;
+    }
+    int length = codePoint < 0x10000 ? 3 : 4;
+    int rest = codePoint;
+    for (int index = length - 1; index > 0; index--) {
+      output[offset + index] = (byte) (0x80 | (rest & 0x3F));
+      rest >>>= 6;
+    }
+    output[offset] = (byte) (0xFF00 >> length | rest);
+    return offset + length;
+  }
+
+  private static int normalizeWord(byte[] output, int start, int end) {
+    String word = new String(output, start, end - start, StandardCharsets.UTF_8);
+    byte[] normalized =
+        Normalizer.normalize(word, Normalizer.Form.NFC).getBytes(StandardCharsets.UTF_8);
+    int length = Math.min(normalized.length, MAX_WORD_BYTES);
+    System.arraycopy(normalized, 0, output, start, length);
+    return start + length;
+  }
+}

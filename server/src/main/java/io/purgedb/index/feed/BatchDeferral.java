@@ -1,0 +1,59 @@
+package io.purgedb.index.feed;
+
+import io.purgedb.index.segment.IndexResources;
+import io.purgedb.storage.ShardStore;
+
+/**
+ * How long, and how much, one copy's index leaves unread while no query waits. A longer delay lets
+ * one batch cover more updates of a document, and makes the next query wait longer.
+ */
+final class BatchDeferral {
+  /**
+   * A copy that rarely gets queries defers this many times as much, but not longer: it must catch
+   * up at once when the queried copy fails. See journal/latency.md.
+   */
+  private static final int UNQUERIED_FACTOR = 4;
+
+  private static final long MAX_QUERIED_BYTES = 2 << 20;
+
+  /** A smaller document takes about as long to index as one of this size. */
+  private static final long MIN_DOCUMENT_BYTES = 1024;
+
+  private final ShardStore copy;
+  private final long intervalNanos;
+  private final long maxBytes;
+  private long dueNanos;
+
+  BatchDeferral(IndexResources resources, ShardStore copy, boolean isQueried) {
+    this.copy = copy;
+    intervalNanos = resources.config.batchIntervalNanos();
+    maxBytes = MAX_QUERIED_BYTES * (isQueried ? 1 : UNQUERIED_FACTOR);
+    dueNanos = resources.drawTime(0, intervalNanos);
+  }
+
+  /** Returns whether the interval has ended, and then starts the next. */
+  boolean pollInterval(long nowNanos) {
+    boolean isDue = nowNanos - dueNanos >= 0;
+    if (isDue) {
+      restartInterval(nowNanos);
+    }
+    return isDue;
+  }
+
+  void restartInterval(long nowNanos) {
+    dueNanos = nowNanos + intervalNanos;
+  }
+
+  /** Returns by how much the changes after {@code updateSequence} exceed the limit, or 0. */
+  long estimateExcessBytes(long updateSequence) {
+    long meanBytes = copy.getStatistics().liveBytes() / Math.max(1, copy.getOrdinalCount());
+    long pendingBytes =
+        copy.estimateChangeCount(updateSequence) * Math.max(MIN_DOCUMENT_BYTES, meanBytes);
+    return Math.max(0, pendingBytes - maxBytes);
+  }
+
+  /** Returns whether the excess is more than builds up between two polls. */
+  boolean isFarBehind(long updateSequence) {
+    return estimateExcessBytes(updateSequence) > MAX_QUERIED_BYTES;
+  }
+}

@@ -1,0 +1,133 @@
+package io.purgedb.index.feed;
+
+import io.purgedb.index.segment.IndexConsumer;
+import io.purgedb.index.segment.IndexConsumer.Batch;
+import io.purgedb.index.segment.IndexConsumer.Position;
+import io.purgedb.model.Document;
+import io.purgedb.storage.ShardStore;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Reads one batch of a copy's changes.
+ *
+ * <p>A later change of a key hides its earlier one from a scan, so only a scan that reaches the end
+ * proves that the index reflects the copy as of some moment. Such a batch is <em>complete</em>.
+ * Every purge record is committed with a change of its key, so a complete batch has also reindexed
+ * the key of every purge record, and only it advances the purge sequence.
+ */
+final class BatchReader {
+  static final int MAX_BATCH_BYTES = 1 << 20;
+
+  /** The number of changes that take as long to classify as one document takes to load. */
+  private static final int SCANS_PER_LOAD = 64;
+
+  private final ShardStore copy;
+  private final IndexConsumer consumer;
+  private final int maxDocumentCount;
+  private final IntArrayList removedOrdinals = new IntArrayList();
+  private final IntArrayList reindexedOrdinals = new IntArrayList();
+  private final LongArrayList reindexedSequences = new LongArrayList();
+  private final List<CompletableFuture<Document>> loads = new ArrayList<>();
+  private long scannedSequence;
+  private int scannedCount;
+  private int scannedOrdinal;
+  private int coldCount;
+  private boolean isComplete;
+
+  BatchReader(ShardStore copy, IndexConsumer consumer, int maxDocumentCount) {
+    this.copy = copy;
+    this.consumer = consumer;
+    this.maxDocumentCount = maxDocumentCount;
+  }
+
+  /** Returns the work of the batch, in documents. */
+  int getCost() {
+    return loads.size() + scannedCount / SCANS_PER_LOAD;
+  }
+
+  boolean isComplete() {
+    return isComplete;
+  }
+
+  /**
+   * Scans and loads the changes after {@code start}. The caller must use {@link #awaitSync} before
+   * it applies the result.
+   *
+   * @param maxColdLoadCount the limit for documents that are not cached, whose size is unknown
+   */
+  CompletableFuture<Batch> readBatch(Position start, int maxColdLoadCount) {
+    isComplete = copy.scanChanges(start.updateSequence(), this::visitChange);
+    Position position =
+        isComplete
+            ? new Position(copy.getUpdateSequence(), copy.getPurgeLog().getSequence())
+            : new Position(scannedSequence, start.purgeSequence());
+    long cachedBytes = 0;
+    while (loads.size() < reindexedOrdinals.size()
+        && cachedBytes < MAX_BATCH_BYTES
+        && coldCount < maxColdLoadCount) {
+      CompletableFuture<Document> load =
+          copy.load(copy.getKey(reindexedOrdinals.getInt(loads.size())), false);
+      loads.add(load);
+      if (load.isCompletedExceptionally()) {
+        return CompletableFuture.failedFuture(load.exceptionNow());
+      } else if (load.isDone()) {
+        cachedBytes += load.join().getContentSizeBytes();
+      } else {
+        coldCount++;
+      }
+    }
+    if (loads.size() < reindexedOrdinals.size()) {
+      // Removals beyond the new position are applied early; their second scan finds nothing to do.
+      isComplete = false;
+      position = new Position(reindexedSequences.getLong(loads.size() - 1), start.purgeSequence());
+      reindexedOrdinals.size(loads.size());
+    }
+    Position end = position;
+    return coldCount == 0
+        ? CompletableFuture.completedFuture(createBatch(end))
+        : CompletableFuture.allOf(loads.toArray(CompletableFuture<?>[]::new))
+            .thenApply(ignored -> createBatch(end));
+  }
+
+  /**
+   * Completes when the input of the batch is durable. An incomplete batch of cached documents needs
+   * only its last change, which a backlog has long synced. An unsynced change may then hide an
+   * earlier one, but no query or commit depends on that without a sync of the whole copy.
+   */
+  CompletableFuture<Void> awaitSync() {
+    return isComplete || coldCount > 0
+        ? copy.awaitSync()
+        : copy.awaitSync(copy.getKey(scannedOrdinal));
+  }
+
+  private boolean visitChange(long updateSequence, int ordinal) {
+    if (reindexedOrdinals.size() + scannedCount++ / SCANS_PER_LOAD >= maxDocumentCount) {
+      return false;
+    }
+    scannedSequence = updateSequence;
+    scannedOrdinal = ordinal;
+    switch (consumer.classifyChange(ordinal, copy.getFlags(ordinal))) {
+      case REMOVE -> removedOrdinals.add(ordinal);
+      case REINDEX -> {
+        reindexedOrdinals.add(ordinal);
+        reindexedSequences.add(updateSequence);
+      }
+      case SKIP -> {}
+    }
+    return true;
+  }
+
+  private Batch createBatch(Position position) {
+    List<Document> documents = new ArrayList<>(loads.size());
+    long sizeBytes = 0;
+    for (CompletableFuture<Document> load : loads) {
+      documents.add(load.join());
+      sizeBytes += documents.getLast().getContentSizeBytes();
+    }
+    return new Batch(removedOrdinals, reindexedOrdinals, documents, sizeBytes, position);
+  }
+}

@@ -1,0 +1,423 @@
+package io.purgedb.index.feed;
+
+import io.purgedb.index.IndexStatus.State;
+import io.purgedb.index.feed.WaiterQueue.WaitListener;
+import io.purgedb.index.feed.WaiterQueue.Waiter;
+import io.purgedb.index.segment.BatchPacer;
+import io.purgedb.index.segment.CorruptIndexException;
+import io.purgedb.index.segment.IndexConsumer;
+import io.purgedb.index.segment.IndexConsumer.Batch;
+import io.purgedb.index.segment.IndexConsumer.Commit;
+import io.purgedb.index.segment.IndexConsumer.Origin;
+import io.purgedb.index.segment.IndexConsumer.Position;
+import io.purgedb.index.segment.IndexResources;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.storage.ShardStore;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps one {@link IndexConsumer} current: it feeds it synced changes, and advances its purge
+ * checkpoint after each commit. Without queries it feeds rarely, so that one batch covers all the
+ * updates of a frequently updated document.
+ *
+ * <p>States: {@code OPENING} becomes {@code READY} with a built commit, and otherwise {@code
+ * BUILDING}. That and {@code REBUILDING} become {@code READY} with the first complete batch. An
+ * invalid index is closed, and its replacement starts as {@code REBUILDING}.
+ */
+public final class IndexFeeder {
+  private static final Logger LOGGER = LoggerFactory.getLogger(IndexFeeder.class);
+
+  private static final int MAX_COLD_LOAD_COUNT = 32;
+  private static final int MAX_CONSECUTIVE_BATCH_COUNT = 512;
+  private static final long MAX_QUEUE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long QUERY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long STALL_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+  private final IndexResources resources;
+  private final ShardStore copy;
+  private final IndexConsumer consumer;
+  private final IndexCheckpoint checkpoint;
+  private final Consumer<String> invalidationListener;
+  private final WaiterQueue waiters = new WaiterQueue();
+  private final boolean isQueried;
+  private final BatchDeferral deferral;
+  private State state;
+  private Position position = new Position(0, 0);
+
+  /** The index reflects the copy as of this update sequence. */
+  private long completeSequence = -1;
+
+  private int maxColdLoadCount = 1;
+  private boolean isOpen;
+  private boolean isClosed;
+  private boolean isFeeding;
+
+  /** Whether background batches are queued or running, and whether another one should follow. */
+  private boolean isQueued;
+
+  private boolean isBatchRequested;
+
+  /** Whether the running background batches were queued for so long that the worker is behind. */
+  private boolean isLate;
+
+  /** That of the last durable commit. */
+  private @Nullable Origin committedOrigin;
+
+  /** {@code invalidationListener} receives the reason for a rebuild, and must close this feeder. */
+  IndexFeeder(
+      IndexResources resources,
+      ShardStore copy,
+      long indexId,
+      long termVersion,
+      IndexConsumer consumer,
+      boolean isQueried,
+      boolean isRebuild,
+      Consumer<String> invalidationListener) {
+    this.resources = resources;
+    this.copy = copy;
+    this.consumer = consumer;
+    this.checkpoint = new IndexCheckpoint(copy, indexId, termVersion);
+    this.invalidationListener = invalidationListener;
+    this.isQueried = isQueried;
+    this.deferral = new BatchDeferral(resources, copy, isQueried);
+    this.state = isRebuild ? State.REBUILDING : State.OPENING;
+  }
+
+  public void open() {
+    if (!isClosed) {
+      handleOutcome(consumer.open(checkpoint::validateCommit).thenAccept(this::finishOpen));
+    }
+  }
+
+  private void finishOpen(Optional<Commit> commit) {
+    if (!checkValidity()) {
+      return;
+    }
+    if (commit.isPresent()) {
+      position = commit.get().position();
+      committedOrigin = commit.get().origin();
+      state = committedOrigin.isBuilt() ? State.READY : State.BUILDING;
+    } else {
+      state =
+          state == State.REBUILDING || checkpoint.isExpired() ? State.REBUILDING : State.BUILDING;
+      long buildId = resources.loop.getRandom().nextLong() | 1;
+      position = new Position(0, checkpoint.register(buildId));
+      consumer.startBuild(buildId, position);
+    }
+    isOpen = true;
+
+    if (!acceptsQueries()) {
+      waiters.failQueries(resources.loop.getNanos(), createRefusal());
+    }
+    requestBatch();
+  }
+
+  /**
+   * Completes when the index reflects the copy's state as of the call, and that state is synced.
+   *
+   * @param isQuery whether to fail with 503 instead of waiting long
+   */
+  public CompletableFuture<Void> awaitCurrent(boolean isQuery) {
+    CompletableFuture<Void> future = new CompletableFuture<>();
+    awaitCurrent(
+        isQuery,
+        resources.loop.getNanos(),
+        refusal -> {
+          if (refusal == null) {
+            future.complete(null);
+          } else {
+            future.completeExceptionally(refusal);
+          }
+        });
+    return future;
+  }
+
+  /** Does the same without a future, for a search that waits for many copies. */
+  public void awaitCurrent(boolean isQuery, long nowNanos, WaitListener listener) {
+    if (!checkValidity() || (isQuery && !acceptsQueries())) {
+      listener.finishWait(createRefusal());
+    } else if (copy.getUpdateSequence() <= completeSequence) {
+      listener.finishWait(null);
+    } else if (waiters.tryAdd(new Waiter(copy.getUpdateSequence(), isQuery, nowNanos, listener))) {
+      if (isQuery && isQueried) {
+        // While queries keep the index current, no background batch gets ahead of them.
+        deferral.restartInterval(nowNanos);
+      }
+      requestBatch();
+    } else {
+      listener.finishWait(createUnavailable("has " + WaiterQueue.MAX_COUNT + " waiting requests"));
+    }
+  }
+
+  /** Starts the background work that is due. */
+  void pollWork(long nowNanos) {
+    if (!checkValidity()) {
+      return;
+    }
+    if (!waiters.isEmpty()) {
+      waiters.failQueries(nowNanos - QUERY_TIMEOUT_NANOS, createUnavailable("is too far behind"));
+    }
+    if (deferral.pollInterval(nowNanos)
+        || state != State.READY
+        || !waiters.isEmpty()
+        || (needsBatch() && deferral.estimateExcessBytes(position.updateSequence()) > 0)) {
+      requestBatch();
+    }
+  }
+
+  /**
+   * Returns the pending bytes beyond those that may be deferred, and starts to index them. A build
+   * has no backlog, since it may take hours.
+   */
+  public long startBacklog() {
+    long backlogBytes =
+        state == State.READY ? deferral.estimateExcessBytes(position.updateSequence()) : 0;
+    if (backlogBytes > 0) {
+      requestBatch();
+    }
+    return backlogBytes;
+  }
+
+  boolean isOpen() {
+    return isOpen && !isClosed;
+  }
+
+  /** Returns whether the copy has progress that {@link #extendCommit} cannot record. */
+  boolean needsManifest() {
+    return committedOrigin == null
+        ? checkpoint.isBehind(position.purgeSequence())
+        : state == State.READY && !committedOrigin.isBuilt();
+  }
+
+  /** Commits the applied purges in the copy's log. The segments must be those of the manifest. */
+  void extendCommit() {
+    if (committedOrigin != null) {
+      checkpoint.extendCommit(committedOrigin, position.purgeSequence());
+    }
+  }
+
+  /** Returns the copy's entry for a manifest, which must wait for the copy's next sync. */
+  Commit prepareCommit() {
+    boolean isBuilt = state == State.READY;
+    return new Commit(checkpoint.recordOrigin(isBuilt), consumer.getCommitPosition());
+  }
+
+  /** Takes the result of {@link #prepareCommit} once it is durable. */
+  void finishCommit(Commit commit) {
+    committedOrigin = commit.origin();
+    if (checkValidity()) {
+      checkpoint.advanceTo(commit.position().purgeSequence());
+    }
+  }
+
+  /** Returns whether the copy has purges, but no erasure pass has yet released an ordinal. */
+  boolean awaitsFirstErasure() {
+    return copy.getPurgeLog().getSequence() > 0 && !checkpoint.hasReleaseBound();
+  }
+
+  /** Follows an erasure pass that began at {@code updateSequence}, and its commit. */
+  void finishErasure(long updateSequence) {
+    if (checkValidity()) {
+      checkpoint.raiseReleaseBound(updateSequence, committedOrigin);
+    }
+  }
+
+  private void requestBatch() {
+    if (!needsBatch()) {
+      return;
+    }
+    if (!waiters.isEmpty()) {
+      startBatch();
+    } else if (isQueued) {
+      isBatchRequested = true;
+    } else {
+      isQueued = true;
+      long queuedAtNanos = resources.loop.getNanos();
+      resources.backgroundBatches.submitTask(
+          () -> {
+            isLate = resources.loop.getNanos() - queuedAtNanos > MAX_QUEUE_DELAY_NANOS;
+            isBatchRequested = true;
+            return runBackgroundBatches(state == State.READY ? MAX_CONSECUTIVE_BATCH_COUNT : 1);
+          });
+    }
+  }
+
+  /**
+   * Only a complete batch advances the purge sequence. Copies that took turns batch by batch might
+   * never get there under load.
+   */
+  private CompletableFuture<Void> runBackgroundBatches(int remainingCount) {
+    boolean isRequested = isBatchRequested;
+    isBatchRequested = false;
+    if (isRequested && remainingCount > 0 && needsBatch()) {
+      return startBatch().thenCompose(_ -> runBackgroundBatches(remainingCount - 1));
+    }
+    isQueued = false;
+    isLate = false;
+    if (isRequested) {
+      requestBatch();
+    }
+    return CompletableFuture.completedFuture(null);
+  }
+
+  private boolean needsBatch() {
+    return isOpen && !isClosed && !isFeeding && copy.getUpdateSequence() > completeSequence;
+  }
+
+  /** Feeds one batch in its turn. The future never fails. */
+  private CompletableFuture<Void> startBatch() {
+    isFeeding = true;
+    // An erasure pass awaits every copy, and must not queue long backlogs ahead of the queries.
+    boolean isUrgent = isQueried ? !waiters.isEmpty() : waiters.hasQuery();
+    BatchPacer pacer = isUrgent ? resources.urgentPacer : resources.backgroundPacer;
+    return handleOutcome(
+        pacer
+            .awaitTurn()
+            .thenCompose(_ -> feedBatch(pacer))
+            .whenComplete(
+                (ignored, failure) -> {
+                  isFeeding = false;
+                  if (failure != null) {
+                    waiters.failAll(createUnavailable("cannot read its copy"));
+                  } else if (!waiters.isEmpty()
+                      || completeSequence < position.updateSequence()
+                      || state != State.READY) {
+                    // After a complete batch, new changes wait for a query or for the next poll.
+                    requestBatch();
+                  }
+                }));
+  }
+
+  private CompletableFuture<Void> feedBatch(BatchPacer pacer) {
+    if (!checkValidity()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    if (consumer.isStalled()) {
+      return resources.loop.delay(STALL_RETRY_NANOS);
+    }
+    BatchReader reader = new BatchReader(copy, consumer, pacer.getBatchLimit());
+    CompletableFuture<Batch> read = reader.readBatch(position, maxColdLoadCount);
+    pacer.countDocuments(
+        reader.getCost(),
+        !reader.isComplete()
+            && (isLate || !waiters.isEmpty() || deferral.isFarBehind(position.updateSequence())));
+    return read.thenCompose(
+        batch -> awaitSync(reader).thenCompose(ignored -> applyBatch(batch, reader)));
+  }
+
+  /** One sync completes the futures of many indexes, so each continues in a task of its own. */
+  private CompletableFuture<Void> awaitSync(BatchReader reader) {
+    CompletableFuture<Void> sync =
+        checkValidity() ? reader.awaitSync() : CompletableFuture.completedFuture(null);
+    return sync.isDone() ? sync : sync.thenRunAsync(() -> {}, resources.loop);
+  }
+
+  private CompletableFuture<Void> applyBatch(Batch batch, BatchReader reader) {
+    if (!checkValidity()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    if (!batch.documents().isEmpty()) {
+      long meanBytes = 1 + batch.sizeBytes() / batch.documents().size();
+      maxColdLoadCount =
+          Math.clamp(BatchReader.MAX_BATCH_BYTES / meanBytes, 1, MAX_COLD_LOAD_COUNT);
+    }
+    return consumer
+        .applyBatch(batch)
+        .thenRun(
+            () -> {
+              position = batch.position();
+              if (reader.isComplete() && checkValidity()) {
+                state = State.READY;
+                completeSequence = position.updateSequence();
+                waiters.completeThrough(completeSequence);
+              }
+            });
+  }
+
+  /** Returns whether the index may be used, and has it rebuilt if the copy has voided it. */
+  boolean checkValidity() {
+    if (checkIntegrity() && isOpen && !checkpoint.isLive()) {
+      invalidationListener.accept("its purge checkpoint is expired or missing");
+    }
+    return !isClosed;
+  }
+
+  /** Returns whether the ordinals in the index are valid, and has it rebuilt otherwise. */
+  public boolean checkIntegrity() {
+    if (!isClosed && !checkpoint.hasSameIntegrity()) {
+      invalidationListener.accept("the copy lost records");
+    }
+    return !isClosed;
+  }
+
+  /** Rebuilds a corrupt index, logs other I/O errors, and stops the node on a defect. */
+  private void handleFailure(Throwable failure) {
+    Throwable cause = DatabaseException.unwrap(failure);
+    if (!(cause instanceof IOException || cause instanceof DatabaseException)) {
+      resources.loop.halt(cause);
+    } else if (!isClosed && cause instanceof CorruptIndexException) {
+      invalidationListener.accept(String.valueOf(cause.getMessage()));
+    } else if (!isClosed) {
+      LOGGER.warn("{} will retry after {}", checkpoint, cause.toString());
+    }
+  }
+
+  private CompletableFuture<Void> handleOutcome(CompletableFuture<Void> task) {
+    CompletableFuture<Void> handled =
+        task.exceptionally(
+            failure -> {
+              handleFailure(failure);
+              return null;
+            });
+    resources.haltOnFailure(handled);
+    return handled;
+  }
+
+  private boolean acceptsQueries() {
+    return state == State.BUILDING
+        ? estimatePendingCount() <= resources.config.maxAwaitedBuildCount()
+        : state != State.REBUILDING;
+  }
+
+  public long estimatePendingCount() {
+    ShardStore.Statistics statistics = copy.getStatistics();
+    return Math.min(
+        copy.estimateChangeCount(position.updateSequence()),
+        statistics.documentCount() + statistics.deletedCount() + statistics.registryCount());
+  }
+
+  public State getState() {
+    return state;
+  }
+
+  public Position getPosition() {
+    return position;
+  }
+
+  public void close() {
+    isClosed = true;
+    consumer.close();
+    waiters.failAll(createRefusal());
+  }
+
+  public DatabaseException createRefusal() {
+    return createUnavailable(
+        isClosed
+            ? "was dropped or is being rebuilt"
+            : (state == State.REBUILDING ? "is being rebuilt" : "is being built")
+                + ", with up to "
+                + estimatePendingCount()
+                + " changes left");
+  }
+
+  private DatabaseException createUnavailable(String reason) {
+    return DatabaseException.createUnavailable(checkpoint + " " + reason);
+  }
+}

@@ -1,0 +1,278 @@
+package io.purgedb.index.feed;
+
+import io.purgedb.index.analysis.Analyzer;
+import io.purgedb.index.segment.CorruptIndexException;
+import io.purgedb.index.segment.IndexClosedException;
+import io.purgedb.index.segment.IndexConfig;
+import io.purgedb.index.segment.IndexConsumer.Commit;
+import io.purgedb.index.segment.IndexMember;
+import io.purgedb.index.segment.IndexResources;
+import io.purgedb.index.segment.SegmentIndex;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.runtime.TaskLimiter;
+import io.purgedb.storage.ShardStore;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.BiConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One {@link SegmentIndex} with a feeder for each of its copies, from its opening until it is
+ * closed or dropped. It schedules the commits and the erasure passes.
+ */
+public final class ManagedIndex {
+  /** A copy of the index, until it is removed or replaced by a rebuild. */
+  public record FedCopy(ManagedIndex index, IndexMember member, IndexFeeder feeder) {}
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(ManagedIndex.class);
+
+  /**
+   * The number of new keys with covers, about 32 MiB of heap, that starts an erasure pass early.
+   */
+  private static final long MIN_EARLY_PURGE_COUNT = 1 << 19;
+
+  public final long databaseId;
+  public final long indexId;
+  public final Analyzer analyzer;
+  public final SegmentIndex segments;
+  public final AuditReader auditReader;
+  public final List<FedCopy> copies = new ArrayList<>();
+
+  /** The start of the last complete erasure pass, or else the time of opening. */
+  public long erasedAtNanos;
+
+  private final IndexResources resources;
+  private final BiConsumer<List<FedCopy>, String> invalidationListener;
+  private final TaskLimiter commitLock = new TaskLimiter(1);
+  private boolean isClosed;
+  private boolean isDropped;
+  private long nextCommitNanos;
+  private long nextErasureNanos;
+  private CompletableFuture<Void> lastErasure = CompletableFuture.completedFuture(null);
+
+  /** {@code invalidationListener} must remove the copies that it receives, and may add new ones. */
+  public ManagedIndex(
+      IndexResources resources,
+      long databaseId,
+      long indexId,
+      Analyzer analyzer,
+      Path path,
+      BiConsumer<List<FedCopy>, String> invalidationListener) {
+    this.resources = resources;
+    this.databaseId = databaseId;
+    this.indexId = indexId;
+    this.analyzer = analyzer;
+    this.invalidationListener = invalidationListener;
+    this.segments = new SegmentIndex(resources, analyzer, path, this::handleFailure);
+    auditReader = new AuditReader(resources, this);
+    erasedAtNanos = resources.loop.getNanos();
+    // The age of the purges in the files is unknown, so the first erasure is early.
+    nextErasureNanos = resources.drawTime(0, resources.config.erasureDeadlineNanos() / 10);
+    nextCommitNanos = resources.drawTime(0, resources.config.commitIntervalNanos());
+  }
+
+  /** Restores the last commit for the copies that have been added when its files are read. */
+  public void open() {
+    handleOutcome(segments.open());
+  }
+
+  public FedCopy addCopy(ShardStore copy, boolean isFirstCopy, boolean isRebuild) {
+    IndexMember member = segments.addMember(copy, isFirstCopy);
+    IndexFeeder feeder =
+        new IndexFeeder(
+            resources,
+            copy,
+            indexId,
+            analyzer.getTermVersion(),
+            member,
+            member.isQueried(),
+            isRebuild,
+            reason -> invalidateCopy(copy, reason));
+    FedCopy added = new FedCopy(this, member, feeder);
+    copies.add(added);
+    return added;
+  }
+
+  private void invalidateCopy(ShardStore copy, String reason) {
+    invalidationListener.accept(
+        copies.stream().filter(next -> next.member.copy.equals(copy)).toList(), reason);
+  }
+
+  /** Brings the next erasure pass forward, since the files hold the terms of a removed copy. */
+  public void scheduleEarlyErasure() {
+    long latestNanos = resources.loop.getNanos() + resources.config.erasureDeadlineNanos() / 60;
+    nextErasureNanos = nextErasureNanos - latestNanos < 0 ? nextErasureNanos : latestNanos;
+  }
+
+  /** Starts the background work that is due. */
+  public void pollWork(long nowNanos) {
+    List.copyOf(copies).forEach(copy -> copy.feeder.pollWork(nowNanos));
+    if (isClosed || !segments.awaitOpen().isDone()) {
+      return;
+    }
+    IndexConfig config = resources.config;
+    if (nowNanos - nextErasureNanos >= 0 || (lastErasure.isDone() && retainsTooManyKeys())) {
+      nextErasureNanos =
+          resources.drawTime(config.erasureDeadlineNanos() / 2, config.erasureDeadlineNanos() / 6);
+      // Version 0.1.0 could remove a last leaf without a purge record, so a first pass trusts none.
+      lastErasure = erasePurged(copies.stream().anyMatch(copy -> copy.feeder.awaitsFirstErasure()));
+      handleOutcome(lastErasure);
+    }
+    if (nowNanos - nextCommitNanos >= 0 && commitLock.isIdle()) {
+      nextCommitNanos = nowNanos + config.commitIntervalNanos();
+      handleOutcome(commitIfChanged());
+    }
+  }
+
+  /**
+   * Returns whether the purged keys that wait for a pass to leave memory outnumber the documents
+   * that it may rewrite. A reseed or a restore can deliver a registry that exceeds the heap.
+   */
+  private boolean retainsTooManyKeys() {
+    long purgeCount = 0;
+    long documentCount = 0;
+    for (FedCopy copy : copies) {
+      ShardStore.Statistics statistics = copy.member.copy.getStatistics();
+      purgeCount += statistics.registryCount() - copy.member.registryCountAtErasure;
+      documentCount += statistics.documentCount();
+    }
+    return purgeCount >= Math.max(MIN_EARLY_PURGE_COUNT, documentCount);
+  }
+
+  /**
+   * Like {@link #erasePurged}, but includes superseded revisions and fails only with status 503. A
+   * dropped index is being erased.
+   */
+  public CompletableFuture<Void> compact() {
+    return erasePurged(true)
+        .exceptionally(
+            failure -> {
+              handleFailure(failure);
+              if (isDropped) {
+                return null;
+              }
+              throw DatabaseException.unwrap(failure) instanceof IOException cause
+                  ? DatabaseException.createUnavailable("cannot compact an index: " + cause)
+                  : new CompletionException(DatabaseException.unwrap(failure));
+            });
+  }
+
+  /**
+   * Completes when no file holds data that was purged before the call, or data of a removed copy. A
+   * copy that cannot catch up fails the result, but does not prevent the pass.
+   */
+  private CompletableFuture<Void> erasePurged(boolean includesSuperseded) {
+    if (isClosed) {
+      return CompletableFuture.failedFuture(new IndexClosedException());
+    }
+    long startNanos = resources.loop.getNanos();
+    List<Runnable> releases = new ArrayList<>();
+    for (FedCopy copy : copies) {
+      long updateSequence = copy.member.copy.getUpdateSequence();
+      copy.member.registryCountAtErasure = copy.member.copy.getStatistics().registryCount();
+      releases.add(() -> copy.feeder.finishErasure(updateSequence));
+    }
+    CompletableFuture<Void> catchUp =
+        CompletableFuture.allOf(
+            List.copyOf(copies).stream()
+                .map(ManagedIndex::awaitCurrentOrRemoval)
+                .toArray(CompletableFuture<?>[]::new));
+    return catchUp
+        .exceptionally(_ -> null)
+        .thenCompose(_ -> segments.expungePurged(includesSuperseded))
+        .thenCompose(_ -> commitIfChanged())
+        .thenCompose(_ -> catchUp)
+        .thenRun(
+            () -> {
+              erasedAtNanos = startNanos;
+              releases.forEach(Runnable::run);
+            });
+  }
+
+  private static CompletableFuture<Void> awaitCurrentOrRemoval(FedCopy copy) {
+    return copy.feeder
+        .awaitCurrent(false)
+        .exceptionallyCompose(
+            failure ->
+                copy.member.isClosed
+                    ? CompletableFuture.completedFuture(null)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private CompletableFuture<Void> commitIfChanged() {
+    return commitLock.submitTask(this::commitLocked);
+  }
+
+  private CompletableFuture<Void> commitLocked() {
+    List.copyOf(copies).forEach(copy -> copy.feeder.checkValidity());
+    if (isClosed) {
+      return CompletableFuture.failedFuture(new IndexClosedException());
+    }
+    List<FedCopy> openCopies = copies.stream().filter(copy -> copy.feeder.isOpen()).toList();
+    if (!segments.needsCommit()
+        && openCopies.stream().noneMatch(copy -> copy.feeder.needsManifest())) {
+      openCopies.forEach(copy -> copy.feeder.extendCommit());
+      return CompletableFuture.completedFuture(null);
+    }
+    Map<Integer, Commit> commits = new TreeMap<>();
+    openCopies.forEach(copy -> commits.put(copy.member.shard, copy.feeder.prepareCommit()));
+    CompletableFuture<Void> copySync =
+        CompletableFuture.allOf(
+            openCopies.stream()
+                .map(copy -> copy.member.copy.awaitSync())
+                .toArray(CompletableFuture<?>[]::new));
+    return segments
+        .commit(commits, copySync)
+        .thenRun(
+            () -> {
+              for (FedCopy copy : openCopies) {
+                copy.feeder.finishCommit(Objects.requireNonNull(commits.get(copy.member.shard)));
+              }
+            });
+  }
+
+  /**
+   * Rebuilds all copies after corruption, logs other I/O errors, and stops the node on a defect.
+   */
+  public void handleFailure(Throwable failure) {
+    Throwable cause = DatabaseException.unwrap(failure);
+    if (!(cause instanceof IOException || cause instanceof DatabaseException)) {
+      resources.loop.halt(cause);
+    } else if (!isClosed && cause instanceof CorruptIndexException) {
+      invalidationListener.accept(List.copyOf(copies), String.valueOf(cause.getMessage()));
+    } else if (!isClosed) {
+      LOGGER.warn("{} will retry after {}", segments.getPath(), cause.toString());
+    }
+  }
+
+  private void handleOutcome(CompletableFuture<Void> task) {
+    resources.haltOnFailure(
+        task.exceptionally(
+            failure -> {
+              handleFailure(failure);
+              return null;
+            }));
+  }
+
+  /** Closes the index, whose files the caller erases when the result completes. */
+  public CompletableFuture<Void> drop() {
+    isDropped = true;
+    return close();
+  }
+
+  /** Completes when no file is open any more. It does not commit. */
+  public CompletableFuture<Void> close() {
+    isClosed = true;
+    CompletableFuture<Void> closed = segments.close();
+    List.copyOf(copies).forEach(copy -> copy.feeder.close());
+    return closed;
+  }
+}

@@ -1,0 +1,45 @@
+package io.purgedb.index.postings;
+
+/** Operations on bitmaps that are arrays of 64-bit words. */
+public final class Bitmaps {
+  private Bitmaps() {}
+
+  public static int getWordCount(int bitCount) {
+    return (bitCount + 63) >>> 6;
+  }
+
+  public static boolean isSet(long[] words, int index) {
+    return (words[index >>> 6] >>> index & 1) != 0;
+  }
+
+  public static void setBit(long[] words, int index) {
+    words[index >>> 6] |= 1L << index;
+  }
+
+  public static void clearBit(long[] words, int index) {
+    words[index >>> 6] &= ~(1L << index);
+  }
+
+  /**
+   * Returns the number of set bits from {@code startIndex} up to, not including, {@code endIndex}.
+   */
+  public static int countRange(long[] words, int startIndex, int endIndex) {
+    int count = 0;
+    for (int wordIndex = startIndex >>> 6; wordIndex < endIndex >>> 6; wordIndex++) {
+      count += Long.bitCount(words[wordIndex]);
+    }
+    return count + countInLastWord(words, endIndex) - countInLastWord(words, startIndex);
+  }
+
+  /** Clears the bits from {@code startIndex} up to, not including, {@code endIndex}. */
+  public static void clearRange(long[] words, int startIndex, int endIndex) {
+    for (int index = startIndex; index < endIndex; index = (index | 63) + 1) {
+      long below = endIndex >>> 6 == index >>> 6 ? ~(-1L << endIndex) : -1L;
+      words[index >>> 6] &= ~(-1L << index & below);
+    }
+  }
+
+  private static int countInLastWord(long[] words, int endIndex) {
+    return (endIndex & 63) == 0 ? 0 : Long.bitCount(words[endIndex >>> 6] & ~(-1L << endIndex));
+  }
+}

@@ -1,0 +1,128 @@
+package io.purgedb.index.postings;
+
+import java.util.Arrays;
+
+/**
+ * Terms with one value each, back to back in an array. A <em>record</em> is the offset of a term's
+ * length (4 bytes), value (4) and bytes.
+ */
+public final class TermRecords {
+  /** Appends the new numbers of the postings that the {@code value} of a record stands for. */
+  @FunctionalInterface
+  public interface PostingSource {
+    public void collectPostings(int value, int[] newNumbers, PostingList postings);
+
+    /** Loads into the CPU cache what the first {@code count} values stand for. */
+    default void prefetchPostings(int[] values, int count) {}
+  }
+
+  private static final int PREFETCH_COUNT = 64;
+
+  private static final int VALUE = 4;
+  private static final int TERM = 8;
+
+  private final ByteBuilder content;
+  private int count;
+
+  public TermRecords(int capacityBytes) {
+    content = new ByteBuilder(capacityBytes);
+  }
+
+  public void addRecord(byte[] paddedTerm, int offset, int length, int value) {
+    content.appendInt(length);
+    content.appendInt(value);
+    content.appendPadded(paddedTerm, offset, length);
+    count++;
+  }
+
+  public int getCount() {
+    return count;
+  }
+
+  /** Returns the record that the next {@link #addRecord} creates. */
+  public int getNextRecord() {
+    return content.size;
+  }
+
+  public int getValue(int record) {
+    return Bytes.getInt(content.bytes, record + VALUE);
+  }
+
+  public byte[] copyTerm(int record, int skippedLength) {
+    int offset = record + TERM;
+    return Arrays.copyOfRange(content.bytes, offset + skippedLength, offset + getLength(record));
+  }
+
+  public int compareWithTerm(int record, byte[] paddedTerm, int offset, int length) {
+    return Bytes.compare(
+        content.bytes, record + TERM, getLength(record), paddedTerm, offset, length);
+  }
+
+  public int compareRecords(int first, int second) {
+    return compareWithTerm(first, content.bytes, second + TERM, getLength(second));
+  }
+
+  long getSortPrefix(int record, int depth) {
+    int length = getLength(record) - depth;
+    return length <= 0 ? 0 : Bytes.getSortPrefix(content.bytes, record + TERM + depth, length);
+  }
+
+  /** Returns the {@code recordCount} records from {@code firstRecord} on, in term order. */
+  public int[] sortRecords(int firstRecord, int recordCount) {
+    int[] result = new int[recordCount];
+    int record = firstRecord;
+    for (int index = 0; index < recordCount; index++) {
+      result[index] = record;
+      record += TERM + getLength(record);
+    }
+    TermSorter.sortRecords(this, result);
+    return result;
+  }
+
+  public TermIterator iterateSorted(PostingSource source) {
+    return new SortedIterator(source);
+  }
+
+  public long getHeapSizeBytes() {
+    return content.bytes.length;
+  }
+
+  private int getLength(int record) {
+    return Bytes.getInt(content.bytes, record);
+  }
+
+  private final class SortedIterator extends TermIterator {
+    private final PostingSource source;
+    private final int[] order = sortRecords(0, count);
+    private final int[] values = new int[PREFETCH_COUNT];
+    private int nextIndex;
+
+    SortedIterator(PostingSource source) {
+      this.source = source;
+      term = content.bytes;
+    }
+
+    @Override
+    public boolean advanceTerm() {
+      if (nextIndex == order.length) {
+        return false;
+      }
+      if (nextIndex % PREFETCH_COUNT == 0) {
+        int groupSize = Math.min(PREFETCH_COUNT, order.length - nextIndex);
+        for (int index = 0; index < groupSize; index++) {
+          values[index] = getValue(order[nextIndex + index]);
+        }
+        source.prefetchPostings(values, groupSize);
+      }
+      int record = order[nextIndex++];
+      termOffset = record + TERM;
+      termLength = getLength(record);
+      return true;
+    }
+
+    @Override
+    public void collectPostings(int[] newNumbers, PostingList postings) {
+      source.collectPostings(getValue(termOffset - TERM), newNumbers, postings);
+    }
+  }
+}

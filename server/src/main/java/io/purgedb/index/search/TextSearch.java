@@ -1,0 +1,246 @@
+package io.purgedb.index.search;
+
+import io.purgedb.index.postings.Bitmaps;
+import io.purgedb.index.postings.DocumentSet;
+import io.purgedb.index.segment.IndexMember;
+import io.purgedb.index.segment.PostingBuffer;
+import io.purgedb.index.segment.RegionReader;
+import io.purgedb.index.segment.Segment;
+import io.purgedb.index.segment.Segment.Section;
+import io.purgedb.index.segment.SegmentIndex;
+import io.purgedb.index.segment.WordBuffer;
+import io.purgedb.model.DocumentKey;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One execution of a {@link Query} for some members of one text index. */
+final class TextSearch {
+  /** The matches of one member in a segment: their number, and the first ones in key order. */
+  record SectionHits(int shard, int hitCount, int[] ordinals) {}
+
+  /** The matches of one member so far. */
+  private static final class ShardHits {
+    /** Highest first. */
+    final PriorityQueue<DocumentKey> lowestKeys = new PriorityQueue<>(1, Comparator.reverseOrder());
+
+    long hitCount;
+    long maxHighKey = -1L;
+
+    /** Returns whether {@code key} is among the {@code limit} lowest so far. */
+    boolean offerKey(DocumentKey key, int limit) {
+      if (lowestKeys.size() >= limit) {
+        if (key.compareTo(lowestKeys.element()) > 0) {
+          return false;
+        }
+        lowestKeys.remove();
+      }
+      lowestKeys.add(key);
+      maxHighKey = lowestKeys.size() >= limit ? lowestKeys.element().high() : maxHighKey;
+      return true;
+    }
+  }
+
+  private static final int[] NO_ORDINALS = {};
+
+  private final SearchRequest request;
+
+  /** These arrays are indexed by shard. A shard that is not searched has no member. */
+  private final @Nullable IndexMember[] members;
+
+  private final long[] updateSequences;
+  private final @Nullable ShardHits[] hits;
+  private long totalCount;
+
+  TextSearch(SearchRequest request, List<IndexMember> searchedMembers) {
+    this.request = request;
+    int shardCount = 0;
+    for (IndexMember member : searchedMembers) {
+      shardCount = Math.max(shardCount, member.shard + 1);
+    }
+    members = new IndexMember[shardCount];
+    updateSequences = new long[shardCount];
+    hits = new ShardHits[shardCount];
+    for (IndexMember member : searchedMembers) {
+      members[member.shard] = member;
+      updateSequences[member.shard] = member.position.updateSequence();
+    }
+  }
+
+  /** Searches the buffers now, and the segments as they are now. */
+  CompletableFuture<List<List<SectionHits>>> searchParts(SegmentIndex index) {
+    for (PostingBuffer buffer : index.parts.buffers) {
+      searchBuffer((WordBuffer) buffer);
+    }
+    DocumentKey afterKey = request.afterKey();
+    List<int[]> firstNumbers = new ArrayList<>(index.parts.segments.size());
+    for (Segment segment : index.parts.segments) {
+      firstNumbers.add(
+          afterKey == null ? segment.sectionStarts : findFirstNumbers(index, segment, afterKey));
+    }
+    return index.readSegments(
+        (segmentIndex, segment, liveBits, reader) ->
+            searchSegment(segment, liveBits, firstNumbers.get(segmentIndex), reader));
+  }
+
+  /** Adds the results of {@link #searchParts}, while their ordinals are still valid. */
+  void addSegmentHits(List<List<SectionHits>> segmentHits) {
+    for (List<SectionHits> sections : segmentHits) {
+      sections.forEach(section -> countHits(section.shard(), section.hitCount()));
+    }
+    for (List<SectionHits> sections : segmentHits) {
+      for (SectionHits section : sections) {
+        IndexMember member = Objects.requireNonNull(members[section.shard()]);
+        int limit = member.isClosed ? 0 : getLimit(member.shard, totalCount);
+        ShardHits shardHits = getHits(member.shard);
+        for (int index = 0; index < Math.min(limit, section.ordinals().length); index++) {
+          if (!shardHits.offerKey(member.copy.getKey(section.ordinals()[index]), limit)) {
+            break;
+          }
+        }
+      }
+    }
+  }
+
+  SearchResult createResult(int shard) {
+    ShardHits shardHits = hits[shard];
+    if (shardHits == null) {
+      return new SearchResult(0, List.of(), updateSequences[shard]);
+    }
+    List<DocumentKey> keys = new ArrayList<>(shardHits.lowestKeys);
+    Collections.sort(keys);
+    return new SearchResult(
+        shardHits.hitCount,
+        keys.subList(0, Math.min(keys.size(), getLimit(shard, totalCount))),
+        updateSequences[shard]);
+  }
+
+  private void searchBuffer(WordBuffer buffer) {
+    char[] shards = buffer.listShards();
+    DocumentSet matches =
+        new QueryEvaluator<>(
+                buffer.documentCount,
+                number -> Bitmaps.isSet(buffer.liveBits, number) && isSearched(shards[number]),
+                buffer::findDocuments)
+            .evaluateQuery(request.query())
+            .retainLive(buffer.liveBits);
+    if (matches.isKnownEmpty()) {
+      return;
+    }
+    int[] numbers = matches.listRange(0, buffer.documentCount, Integer.MAX_VALUE);
+    int[] counts = new int[members.length + 1];
+    for (int number : numbers) {
+      counts[Math.min(shards[number], members.length)]++;
+    }
+    for (int shard = 0; shard < members.length; shard++) {
+      if (counts[shard] > 0 && isSearched(shard)) {
+        countHits(shard, counts[shard]);
+      }
+    }
+    int[] limits = new int[members.length + 1];
+    for (int shard = 0; shard < members.length; shard++) {
+      limits[shard] = counts[shard] > 0 && isSearched(shard) ? getLimit(shard, totalCount) : 0;
+    }
+    DocumentKey afterKey = request.afterKey();
+    for (int number : numbers) {
+      int limit = limits[Math.min(shards[number], members.length)];
+      if (limit > 0) {
+        ShardHits shardHits = getHits(shards[number]);
+        if (Long.compareUnsigned(buffer.getHighKey(number), shardHits.maxHighKey) <= 0) {
+          DocumentKey key = buffer.getKey(number);
+          if (afterKey == null || key.compareTo(afterKey) > 0) {
+            shardHits.offerKey(key, limit);
+          }
+        }
+      }
+    }
+  }
+
+  /** It may run on another thread, so it uses no mutable field. */
+  private List<SectionHits> searchSegment(
+      Segment segment, long[] liveBits, int[] firstNumbers, RegionReader reader)
+      throws IOException {
+    DocumentSet matches =
+        new QueryEvaluator<>(
+                segment.documentCount,
+                number -> isSearched(segment.getShard(number)) && Bitmaps.isSet(liveBits, number),
+                (term, candidates) -> segment.findDocuments(term, candidates, reader))
+            .evaluateQuery(request.query())
+            .retainLive(liveBits);
+    if (matches.isKnownEmpty()) {
+      return List.of();
+    }
+    List<SectionHits> results = new ArrayList<>();
+    int[] starts = segment.sectionStarts;
+    long segmentCount = 0;
+    for (int section = 0; section < segment.sectionShards.length; section++) {
+      int shard = segment.sectionShards[section];
+      int count = isSearched(shard) ? matches.countRange(starts[section], starts[section + 1]) : 0;
+      if (count > 0) {
+        segmentCount += count;
+        int limit = getLimit(shard, segmentCount);
+        int[] ordinals =
+            limit == 0
+                ? NO_ORDINALS
+                : matches.listRange(firstNumbers[section], starts[section + 1], limit);
+        for (int index = 0; index < ordinals.length; index++) {
+          ordinals[index] = segment.ordinals[ordinals[index]];
+        }
+        results.add(new SectionHits(shard, count, ordinals));
+      }
+    }
+    return results;
+  }
+
+  /** Returns, for each section, the number of its first document after {@code afterKey}. */
+  private int[] findFirstNumbers(SegmentIndex index, Segment segment, DocumentKey afterKey) {
+    int[] firstNumbers = new int[segment.sections.size()];
+    for (int position = 0; position < firstNumbers.length; position++) {
+      Section section = segment.sections.get(position);
+      IndexMember member = isSearched(section.shard()) ? index.parts.findMember(section) : null;
+      int low = section.start();
+      int high = section.end();
+      while (member != null && low < high) {
+        int middle = (low + high) >>> 1;
+        if (member.copy.getKey(segment.ordinals[middle]).compareTo(afterKey) <= 0) {
+          low = middle + 1;
+        } else {
+          high = middle;
+        }
+      }
+      firstNumbers[position] = low;
+    }
+    return firstNumbers;
+  }
+
+  private boolean isSearched(int shard) {
+    return shard < members.length && members[shard] != null;
+  }
+
+  /**
+   * Returns the hit limit of {@code shard}, if all shards have at least {@code knownCount} hits.
+   */
+  private int getLimit(int shard, long knownCount) {
+    return request.hitLimits().getHitLimit(shard, knownCount);
+  }
+
+  private void countHits(int shard, int hitCount) {
+    getHits(shard).hitCount += hitCount;
+    totalCount += hitCount;
+  }
+
+  private ShardHits getHits(int shard) {
+    ShardHits shardHits = hits[shard];
+    if (shardHits == null) {
+      shardHits = new ShardHits();
+      hits[shard] = shardHits;
+    }
+    return shardHits;
+  }
+}

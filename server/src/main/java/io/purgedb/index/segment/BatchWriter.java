@@ -1,0 +1,116 @@
+package io.purgedb.index.segment;
+
+import io.purgedb.index.analysis.Analyzer;
+import io.purgedb.index.analysis.TermList;
+import io.purgedb.index.segment.IndexConsumer.Batch;
+import java.util.BitSet;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Applies one batch to a buffer. Other members' queries run between the tasks of a large batch, so
+ * a document replaces its earlier state only when it has all its terms.
+ */
+final class BatchWriter {
+  /** The number of document bytes that take as long to index as one term takes to insert. */
+  private static final int TERM_COST_BYTES = 8;
+
+  /** The terms of a batch. Those of document {@code i} end at {@code endIndexes[i]}. */
+  private record AnalyzedBatch(TermList terms, int[] endIndexes, BitSet excludedDocuments) {}
+
+  private final IndexResources resources;
+  private final Analyzer analyzer;
+  private final PartSet parts;
+  private final PostingBuffer buffer;
+  private final IndexMember member;
+  private final Batch batch;
+  private int documentIndex;
+  private int termIndex;
+
+  /** The number of the document whose terms are being added, or -1. */
+  private int number = -1;
+
+  BatchWriter(
+      IndexResources resources,
+      Analyzer analyzer,
+      PartSet parts,
+      PostingBuffer buffer,
+      IndexMember member,
+      Batch batch) {
+    this.resources = resources;
+    this.analyzer = analyzer;
+    this.parts = parts;
+    this.buffer = buffer;
+    this.member = member;
+    this.batch = batch;
+  }
+
+  /** Applies the batch in the current task. */
+  void writeInline() {
+    TermList terms = resources.terms;
+    for (; documentIndex < batch.documents().size(); documentIndex++) {
+      terms.clear();
+      if (analyzer.analyze(batch.documents().get(documentIndex), terms)) {
+        startDocument();
+        buffer.addTerms(terms, 0, terms.count);
+      }
+      finishDocument();
+    }
+  }
+
+  /** Analyzes the batch on another thread, and applies it in several tasks. */
+  CompletableFuture<Void> writeInSlices() {
+    CompletableFuture<Void> written = new CompletableFuture<>();
+    return resources
+        .loop
+        .offload(this::analyzeBatch)
+        .thenAccept(analyzed -> writeSlice(analyzed, written))
+        .thenCompose(_ -> written);
+  }
+
+  private AnalyzedBatch analyzeBatch() {
+    AnalyzedBatch result =
+        new AnalyzedBatch(new TermList(), new int[batch.documents().size()], new BitSet());
+    for (int index = 0; index < result.endIndexes.length; index++) {
+      result.excludedDocuments.set(
+          index, !analyzer.analyze(batch.documents().get(index), result.terms));
+      result.endIndexes[index] = result.terms.count;
+    }
+    return result;
+  }
+
+  private void writeSlice(AnalyzedBatch analyzed, CompletableFuture<Void> written) {
+    int sliceEnd = termIndex + Math.max(16, resources.config.maxInlineBytes() / TERM_COST_BYTES);
+    for (; documentIndex < analyzed.endIndexes.length; documentIndex++) {
+      if (!analyzed.excludedDocuments.get(documentIndex)) {
+        if (number < 0) {
+          startDocument();
+        }
+        int endIndex = Math.min(sliceEnd, analyzed.endIndexes[documentIndex]);
+        buffer.addTerms(analyzed.terms, termIndex, endIndex);
+        termIndex = endIndex;
+        if (termIndex < analyzed.endIndexes[documentIndex]) {
+          BatchPacer.runAfterPoll(resources.loop, () -> writeSlice(analyzed, written));
+          return;
+        }
+      }
+      finishDocument();
+    }
+    written.complete(null);
+  }
+
+  private void startDocument() {
+    number =
+        buffer.addDocument(
+            member.shard,
+            batch.reindexedOrdinals().getInt(documentIndex),
+            batch.documents().get(documentIndex).key());
+  }
+
+  private void finishDocument() {
+    parts.removeOrdinal(member, batch.reindexedOrdinals().getInt(documentIndex));
+    if (number >= 0) {
+      parts.markLive(member, buffer, number);
+      number = -1;
+    }
+  }
+}

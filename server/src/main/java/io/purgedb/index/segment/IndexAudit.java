@@ -1,0 +1,170 @@
+package io.purgedb.index.segment;
+
+import io.purgedb.index.analysis.Analyzer;
+import io.purgedb.index.analysis.TermList;
+import io.purgedb.index.postings.Bitmaps;
+import io.purgedb.index.postings.Bytes;
+import io.purgedb.index.postings.PostingList;
+import io.purgedb.index.postings.TermIterator;
+import io.purgedb.model.Document;
+import io.purgedb.runtime.EventLoop;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares the postings of one index, for a range of one copy's ordinals, with the terms of the
+ * stored documents. It keeps one fingerprint per ordinal: the sum of the hashes of its key and of
+ * its distinct terms, or 0 if the index lacks it. Use it on the event loop.
+ */
+public final class IndexAudit {
+  /** The most ordinals that one read of an index covers, at 8 bytes each. */
+  public static final int MAX_ORDINAL_COUNT = 1 << 21;
+
+  private static final long HASH_SEED = 0x2545F4914F6CDD1DL;
+
+  private final EventLoop loop;
+  private final IndexMember member;
+  private final Analyzer analyzer;
+
+  private final int firstOrdinal;
+  private final long[] fingerprints;
+  private long updateSequence;
+  private long differenceCount;
+  private long changedCount;
+
+  public IndexAudit(
+      EventLoop loop, IndexMember member, Analyzer analyzer, int firstOrdinal, int endOrdinal) {
+    this.loop = loop;
+    this.member = member;
+    this.analyzer = analyzer;
+
+    this.firstOrdinal = firstOrdinal;
+    this.fingerprints = new long[endOrdinal - firstOrdinal];
+  }
+
+  /** Compares {@code documents}, which were loaded for the ordinals from {@code ordinal} on. */
+  public CompletableFuture<Void> checkDocuments(int ordinal, List<Document> documents) {
+    return loop.offload(() -> computeFingerprints(documents))
+        .thenAccept(
+            expected -> {
+              for (int index = 0; index < expected.length; index++) {
+                if (expected[index] == getFingerprint(ordinal + index)) {
+                  continue;
+                }
+                if (!coversOrdinal(ordinal + index)
+                    || member.copy.getUpdateSequence(ordinal + index) > updateSequence) {
+                  changedCount++;
+                } else {
+                  differenceCount++;
+                }
+              }
+            });
+  }
+
+  /** Returns the number of documents whose postings are missing, surplus or wrong. */
+  public long getDifferenceCount() {
+    return differenceCount;
+  }
+
+  /** Returns the number of documents that changed after the postings were read. */
+  public long getChangedCount() {
+    return changedCount;
+  }
+
+  IndexMember getMember() {
+    return member;
+  }
+
+  /** Records the state of the copy that the index reflects now, when its parts are listed. */
+  void recordPosition() {
+    updateSequence = member.position.updateSequence();
+  }
+
+  /** Adds the live postings of an immutable {@code part} to {@code audits}. Blocks. */
+  static void readPart(IndexPart part, long[] liveBits, List<IndexAudit> audits)
+      throws IOException {
+    Map<Integer, IndexAudit> auditsByShard = new HashMap<>();
+    audits.forEach(audit -> auditsByShard.put(audit.member.shard, audit));
+    char[] shards = part.listShards();
+    @Nullable IndexAudit[] owners = new IndexAudit[part.documentCount];
+    int[] numbers = new int[part.documentCount];
+    for (int number = 0; number < numbers.length; number++) {
+      IndexAudit audit = auditsByShard.get((int) shards[number]);
+      boolean isAudited =
+          audit != null
+              && Bitmaps.isSet(liveBits, number)
+              && audit.coversOrdinal(part.ordinals[number]);
+      owners[number] = isAudited ? audit : null;
+      numbers[number] = isAudited ? number : -1;
+    }
+    if (Arrays.stream(numbers).allMatch(number -> number < 0)) {
+      return;
+    }
+    long[] keys = part.readKeys();
+    long[] sums = sumTermHashes(part, numbers);
+    for (int number = 0; number < numbers.length; number++) {
+      IndexAudit owner = owners[number];
+      if (owner != null) {
+        owner.fingerprints[part.ordinals[number] - owner.firstOrdinal] +=
+            (keys[2 * number] ^ keys[2 * number + 1]) + sums[number];
+      }
+    }
+  }
+
+  /** Returns a sum for each document number that is not negative in {@code numbers}. */
+  private static long[] sumTermHashes(IndexPart part, int[] numbers) throws IOException {
+    long[] sums = new long[numbers.length];
+    PostingList postings = new PostingList(0, numbers.length);
+    TermIterator terms = part.iterateTerms();
+    while (terms.advanceTerm()) {
+      postings.count = 0;
+      terms.collectPostings(numbers, postings);
+      long hash = Bytes.computeHash(terms.term, terms.termOffset, terms.termLength, HASH_SEED);
+      for (int index = 0; index < postings.count; index++) {
+        sums[postings.numbers[index]] += hash;
+      }
+    }
+    return sums;
+  }
+
+  private boolean coversOrdinal(int ordinal) {
+    return ordinal >= firstOrdinal && ordinal - firstOrdinal < fingerprints.length;
+  }
+
+  /** An ordinal beyond the range is newer than the audit. */
+  private long getFingerprint(int ordinal) {
+    return coversOrdinal(ordinal) ? fingerprints[ordinal - firstOrdinal] : 0;
+  }
+
+  private long[] computeFingerprints(List<Document> documents) {
+    long[] result = new long[documents.size()];
+    TermList terms = new TermList();
+    for (int index = 0; index < result.length; index++) {
+      Document document = documents.get(index);
+      terms.clear();
+      if (analyzer.analyze(document, terms)) {
+        result[index] = (document.key().high() ^ document.key().low()) + sumDistinctHashes(terms);
+      }
+    }
+    return result;
+  }
+
+  private static long sumDistinctHashes(TermList terms) {
+    terms.expandWords();
+    LongOpenHashSet hashes = new LongOpenHashSet(terms.count);
+    long sum = 0;
+    for (int index = 0; index < terms.count; index++) {
+      long hash =
+          Bytes.computeHash(
+              terms.content.bytes, terms.getOffset(index), terms.getLength(index), HASH_SEED);
+      sum += hashes.add(hash) ? hash : 0;
+    }
+    return sum;
+  }
+}

@@ -1,0 +1,74 @@
+package io.purgedb.index.segment;
+
+import io.purgedb.model.Document;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * An index of one copy as {@link IndexFeeder} sees it; an adapter for another search engine would
+ * implement this. The feeder runs at most one {@link #applyBatch} at a time. A future that fails
+ * with {@link CorruptIndexException} causes a rebuild.
+ */
+public interface IndexConsumer {
+  /** What a changed document means for the index. */
+  enum Action {
+    SKIP,
+    REMOVE,
+    REINDEX
+  }
+
+  /**
+   * Synced changes. Each ordinal occurs at most once.
+   *
+   * @param documents the state of each of {@code reindexedOrdinals}, which replaces the indexed one
+   * @param position the position of the index after the batch
+   */
+  record Batch(
+      IntList removedOrdinals,
+      IntList reindexedOrdinals,
+      List<Document> documents,
+      long sizeBytes,
+      Position position) {}
+
+  /** The index has applied the changes and purges up to these sequences. */
+  record Position(long updateSequence, long purgeSequence) {}
+
+  /**
+   * The feeder's data in a commit.
+   *
+   * @param buildId a random value for each build of the copy's index from nothing
+   * @param copySequence at least the copy's update sequence at the commit; it orders the commits
+   * @param isBuilt whether the index had completed its first pass over the copy
+   */
+  record Origin(long buildId, long integrityId, long copySequence, boolean isBuilt) {}
+
+  /** A durable state. After a crash, the changes after its update sequence are applied again. */
+  record Commit(Origin origin, Position position) {}
+
+  /**
+   * Restores the last commit, if there is one. {@code validator} returns the commit to resume from,
+   * or nothing, which fails the future.
+   */
+  CompletableFuture<Optional<Commit>> open(Function<Commit, Optional<Commit>> validator);
+
+  /** Sets the initial position of an index that has no commit. */
+  void startBuild(long buildId, Position position);
+
+  /** Classifies the change of {@code ordinal}, which now has the {@code ShardStore} flags. */
+  Action classifyChange(int ordinal, int flags);
+
+  /** Returns whether batches must wait for background work. */
+  boolean isStalled();
+
+  /** Completes when queries reflect {@code batch}. */
+  CompletableFuture<Void> applyBatch(Batch batch);
+
+  /** Returns the position from which the index would resume after a commit at this moment. */
+  Position getCommitPosition();
+
+  /** Removes the copy's documents. The next erasure pass removes them from the files. */
+  void close();
+}

@@ -1,0 +1,124 @@
+package io.purgedb.index.segment;
+
+import io.purgedb.index.analysis.Analyzer;
+import io.purgedb.index.segment.Segment.Section;
+import io.purgedb.storage.ShardStore;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One copy's share of a {@link SegmentIndex}: its position, and the locations of its documents. */
+public final class IndexMember implements IndexConsumer {
+  public final ShardStore copy;
+  public final int shard;
+  public final boolean isFirstCopy;
+  public final LocationTable locations = new LocationTable();
+
+  /** Distinguishes this member's documents from those of earlier members with the same shard. */
+  long buildId;
+
+  public Position position = new Position(0, 0);
+
+  /** The running erasure pass removes what was purged up to this purge sequence. */
+  long erasureSequence;
+
+  /** The copy's registry count at the start of the last erasure pass, or else at the opening. */
+  public long registryCountAtErasure;
+
+  public boolean isClosed;
+
+  private final SegmentIndex index;
+  private final Analyzer analyzer;
+  private Function<Commit, Optional<Commit>> validator = _ -> Optional.empty();
+  private @Nullable Commit storedCommit;
+  private Optional<Commit> restoredCommit = Optional.empty();
+
+  IndexMember(SegmentIndex index, Analyzer analyzer, ShardStore copy, boolean isFirstCopy) {
+    this.isFirstCopy = isFirstCopy;
+    this.index = index;
+    this.analyzer = analyzer;
+    this.copy = copy;
+    this.registryCountAtErasure = copy.getStatistics().registryCount();
+    this.shard = copy.getShard().index();
+  }
+
+  @Override
+  public CompletableFuture<Optional<Commit>> open(
+      Function<Commit, Optional<Commit>> commitValidator) {
+    validator = commitValidator;
+    return index
+        .awaitOpen()
+        .thenCompose(
+            _ ->
+                storedCommit == null || restoredCommit.isPresent()
+                    ? CompletableFuture.completedFuture(restoredCommit)
+                    : CompletableFuture.failedFuture(
+                        new CorruptIndexException(
+                            index.getPath(), storedCommit + " does not fit the copy", null)));
+  }
+
+  /** Returns false for a text index that is searched only while the first copy cannot answer. */
+  public boolean isQueried() {
+    return isFirstCopy || analyzer.isOrderedByTerm();
+  }
+
+  /** Resumes from {@code commit}, or returns false if the copy is closed or rejects it. */
+  boolean tryResume(Commit commit) {
+    storedCommit = commit;
+    restoredCommit = isClosed ? Optional.empty() : validator.apply(commit);
+    restoredCommit.ifPresent(valid -> startBuild(valid.origin().buildId(), valid.position()));
+    return restoredCommit.isPresent();
+  }
+
+  /** Returns whether a committed document is still the indexed state of {@code ordinal}. */
+  boolean isCurrent(int ordinal, Section section) {
+    return analyzer.dependsOnContent()
+        ? copy.getUpdateSequence(ordinal) <= section.updateSequence()
+        : analyzer.acceptsFlags(copy.getFlags(ordinal));
+  }
+
+  @Override
+  public void startBuild(long newBuildId, Position initialPosition) {
+    buildId = newBuildId;
+    position = initialPosition;
+  }
+
+  @Override
+  public Action classifyChange(int ordinal, int flags) {
+    // An offloaded installation may run now, but it changes no location from or to zero.
+    if (!analyzer.acceptsFlags(flags)) {
+      return locations.containsOrdinal(ordinal) ? Action.REMOVE : Action.SKIP;
+    }
+    return analyzer.dependsOnContent() || !locations.containsOrdinal(ordinal)
+        ? Action.REINDEX
+        : Action.SKIP;
+  }
+
+  @Override
+  public boolean isStalled() {
+    return index.isStalled();
+  }
+
+  @Override
+  public CompletableFuture<Void> applyBatch(Batch batch) {
+    return index.applyBatch(this, batch);
+  }
+
+  @Override
+  public Position getCommitPosition() {
+    for (PostingBuffer buffer : index.parts.buffers) {
+      PostingBuffer.SequenceRange range = buffer.findSequenceRange(this);
+      if (range != null) {
+        return new Position(range.replaySequence, position.purgeSequence());
+      }
+    }
+    return position;
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+    index.removeMember(this);
+  }
+}

@@ -1,0 +1,110 @@
+package io.purgedb.index.segment;
+
+import io.purgedb.index.analysis.TermList;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.runtime.EventLoop;
+import io.purgedb.runtime.TaskLimiter;
+import io.purgedb.runtime.io.FileSystem;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** What the indexes of one worker share: their environment, memory budget and task limits. */
+public final class IndexResources {
+  private static final int MAX_QUEUED_QUERY_COUNT = 50_000;
+
+  /** A query reads this much of the segments in the time that indexing one document takes. */
+  private static final int READ_BYTES_PER_DOCUMENT = 8 << 10;
+
+  public final EventLoop loop;
+  final FileSystem fileSystem;
+  public final IndexConfig config;
+  final CachedRegionReader cachedReader;
+  public final BatchPacer urgentPacer;
+  public final BatchPacer backgroundPacer;
+
+  /** Scratch space for the event loop. */
+  final TermList terms = new TermList();
+
+  /** Limits the batches that no query waits for. */
+  public final TaskLimiter backgroundBatches = new TaskLimiter(4);
+
+  final TaskLimiter merges = new TaskLimiter(2);
+
+  /** Limits opening indexes, erasing dropped ones and writing manifests. */
+  final TaskLimiter fileTasks = new TaskLimiter(4);
+
+  /** Limits the queries that read segments, each of which may copy the bitmaps of a whole index. */
+  private final TaskLimiter queries = new TaskLimiter(8);
+
+  final Set<SegmentIndex> openIndexes = new LinkedHashSet<>();
+
+  /** The total size of the buffers that accept documents. */
+  long activeBufferBytes;
+
+  /** The total size of the buffers that await their flush. */
+  long frozenBufferBytes;
+
+  public IndexResources(EventLoop loop, FileSystem fileSystem, IndexConfig config) {
+    this.loop = loop;
+    this.fileSystem = fileSystem;
+    this.config = config;
+    this.cachedReader = new CachedRegionReader(loop);
+    this.urgentPacer = new BatchPacer(loop, config.maxBatchDocumentCount(), null);
+    this.backgroundPacer = new BatchPacer(loop, config.maxBatchDocumentCount(), urgentPacer);
+  }
+
+  /** Runs {@code query} in its turn, or fails with status 503 if too many wait already. */
+  public <T> CompletableFuture<T> submitQuery(Supplier<CompletableFuture<T>> query) {
+    return queries.getQueuedCount() < MAX_QUEUED_QUERY_COUNT
+        ? queries.submitTask(() -> urgentPacer.awaitTurn().thenCompose(_ -> runQuery(query)))
+        : CompletableFuture.failedFuture(
+            DatabaseException.createUnavailable(
+                MAX_QUEUED_QUERY_COUNT + " index queries are waiting."));
+  }
+
+  private <T> CompletableFuture<T> runQuery(Supplier<CompletableFuture<T>> query) {
+    cachedReader.resetBudget();
+    CompletableFuture<T> result = query.get();
+    urgentPacer.countDocuments(cachedReader.getUsedBytes() / READ_BYTES_PER_DOCUMENT, false);
+    return result;
+  }
+
+  /** Returns the size of a new word table that leaves half of the budget for postings. */
+  long getMaxTableSizeBytes() {
+    long tableCount = openIndexes.stream().filter(SegmentIndex::hasWordBuffer).count();
+    return config.bufferBudgetBytes() / (2 * Math.max(4, tableCount));
+  }
+
+  /** Flushes the largest buffers until the others fit the budget. */
+  void enforceBufferBudget() {
+    while (activeBufferBytes > config.bufferBudgetBytes()) {
+      SegmentIndex largest = null;
+      for (SegmentIndex index : openIndexes) {
+        if (index.getFlushableBytes() > (largest == null ? 0 : largest.getFlushableBytes())) {
+          largest = index;
+        }
+      }
+      if (largest == null) {
+        return;
+      }
+      largest.freezeBuffer();
+    }
+  }
+
+  /** Returns a time between {@code minDelayNanos} and that plus {@code spreadNanos} from now. */
+  public long drawTime(long minDelayNanos, long spreadNanos) {
+    return loop.getNanos() + minDelayNanos + loop.getRandom().nextLong(spreadNanos + 1);
+  }
+
+  /** Stops the node if {@code future}, which handles every expected failure, fails. */
+  public void haltOnFailure(CompletableFuture<?> future) {
+    future.whenComplete(
+        (value, failure) -> {
+          if (failure != null) {
+            loop.halt(DatabaseException.unwrap(failure));
+          }
+        });
+  }
+}

@@ -1,0 +1,237 @@
+package io.purgedb.index.segment;
+
+import io.purgedb.index.segment.IndexConsumer.Commit;
+import io.purgedb.index.segment.IndexDirectory.Manifest;
+import io.purgedb.runtime.io.FileHandle;
+import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.objects.ReferenceSet;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The life cycle of one index's files. A released segment is erased only after a manifest without
+ * it is durable and every read that may use it has finished.
+ */
+final class SegmentFiles {
+  /** The state that the last commit left. */
+  record Snapshot(Map<Integer, Commit> commits, List<Segment> segments, List<Path> allPaths) {}
+
+  private final IndexResources resources;
+  private final IndexDirectory directory;
+  private final AtomicBoolean isClosed = new AtomicBoolean();
+  private final Map<Path, FileHandle> openFiles = new LinkedHashMap<>();
+  private final ReferenceSet<CompletableFuture<?>> runningTasks =
+      new ReferenceLinkedOpenHashSet<>();
+  private final ReferenceSet<CompletableFuture<?>> runningReads =
+      new ReferenceLinkedOpenHashSet<>();
+  private final Set<Path> releasedPaths = new LinkedHashSet<>();
+  private List<Path> committedPaths = List.of();
+  private long nextSegmentNumber;
+
+  SegmentFiles(IndexResources resources, Path path) {
+    this.resources = resources;
+    this.directory = new IndexDirectory(resources.fileSystem, path);
+  }
+
+  Path getPath() {
+    return directory.path();
+  }
+
+  boolean isClosed() {
+    return isClosed.get();
+  }
+
+  /** Opens the committed segments and releases all others. */
+  CompletableFuture<Snapshot> openSnapshot() {
+    return resources.fileTasks.submitTask(
+        () ->
+            trackTask(
+                offloadIfOpen(this::readSnapshot)
+                    .thenApply(
+                        snapshot -> {
+                          snapshot.segments().forEach(this::registerSegment);
+                          committedPaths = listPaths(snapshot.segments());
+                          for (Path path : snapshot.allPaths()) {
+                            long number = IndexDirectory.getSegmentNumber(path);
+                            nextSegmentNumber = Math.max(nextSegmentNumber, number + 1);
+                            if (!committedPaths.contains(path)) {
+                              releasedPaths.add(path);
+                            }
+                          }
+                          return snapshot;
+                        })));
+  }
+
+  private Snapshot readSnapshot() throws IOException {
+    List<FileHandle> files = new ArrayList<>();
+    try {
+      List<Path> allPaths = directory.listSegments();
+      Manifest manifest = directory.readManifest();
+      List<Segment> segments = new ArrayList<>();
+      for (Path path : manifest == null ? List.<Path>of() : manifest.segmentPaths()) {
+        files.add(directory.openSegment(path));
+        segments.add(Segment.readFrom(path, files.getLast()));
+      }
+      return new Snapshot(manifest == null ? Map.of() : manifest.commits(), segments, allPaths);
+    } catch (IOException exception) {
+      closeFiles(files);
+      throw new CorruptIndexException(getPath(), "cannot open: " + exception, exception);
+    }
+  }
+
+  CompletableFuture<Segment> buildSegment(SegmentBuilder builder) {
+    Path path = directory.getSegmentPath(nextSegmentNumber++);
+    return trackTask(
+        offloadIfOpen(() -> writeSegment(builder, path))
+            .whenComplete(
+                (segment, failure) -> {
+                  if (failure == null) {
+                    registerSegment(segment);
+                  } else {
+                    releasedPaths.add(path);
+                  }
+                }));
+  }
+
+  private Segment writeSegment(SegmentBuilder builder, Path path) throws IOException {
+    try {
+      byte[] metadata;
+      long sizeBytes;
+      try (FileHandle file = directory.createFile(path)) {
+        metadata = builder.build(file, resources.config.blockSizeBytes(), isClosed);
+        sizeBytes = file.getSize();
+      }
+      return new Segment(
+          path, resources.fileSystem.openMapped(path, sizeBytes), sizeBytes, metadata);
+    } catch (IOException exception) {
+      // Free the space at once: on a full disk, no commit would succeed to release the file.
+      directory.eraseFile(path);
+      throw exception;
+    }
+  }
+
+  /** Offloads a task that reads segments which are not released at the call. */
+  <T> CompletableFuture<T> offloadRead(Callable<T> task) {
+    return trackIn(runningReads, trackTask(offloadIfOpen(task)));
+  }
+
+  /** Completes when the reads that are running have finished. */
+  CompletableFuture<Void> awaitReads() {
+    return awaitAll(runningReads);
+  }
+
+  void releaseSegment(Segment segment) {
+    releasedPaths.add(segment.path);
+  }
+
+  boolean differsFromCommit(List<Segment> segments) {
+    return !releasedPaths.isEmpty() || !committedPaths.equals(listPaths(segments));
+  }
+
+  /** Writes the manifest after {@code copySync}, then erases the files released before the call. */
+  CompletableFuture<Void> commit(
+      Map<Integer, Commit> commits, List<Segment> segments, CompletableFuture<Void> copySync) {
+    Manifest manifest = new Manifest(commits, listPaths(segments));
+    boolean hasNewSegments = !committedPaths.containsAll(manifest.segmentPaths());
+    List<Path> erasedPaths = List.copyOf(releasedPaths);
+    CompletableFuture<Void> reads = awaitReads();
+    Callable<@Nullable Void> writeTask =
+        () -> {
+          directory.writeManifest(manifest, hasNewSegments);
+          return null;
+        };
+    return copySync
+        .thenCompose(
+            ignored -> resources.fileTasks.submitTask(() -> trackTask(offloadIfOpen(writeTask))))
+        .thenRun(() -> committedPaths = manifest.segmentPaths())
+        .thenCompose(ignored -> reads)
+        .thenCompose(ignored -> eraseReleased(erasedPaths));
+  }
+
+  private CompletableFuture<Void> eraseReleased(List<Path> paths) {
+    if (paths.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    if (isClosed()) {
+      return CompletableFuture.failedFuture(new IndexClosedException());
+    }
+    List<FileHandle> files =
+        paths.stream().map(openFiles::remove).filter(Objects::nonNull).toList();
+    return trackTask(
+            resources.loop.offload(
+                () -> {
+                  closeFiles(files);
+                  for (Path path : paths) {
+                    directory.eraseFile(path);
+                  }
+                  return paths;
+                }))
+        .thenRun(() -> paths.forEach(releasedPaths::remove));
+  }
+
+  /** Cancels segment builds, waits for all tasks and closes the files. */
+  CompletableFuture<Void> close() {
+    isClosed.set(true);
+    return awaitAll(runningTasks)
+        .thenCompose(
+            ignored -> {
+              List<FileHandle> files = List.copyOf(openFiles.values());
+              return resources.loop.offload(() -> closeFiles(files));
+            })
+        .thenRun(openFiles::clear);
+  }
+
+  /** Closes every file. Each was synced or is discarded, so a failure loses nothing. */
+  private static boolean closeFiles(List<FileHandle> files) {
+    boolean isClean = true;
+    for (FileHandle file : files) {
+      try {
+        file.close();
+      } catch (IOException exception) {
+        isClean = false;
+      }
+    }
+    return isClean;
+  }
+
+  private void registerSegment(Segment segment) {
+    openFiles.put(segment.path, segment.file);
+  }
+
+  private <T> CompletableFuture<T> offloadIfOpen(Callable<T> task) {
+    return isClosed()
+        ? CompletableFuture.failedFuture(new IndexClosedException())
+        : resources.loop.offload(task);
+  }
+
+  private <T> CompletableFuture<T> trackTask(CompletableFuture<T> task) {
+    return trackIn(runningTasks, task);
+  }
+
+  @SuppressWarnings("UndefinedEquals") // A ReferenceSet compares by identity.
+  private static <T> CompletableFuture<T> trackIn(
+      ReferenceSet<CompletableFuture<?>> tasks, CompletableFuture<T> task) {
+    tasks.add(task);
+    return task.whenComplete((value, failure) -> tasks.remove(task));
+  }
+
+  private static CompletableFuture<Void> awaitAll(ReferenceSet<CompletableFuture<?>> tasks) {
+    return CompletableFuture.allOf(tasks.toArray(CompletableFuture<?>[]::new))
+        .exceptionally(failure -> null);
+  }
+
+  private static List<Path> listPaths(List<Segment> segments) {
+    return segments.stream().map(segment -> segment.path).toList();
+  }
+}

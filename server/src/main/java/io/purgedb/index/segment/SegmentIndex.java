@@ -1,0 +1,331 @@
+package io.purgedb.index.segment;
+
+import io.purgedb.index.analysis.Analyzer;
+import io.purgedb.index.segment.IndexConsumer.Batch;
+import io.purgedb.index.segment.IndexConsumer.Commit;
+import io.purgedb.runtime.TaskLimiter;
+import io.purgedb.storage.ShardStore;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An index made of memory buffers and segments, which hold the documents of one or more copies of a
+ * database: its <em>members</em>.
+ *
+ * <p>Removals are never written. On opening, a segment's document is live only if the copy has not
+ * changed it since the segment's update sequence; any later state is in a later segment or is
+ * replayed. So a commit that records purges needs no new segment.
+ */
+public final class SegmentIndex {
+  /** Reads one segment. It may be abandoned on the event loop and repeated on another thread. */
+  @FunctionalInterface
+  public interface SegmentRead<T> {
+    T readSegment(int segmentIndex, Segment segment, long[] liveBits, RegionReader reader)
+        throws IOException;
+  }
+
+  /** A scan sorts the new terms of a buffer on the event loop, so such a buffer stays small. */
+  private static final int MAX_ORDERED_BUFFER_COUNT = 4096;
+
+  private static final int MAX_FROZEN_COUNT = 2;
+  private static final int MAX_MERGEABLE_COUNT = 64;
+
+  public final PartSet parts = new PartSet();
+
+  private final IndexResources resources;
+  private final Analyzer analyzer;
+  private final SegmentFiles files;
+  private final SegmentMaintenance maintenance;
+
+  /** Held while a batch, a new segment or a change of the members is applied. */
+  private final TaskLimiter mutationLock = new TaskLimiter(1);
+
+  private final CompletableFuture<Void> opened = new CompletableFuture<>();
+  private @Nullable PostingBuffer activeBuffer;
+
+  /** The share of {@link IndexResources#activeBufferBytes} that belongs to this index. */
+  private long activeBufferBytes;
+
+  /** The next buffer starts with a table of the same size, or a larger one if that was crowded. */
+  private long nextTableSizeBytes;
+
+  private long @Nullable [] nextTable;
+
+  /** {@code failureListener} receives the I/O errors of background work, which is then retried. */
+  public SegmentIndex(
+      IndexResources resources,
+      Analyzer analyzer,
+      Path directory,
+      Consumer<Throwable> failureListener) {
+    this.resources = resources;
+    this.analyzer = analyzer;
+    this.files = new SegmentFiles(resources, directory);
+    this.maintenance =
+        new SegmentMaintenance(resources, analyzer, parts, files, mutationLock, failureListener);
+    resources.openIndexes.add(this);
+  }
+
+  public Path getPath() {
+    return files.getPath();
+  }
+
+  /** Adds {@code copy}, whose shard has no open member. */
+  public IndexMember addMember(ShardStore copy, boolean isFirstCopy) {
+    IndexMember member = new IndexMember(this, analyzer, copy, isFirstCopy);
+    runLocked(() -> parts.members.put(member.shard, member));
+    return member;
+  }
+
+  void removeMember(IndexMember member) {
+    if (!files.isClosed()) {
+      runLocked(() -> parts.removeMember(member));
+    }
+  }
+
+  private void runLocked(Runnable action) {
+    resources.haltOnFailure(
+        mutationLock.submitTask(() -> CompletableFuture.completedFuture(null).thenRun(action)));
+  }
+
+  /** Opens the files, and restores the members that have a valid commit. */
+  public CompletableFuture<Void> open() {
+    return files
+        .openSnapshot()
+        .thenCompose(
+            snapshot -> {
+              snapshot.segments().forEach(parts::assignSlot);
+              snapshot.segments().forEach(parts::addSegment);
+              return new LivenessRestorer(resources, parts, snapshot.commits()).restoreMembers();
+            })
+        .thenRun(() -> opened.complete(null));
+  }
+
+  /** Completes after {@link #open} has succeeded, and never fails. */
+  public CompletableFuture<Void> awaitOpen() {
+    return opened;
+  }
+
+  boolean isStalled() {
+    int segmentCount = parts.segments.size();
+    if (segmentCount >= MAX_MERGEABLE_COUNT
+        && (segmentCount >= PartSet.MAX_SEGMENT_COUNT
+            || MergePolicy.countMergeable(parts.segments) >= MAX_MERGEABLE_COUNT)) {
+      maintenance.startWork();
+      return true;
+    }
+    return maintenance.getFrozenCount() >= MAX_FROZEN_COUNT
+        || resources.frozenBufferBytes > resources.config.bufferBudgetBytes();
+  }
+
+  CompletableFuture<Void> applyBatch(IndexMember member, Batch batch) {
+    CompletableFuture<Void> applied =
+        mutationLock.isIdle() && isInline(batch) && !needsLargeTable()
+            ? applyLocked(member, batch)
+            : mutationLock.submitTask(
+                () -> prepareTable().thenCompose(_ -> applyLocked(member, batch)));
+    return applied.thenRun(resources::enforceBufferBudget);
+  }
+
+  private boolean needsLargeTable() {
+    return activeBuffer == null
+        && nextTable == null
+        && nextTableSizeBytes > resources.config.maxInlineBytes();
+  }
+
+  /** Zeroing a large table takes milliseconds, so another thread allocates it. */
+  private CompletableFuture<Void> prepareTable() {
+    long sizeBytes = nextTableSizeBytes;
+    return needsLargeTable()
+        ? resources
+            .loop
+            .offload(() -> WordBuffer.allocateTable(sizeBytes))
+            .thenAccept(table -> nextTable = table)
+        : CompletableFuture.completedFuture(null);
+  }
+
+  private boolean isInline(Batch batch) {
+    return !analyzer.dependsOnContent() || batch.sizeBytes() <= resources.config.maxInlineBytes();
+  }
+
+  private CompletableFuture<Void> applyLocked(IndexMember member, Batch batch) {
+    if (member.isClosed) {
+      return CompletableFuture.failedFuture(new IndexClosedException());
+    }
+    for (int index = 0; index < batch.removedOrdinals().size(); index++) {
+      parts.removeOrdinal(member, batch.removedOrdinals().getInt(index));
+    }
+    if (batch.documents().isEmpty()) {
+      member.position = batch.position();
+      return CompletableFuture.completedFuture(null);
+    }
+    PostingBuffer buffer = activeBuffer == null ? createBuffer() : activeBuffer;
+    BatchWriter writer = new BatchWriter(resources, analyzer, parts, buffer, member, batch);
+    if (!isInline(batch)) {
+      return writer.writeInSlices().thenRun(() -> finishBatch(member, batch, buffer));
+    }
+    writer.writeInline();
+    finishBatch(member, batch, buffer);
+    return CompletableFuture.completedFuture(null);
+  }
+
+  private PostingBuffer createBuffer() {
+    PostingBuffer buffer =
+        analyzer.isOrderedByTerm()
+            ? new TermBuffer()
+            : new WordBuffer(
+                resources.loop.getRandom(),
+                nextTable != null ? nextTable : WordBuffer.allocateTable(nextTableSizeBytes));
+    nextTable = null;
+    nextTableSizeBytes = 0;
+    parts.assignSlot(buffer);
+    parts.buffers.add(buffer);
+    activeBuffer = buffer;
+    return buffer;
+  }
+
+  private void finishBatch(IndexMember member, Batch batch, PostingBuffer buffer) {
+    buffer.extendSequenceRange(member, batch.position().updateSequence());
+    member.position = batch.position();
+    setActiveBufferBytes(files.isClosed() ? 0 : buffer.getHeapSizeBytes());
+    if ((buffer instanceof WordBuffer words && words.isCrowded())
+        || buffer.documentCount >= resources.config.maxBufferDocumentCount()
+        || (analyzer.isOrderedByTerm() && buffer.documentCount >= MAX_ORDERED_BUFFER_COUNT)
+        // One frozen buffer then stays within the budget, so its flush stalls no batch.
+        || activeBufferBytes > resources.config.bufferBudgetBytes() / 4 * 3) {
+      freezeBuffer();
+    }
+  }
+
+  /** Returns the bytes that {@link #freezeBuffer} would release, or 0 if it may not run now. */
+  long getFlushableBytes() {
+    return mutationLock.isIdle() ? activeBufferBytes : 0;
+  }
+
+  boolean hasWordBuffer() {
+    return activeBuffer instanceof WordBuffer;
+  }
+
+  void freezeBuffer() {
+    if (activeBuffer != null && !files.isClosed()) {
+      if (activeBuffer instanceof WordBuffer words) {
+        nextTableSizeBytes =
+            Math.min(
+                words.getTableSizeBytes() * (words.isCrowded() ? 8 : 1),
+                resources.getMaxTableSizeBytes());
+      }
+      activeBuffer = null;
+      setActiveBufferBytes(0);
+      maintenance.addFrozenBuffer();
+    }
+  }
+
+  private void setActiveBufferBytes(long sizeBytes) {
+    resources.activeBufferBytes += sizeBytes - activeBufferBytes;
+    activeBufferBytes = sizeBytes;
+  }
+
+  /** Applies {@code read} to each segment as of the call, on the event loop as far as possible. */
+  public <T> CompletableFuture<List<T>> readSegments(SegmentRead<T> read) {
+    List<T> results = new ArrayList<>(parts.segments.size());
+    try {
+      for (Segment segment : parts.segments) {
+        results.add(
+            read.readSegment(results.size(), segment, segment.liveBits, resources.cachedReader));
+      }
+      return CompletableFuture.completedFuture(results);
+    } catch (IOException exception) {
+      return CompletableFuture.failedFuture(exception);
+    } catch (CachedRegionReader.WouldBlockException exception) {
+      List<Segment> rest =
+          List.copyOf(parts.segments.subList(results.size(), parts.segments.size()));
+      List<long[]> liveBits = rest.stream().map(segment -> segment.liveBits.clone()).toList();
+      return files.offloadRead(
+          () -> {
+            for (int index = 0; index < rest.size(); index++) {
+              results.add(
+                  read.readSegment(
+                      results.size(), rest.get(index), liveBits.get(index), RegionReader.BLOCKING));
+            }
+            return results;
+          });
+    }
+  }
+
+  /** Adds the postings of every part to {@code audits}, on another thread. */
+  public CompletableFuture<List<IndexAudit>> readForAudits(List<IndexAudit> audits) {
+    Supplier<CompletableFuture<List<IndexAudit>>> startRead =
+        () -> {
+          for (IndexAudit audit : audits) {
+            audit.recordPosition();
+            if (activeBuffer != null && activeBuffer.findSequenceRange(audit.getMember()) != null) {
+              freezeBuffer();
+            }
+          }
+          List<IndexPart> snapshot = new ArrayList<>(parts.buffers);
+          snapshot.remove(activeBuffer);
+          snapshot.addAll(parts.segments);
+          List<long[]> liveBits = snapshot.stream().map(part -> part.liveBits.clone()).toList();
+          return files.offloadRead(
+              () -> {
+                for (int index = 0; index < snapshot.size(); index++) {
+                  IndexAudit.readPart(snapshot.get(index), liveBits.get(index), audits);
+                }
+                return audits;
+              });
+        };
+    // The lock covers the snapshot, but not the read.
+    return mutationLock
+        .submitTask(() -> CompletableFuture.completedFuture(startRead.get()))
+        .thenCompose(Function.identity());
+  }
+
+  /** Returns whether a new manifest would save replay work or release files. */
+  public boolean needsCommit() {
+    // Removals alone start no work, so this is where mostly dead segments are noticed.
+    maintenance.startWork();
+    return files.differsFromCommit(parts.segments);
+  }
+
+  /**
+   * Makes the current segments durable with the {@code commits} of the members, but writes nothing
+   * before {@code copySync} completes. Completes once the files that it released are erased.
+   */
+  public CompletableFuture<Void> commit(
+      Map<Integer, Commit> commits, CompletableFuture<Void> copySync) {
+    return files.commit(commits, parts.segments, copySync);
+  }
+
+  /**
+   * Completes when the next commit will leave no file with data of the purges applied so far, or of
+   * the members removed so far, or with {@code includesSuperseded} of any superseded revision, and
+   * no running read holds their ordinals.
+   */
+  public CompletableFuture<Void> expungePurged(boolean includesSuperseded) {
+    // The lock makes this follow the removals that are still queued.
+    return mutationLock
+        .submitTask(() -> CompletableFuture.completedFuture(null))
+        .thenCompose(
+            _ ->
+                files.isClosed() || !opened.isDone()
+                    ? CompletableFuture.failedFuture(new IndexClosedException())
+                    : maintenance.expungePurged(includesSuperseded))
+        .thenCompose(_ -> files.awaitReads());
+  }
+
+  /** Completes when no file is open any more. It does not commit. */
+  public CompletableFuture<Void> close() {
+    CompletableFuture<Void> closed = files.close();
+    resources.openIndexes.remove(this);
+    setActiveBufferBytes(0);
+    maintenance.close();
+    return closed;
+  }
+}

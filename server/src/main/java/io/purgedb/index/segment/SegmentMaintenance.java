@@ -1,0 +1,222 @@
+package io.purgedb.index.segment;
+
+import io.purgedb.index.analysis.Analyzer;
+import io.purgedb.index.postings.Bitmaps;
+import io.purgedb.index.segment.Segment.Section;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.runtime.TaskLimiter;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Flushes, merges and expunges the parts of one index: one flush and one merge at a time. */
+final class SegmentMaintenance {
+  /** The number of document bytes that take as long to index as one location takes to update. */
+  private static final int TRANSFER_COST_BYTES = 64;
+
+  private final IndexResources resources;
+  private final Analyzer analyzer;
+  private final PartSet parts;
+  private final SegmentFiles files;
+  private final TaskLimiter mutationLock;
+  private final Consumer<Throwable> failureListener;
+
+  /** The first {@code frozenCount} buffers accept no more documents. */
+  private int frozenCount;
+
+  private boolean isFlushing;
+  private boolean isMerging;
+
+  /** Whether the running flush began before the last call of {@link #expungePurged}. */
+  private boolean isFlushOutdated;
+
+  /** Counts the calls of {@link #expungePurged} that included superseded revisions. */
+  private int supersededPassCount;
+
+  private @Nullable CompletableFuture<Void> erasure;
+
+  SegmentMaintenance(
+      IndexResources resources,
+      Analyzer analyzer,
+      PartSet parts,
+      SegmentFiles files,
+      TaskLimiter mutationLock,
+      Consumer<Throwable> failureListener) {
+    this.resources = resources;
+    this.analyzer = analyzer;
+    this.parts = parts;
+    this.files = files;
+    this.mutationLock = mutationLock;
+    this.failureListener = failureListener;
+  }
+
+  int getFrozenCount() {
+    return frozenCount;
+  }
+
+  /** Queues the newest buffer for a flush. */
+  void addFrozenBuffer() {
+    frozenCount++;
+    resources.frozenBufferBytes += parts.buffers.getLast().getHeapSizeBytes();
+    startWork();
+  }
+
+  /**
+   * Completes when no unreleased file holds data of the purges that are applied at the call, and
+   * with {@code includesSuperseded} none of the revisions that are superseded at the call.
+   */
+  CompletableFuture<Void> expungePurged(boolean includesSuperseded) {
+    if (includesSuperseded) {
+      supersededPassCount++;
+      parts.segments.forEach(SegmentMaintenance::markIfObsolete);
+    }
+    parts.members.values().forEach(next -> next.erasureSequence = next.position.purgeSequence());
+    parts.segments.forEach(this::markForErasure);
+    isFlushOutdated = isFlushing;
+    CompletableFuture<Void> result = erasure == null ? new CompletableFuture<>() : erasure;
+    erasure = result;
+    startWork();
+    return result;
+  }
+
+  private static void markIfObsolete(Segment segment) {
+    segment.needsErasure |= segment.liveCount < segment.documentCount;
+  }
+
+  /** Marks a file that may hold purged data, or that holds data of a removed member. */
+  private void markForErasure(Segment segment) {
+    for (Section section : segment.sections) {
+      IndexMember member = parts.findMember(section);
+      segment.needsErasure |=
+          member == null
+              || (section.purgeSequence() < member.erasureSequence
+                  && Bitmaps.countRange(segment.liveBits, section.start(), section.end())
+                      < section.end() - section.start());
+    }
+  }
+
+  void close() {
+    for (PostingBuffer buffer : parts.buffers.subList(0, frozenCount)) {
+      resources.frozenBufferBytes -= buffer.getHeapSizeBytes();
+    }
+    frozenCount = 0;
+    finishErasure(new IndexClosedException());
+  }
+
+  /** Starts the flush and the merge that are due, if any. */
+  void startWork() {
+    if (files.isClosed()) {
+      return;
+    }
+    if (!isFlushing && frozenCount > 0) {
+      isFlushing = true;
+      isFlushOutdated = false;
+      finishJob(rewriteParts(List.of(parts.buffers.getFirst())), () -> isFlushing = false);
+    }
+    if (!isMerging && !selectMergeInputs().isEmpty()) {
+      isMerging = true;
+      finishJob(
+          resources.merges.submitTask(() -> rewriteParts(selectMergeInputs())),
+          () -> isMerging = false);
+    }
+    if (erasure != null
+        && !(isFlushing && isFlushOutdated)
+        && parts.segments.stream().noneMatch(segment -> segment.needsErasure)) {
+      finishErasure(null);
+    }
+  }
+
+  private List<Segment> selectMergeInputs() {
+    boolean isQueried = parts.members.values().stream().anyMatch(IndexMember::isQueried);
+    return MergePolicy.selectInputs(
+        parts.segments, resources.config.mergeFactor() * (isQueried ? 1 : 2));
+  }
+
+  private CompletableFuture<Void> rewriteParts(List<? extends IndexPart> inputs) {
+    if (inputs.stream().allMatch(input -> input.liveCount == 0)) {
+      return CompletableFuture.runAsync(() -> replaceParts(inputs, null, 0), resources.loop);
+    }
+    int startPassCount = supersededPassCount;
+    return files
+        .buildSegment(new SegmentBuilder(analyzer, inputs, parts.members.values()))
+        .thenCompose(
+            output ->
+                mutationLock.submitTask(() -> installSegment(inputs, output, startPassCount)));
+  }
+
+  private CompletableFuture<Void> installSegment(
+      List<? extends IndexPart> inputs, Segment output, int startPassCount) {
+    parts.assignSlot(output);
+    if (output.documentCount * TRANSFER_COST_BYTES <= resources.config.maxInlineBytes()) {
+      parts.transferLiveness(inputs, output);
+      replaceParts(inputs, output, startPassCount);
+      return CompletableFuture.completedFuture(null);
+    }
+    return resources
+        .loop
+        .offload(
+            () -> {
+              parts.transferLiveness(inputs, output);
+              return output;
+            })
+        .thenRun(() -> replaceParts(inputs, output, startPassCount));
+  }
+
+  private void replaceParts(
+      List<? extends IndexPart> inputs, @Nullable Segment output, int startPassCount) {
+    if (files.isClosed()) {
+      return;
+    }
+    for (IndexPart input : inputs) {
+      parts.removePart(input);
+      if (input instanceof Segment segment) {
+        files.releaseSegment(segment);
+      } else {
+        frozenCount--;
+        resources.frozenBufferBytes -= input.getHeapSizeBytes();
+      }
+    }
+    if (output != null) {
+      parts.addSegment(output);
+      if (erasure != null) {
+        markForErasure(output);
+        if (startPassCount != supersededPassCount) {
+          markIfObsolete(output);
+        }
+      }
+    }
+  }
+
+  /** Runs {@code markIdle} and starts more work after {@code job}; later, if the job failed. */
+  private void finishJob(CompletableFuture<Void> job, Runnable markIdle) {
+    Runnable resume =
+        () -> {
+          markIdle.run();
+          startWork();
+        };
+    job.whenComplete(
+        (ignored, failure) -> {
+          if (failure == null) {
+            resources.loop.execute(resume);
+          } else if (DatabaseException.unwrap(failure) instanceof IOException cause) {
+            resources.loop.schedule(resources.config.pollIntervalNanos(), resume);
+            finishErasure(cause);
+            failureListener.accept(cause);
+          } else {
+            resources.loop.halt(failure);
+          }
+        });
+  }
+
+  private void finishErasure(@Nullable Throwable failure) {
+    CompletableFuture<Void> finished = erasure;
+    erasure = null;
+    if (finished != null && failure == null) {
+      finished.complete(null);
+    } else if (finished != null) {
+      finished.completeExceptionally(failure);
+    }
+  }
+}

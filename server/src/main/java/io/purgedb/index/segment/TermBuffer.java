@@ -1,0 +1,85 @@
+package io.purgedb.index.segment;
+
+import io.purgedb.index.analysis.TermList;
+import io.purgedb.index.postings.TermIterator;
+import io.purgedb.index.postings.TermRecords;
+import java.util.function.IntPredicate;
+
+/**
+ * The buffer of an index in term order. Each document has one term, which no other live document
+ * has. Terms are only appended; a scan sorts those that are new since the previous scan.
+ */
+public final class TermBuffer extends PostingBuffer {
+  /** The value of a record is its document number. */
+  public final TermRecords records = new TermRecords(256);
+
+  /** The records below {@link #sortedEnd} in term order. Only the event loop uses them. */
+  private int[] sortedRecords = new int[0];
+
+  private int sortedEnd;
+
+  @Override
+  void addTerms(TermList terms, int startIndex, int endIndex) {
+    for (int index = startIndex; index < endIndex; index++) {
+      records.addRecord(
+          terms.content.bytes, terms.getOffset(index), terms.getLength(index), documentCount - 1);
+    }
+  }
+
+  public int[] getSortedRecords() {
+    int count = records.getCount();
+    if (sortedRecords.length < count) {
+      int[] added = records.sortRecords(sortedEnd, count - sortedRecords.length);
+      int[] merged = new int[count];
+      int copiedCount = 0;
+      for (int index = 0; index < added.length; index++) {
+        int record = added[index];
+        int rank = countLeading(other -> records.compareRecords(other, record) < 0);
+        System.arraycopy(
+            sortedRecords, copiedCount, merged, copiedCount + index, rank - copiedCount);
+        merged[rank + index] = record;
+        copiedCount = rank;
+      }
+      int restCount = sortedRecords.length - copiedCount;
+      System.arraycopy(sortedRecords, copiedCount, merged, count - restCount, restCount);
+      sortedRecords = merged;
+      sortedEnd = records.getNextRecord();
+    }
+    return sortedRecords;
+  }
+
+  /** Counts the terms of the last {@link #getSortedRecords} that are below a padded term. */
+  public int findRank(byte[] term, int offset, int length) {
+    return countLeading(record -> records.compareWithTerm(record, term, offset, length) < 0);
+  }
+
+  private int countLeading(IntPredicate isBelow) {
+    int low = 0;
+    int high = sortedRecords.length;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (isBelow.test(sortedRecords[middle])) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  @Override
+  TermIterator iterateTerms() {
+    return records.iterateSorted(
+        (number, newNumbers, postings) -> postings.addIfLive(newNumbers[number]));
+  }
+
+  @Override
+  int getStemCount() {
+    return records.getCount();
+  }
+
+  @Override
+  long getHeapSizeBytes() {
+    return super.getHeapSizeBytes() + records.getHeapSizeBytes() + 4L * records.getCount();
+  }
+}

@@ -1,0 +1,178 @@
+package io.purgedb.replication.chunk;
+
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
+import io.purgedb.replication.copy.ChunkFetcher;
+import io.purgedb.replication.copy.ChunkProtocol;
+import io.purgedb.replication.copy.ChunkProtocol.ChunkAddress;
+import io.purgedb.replication.copy.QuorumContext;
+import io.purgedb.replication.copy.Refusals;
+import io.purgedb.replication.copy.ReplicaSet;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/** Stores and reads chunks for the coordinator of one worker. */
+public final class ChunkClient {
+  /** Keeps a slow peer's queue from filling up. It fetches what it missed with the leaf. */
+  private static final int MAX_PENDING_COUNT_PER_NODE = 32;
+
+  private final QuorumContext context;
+  private final Int2IntMap pendingCountsByNode = new Int2IntOpenHashMap();
+
+  public ChunkClient(QuorumContext context) {
+    this.context = context;
+  }
+
+  /**
+   * Sends a chunk to all copies, and completes when most have synced it. That only saves a later
+   * fetch: durability comes from the leaf, which no copy stores without its chunks.
+   *
+   * @param owner the document as it was read before the upload
+   */
+  public CompletableFuture<Void> storeChunk(
+      ReplicaSet replicaSet, Document owner, long chunkId, byte[] bytes) {
+    Upload upload =
+        new Upload(
+            replicaSet,
+            new ChunkProtocol.StoreRequest(
+                new ChunkAddress(replicaSet.getShard(), owner.toRegistryEntry(), chunkId), bytes));
+    upload.sendToCopies();
+    return upload.result;
+  }
+
+  /**
+   * Reads a chunk from any copy whose bytes pass {@code isExpected}. That copy may not know of a
+   * purge: check the owner afterwards.
+   */
+  public CompletableFuture<byte[]> readChunk(
+      ReplicaSet replicaSet, DocumentKey owner, long chunkId, Predicate<byte[]> isExpected) {
+    CompletableFuture<byte[]> result = new CompletableFuture<>();
+    ChunkAddress address =
+        new ChunkAddress(replicaSet.getShard(), Document.createAbsent(owner), chunkId);
+    askCopy(
+        replicaSet,
+        address,
+        isExpected,
+        replicaSet.getLocalFirstOrder(context.loop().getNanos()),
+        0,
+        result);
+    return result;
+  }
+
+  private void askCopy(
+      ReplicaSet replicaSet,
+      ChunkAddress address,
+      Predicate<byte[]> isExpected,
+      int[] order,
+      int rank,
+      CompletableFuture<byte[]> result) {
+    if (rank == order.length) {
+      result.completeExceptionally(
+          DatabaseException.createUnavailable(ChunkFetcher.createMissingError().getReason()));
+      return;
+    }
+    context.handleOutcome(
+        context
+            .rpc()
+            .call(
+                replicaSet.getNodeId(order[rank]),
+                ChunkProtocol.READ,
+                address,
+                ChunkProtocol.TIMEOUT_NANOS),
+        response -> {
+          if (response.bytes().length > 0 && isExpected.test(response.bytes())) {
+            result.complete(response.bytes());
+          } else {
+            askCopy(replicaSet, address, isExpected, order, rank + 1, result);
+          }
+        },
+        _ -> askCopy(replicaSet, address, isExpected, order, rank + 1, result));
+  }
+
+  /** The attempts to store one chunk. */
+  private final class Upload {
+    final CompletableFuture<Void> result = new CompletableFuture<>();
+
+    private final ReplicaSet replicaSet;
+    private final ChunkProtocol.StoreRequest request;
+    private final long startNanos = context.loop().getNanos();
+    private DatabaseException lastError =
+        Refusals.createCopyUnavailable("The copies are overloaded.");
+
+    // One bit for each copy index.
+    private int pendingCopies;
+    private int storedCopies;
+    private int purgedCopies;
+
+    private boolean isRetryScheduled;
+
+    Upload(ReplicaSet replicaSet, ChunkProtocol.StoreRequest request) {
+      this.replicaSet = replicaSet;
+      this.request = request;
+    }
+
+    void sendToCopies() {
+      isRetryScheduled = false;
+      for (int copyIndex = 0;
+          copyIndex < replicaSet.getCopyCount() && !result.isDone();
+          copyIndex++) {
+        int nodeId = replicaSet.getNodeId(copyIndex);
+        if (((pendingCopies | storedCopies | purgedCopies) & 1 << copyIndex) != 0) {
+          continue;
+        }
+        if (!replicaSet.isResponsive(copyIndex)) {
+          lastError = Refusals.createUnresponsive(nodeId);
+        } else if (pendingCountsByNode.get(nodeId) < MAX_PENDING_COUNT_PER_NODE) {
+          sendToCopy(1 << copyIndex, nodeId);
+        }
+      }
+      checkProgress();
+    }
+
+    private void sendToCopy(int copyBit, int nodeId) {
+      pendingCopies |= copyBit;
+      pendingCountsByNode.mergeInt(nodeId, 1, Integer::sum);
+      context.handleOutcome(
+          context.rpc().call(nodeId, ChunkProtocol.STORE, request, ChunkProtocol.TIMEOUT_NANOS),
+          isStored -> {
+            if (isStored) {
+              storedCopies |= copyBit;
+            } else {
+              purgedCopies |= copyBit;
+            }
+            finishCall(copyBit, nodeId);
+          },
+          error -> {
+            lastError = error;
+            if (error.getStatus() == 409) {
+              result.completeExceptionally(error);
+            }
+            finishCall(copyBit, nodeId);
+          });
+    }
+
+    private void finishCall(int copyBit, int nodeId) {
+      pendingCopies &= ~copyBit;
+      pendingCountsByNode.mergeInt(nodeId, -1, Integer::sum);
+      checkProgress();
+    }
+
+    private void checkProgress() {
+      int minorityCount = replicaSet.getCopyCount() / 2;
+      if (Integer.bitCount(storedCopies) > minorityCount) {
+        result.complete(null);
+      } else if (purgedCopies != 0) {
+        result.completeExceptionally(
+            DatabaseException.createUnavailable("A purge of the document overlapped the upload."));
+      } else if (!isRetryScheduled
+          && !result.isDone()
+          && Integer.bitCount(storedCopies | pendingCopies) <= minorityCount) {
+        isRetryScheduled = true;
+        context.retryPolicy().retry(replicaSet, startNanos, lastError, result, this::sendToCopies);
+      }
+    }
+  }
+}

@@ -1,0 +1,69 @@
+package io.purgedb.replication.chunk;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.purgedb.model.Chunks;
+import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
+import io.purgedb.replication.copy.ChunkProtocol;
+import io.purgedb.replication.copy.ChunkProtocol.ChunkAddress;
+import io.purgedb.replication.copy.CopyWriter;
+import io.purgedb.replication.copy.LocalCopies;
+import io.purgedb.replication.copy.ShardCopy;
+import io.purgedb.transport.Rpc;
+import java.util.concurrent.CompletableFuture;
+
+/** Serves the {@link ChunkProtocol} from the local copies. */
+public final class ChunkReplica {
+  private static final byte[] NO_BYTES = {};
+
+  private final LocalCopies copies;
+  private final CopyWriter writer;
+
+  public ChunkReplica(LocalCopies copies, CopyWriter writer) {
+    this.copies = copies;
+    this.writer = writer;
+  }
+
+  public void registerMethods(Rpc rpc) {
+    rpc.register(ChunkProtocol.STORE, this::storeChunk);
+    rpc.register(ChunkProtocol.READ, this::readChunk);
+  }
+
+  private CompletableFuture<Boolean> storeChunk(ChunkProtocol.StoreRequest request) {
+    ChunkAddress address = request.address();
+    ShardCopy copy = copies.getServingCopy(address.shard());
+    return applyCovers(copy, address.owner())
+        .thenCompose(
+            _ -> writer.storeChunk(copy, address.owner(), address.chunkId(), request.bytes()));
+  }
+
+  /** A copy that refuses service answers too: it may be the source of a recovery or a move. */
+  private CompletableFuture<ChunkProtocol.ReadResponse> readChunk(ChunkAddress address) {
+    ShardCopy copy = copies.findCopy(address.shard());
+    if (copy == null || !copy.isActive()) {
+      throw copies.createRefusal(address.shard());
+    }
+    DocumentKey ownerKey = address.owner().key();
+    return applyCovers(copy, address.owner())
+        .thenCompose(_ -> copy.store.load(Chunks.getKey(ownerKey, address.chunkId()), false))
+        .thenCompose(
+            chunk -> {
+              byte[] bytes = Chunks.findBytes(chunk);
+              return bytes != null
+                  ? completedFuture(new ChunkProtocol.ReadResponse(bytes, false))
+                  : copy.store
+                      .load(ownerKey, false)
+                      .thenApply(
+                          owner ->
+                              new ChunkProtocol.ReadResponse(
+                                  NO_BYTES,
+                                  Chunks.collectIds(owner).contains(address.chunkId())
+                                      && !copy.chunks.hasChunk(ownerKey, address.chunkId())));
+            });
+  }
+
+  private CompletableFuture<?> applyCovers(ShardCopy copy, Document entry) {
+    return entry.covers().isEmpty() ? completedFuture(null) : writer.merge(copy, entry, NO_BYTES);
+  }
+}

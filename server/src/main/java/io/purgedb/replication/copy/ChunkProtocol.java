@@ -1,0 +1,71 @@
+package io.purgedb.replication.copy;
+
+import io.netty.buffer.ByteBuf;
+import io.purgedb.model.Document;
+import io.purgedb.model.DocumentCodec;
+import io.purgedb.model.Encoding;
+import io.purgedb.model.ShardId;
+import io.purgedb.transport.Codec;
+import io.purgedb.transport.Method;
+import java.util.concurrent.TimeUnit;
+
+/** The messages that carry the {@link io.purgedb.model.Chunks} of attachments. */
+public final class ChunkProtocol {
+  public static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /**
+   * Names one chunk.
+   *
+   * @param owner the {@link Document#toRegistryEntry} of the owner as the sender knows it. The
+   *     receiver applies its covers first, so the chunk of a purged revision is not sent or stored
+   */
+  public record ChunkAddress(ShardId shard, Document owner, long chunkId) {}
+
+  public record StoreRequest(ChunkAddress address, byte[] bytes) {}
+
+  /**
+   * The answer of one copy.
+   *
+   * @param bytes no bytes if the copy lacks the chunk
+   * @param isLost whether the copy lacks the chunk although one of its leaves uses it
+   */
+  public record ReadResponse(byte[] bytes, boolean isLost) {}
+
+  /** Answers false if the owner has covers that the request lacks; the chunk is then not stored. */
+  public static final Method<StoreRequest, Boolean> STORE =
+      new Method<>(
+          96,
+          new Codec<>(
+              (buffer, request) -> {
+                writeAddress(buffer, request.address());
+                Encoding.writeBytes(buffer, request.bytes());
+              },
+              buffer -> new StoreRequest(readAddress(buffer), Encoding.readBytes(buffer))),
+          new Codec<>(ByteBuf::writeBoolean, ByteBuf::readBoolean));
+
+  public static final Method<ChunkAddress, ReadResponse> READ =
+      new Method<>(
+          97,
+          new Codec<>(ChunkProtocol::writeAddress, ChunkProtocol::readAddress),
+          new Codec<>(
+              (buffer, response) -> {
+                Encoding.writeBytes(buffer, response.bytes());
+                buffer.writeBoolean(response.isLost());
+              },
+              buffer -> new ReadResponse(Encoding.readBytes(buffer), buffer.readBoolean())));
+
+  private ChunkProtocol() {}
+
+  private static void writeAddress(ByteBuf buffer, ChunkAddress address) {
+    DocumentCodec.writeShard(buffer, address.shard());
+    DocumentCodec.writeKeyedDocument(buffer, address.owner());
+    buffer.writeLong(address.chunkId());
+  }
+
+  private static ChunkAddress readAddress(ByteBuf buffer) {
+    return new ChunkAddress(
+        DocumentCodec.readShard(buffer),
+        DocumentCodec.readKeyedDocument(buffer),
+        buffer.readLong());
+  }
+}

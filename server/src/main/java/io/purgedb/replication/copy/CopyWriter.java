@@ -1,0 +1,237 @@
+package io.purgedb.replication.copy;
+
+import io.purgedb.model.Chunks;
+import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
+import io.purgedb.model.Leaf;
+import io.purgedb.model.Mutation;
+import io.purgedb.storage.Store;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** The only path by which documents enter the local copies. */
+public final class CopyWriter {
+  private static final int FORMER_DIGEST_COUNT = 1 << 15;
+
+  private final Store store;
+  private final int localNodeId;
+  private final LongSupplier clock;
+  private final ChunkFetcher chunkFetcher;
+
+  /** A direct-mapped cache of recently replaced states, which anti-entropy need not fetch. */
+  private final long[] formerDigests = new long[FORMER_DIGEST_COUNT];
+
+  public CopyWriter(Store store, QuorumContext context) {
+    this.store = store;
+    localNodeId = context.rpc().getLocalNodeId();
+    clock = context.loop()::getNanos;
+    chunkFetcher = new ChunkFetcher(context.rpc(), this);
+  }
+
+  public ChunkFetcher getChunkFetcher() {
+    return chunkFetcher;
+  }
+
+  /** Returns whether {@code copy} recently replaced the state that has {@code digest}. */
+  public boolean isFormerState(ShardCopy copy, long digest) {
+    long tag = computeTag(copy, digest);
+    return formerDigests[getSlot(tag)] == tag;
+  }
+
+  /** Forgets the replaced states, because a copy lost or dropped their successors. */
+  public void forgetFormerStates() {
+    Arrays.fill(formerDigests, Document.ABSENT_DIGEST);
+  }
+
+  /** Throws a definite refusal unless the store can take {@code mutation} now. */
+  public void checkCapacity(Mutation mutation) {
+    if (mutation instanceof Mutation.AddLeaf) {
+      checkSpace();
+    }
+    checkBacklog();
+  }
+
+  public void checkBacklog() {
+    if (store.isOverloaded()) {
+      throw Refusals.createCopyUnavailable("The disk of node " + localNodeId + " is overloaded.");
+    }
+  }
+
+  /**
+   * Loads the current state of {@code key} once it is synced. An edit builds only on such a state:
+   * otherwise two copies could run many versions ahead, one could lose them in a crash, and the
+   * other's stem version would then drop a write that is saved at a lower version.
+   */
+  public CompletableFuture<Document> loadSynced(
+      ShardCopy copy, DocumentKey key, boolean needsFullHistory) {
+    return copy.store
+        .load(key, needsFullHistory)
+        .thenCompose(
+            document ->
+                copy.store
+                    .awaitSync(key)
+                    .thenCompose(
+                        _ ->
+                            copy.store.getDigest(key) == document.computeDigest()
+                                ? CompletableFuture.completedFuture(document)
+                                : loadSynced(copy, key, needsFullHistory)));
+  }
+
+  /** Returns null if {@code copy} has the chunks of {@code mutation}, or else their fetch. */
+  public @Nullable CompletableFuture<Void> fetchMissingChunks(
+      ShardCopy copy, Document document, Mutation mutation) {
+    LongList missingIds = copy.chunks.findMissingIds(document, mutation);
+    return missingIds.isEmpty()
+        ? null
+        : chunkFetcher
+            .fetchChunks(copy, document, missingIds)
+            .thenAccept(
+                isComplete -> {
+                  if (!isComplete) {
+                    throw ChunkFetcher.createMissingError();
+                  }
+                });
+  }
+
+  /**
+   * Stores and syncs a chunk, unless a purge followed the state {@code owner}: no later purge might
+   * erase such a chunk. Fails with status 409 if its key holds other bytes.
+   *
+   * @return whether the chunk was stored
+   */
+  public CompletableFuture<Boolean> storeChunk(
+      ShardCopy copy, Document owner, long chunkId, byte[] bytes) {
+    CompletableFuture<Void> capacity =
+        store.isOverloaded() ? store.awaitSync() : CompletableFuture.completedFuture(null);
+    return capacity
+        .thenCompose(_ -> copy.store.load(owner.key(), false))
+        .thenCompose(
+            current -> {
+              checkActive(copy);
+              if (!current.covers().equals(owner.covers())) {
+                return CompletableFuture.completedFuture(false);
+              }
+              checkSpace();
+              checkBacklog();
+              if (chunkId == owner.key().low()) {
+                throw Chunks.createCollisionError();
+              }
+              boolean isNew = !copy.chunks.hasChunk(owner.key(), chunkId);
+              copy.chunks.putChunk(owner.key(), chunkId, bytes, clock.getAsLong());
+              CompletableFuture<Void> sync = copy.store.awaitSync();
+              return (isNew
+                      ? sync
+                      : sync.thenCompose(
+                          _ -> checkChunk(copy, Chunks.getKey(owner.key(), chunkId), bytes)))
+                  .thenApply(_ -> true);
+            });
+  }
+
+  private static CompletableFuture<Void> checkChunk(
+      ShardCopy copy, DocumentKey key, byte[] expected) {
+    return copy.store
+        .load(key, false)
+        .thenAccept(
+            chunk -> {
+              byte[] stored = Chunks.findBytes(chunk);
+              if (stored != null && !Arrays.equals(stored, expected)) {
+                throw Chunks.createCollisionError();
+              }
+            });
+  }
+
+  /**
+   * Replaces {@code synced}, the current state from {@link #loadSynced}, by {@code next} on a
+   * serving copy. Until that is synced too, reads can get {@code synced} instead of waiting for the
+   * disk.
+   */
+  public void putEdit(ShardCopy copy, Document synced, Document next, byte[] id) {
+    put(copy, synced, next, id);
+    if (!synced.leaves().isEmpty()) {
+      DocumentKey key = synced.key();
+      copy.syncedStates.put(key, synced);
+      // Waiters complete in order, so this one runs before any acknowledgement of the edit.
+      copy.store.awaitSync(key).whenComplete((_, _) -> copy.syncedStates.remove(key));
+    }
+  }
+
+  /** Replaces {@code previous}, the current state, by {@code next}, whose chunks the copy holds. */
+  private void put(ShardCopy copy, Document previous, Document next, byte[] id) {
+    long tag = computeTag(copy, previous.computeDigest());
+    formerDigests[getSlot(tag)] = tag;
+    // Chunks go first, so that an eraser that has passed the purge record has erased them too.
+    copy.chunks.handleOwnerChange(previous, next, clock);
+    copy.store.put(previous, next, id.length > 0 ? id : previous.id());
+  }
+
+  /**
+   * Merges {@code incoming}, which has its full history, into {@code copy}. The registry check is
+   * part of the merge, so a purged revision is never stored. The chunks of new leaves are fetched
+   * first.
+   *
+   * @param id the document id, or no bytes if it is unknown
+   * @return the state before the merge
+   */
+  public CompletableFuture<Document> merge(ShardCopy copy, Document incoming, byte[] id) {
+    return merge(copy, incoming, id.length > 0 ? id : incoming.id(), true);
+  }
+
+  /** A chunk that every copy has lost must not stop anti-entropy, so it is then not required. */
+  private CompletableFuture<Document> merge(
+      ShardCopy copy, Document incoming, byte[] id, boolean requiresChunks) {
+    return copy.store
+        .load(incoming.key(), true)
+        .thenCompose(
+            previous -> {
+              checkActive(copy);
+              Document merged = previous.merge(incoming);
+              if (merged.computeDigest() != previous.computeDigest()) {
+                LongList missingIds = new LongArrayList();
+                for (Leaf leaf : merged.leaves()) {
+                  if (previous.findLeaf(leaf.revision()) == null) {
+                    checkSpace();
+                    missingIds.addAll(copy.chunks.findMissingIds(previous, leaf.content()));
+                  }
+                }
+                if (requiresChunks && !missingIds.isEmpty()) {
+                  // A purge does not wait for the chunks of another leaf.
+                  return previous.covers().merge(incoming.covers()).equals(previous.covers())
+                      ? chunkFetcher
+                          .fetchChunks(copy, previous, missingIds)
+                          .thenCompose(isComplete -> merge(copy, incoming, id, isComplete))
+                      : merge(copy, incoming.toRegistryEntry(), id)
+                          .thenCompose(_ -> merge(copy, incoming, id));
+                }
+                // The merge may be a recovery's, before which the synced state was not current.
+                copy.syncedStates.remove(previous.key());
+                put(copy, previous, merged, id);
+              }
+              return CompletableFuture.completedFuture(previous);
+            });
+  }
+
+  public static void checkActive(ShardCopy copy) {
+    if (!copy.isActive()) {
+      throw Refusals.createCopyUnavailable("The copy left service during a write.");
+    }
+  }
+
+  private void checkSpace() {
+    if (!store.hasSpaceForWrites()) {
+      throw Refusals.createDiskFull(localNodeId);
+    }
+  }
+
+  /** During a restore two databases have the same hash key, and so the same digests. */
+  private static long computeTag(ShardCopy copy, long digest) {
+    return digest == Document.ABSENT_DIGEST ? digest : digest ^ copy.getShard().databaseId();
+  }
+
+  private static int getSlot(long digest) {
+    return (int) digest & (FORMER_DIGEST_COUNT - 1);
+  }
+}

@@ -1,0 +1,258 @@
+package io.purgedb.replication.copy;
+
+import io.purgedb.cluster.ClusterMetadata;
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.Move;
+import io.purgedb.cluster.NodeInfo;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.ShardId;
+import io.purgedb.runtime.EventLoop;
+import io.purgedb.storage.ShardStore;
+import io.purgedb.storage.Store;
+import io.purgedb.transport.Rpc;
+import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The copies and replica sets of one worker, kept equal to the placement in the metadata.
+ *
+ * <p>A copy that is missing from the store may start empty and serve at once only if no earlier
+ * disk of this node can have held it: its database must be newer than the <em>horizon</em>, a
+ * metadata version at or above all that this node saw before, and no copy of its shard may have
+ * moved. The horizon is unknown after a break in the store's continuity, until the metadata group
+ * reports its latest version. The store attribute holds the continuity id, the horizon and the
+ * applied metadata version.
+ */
+public final class LocalCopies {
+  private static final String ATTRIBUTE = "placement";
+  private static final long UNKNOWN_HORIZON = Long.MAX_VALUE;
+
+  private final EventLoop loop;
+  private final Rpc rpc;
+  private final Store store;
+  private final int workerIndex;
+  private final int workerCount;
+  private Map<ShardId, ShardCopy> copies = new LinkedHashMap<>();
+  private Map<ShardId, ReplicaSet> replicaSets = new HashMap<>();
+  private List<Integer> lostNodeIds = List.of();
+  private long continuityId;
+  private long horizon = UNKNOWN_HORIZON;
+  private long appliedVersion;
+
+  public LocalCopies(EventLoop loop, Rpc rpc, Store store, int workerIndex, int workerCount) {
+    this.loop = loop;
+    this.rpc = rpc;
+    this.store = store;
+    this.workerIndex = workerIndex;
+    this.workerCount = workerCount;
+    byte[] saved = store.getAttribute(ATTRIBUTE);
+    if (saved != null) {
+      ByteBuffer buffer = ByteBuffer.wrap(saved);
+      continuityId = buffer.getLong();
+      horizon = buffer.getLong();
+      appliedVersion = buffer.getLong();
+    }
+  }
+
+  public Collection<ShardCopy> getCopies() {
+    return copies.values();
+  }
+
+  public @Nullable ShardCopy findCopy(ShardId shard) {
+    return copies.get(shard);
+  }
+
+  /** Returns the copy of {@code shard} if it may vote, or throws a definite refusal. */
+  public ShardCopy getServingCopy(ShardId shard) {
+    ShardCopy copy = copies.get(shard);
+    if (copy == null || !copy.isServing()) {
+      throw createRefusal(shard);
+    }
+    return copy;
+  }
+
+  public DatabaseException createRefusal(ShardId shard) {
+    ShardCopy copy = copies.get(shard);
+    String prefix = "The copy of shard " + shard + " on node " + rpc.getLocalNodeId();
+    if (copy == null || copy.role.getKind() != CopyRole.Kind.HOLDER) {
+      return Refusals.createCopyUnavailable(prefix + " does not exist.");
+    }
+    CopyStatus status = copy.getStatus();
+    if (status.hasUnacceptedLoss()) {
+      return Refusals.createCopyUnavailable(prefix + " " + CopyStatus.LOSS_REASON + ".");
+    }
+    return Refusals.createCopyUnavailable(
+        "%s is %s and must sync from nodes %s."
+            .formatted(
+                prefix, status.state().name().toLowerCase(Locale.ROOT), status.awaitedNodeIds()));
+  }
+
+  public @Nullable ReplicaSet findReplicaSet(ShardId shard) {
+    return replicaSets.get(shard);
+  }
+
+  public Optional<String> findUnavailabilityReason() {
+    for (ShardCopy copy : copies.values()) {
+      // A shard that is moving here does not keep the node from serving.
+      if (!copy.isServing()
+          && copy.role.getKind() == CopyRole.Kind.HOLDER
+          && copy.role.findIncomingMove() == null) {
+        return Optional.of(createRefusal(copy.getShard()).getReason());
+      }
+    }
+    return replicaSets.values().stream()
+        .filter(replicaSet -> !replicaSet.hasReachableQuorum())
+        .findFirst()
+        .map(replicaSet -> "Shard " + replicaSet.getShard() + " has no reachable quorum.")
+        .or(this::findUnconfirmedCopyReason);
+  }
+
+  private Optional<String> findUnconfirmedCopyReason() {
+    return copies.values().stream()
+        .filter(copy -> copy.isServing() && copy.isCheckpointStateUnknown())
+        .findFirst()
+        .map(copy -> "No peer of shard " + copy.getShard() + " has answered yet.");
+  }
+
+  public int countShardsWithoutQuorum() {
+    return (int) replicaSets.values().stream().filter(each -> !each.hasReachableQuorum()).count();
+  }
+
+  public boolean hasHorizon() {
+    return horizon != UNKNOWN_HORIZON && continuityId == store.getContinuityId();
+  }
+
+  /** Returns whether the applied metadata is at least as new as any that this node saw before. */
+  public boolean hasReachedHorizon() {
+    return hasHorizon() && appliedVersion >= horizon;
+  }
+
+  /** Sets the horizon to a metadata version that was the latest after the store opened. */
+  public void setHorizon(long latestVersion) {
+    continuityId = store.getContinuityId();
+    horizon = Math.max(latestVersion, appliedVersion);
+    save();
+  }
+
+  /**
+   * Creates, updates and drops copies as {@code metadata} places them.
+   *
+   * @return false, without a change, if the store has already applied a later version
+   */
+  public boolean applyMetadata(ClusterMetadata metadata) {
+    if (metadata.version() < appliedVersion) {
+      return false;
+    }
+    lostNodeIds =
+        metadata.nodes().values().stream()
+            .filter(node -> node.state() == NodeInfo.State.LOST)
+            .map(NodeInfo::id)
+            .toList();
+    Map<ShardId, ShardCopy> nextCopies = new LinkedHashMap<>();
+    Map<ShardId, ReplicaSet> nextReplicaSets = new HashMap<>();
+    for (DatabaseInfo database : metadata.databases().values()) {
+      for (int shardIndex = 0; shardIndex < database.getShardCount(); shardIndex++) {
+        ShardId shard = new ShardId(database.id(), shardIndex);
+        if (shard.getWorkerIndex(workerCount) != workerIndex) {
+          continue;
+        }
+        List<Integer> nodeIds = database.placement().get(shardIndex);
+        ShardCopy copy = null;
+        CopyRole.Assignment assignment = findAssignment(database, shardIndex);
+        if (assignment != null) {
+          copy = openCopy(database, shard, assignment);
+          nextCopies.put(shard, copy);
+        }
+        ShardCopy heldCopy = nodeIds.contains(rpc.getLocalNodeId()) ? copy : null;
+        nextReplicaSets.put(shard, new ReplicaSet(shard, nodeIds, heldCopy, rpc, loop.getNanos()));
+      }
+    }
+    for (ShardStore shardStore : List.copyOf(store.getShards())) {
+      ShardId shard = shardStore.getShard();
+      if (!nextCopies.containsKey(shard) && shard.databaseId() <= metadata.version()) {
+        dropCopy(shard);
+      }
+    }
+    copies = nextCopies;
+    replicaSets = nextReplicaSets;
+    appliedVersion = metadata.version();
+    horizon = Math.max(horizon, appliedVersion);
+    save();
+    return true;
+  }
+
+  /** Erases the copy. The next {@link #applyMetadata} creates an empty one if it is assigned. */
+  public void dropCopy(ShardId shard) {
+    ShardCopy dropped = copies.remove(shard);
+    if (dropped != null) {
+      dropped.close();
+    }
+    store.dropShard(shard);
+  }
+
+  /** Returns the members that the operator declared lost. */
+  public List<Integer> getLostNodeIds() {
+    return lostNodeIds;
+  }
+
+  private CopyRole.@Nullable Assignment findAssignment(DatabaseInfo database, int shardIndex) {
+    int nodeId = rpc.getLocalNodeId();
+    int copyIndex = database.placement().get(shardIndex).indexOf(nodeId);
+    Move move = database.moves().get(shardIndex);
+    CopyRole.Kind kind = CopyRole.Kind.HOLDER;
+    if (copyIndex < 0) {
+      if (move == null || !move.involvesNode(nodeId)) {
+        return null;
+      }
+      kind = move.isCutOver() ? CopyRole.Kind.OUTGOING : CopyRole.Kind.INCOMING;
+      copyIndex = move.copyIndex();
+    }
+    return new CopyRole.Assignment(
+        kind,
+        copyIndex,
+        database.generations().get(shardIndex),
+        move,
+        move != null && lostNodeIds.contains(move.sourceNodeId()));
+  }
+
+  private ShardCopy openCopy(DatabaseInfo database, ShardId shard, CopyRole.Assignment assignment) {
+    List<Integer> nodeIds = database.placement().get(shard.index());
+    ShardStore stored = store.findShard(shard);
+    if (stored != null && !CopyRole.isReusable(stored, assignment)) {
+      dropCopy(shard);
+    }
+    ShardCopy copy = copies.get(shard);
+    if (copy == null) {
+      ShardStore existing = store.findShard(shard);
+      boolean isFresh =
+          stored == null
+              && hasHorizon()
+              && database.id() > horizon
+              && assignment.generation() == 0
+              && assignment.kind() == CopyRole.Kind.HOLDER;
+      copy =
+          new ShardCopy(
+              existing != null ? existing : store.createShard(shard),
+              assignment.copyIndex(),
+              nodeIds.size(),
+              isFresh,
+              loop.getNanos());
+    }
+    copy.revsLimit = database.revsLimit();
+    copy.role.assign(assignment, nodeIds, rpc.getLocalNodeId());
+    return copy;
+  }
+
+  private void save() {
+    ByteBuffer buffer = ByteBuffer.allocate(3 * Long.BYTES);
+    store.setAttribute(
+        ATTRIBUTE, buffer.putLong(continuityId).putLong(horizon).putLong(appliedVersion).array());
+  }
+}

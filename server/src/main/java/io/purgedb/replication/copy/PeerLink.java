@@ -1,0 +1,198 @@
+package io.purgedb.replication.copy;
+
+import static io.purgedb.model.Encoding.readVarInt;
+import static io.purgedb.model.Encoding.readVarLong;
+import static io.purgedb.model.Encoding.writeVarLong;
+
+import io.netty.buffer.ByteBuf;
+import io.purgedb.storage.PurgeCheckpoint;
+import io.purgedb.storage.Sequences;
+
+/** What a local copy knows about one of its peers, and how far it has applied that peer's logs. */
+public final class PeerLink {
+  /** The value of {@link #registryCursor} outside a reseed. */
+  public static final long NO_RESEED = -1;
+
+  public final ShardCopy copy;
+  public final int peerIndex;
+
+  /** The name of the peer's checkpoint in the local purge log. */
+  public final String consumer;
+
+  public int nodeId;
+
+  // Durable fields. They share the log with the data, so they roll back with it.
+
+  /** The peer's latest known incarnation, or 0. */
+  public int incarnation;
+
+  public long updateCursor;
+  public long purgeCursor;
+
+  /** The update sequence through which a reseed has merged the peer's registry. */
+  long registryCursor = NO_RESEED;
+
+  /** Whether the copy refuses service until it has completed a round with this peer. */
+  public boolean isSyncRequired;
+
+  // Volatile fields.
+
+  /** The synced value of {@link #purgeCursor}, which becomes the checkpoint on the peer. */
+  long durablePurgeCursor;
+
+  /**
+   * The local purge sequence through which the peer last reported durable progress. Its checkpoint
+   * is no such proof, because a reseed sets that before the peer has merged anything.
+   */
+  public long acknowledgedPurgeSequence;
+
+  /** Increases when the cursors are reset, which voids the round in flight. */
+  public int resetCount;
+
+  public boolean isRoundInFlight;
+
+  /** Whether a barrier needs this link in the next round with its node. */
+  public boolean isAwaited;
+
+  /** Whether no round has succeeded since the start or since the peer was unreachable. */
+  public boolean isBacklogUnknown = true;
+
+  /** Whether the backlog exceeds a regular round, so that rate-limited catch-up drains it. */
+  public boolean isLagging;
+
+  /** Whether that backlog holds many changes that the copy lacks. */
+  public boolean isBehind;
+
+  /** Whether the latest page was full of purge records. */
+  public boolean hasPendingPurges;
+
+  /** Whether the other peer expired this copy, and this peer's next answer is outstanding. */
+  public boolean isExpiryUnconfirmed;
+
+  /** When the copy stops waiting for that answer. */
+  private long confirmationDeadlineNanos;
+
+  /** Whether the peer has not answered a pull since a restart or since its node was unreachable. */
+  public boolean isCheckpointStateUnknown;
+
+  /** Whether the peer was serving at its latest response. */
+  public boolean isPeerServing = true;
+
+  public boolean isPeerCatchingUp;
+
+  /** The peer's estimate of the changes and purge records after the cursors. */
+  public long pendingCount;
+
+  /** The start ticket of the latest complete round with a serving peer; see {@code SyncTarget}. */
+  public long barrierTicket;
+
+  /** The ticket of the latest catch-up step. */
+  public long lastStepTicket;
+
+  /** Catch-up skips this link until then, after a failed round. */
+  public long retryAtNanos;
+
+  /** Whether the peer has requested a page of the local registry since the last expiry check. */
+  public boolean isPeerReseeding;
+
+  PeerLink(ShardCopy copy, int peerIndex, long nowNanos) {
+    this(copy, peerIndex, PurgeCheckpoint.PEER_PREFIX + peerIndex, nowNanos);
+  }
+
+  PeerLink(ShardCopy copy, int peerIndex, String consumer, long nowNanos) {
+    this.copy = copy;
+    this.peerIndex = peerIndex;
+    this.consumer = consumer;
+    this.retryAtNanos = nowNanos;
+  }
+
+  public boolean isReseeding() {
+    return registryCursor != NO_RESEED;
+  }
+
+  /** Returns whether the link is left to rate-limited catch-up instead of regular rounds. */
+  public boolean needsCatchUp() {
+    return isLagging || isReseeding();
+  }
+
+  /** Takes the copy out of service until the peer answers a pull, or for one pull's timeout. */
+  void awaitConfirmation(long nowNanos) {
+    isExpiryUnconfirmed = true;
+    confirmationDeadlineNanos = nowNanos + SyncProtocol.TIMEOUT_NANOS;
+  }
+
+  /**
+   * Stops waiting for the peer, so that the copy can still serve with its other peer. A pending
+   * confirmation lasts until its deadline, because the failure may predate the end of a partition.
+   */
+  public void markUnreachable(long nowNanos) {
+    isExpiryUnconfirmed &= nowNanos - confirmationDeadlineNanos < 0;
+    isPeerServing = false;
+    isBacklogUnknown = true;
+    isBehind = false;
+    hasPendingPurges = false;
+    pendingCount = 0;
+    copy.updateStaleness();
+  }
+
+  public SyncProtocol.Position getPosition() {
+    return new SyncProtocol.Position(
+        copy.getShard(),
+        copy.getCopyIndex(),
+        copy.role.getGeneration(),
+        copy.getIncarnation(),
+        updateCursor,
+        purgeCursor,
+        durablePurgeCursor,
+        registryCursor);
+  }
+
+  /** Records a newer incarnation of the peer, and clamps the cursors to the history in common. */
+  void adoptIncarnation(Incarnation next) {
+    boolean isConsecutive = next.number() == incarnation + 1;
+    updateCursor = isConsecutive ? clampCursor(updateCursor, next.baseUpdateSequence()) : 0;
+    purgeCursor = isConsecutive ? clampCursor(purgeCursor, next.basePurgeSequence()) : 0;
+    incarnation = next.number();
+    if (isReseeding()) {
+      registryCursor = 0;
+    }
+    voidRound();
+  }
+
+  /** Forgets all progress, because the local copy lost records that the cursors have passed. */
+  void resetCursors() {
+    updateCursor = 0;
+    purgeCursor = 0;
+    registryCursor = NO_RESEED;
+    voidRound();
+  }
+
+  void write(ByteBuf buffer) {
+    writeVarLong(buffer, incarnation);
+    writeVarLong(buffer, updateCursor);
+    writeVarLong(buffer, purgeCursor);
+    writeVarLong(buffer, registryCursor + 1);
+    buffer.writeBoolean(isSyncRequired);
+  }
+
+  void read(ByteBuf buffer) {
+    incarnation = readVarInt(buffer);
+    updateCursor = readVarLong(buffer);
+    purgeCursor = readVarLong(buffer);
+    registryCursor = readVarLong(buffer) - 1;
+    isSyncRequired = buffer.readBoolean();
+    durablePurgeCursor = purgeCursor;
+  }
+
+  void voidRound() {
+    durablePurgeCursor = Math.min(durablePurgeCursor, purgeCursor);
+    resetCount++;
+  }
+
+  /** A cursor from an incarnation that the peer's disk never had shares no known point with it. */
+  private static long clampCursor(long cursor, long baseSequence) {
+    return Sequences.getIncarnation(cursor) > Sequences.getIncarnation(baseSequence)
+        ? 0
+        : Math.min(cursor, baseSequence);
+  }
+}

@@ -1,0 +1,74 @@
+package io.purgedb.replication.copy;
+
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.ShardId;
+
+/** The errors with which a copy declines a request, which prove that it stored nothing. */
+public final class Refusals {
+  private static final String COPY_UNAVAILABLE = "copy_unavailable";
+  private static final String OUTCOME_UNKNOWN = "outcome_unknown";
+  private static final String OVERLOADED = "overloaded";
+  private static final int DISK_FULL_STATUS = 507;
+
+  private Refusals() {}
+
+  public static DatabaseException createCopyUnavailable(String reason) {
+    return new DatabaseException(503, COPY_UNAVAILABLE, reason);
+  }
+
+  /** Returns the error for a request that was not sent, because its target is unresponsive. */
+  public static DatabaseException createUnresponsive(int nodeId) {
+    return createCopyUnavailable("Node " + nodeId + " is unresponsive.");
+  }
+
+  public static DatabaseException createMismatch() {
+    return createCopyUnavailable("The copies hold different states of the document.");
+  }
+
+  static DatabaseException createDiskFull(int nodeId) {
+    return new DatabaseException(
+        DISK_FULL_STATUS,
+        "insufficient_storage",
+        "The disk of node " + nodeId + " is full. Reads and purges still work.");
+  }
+
+  /**
+   * Returns the error for an edit that a quorum's state refuses, although an earlier attempt may
+   * have stored it. Every other copy would give the same verdict, so it is not retried.
+   */
+  public static DatabaseException createUnknownOutcome(String reason) {
+    return new DatabaseException(
+        503, OUTCOME_UNKNOWN, "The outcome of the request is unknown. " + reason);
+  }
+
+  /**
+   * Returns the error for an operation whose shard has too many retries. Its outcome is unknown.
+   */
+  static DatabaseException createOverloaded(ShardId shard, DatabaseException cause) {
+    return new DatabaseException(
+        503, OVERLOADED, "Shard " + shard + " has too many retries. " + cause.getReason());
+  }
+
+  /** Returns whether a coordinator must not take the edit to another copy after {@code error}. */
+  public static boolean isFinal(DatabaseException error) {
+    return error.getError().equals(OUTCOME_UNKNOWN) || error.getError().equals(OVERLOADED);
+  }
+
+  public static boolean isDiskFull(DatabaseException error) {
+    return error.getStatus() == DISK_FULL_STATUS;
+  }
+
+  /** Returns whether {@code error} proves that the request stored nothing. */
+  public static boolean isDefinite(DatabaseException error) {
+    return isDiskFull(error) || error.getError().equals(COPY_UNAVAILABLE);
+  }
+
+  /**
+   * Refuses to promise that leaves remain after a purge. An earlier attempt may have found only the
+   * named leaves and left a watermark on one copy, which would remove other leaves when it spreads.
+   */
+  public static DatabaseException createUnresolvedPurge() {
+    return DatabaseException.createUnavailable(
+        "The purge overlapped a failure and other edits, so its outcome is unknown.");
+  }
+}

@@ -1,0 +1,128 @@
+package io.purgedb.replication.copy;
+
+import io.purgedb.model.ShardId;
+import io.purgedb.transport.Rpc;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** The nodes that hold one shard, and the order in which this worker prefers to use them. */
+public final class ReplicaSet {
+  /** How long a remote copy is avoided after it declined a request or reported catch-up. */
+  private static final long AVOIDANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private static final int RANK_PREFERRED = 0;
+  private static final int RANK_AVOIDED = 1;
+  private static final int RANK_UNRESPONSIVE = 2;
+
+  final RetryBudget retryBudget;
+
+  private final ShardId shard;
+  private final int[] nodeIds;
+  private final @Nullable ShardCopy localCopy;
+  private final Rpc rpc;
+  private final int[] localFirstOrder;
+  private final int[] placementOrder;
+  private final long[] avoidedUntilNanos;
+
+  ReplicaSet(
+      ShardId shard, List<Integer> nodeIds, @Nullable ShardCopy localCopy, Rpc rpc, long nowNanos) {
+    this.shard = shard;
+    this.nodeIds = nodeIds.stream().mapToInt(Integer::intValue).toArray();
+    this.localCopy = localCopy;
+    this.rpc = rpc;
+    retryBudget = new RetryBudget(nowNanos);
+    int copyCount = nodeIds.size();
+    // A fixed order keeps a node's messages on few connections, where they share system calls.
+    int firstIndex = localCopy != null ? localCopy.getCopyIndex() : rpc.getLocalNodeId();
+    localFirstOrder = new int[copyCount];
+    placementOrder = new int[copyCount];
+    avoidedUntilNanos = new long[copyCount];
+    for (int index = 0; index < copyCount; index++) {
+      localFirstOrder[index] = (firstIndex + index) % copyCount;
+      placementOrder[index] = (shard.index() + index) % copyCount;
+      avoidedUntilNanos[index] = nowNanos;
+    }
+  }
+
+  public ShardId getShard() {
+    return shard;
+  }
+
+  public int getCopyCount() {
+    return nodeIds.length;
+  }
+
+  public int getNodeId(int copyIndex) {
+    return nodeIds[copyIndex];
+  }
+
+  /** Returns the copy indexes, usable ones first and the local one first among them. Read-only. */
+  public int[] getLocalFirstOrder(long nowNanos) {
+    return sortByRank(localFirstOrder, nowNanos);
+  }
+
+  /** Returns the copy indexes, usable ones first, in the same order on every node. Read-only. */
+  public int[] getPlacementOrder(long nowNanos) {
+    return sortByRank(placementOrder, nowNanos);
+  }
+
+  public void avoidCopy(int copyIndex, long nowNanos) {
+    avoidedUntilNanos[copyIndex] = nowNanos + AVOIDANCE_NANOS;
+  }
+
+  public boolean isResponsive(int copyIndex) {
+    return rpc.isResponsive(nodeIds[copyIndex]);
+  }
+
+  public boolean hasReachableQuorum() {
+    return isMajority(rpc::isReachable);
+  }
+
+  public boolean hasResponsiveQuorum() {
+    return isMajority(rpc::isResponsive);
+  }
+
+  public boolean isMajorityDown() {
+    return isMajority(rpc::isDown);
+  }
+
+  private boolean isMajority(IntPredicate isIncluded) {
+    return Arrays.stream(nodeIds).filter(isIncluded).count() > nodeIds.length / 2;
+  }
+
+  public boolean isPreferred(int copyIndex, long nowNanos) {
+    return getRank(copyIndex, nowNanos) == RANK_PREFERRED;
+  }
+
+  private int[] sortByRank(int[] order, long nowNanos) {
+    if (order.length == 1 || (isPreferred(order[0], nowNanos) && isPreferred(order[1], nowNanos))) {
+      return order;
+    }
+    int[] sorted = new int[order.length];
+    int count = 0;
+    for (int rank = RANK_PREFERRED; rank <= RANK_UNRESPONSIVE; rank++) {
+      for (int copyIndex : order) {
+        if (getRank(copyIndex, nowNanos) == rank) {
+          sorted[count++] = copyIndex;
+        }
+      }
+    }
+    return sorted;
+  }
+
+  private int getRank(int copyIndex, long nowNanos) {
+    if (localCopy != null && localCopy.getCopyIndex() == copyIndex) {
+      if (!localCopy.isServing() || localCopy.isStale()) {
+        return RANK_AVOIDED;
+      }
+    } else if (!isResponsive(copyIndex)) {
+      return RANK_UNRESPONSIVE;
+    } else if (rpc.isSlow(nodeIds[copyIndex])) {
+      return RANK_AVOIDED;
+    }
+    return nowNanos - avoidedUntilNanos[copyIndex] < 0 ? RANK_AVOIDED : RANK_PREFERRED;
+  }
+}

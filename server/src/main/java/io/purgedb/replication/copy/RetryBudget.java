@@ -1,0 +1,28 @@
+package io.purgedb.replication.copy;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A token bucket for the late retries of one shard. Without it, the retries of thousands of waiting
+ * requests keep an overloaded replica set overloaded. See journal/scale.md.
+ */
+final class RetryBudget {
+  static final int BURST_COUNT = 4096;
+  static final long NANOS_PER_RETRY = TimeUnit.MILLISECONDS.toNanos(4);
+
+  /** The time at which the bucket is full again. */
+  private long fullNanos;
+
+  RetryBudget(long nowNanos) {
+    fullNanos = nowNanos;
+  }
+
+  boolean tryTakeRetry(long nowNanos) {
+    long debtNanos = Math.max(0, fullNanos - nowNanos) + NANOS_PER_RETRY;
+    if (debtNanos > BURST_COUNT * NANOS_PER_RETRY) {
+      return false;
+    }
+    fullNanos = nowNanos + debtNanos;
+    return true;
+  }
+}

@@ -1,0 +1,63 @@
+package io.purgedb.replication.copy;
+
+import io.purgedb.model.DatabaseException;
+import io.purgedb.runtime.EventLoop;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** Decides whether and when a quorum operation tries again. */
+public final class RetryPolicy {
+  /** How long an operation waits while most of its shard's nodes are unreachable. */
+  private static final long NO_QUORUM_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** How long it waits once they have been so for seconds: enough for one more ping to return. */
+  private static final long PROBE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+
+  /** Younger operations retry because of contention or a failover, and need no budget. */
+  private static final long LATE_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+  private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  private final EventLoop loop;
+  private final long timeoutNanos;
+
+  public RetryPolicy(EventLoop loop, ReplicationConfig config) {
+    this.loop = loop;
+    this.timeoutNanos = config.requestTimeout().toNanos();
+  }
+
+  /**
+   * Runs {@code attempt} after a random backoff that grows with the operation's age, or fails
+   * {@code result} with status 503 and the reason of {@code cause} if the operation has timed out,
+   * or the shard has no {@link RetryBudget} left.
+   */
+  public void retry(
+      ReplicaSet replicaSet,
+      long startNanos,
+      DatabaseException cause,
+      CompletableFuture<?> result,
+      Runnable attempt) {
+    long ageNanos = loop.getNanos() - startNanos;
+    long remainingNanos = getTimeoutNanos(replicaSet) - ageNanos;
+    if (remainingNanos <= 0) {
+      result.completeExceptionally(
+          DatabaseException.createUnavailable(
+              "Shard " + replicaSet.getShard() + " has no quorum. " + cause.getReason()));
+    } else if (ageNanos > LATE_RETRY_NANOS
+        && !replicaSet.retryBudget.tryTakeRetry(loop.getNanos())) {
+      result.completeExceptionally(Refusals.createOverloaded(replicaSet.getShard(), cause));
+    } else {
+      long backoffNanos = Math.clamp(ageNanos / 2, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
+      loop.schedule(Math.min(loop.getRandom().nextLong(backoffNanos), remainingNanos), attempt);
+    }
+  }
+
+  private long getTimeoutNanos(ReplicaSet replicaSet) {
+    if (replicaSet.hasReachableQuorum()) {
+      return timeoutNanos;
+    }
+    return Math.min(
+        timeoutNanos, replicaSet.isMajorityDown() ? PROBE_TIMEOUT_NANOS : NO_QUORUM_TIMEOUT_NANOS);
+  }
+}

@@ -1,0 +1,397 @@
+package io.purgedb.replication.copy;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
+import io.purgedb.model.Encoding;
+import io.purgedb.model.ShardId;
+import io.purgedb.storage.PurgeLog;
+import io.purgedb.storage.Sequences;
+import io.purgedb.storage.ShardStore;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of one local copy within its replica set.
+ *
+ * <ul>
+ *   <li>{@code RECOVERING}: the disk is not provably current. The copy takes a new incarnation and
+ *       completes a round with both peers. Until then it is only a source for other copies.
+ *   <li>{@code RESEEDING}: both peers expired its checkpoint, or one did and the other has yet to
+ *       answer. It refuses service until it has merged their registries and completed both rounds.
+ *   <li>{@code CATCHING_UP}: it lacks many changes. It votes, but coordinators prefer its peers.
+ *   <li>{@code SERVING}: otherwise.
+ * </ul>
+ *
+ * <p>The durable fields are one attribute of the {@link ShardStore}: the continuity and integrity
+ * ids that they are valid for, two flags, the {@link Incarnation}, the lineage, and each {@link
+ * PeerLink}.
+ */
+public final class ShardCopy {
+  /** A copy that completed no round for this long has probably missed proposals too. */
+  public static final long GAP_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final String ATTRIBUTE = "replication";
+
+  public final ShardStore store;
+  public final List<PeerLink> links = new ArrayList<>();
+  public final CopyRole role;
+  public final ChunkTable chunks;
+
+  /** The synced state of each key whose only unsynced change is one edit. */
+  public final Map<DocumentKey, Document> syncedStates = new HashMap<>();
+
+  /** The database's setting. */
+  public int revsLimit;
+
+  /** Purge records through this sequence came from a reseed, and do not count as pinned bytes. */
+  public long reseededPurgeSequence;
+
+  /** When a round with any peer last left nothing to pull. */
+  public long lastCompleteRoundNanos;
+
+  private final int copyIndex;
+  private long continuityId;
+  private long integrityId;
+  private boolean isRecovering;
+  private boolean needsIncarnation;
+  private Incarnation incarnation = Incarnation.FIRST;
+
+  /** The current incarnation and those that issued a sequence on this disk, oldest first. */
+  private List<Long> lineage = new ArrayList<>();
+
+  private Vote vote = new Vote(0, new int[0]);
+  private boolean isStale;
+  private boolean isDirty;
+  private boolean isClosed;
+
+  /**
+   * @param isFresh whether this copy has provably never voted, so that an empty store is current
+   */
+  ShardCopy(ShardStore store, int copyIndex, int copyCount, boolean isFresh, long nowNanos) {
+    this.store = store;
+    this.copyIndex = copyIndex;
+    lastCompleteRoundNanos = nowNanos - GAP_NANOS;
+    for (int offset = 1; offset < copyCount; offset++) {
+      links.add(new PeerLink(this, (copyIndex + offset) % copyCount, nowNanos));
+    }
+    registerUnreadableCheckpoints();
+    role = new CopyRole(this, copyIndex, nowNanos);
+    chunks = new ChunkTable(store, nowNanos);
+    byte[] saved = store.getAttribute(ATTRIBUTE);
+    if (saved != null) {
+      read(Unpooled.wrappedBuffer(saved));
+      links.forEach(link -> link.isCheckpointStateUnknown = true);
+      if (links.stream().anyMatch(PeerLink::isReseeding)) {
+        awaitConfirmations(nowNanos);
+      }
+    } else if (isFresh) {
+      continuityId = store.getContinuityId();
+      integrityId = store.getIntegrityId();
+      startIncarnation(Incarnation.FIRST.number());
+    }
+    if (links.isEmpty()) {
+      LossGuard.initialize(
+          store,
+          isFresh ? store.getLossId() : 0,
+          saved != null ? integrityId : store.getIntegrityId());
+    }
+    if (continuityId != store.getContinuityId() || (saved == null && !isFresh)) {
+      startRecovery();
+    }
+    updateVote();
+    updateStaleness();
+  }
+
+  public ShardId getShard() {
+    return store.getShard();
+  }
+
+  public int getCopyIndex() {
+    return copyIndex;
+  }
+
+  public Vote getVote() {
+    return vote;
+  }
+
+  public Incarnation getIncarnation() {
+    return incarnation;
+  }
+
+  public boolean needsIncarnation() {
+    return !isClosed && !isActive();
+  }
+
+  /** See {@link LossGuard}. Such a copy takes no incarnation, so it stays inactive. */
+  public boolean hasUnacceptedLoss() {
+    return links.isEmpty() && needsIncarnation && LossGuard.hasUnacceptedLoss(store);
+  }
+
+  /** Returns whether the copy may store changes and take part in anti-entropy. */
+  public boolean isActive() {
+    return (!needsIncarnation || role.getKind() == CopyRole.Kind.OUTGOING) && !isClosed;
+  }
+
+  /** Returns whether the copy may vote and answer. */
+  public boolean isServing() {
+    for (PeerLink link : links) {
+      if (link.isSyncRequired || link.isExpiryUnconfirmed) {
+        return false;
+      }
+    }
+    return isActive() && role.isMember();
+  }
+
+  /**
+   * A copy that is current with one serving peer has every saved change, whatever the other holds.
+   */
+  public boolean isCatchingUp() {
+    boolean isBehind = false;
+    for (PeerLink link : links) {
+      if (link.isPeerServing && !link.isLagging && !link.isBacklogUnknown) {
+        return false;
+      }
+      isBehind |= link.isBehind;
+    }
+    return isBehind;
+  }
+
+  /** Returns whether the copy is catching up, or was cut off and has yet to learn what it lacks. */
+  public boolean isStale() {
+    return isStale;
+  }
+
+  /** Call it after a change of a link's backlog. */
+  public void updateStaleness() {
+    boolean isCutOff = !links.isEmpty();
+    for (PeerLink link : links) {
+      isCutOff &= link.isBacklogUnknown && (!link.isPeerServing || link.isCheckpointStateUnknown);
+    }
+    isStale = isCutOff || isCatchingUp();
+  }
+
+  public @Nullable PeerLink findLink(int peerIndex) {
+    int offset = Math.floorMod(peerIndex - copyIndex, links.size() + 1);
+    return offset == 0 ? null : links.get(offset - 1);
+  }
+
+  public CopyStatus getStatus() {
+    CopyStatus.State state;
+    if (isServing()) {
+      state = isCatchingUp() ? CopyStatus.State.CATCHING_UP : CopyStatus.State.SERVING;
+    } else {
+      state = isRecovering ? CopyStatus.State.RECOVERING : CopyStatus.State.RESEEDING;
+    }
+    List<Integer> awaitedNodeIds = new ArrayList<>();
+    long pendingCount = 0;
+    for (PeerLink link : role.getPulledLinks()) {
+      pendingCount += link.pendingCount;
+      if (link.isSyncRequired || link.isExpiryUnconfirmed) {
+        awaitedNodeIds.add(link.nodeId);
+      }
+    }
+    return new CopyStatus(
+        getShard(), copyIndex, state, awaitedNodeIds, pendingCount, hasUnacceptedLoss());
+  }
+
+  /** Takes the copy out of service because its store may have lost acknowledged changes. */
+  public void startRecovery() {
+    boolean hasLostRecords = integrityId != store.getIntegrityId();
+    continuityId = store.getContinuityId();
+    integrityId = store.getIntegrityId();
+    isRecovering = true;
+    needsIncarnation = true;
+    for (PeerLink link : Stream.concat(links.stream(), Stream.of(role.sourceLink)).toList()) {
+      link.isSyncRequired = true;
+      link.voidRound();
+      if (hasLostRecords) {
+        link.resetCursors();
+      }
+    }
+    save();
+  }
+
+  /**
+   * Makes an unfinished recovery wait for both peers again, because the placement changed. A link
+   * that was released for a lost node may now lead to its successor, which may hold the only other
+   * copy of a saved change.
+   */
+  void requireRoundsIfRecovering() {
+    if (isRecovering) {
+      links.forEach(link -> link.isSyncRequired = true);
+      save();
+    }
+  }
+
+  public void startIncarnation(int number) {
+    incarnation =
+        new Incarnation(number, store.getUpdateSequence(), store.getPurgeLog().getSequence());
+    store.startIncarnation(number);
+    lineage.removeIf(earlier -> earlier > Sequences.getIncarnation(store.getUpdateSequence()));
+    lineage.add((long) number);
+    needsIncarnation = false;
+    updateVote();
+    finishSync();
+  }
+
+  /** Returns the highest incarnation that this disk shows any trace of. */
+  public int getHighestOwnIncarnation() {
+    return Math.max(incarnation.number(), Sequences.getIncarnation(store.getUpdateSequence()));
+  }
+
+  /** Records the incarnation of a peer if it is newer than the known one. */
+  public void observeIncarnation(PeerLink link, Incarnation peerIncarnation) {
+    if (peerIncarnation.number() > link.incarnation) {
+      link.adoptIncarnation(peerIncarnation);
+      updateVote();
+      save();
+    }
+  }
+
+  /** Starts the registry merge that a peer demands, and applies the rules of refusal. */
+  public void startReseed(PeerLink source, long nowNanos) {
+    source.registryCursor = 0;
+    // The merge that the first peer demanded may be complete before the second peer answers.
+    if (source.isExpiryUnconfirmed || links.stream().allMatch(PeerLink::isReseeding)) {
+      for (PeerLink link : links) {
+        link.isSyncRequired = true;
+        link.isExpiryUnconfirmed = false;
+      }
+    } else {
+      awaitConfirmations(nowNanos);
+    }
+    save();
+  }
+
+  /** Returns whether the copy cannot know of an expiry, because no peer has answered it yet. */
+  boolean isCheckpointStateUnknown() {
+    return !links.isEmpty() && links.stream().allMatch(link -> link.isCheckpointStateUnknown);
+  }
+
+  /** Records a merged registry page. The log resumes at the sequence of the first page. */
+  public void advanceReseed(
+      PeerLink source, long registryCursor, long purgeSequence, boolean isComplete) {
+    if (source.registryCursor == 0) {
+      source.purgeCursor = purgeSequence;
+    }
+    source.registryCursor = isComplete ? PeerLink.NO_RESEED : registryCursor;
+    reseededPurgeSequence = store.getPurgeLog().getSequence();
+    if (isComplete) {
+      save();
+    } else {
+      markDirty();
+    }
+  }
+
+  /** Stops waiting for {@code link}, after a complete round or because its node is lost. */
+  public void releaseLink(PeerLink link) {
+    if (link.isSyncRequired) {
+      link.isSyncRequired = false;
+      finishSync();
+    }
+  }
+
+  /** Returns where a reader of the changes must resume, given a sequence of this copy index. */
+  public long clampSequence(long sequence) {
+    return lineage.contains((long) Sequences.getIncarnation(sequence)) ? sequence : 0;
+  }
+
+  public void markDirty() {
+    isDirty = true;
+  }
+
+  public void saveIfDirty() {
+    if (isDirty) {
+      save();
+    }
+  }
+
+  void close() {
+    isClosed = true;
+  }
+
+  /**
+   * Registers each missing or unreadable peer checkpoint at sequence 0. Two expired peers mean that
+   * the record that ended one expiry was lost; either may be stale, so both count as unreadable. A
+   * peer whose cursor is below the log's floor still has to reseed.
+   */
+  private void registerUnreadableCheckpoints() {
+    PurgeLog log = store.getPurgeLog();
+    long expiredCount =
+        links.stream()
+            .map(link -> log.findCheckpoint(link.consumer))
+            .filter(checkpoint -> checkpoint != null && checkpoint.isExpired())
+            .count();
+    for (PeerLink link : links) {
+      if (expiredCount > 1 || log.findCheckpoint(link.consumer) == null) {
+        log.registerCheckpoint(link.consumer, 0);
+      }
+    }
+  }
+
+  private void awaitConfirmations(long nowNanos) {
+    for (PeerLink link : links) {
+      if (!link.isReseeding()) {
+        link.awaitConfirmation(nowNanos);
+      }
+    }
+  }
+
+  private void finishSync() {
+    isRecovering &=
+        needsIncarnation || role.getPulledLinks().stream().anyMatch(link -> link.isSyncRequired);
+    save();
+  }
+
+  private void updateVote() {
+    int[] incarnations = new int[links.size() + 1];
+    incarnations[copyIndex] = incarnation.number();
+    links.forEach(link -> incarnations[link.peerIndex] = link.incarnation);
+    vote = new Vote(copyIndex, incarnations);
+  }
+
+  private void save() {
+    isDirty = false;
+    if (isClosed) {
+      return;
+    }
+    ByteBuf buffer = Unpooled.buffer();
+    buffer.writeLong(continuityId).writeLong(integrityId);
+    buffer.writeBoolean(isRecovering).writeBoolean(needsIncarnation);
+    Incarnation.write(buffer, incarnation);
+    Encoding.writeList(buffer, lineage, Encoding::writeVarLong);
+    links.forEach(link -> link.write(buffer));
+    store.setAttribute(ATTRIBUTE, ByteBufUtil.getBytes(buffer));
+    role.saveProgress();
+    for (PeerLink link : role.getPulledLinks()) {
+      long purgeCursor = link.purgeCursor;
+      int resetCount = link.resetCount;
+      store
+          .awaitSync()
+          .thenRun(
+              () -> {
+                if (link.resetCount == resetCount) {
+                  link.durablePurgeCursor = purgeCursor;
+                }
+              });
+    }
+  }
+
+  private void read(ByteBuf buffer) {
+    continuityId = buffer.readLong();
+    integrityId = buffer.readLong();
+    isRecovering = buffer.readBoolean();
+    needsIncarnation = buffer.readBoolean();
+    incarnation = Incarnation.read(buffer);
+    lineage = Encoding.readList(buffer, Encoding::readVarLong);
+    links.forEach(link -> link.read(buffer));
+  }
+}

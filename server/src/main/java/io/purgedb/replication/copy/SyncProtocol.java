@@ -1,0 +1,215 @@
+package io.purgedb.replication.copy;
+
+import static io.purgedb.model.DocumentCodec.readShard;
+import static io.purgedb.model.DocumentCodec.writeShard;
+import static io.purgedb.model.Encoding.readList;
+import static io.purgedb.model.Encoding.readVarInt;
+import static io.purgedb.model.Encoding.readVarLong;
+import static io.purgedb.model.Encoding.writeList;
+import static io.purgedb.model.Encoding.writeVarLong;
+
+import io.netty.buffer.ByteBuf;
+import io.purgedb.model.Document;
+import io.purgedb.model.DocumentCodec;
+import io.purgedb.model.Encoding;
+import io.purgedb.model.ShardId;
+import io.purgedb.storage.PurgeRecord;
+import io.purgedb.transport.Codec;
+import io.purgedb.transport.Method;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** The messages of anti-entropy, which a {@code SyncTarget} sends to a {@code SyncSource}. */
+public final class SyncProtocol {
+  public static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** The words of one change in {@link Page#changes}: the two of the key, then the digest. */
+  public static final int WORDS_PER_CHANGE = 3;
+
+  /**
+   * One target's position in one source's logs.
+   *
+   * @param generation that of the target's placement; a source with another one is unavailable
+   * @param checkpoint the purge sequence through which the target has durably applied the log
+   * @param registryCursor see {@link PeerLink#registryCursor}
+   */
+  public record Position(
+      ShardId shard,
+      int copyIndex,
+      int generation,
+      Incarnation incarnation,
+      long updateCursor,
+      long purgeCursor,
+      long checkpoint,
+      long registryCursor) {}
+
+  /**
+   * Asks for at most {@code maxCount} purges after each position, and for changes in proportion.
+   */
+  public record PullRequest(List<Position> positions, int maxCount, boolean isCatchUp) {}
+
+  /** The answer for one {@link Position}. Everything in it is synced on the source. */
+  public sealed interface PullResult {}
+
+  /** The source has no copy that can take part. */
+  public record Unavailable() implements PullResult {}
+
+  /** The target's checkpoint is expired, or its cursor is below the retained log. */
+  public record ReseedRequired(Incarnation incarnation) implements PullResult {}
+
+  /**
+   * Purge records or registry entries, then changes if no purge record is left out.
+   *
+   * @param cursor the next update cursor, or the next registry cursor in a reseed
+   * @param purgeCursor the next purge cursor; in a reseed, the position of the target's checkpoint
+   * @param pendingCount an upper bound of what was left out; 0 exactly if the page reaches the end
+   *     of a snapshot
+   */
+  public record Page(
+      Incarnation incarnation,
+      boolean isServing,
+      boolean isCatchingUp,
+      List<PurgeRecord> purges,
+      long[] changes,
+      long cursor,
+      long purgeCursor,
+      long pendingCount)
+      implements PullResult {}
+
+  /**
+   * Asks for documents. Each is named by the target's registry entry, which the source applies
+   * first, so that it never sends a body that the target has purged.
+   */
+  public record FetchRequest(ShardId shard, List<Document> registryEntries, boolean isCatchUp) {}
+
+  public record IncarnationRequest(ShardId shard, int copyIndex, int generation) {}
+
+  public static final Unavailable UNAVAILABLE = new Unavailable();
+
+  private static final int UNAVAILABLE_TAG = 0;
+  private static final int RESEED_TAG = 1;
+  private static final int PAGE_TAG = 2;
+
+  public static final Method<PullRequest, List<PullResult>> PULL =
+      new Method<>(
+          4,
+          new Codec<>(
+              (buffer, request) -> {
+                writeList(buffer, request.positions(), SyncProtocol::writePosition);
+                writeVarLong(buffer, request.maxCount());
+                buffer.writeBoolean(request.isCatchUp());
+              },
+              buffer ->
+                  new PullRequest(
+                      readList(buffer, SyncProtocol::readPosition),
+                      readVarInt(buffer),
+                      buffer.readBoolean())),
+          new Codec<>(
+              (buffer, results) -> writeList(buffer, results, SyncProtocol::writeResult),
+              buffer -> readList(buffer, SyncProtocol::readResult)));
+
+  /** Returns the documents of a non-empty prefix of the request, limited by their size. */
+  public static final Method<FetchRequest, List<Document>> FETCH =
+      new Method<>(
+          5,
+          new Codec<>(
+              (buffer, request) -> {
+                writeShard(buffer, request.shard());
+                writeDocuments(buffer, request.registryEntries());
+                buffer.writeBoolean(request.isCatchUp());
+              },
+              buffer ->
+                  new FetchRequest(readShard(buffer), readDocuments(buffer), buffer.readBoolean())),
+          new Codec<>(SyncProtocol::writeDocuments, SyncProtocol::readDocuments));
+
+  /** Returns the latest incarnation that the peer knows of the asking copy. */
+  public static final Method<IncarnationRequest, Integer> GET_INCARNATION =
+      new Method<>(
+          6,
+          new Codec<>(
+              (buffer, request) -> {
+                writeShard(buffer, request.shard());
+                writeVarLong(buffer.writeByte(request.copyIndex()), request.generation());
+              },
+              buffer ->
+                  new IncarnationRequest(readShard(buffer), buffer.readByte(), readVarInt(buffer))),
+          new Codec<>(ByteBuf::writeInt, ByteBuf::readInt));
+
+  private SyncProtocol() {}
+
+  private static void writePosition(ByteBuf buffer, Position position) {
+    writeShard(buffer, position.shard());
+    writeVarLong(buffer.writeByte(position.copyIndex()), position.generation());
+    Incarnation.write(buffer, position.incarnation());
+    buffer.writeLong(position.updateCursor()).writeLong(position.purgeCursor());
+    buffer.writeLong(position.checkpoint()).writeLong(position.registryCursor());
+  }
+
+  private static Position readPosition(ByteBuf buffer) {
+    return new Position(
+        readShard(buffer),
+        buffer.readByte(),
+        readVarInt(buffer),
+        Incarnation.read(buffer),
+        buffer.readLong(),
+        buffer.readLong(),
+        buffer.readLong(),
+        buffer.readLong());
+  }
+
+  private static void writeResult(ByteBuf buffer, PullResult result) {
+    switch (result) {
+      case Unavailable _ -> buffer.writeByte(UNAVAILABLE_TAG);
+      case ReseedRequired(Incarnation incarnation) ->
+          Incarnation.write(buffer.writeByte(RESEED_TAG), incarnation);
+      case Page page -> {
+        Incarnation.write(buffer.writeByte(PAGE_TAG), page.incarnation());
+        writeList(
+            buffer.writeBoolean(page.isServing()).writeBoolean(page.isCatchingUp()),
+            page.purges(),
+            SyncProtocol::writePurge);
+        Encoding.writeLongs(buffer, page.changes());
+        buffer.writeLong(page.cursor()).writeLong(page.purgeCursor());
+        writeVarLong(buffer, page.pendingCount());
+      }
+    }
+  }
+
+  private static PullResult readResult(ByteBuf buffer) {
+    int tag = buffer.readByte();
+    return switch (tag) {
+      case UNAVAILABLE_TAG -> UNAVAILABLE;
+      case RESEED_TAG -> new ReseedRequired(Incarnation.read(buffer));
+      case PAGE_TAG ->
+          new Page(
+              Incarnation.read(buffer),
+              buffer.readBoolean(),
+              buffer.readBoolean(),
+              readList(buffer, SyncProtocol::readPurge),
+              Encoding.readLongs(buffer),
+              buffer.readLong(),
+              buffer.readLong(),
+              readVarLong(buffer));
+      default -> throw new IllegalArgumentException("unknown pull result tag " + tag);
+    };
+  }
+
+  private static void writePurge(ByteBuf buffer, PurgeRecord record) {
+    writeVarLong(buffer, record.sequence());
+    Encoding.writeBytes(buffer, record.id());
+    DocumentCodec.writeKeyedDocument(buffer, record.state());
+  }
+
+  private static PurgeRecord readPurge(ByteBuf buffer) {
+    return new PurgeRecord(
+        readVarLong(buffer), Encoding.readBytes(buffer), DocumentCodec.readKeyedDocument(buffer));
+  }
+
+  private static void writeDocuments(ByteBuf buffer, List<Document> documents) {
+    writeList(buffer, documents, DocumentCodec::writeKeyedDocument);
+  }
+
+  private static List<Document> readDocuments(ByteBuf buffer) {
+    return readList(buffer, DocumentCodec::readKeyedDocument);
+  }
+}

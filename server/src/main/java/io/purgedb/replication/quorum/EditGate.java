@@ -1,0 +1,73 @@
+package io.purgedb.replication.quorum;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.purgedb.cluster.ClusterMetadata;
+import io.purgedb.cluster.RestoreRules;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.replication.copy.Refusals;
+import io.purgedb.runtime.EventLoop;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** Refuses the edits of read-only databases, and counts the admitted edits that lack a verdict. */
+public final class EditGate {
+  private static final long POLL_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  private final EventLoop loop;
+  private final Long2IntOpenHashMap pendingCountsByDatabase = new Long2IntOpenHashMap();
+  private Set<Long> readOnlyIds = Set.of();
+
+  public EditGate(EventLoop loop) {
+    this.loop = loop;
+  }
+
+  public void applyMetadata(ClusterMetadata metadata) {
+    readOnlyIds = RestoreRules.findReadOnlyIds(metadata);
+  }
+
+  /** Throws a definite refusal if the database is read-only. */
+  public void checkWritable(long databaseId) {
+    if (!readOnlyIds.isEmpty() && readOnlyIds.contains(databaseId)) {
+      throw Refusals.createCopyUnavailable(
+          "A restore is replacing the database. If it was interrupted, run abort-restore.");
+    }
+  }
+
+  public void trackEdit(long databaseId, CompletableFuture<?> verdict) {
+    pendingCountsByDatabase.addTo(databaseId, 1);
+    verdict.whenComplete(
+        (_, _) -> {
+          if (pendingCountsByDatabase.addTo(databaseId, -1) == 1) {
+            pendingCountsByDatabase.remove(databaseId);
+          }
+        });
+  }
+
+  public boolean hasPendingEdits() {
+    return !pendingCountsByDatabase.isEmpty();
+  }
+
+  /** Throws status 503 if the database is read-only, as a staging database is until its rename. */
+  void checkPublished(long databaseId) {
+    if (readOnlyIds.contains(databaseId)) {
+      throw DatabaseException.createUnavailable(
+          "A node has not yet applied the end of restore "
+              + databaseId
+              + ", and may still serve the replaced database.");
+    }
+  }
+
+  /** Completes when no edit of the database can get a verdict here, or fails if one still can. */
+  CompletableFuture<Void> awaitFrozen(long databaseId) {
+    if (!readOnlyIds.contains(databaseId)) {
+      return CompletableFuture.failedFuture(
+          DatabaseException.createUnavailable("A node has not yet frozen the database."));
+    }
+    return pendingCountsByDatabase.containsKey(databaseId)
+        ? loop.delay(POLL_PERIOD_NANOS).thenCompose(_ -> awaitFrozen(databaseId))
+        : completedFuture(null);
+  }
+}

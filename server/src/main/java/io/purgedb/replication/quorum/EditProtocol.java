@@ -1,0 +1,79 @@
+package io.purgedb.replication.quorum;
+
+import static io.purgedb.model.DocumentCodec.readKey;
+import static io.purgedb.model.DocumentCodec.readRevisions;
+import static io.purgedb.model.DocumentCodec.readShard;
+import static io.purgedb.model.DocumentCodec.writeKey;
+import static io.purgedb.model.DocumentCodec.writeRevisions;
+import static io.purgedb.model.DocumentCodec.writeShard;
+
+import io.netty.buffer.ByteBuf;
+import io.purgedb.model.DocumentKey;
+import io.purgedb.model.Edit;
+import io.purgedb.model.EditCodec;
+import io.purgedb.model.EditResult;
+import io.purgedb.model.ShardId;
+import io.purgedb.transport.Codec;
+import io.purgedb.transport.Method;
+
+/** The message with which a coordinator hands an edit to one copy. */
+public final class EditProtocol {
+  /**
+   * One attempt of an edit.
+   *
+   * @param removalDigest the {@link io.purgedb.model.Document#computeAssumedDigest} that a create
+   *     or a purge of all revisions assumes, so that it does nothing if it runs much later
+   * @param mayBeStored whether an earlier attempt has an unknown outcome
+   */
+  public record Request(
+      ShardId shard, DocumentKey key, Edit edit, long removalDigest, boolean mayBeStored) {}
+
+  /** The answer to a {@link Request} that was not refused. */
+  public sealed interface Response {}
+
+  /** The edit is durable on a quorum. */
+  public record Saved(EditResult result) implements Response {}
+
+  /** The assumption was wrong; the coordinator may send the edit again with this one. */
+  public record Resend(long removalDigest) implements Response {}
+
+  public static final Method<Request, Response> EDIT =
+      new Method<>(
+          3,
+          new Codec<>(EditProtocol::writeRequest, EditProtocol::readRequest),
+          new Codec<>(EditProtocol::writeResponse, EditProtocol::readResponse));
+
+  private EditProtocol() {}
+
+  private static void writeRequest(ByteBuf buffer, Request request) {
+    writeShard(buffer, request.shard());
+    writeKey(buffer, request.key());
+    EditCodec.writeEdit(buffer, request.edit());
+    buffer.writeLong(request.removalDigest()).writeBoolean(request.mayBeStored());
+  }
+
+  private static Request readRequest(ByteBuf buffer) {
+    return new Request(
+        readShard(buffer),
+        readKey(buffer),
+        EditCodec.readEdit(buffer),
+        buffer.readLong(),
+        buffer.readBoolean());
+  }
+
+  private static void writeResponse(ByteBuf buffer, Response response) {
+    switch (response) {
+      case Saved(EditResult result) -> {
+        writeRevisions(buffer.writeBoolean(true), result.revisions());
+        writeRevisions(buffer, result.remaining());
+      }
+      case Resend(long removalDigest) -> buffer.writeBoolean(false).writeLong(removalDigest);
+    }
+  }
+
+  private static Response readResponse(ByteBuf buffer) {
+    return buffer.readBoolean()
+        ? new Saved(new EditResult(readRevisions(buffer), readRevisions(buffer)))
+        : new Resend(buffer.readLong());
+  }
+}

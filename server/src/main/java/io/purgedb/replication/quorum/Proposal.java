@@ -1,0 +1,251 @@
+package io.purgedb.replication.quorum;
+
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
+import io.purgedb.model.Mutation;
+import io.purgedb.replication.copy.HedgeTimer;
+import io.purgedb.replication.copy.PeerLink;
+import io.purgedb.replication.copy.QuorumContext;
+import io.purgedb.replication.copy.Refusals;
+import io.purgedb.replication.copy.ReplicaSet;
+import io.purgedb.replication.copy.ShardCopy;
+import io.purgedb.replication.copy.Vote;
+import io.purgedb.replication.quorum.QuorumProtocol.ProposeRequest;
+import io.purgedb.replication.quorum.QuorumProtocol.StoreResponse;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A compare-and-set of one mutation on the copies of a shard. The peers apply it if their state
+ * equals the local one; the local copy applies it after the first of them did. It holds the key's
+ * lock until then, which is one round trip and no sync.
+ */
+final class Proposal implements HedgeTimer.Operation {
+  sealed interface Outcome {}
+
+  /** Two copies have synced the mutation. */
+  record Saved() implements Outcome {}
+
+  record Failed(DatabaseException cause, boolean mayBeStored) implements Outcome {}
+
+  private static final Saved SAVED = new Saved();
+
+  private final EditAdmission.Services services;
+  private final QuorumContext context;
+  private final ReplicaSet replicaSet;
+  private final ShardCopy copy;
+  private final DocumentKey key;
+  private final Document previous;
+  private final long previousDigest;
+  private final Mutation mutation;
+  private final Vote localVote;
+  private final List<Vote> acknowledgements = new ArrayList<>(2);
+  private Consumer<Outcome> onOutcome = _ -> {};
+  private @Nullable DatabaseException cause;
+
+  /** One bit for each copy index whose final response, or local sync, is outstanding. */
+  private int pendingCopies;
+
+  private int diskFullCount;
+  private boolean isLocked = true;
+  private boolean mayBeStored;
+  private boolean hasMatch;
+  private boolean hasMismatch;
+  private boolean isFinished;
+
+  /** The peers that refused because of a stale state, which the saved state repairs. */
+  private final List<PeerLink> stalePeers = new ArrayList<>(0);
+
+  private boolean isSaved;
+
+  Proposal(
+      EditAdmission.Services services,
+      ReplicaSet replicaSet,
+      ShardCopy copy,
+      Document previous,
+      Mutation mutation) {
+    this.services = services;
+    this.context = services.context();
+    this.replicaSet = replicaSet;
+    this.copy = copy;
+    this.key = previous.key();
+    this.previous = previous;
+    this.previousDigest = previous.computeDigest();
+    this.mutation = mutation;
+    this.localVote = copy.getVote();
+  }
+
+  /** The caller has locked the key. */
+  void start(Consumer<Outcome> outcomeConsumer) {
+    onOutcome = outcomeConsumer;
+    if (localVote.isSoleCopy()) {
+      applyLocally();
+      return;
+    }
+    for (PeerLink link : copy.links) {
+      // A peer that is only slow still gets the proposal, or it would need a repair later.
+      if (context.rpc().isReachable(link.nodeId)) {
+        pendingCopies |= 1 << link.peerIndex;
+      } else {
+        cause = Refusals.createUnresponsive(link.nodeId);
+      }
+    }
+    ProposeRequest request = new ProposeRequest(copy.getShard(), key, previousDigest, mutation);
+    for (PeerLink link : copy.links) {
+      if (isPending(link.peerIndex)) {
+        sendTo(link, request);
+      }
+    }
+    failIfStalled();
+    context.hedgeTimer().watch(this, context.loop().getNanos());
+  }
+
+  /** Returns whether a peer has applied the mutation, even after the outcome was reported. */
+  boolean hasMatch() {
+    return hasMatch;
+  }
+
+  @Override
+  public boolean isFinished() {
+    return isFinished;
+  }
+
+  @Override
+  public void onHedgeDelay() {
+    failIfStalled();
+    context.hedgeTimer().watch(this, context.loop().getNanos());
+  }
+
+  private void sendTo(PeerLink link, ProposeRequest request) {
+    context.handleOutcome(
+        context
+            .rpc()
+            .call(
+                link.nodeId,
+                QuorumProtocol.PROPOSE,
+                request,
+                QuorumProtocol.TIMEOUT_NANOS,
+                this::receiveMatch),
+        response -> {
+          if (response.isStored()) {
+            receiveMatch(response);
+            acknowledge(response.vote());
+          } else {
+            hasMismatch = true;
+            if (!response.isStale()) {
+              stalePeers.add(link);
+              repairStalePeers();
+            }
+          }
+          finishCall(link.peerIndex);
+        },
+        error -> {
+          mayBeStored |= !Refusals.isDefinite(error);
+          // One full peer does not decide the outcome: the other may only need a repair.
+          if (!Refusals.isDiskFull(error) || ++diskFullCount == copy.links.size()) {
+            cause = error;
+          }
+          finishCall(link.peerIndex);
+        });
+  }
+
+  private void receiveMatch(StoreResponse response) {
+    mayBeStored = true;
+    if (localVote.formsQuorumWith(response.vote())) {
+      hasMatch = true;
+      if (isLocked) {
+        applyLocally();
+      }
+    }
+  }
+
+  private void applyLocally() {
+    unlock();
+    if (!copy.isServing() || copy.getIncarnation().number() != localVote.getIncarnation()) {
+      return;
+    }
+    Document next = mutation.applyTo(previous);
+    long currentDigest = copy.store.getDigest(key);
+    if (currentDigest == previousDigest
+        && copy.chunks.findMissingIds(previous, mutation).isEmpty()) {
+      services.writer().putEdit(copy, previous, next, mutation.id());
+    } else if (currentDigest != next.computeDigest()) {
+      return;
+    }
+    mayBeStored = true;
+    int localIndex = copy.getCopyIndex();
+    // The vote of this moment names a peer's new incarnation whose snapshot lacks the mutation.
+    Vote vote = copy.getVote();
+    pendingCopies |= 1 << localIndex;
+    context.handleOutcome(
+        copy.store.awaitSync(key),
+        _ -> {
+          acknowledge(vote);
+          finishCall(localIndex);
+        },
+        _ -> finishCall(localIndex));
+  }
+
+  private void acknowledge(Vote vote) {
+    if (!isFinished && vote.completesQuorum(acknowledgements)) {
+      isSaved = true;
+      repairStalePeers();
+      finish(SAVED);
+    }
+    acknowledgements.add(vote);
+  }
+
+  /** Without this, a peer that missed one edit of a hot document would refuse all later ones. */
+  private void repairStalePeers() {
+    if (!isSaved) {
+      return;
+    }
+    stalePeers.forEach(link -> services.pushState(link, key, mutation.id()));
+    stalePeers.clear();
+  }
+
+  private void finishCall(int copyIndex) {
+    pendingCopies &= ~(1 << copyIndex);
+    failIfStalled();
+  }
+
+  private void failIfStalled() {
+    if (isFinished) {
+      return;
+    }
+    // Giving up on a slow peer helps only if the other one refused and a repair can win it over.
+
+    for (int copyIndex = 0; copyIndex < replicaSet.getCopyCount(); copyIndex++) {
+      int nodeId = replicaSet.getNodeId(copyIndex);
+      if (isPending(copyIndex)
+          && (hasMismatch
+              ? context.rpc().isResponsive(nodeId)
+              : context.rpc().isReachable(nodeId))) {
+        return;
+      }
+    }
+    finish(
+        new Failed(
+            cause != null ? cause : Refusals.createMismatch(), mayBeStored || pendingCopies != 0));
+  }
+
+  private boolean isPending(int copyIndex) {
+    return (pendingCopies & 1 << copyIndex) != 0;
+  }
+
+  private void finish(Outcome outcome) {
+    isFinished = true;
+    unlock();
+    onOutcome.accept(outcome);
+  }
+
+  private void unlock() {
+    if (isLocked) {
+      isLocked = false;
+      services.locks().unlock(key);
+    }
+  }
+}

@@ -1,0 +1,126 @@
+package io.purgedb.replication.quorum;
+
+import static io.purgedb.model.DocumentCodec.readKey;
+import static io.purgedb.model.DocumentCodec.readKeyedDocument;
+import static io.purgedb.model.DocumentCodec.readShard;
+import static io.purgedb.model.DocumentCodec.writeKey;
+import static io.purgedb.model.DocumentCodec.writeKeyedDocument;
+import static io.purgedb.model.DocumentCodec.writeShard;
+
+import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
+import io.purgedb.model.EditCodec;
+import io.purgedb.model.Encoding;
+import io.purgedb.model.Mutation;
+import io.purgedb.model.ShardId;
+import io.purgedb.replication.copy.Vote;
+import io.purgedb.transport.Codec;
+import io.purgedb.transport.Method;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The messages with which copies vote on one document. {@link QuorumReplica} serves them. */
+public final class QuorumProtocol {
+  public static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** How much of its state a copy returns. */
+  enum Detail {
+    DIGEST,
+    LEAVES,
+    FULL_HISTORY
+  }
+
+  /** With {@code acceptsPriorState}, a copy need not wait for the sync of an edit in progress. */
+  record ReadRequest(ShardId shard, DocumentKey key, Detail detail, boolean acceptsPriorState) {}
+
+  /** A synced state. {@code document} is null for {@link Detail#DIGEST}. */
+  record ReadResponse(Vote vote, boolean isStale, long digest, @Nullable Document document) {}
+
+  /** Asks a copy to apply {@code mutation} if its state has {@code expectedDigest}. */
+  record ProposeRequest(ShardId shard, DocumentKey key, long expectedDigest, Mutation mutation) {}
+
+  record MergeRequest(ShardId shard, Document document, byte[] id) {}
+
+  /** An interim response means "applied", and a final one with {@code isStored} "synced". */
+  record StoreResponse(Vote vote, boolean isStale, boolean isStored) {}
+
+  private static final List<Detail> DETAILS = List.of(Detail.values());
+
+  private static final Codec<StoreResponse> STORE_RESPONSE =
+      new Codec<>(
+          (buffer, response) -> {
+            Vote.write(buffer, response.vote());
+            buffer.writeBoolean(response.isStale()).writeBoolean(response.isStored());
+          },
+          buffer ->
+              new StoreResponse(Vote.read(buffer), buffer.readBoolean(), buffer.readBoolean()));
+
+  static final Method<ReadRequest, ReadResponse> READ =
+      new Method<>(
+          0,
+          new Codec<>(
+              (buffer, request) -> {
+                writeShard(buffer, request.shard());
+                writeKey(buffer, request.key());
+                buffer
+                    .writeByte(DETAILS.indexOf(request.detail()))
+                    .writeBoolean(request.acceptsPriorState());
+              },
+              buffer ->
+                  new ReadRequest(
+                      readShard(buffer),
+                      readKey(buffer),
+                      DETAILS.get(buffer.readByte()),
+                      buffer.readBoolean())),
+          new Codec<>(
+              (buffer, response) -> {
+                Vote.write(buffer, response.vote());
+                Document document = response.document();
+                buffer.writeBoolean(response.isStale()).writeLong(response.digest());
+                buffer.writeBoolean(document != null);
+                if (document != null) {
+                  writeKeyedDocument(buffer, document);
+                }
+              },
+              buffer ->
+                  new ReadResponse(
+                      Vote.read(buffer),
+                      buffer.readBoolean(),
+                      buffer.readLong(),
+                      buffer.readBoolean() ? readKeyedDocument(buffer) : null)));
+
+  static final Method<ProposeRequest, StoreResponse> PROPOSE =
+      new Method<>(
+          1,
+          new Codec<>(
+              (buffer, request) -> {
+                writeShard(buffer, request.shard());
+                writeKey(buffer, request.key());
+                buffer.writeLong(request.expectedDigest());
+                EditCodec.writeMutation(buffer, request.mutation());
+              },
+              buffer ->
+                  new ProposeRequest(
+                      readShard(buffer),
+                      readKey(buffer),
+                      buffer.readLong(),
+                      EditCodec.readMutation(buffer))),
+          STORE_RESPONSE);
+
+  static final Method<MergeRequest, StoreResponse> MERGE =
+      new Method<>(
+          2,
+          new Codec<>(
+              (buffer, request) -> {
+                writeShard(buffer, request.shard());
+                writeKeyedDocument(buffer, request.document());
+                Encoding.writeBytes(buffer, request.id());
+              },
+              buffer ->
+                  new MergeRequest(
+                      readShard(buffer), readKeyedDocument(buffer), Encoding.readBytes(buffer))),
+          STORE_RESPONSE);
+
+  private QuorumProtocol() {}
+}

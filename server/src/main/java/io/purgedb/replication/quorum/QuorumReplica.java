@@ -1,0 +1,134 @@
+package io.purgedb.replication.quorum;
+
+import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
+import io.purgedb.model.Mutation;
+import io.purgedb.replication.copy.CopyWriter;
+import io.purgedb.replication.copy.LocalCopies;
+import io.purgedb.replication.copy.ShardCopy;
+import io.purgedb.replication.quorum.QuorumProtocol.Detail;
+import io.purgedb.replication.quorum.QuorumProtocol.MergeRequest;
+import io.purgedb.replication.quorum.QuorumProtocol.ProposeRequest;
+import io.purgedb.replication.quorum.QuorumProtocol.ReadRequest;
+import io.purgedb.replication.quorum.QuorumProtocol.ReadResponse;
+import io.purgedb.replication.quorum.QuorumProtocol.StoreResponse;
+import io.purgedb.storage.ShardStore;
+import io.purgedb.transport.Rpc;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves the {@link QuorumProtocol} from the local copies. A final response reflects only synced
+ * state.
+ */
+public final class QuorumReplica {
+  private final LocalCopies copies;
+  private final CopyWriter writer;
+  private final ProposalLocks locks;
+
+  public QuorumReplica(LocalCopies copies, CopyWriter writer, ProposalLocks locks) {
+    this.copies = copies;
+    this.writer = writer;
+    this.locks = locks;
+  }
+
+  public void registerMethods(Rpc rpc) {
+    rpc.register(QuorumProtocol.READ, this::serveReadRequest);
+    rpc.register(
+        QuorumProtocol.PROPOSE,
+        (_, request, sendInterim) -> serveProposeRequest(request, false, sendInterim));
+    rpc.register(QuorumProtocol.MERGE, this::serveMergeRequest);
+  }
+
+  private CompletableFuture<ReadResponse> serveReadRequest(ReadRequest request) {
+    ShardCopy copy = copies.getServingCopy(request.shard());
+    DocumentKey key = request.key();
+    Document synced = request.acceptsPriorState() ? copy.syncedStates.get(key) : null;
+    if (synced != null) {
+      return CompletableFuture.completedFuture(
+          new ReadResponse(
+              copy.getVote(),
+              copy.isStale(),
+              synced.computeDigest(),
+              request.detail() == Detail.DIGEST ? null : synced));
+    }
+    boolean isDigestOnly = request.detail() == Detail.DIGEST;
+    long digest = isDigestOnly ? copy.store.getDigest(key) : ShardStore.UNKNOWN_DIGEST;
+    if (digest != ShardStore.UNKNOWN_DIGEST) {
+      return respondWithState(copy, key, digest, null);
+    }
+    return copy.store
+        .load(key, request.detail() == Detail.FULL_HISTORY)
+        .thenCompose(
+            document ->
+                respondWithState(
+                    copy, key, document.computeDigest(), isDigestOnly ? null : document));
+  }
+
+  /** The vote is taken with the state, so that it names every incarnation that missed the state. */
+  private CompletableFuture<ReadResponse> respondWithState(
+      ShardCopy copy, DocumentKey key, long digest, @Nullable Document document) {
+    if (!copy.isServing()) {
+      throw copies.createRefusal(copy.getShard());
+    }
+    return respondAfterSync(
+        copy, key, new ReadResponse(copy.getVote(), copy.isStale(), digest, document));
+  }
+
+  private CompletableFuture<StoreResponse> serveProposeRequest(
+      ProposeRequest request, boolean needsFullHistory, Consumer<StoreResponse> sendInterim) {
+    ShardCopy copy = copies.getServingCopy(request.shard());
+    Mutation mutation = request.mutation();
+    writer.checkCapacity(mutation);
+    long digest = copy.store.getDigest(request.key());
+    if (digest != request.expectedDigest() && digest != ShardStore.UNKNOWN_DIGEST) {
+      return CompletableFuture.completedFuture(createResponse(copy, false));
+    }
+    return writer
+        .loadSynced(copy, request.key(), needsFullHistory)
+        .thenCompose(
+            document -> {
+              // A copy with its own proposal in flight refuses, so that only one of the two wins.
+              if (!copy.isServing()
+                  || locks.isLocked(request.key())
+                  || document.computeDigest() != request.expectedDigest()) {
+                return CompletableFuture.completedFuture(createResponse(copy, false));
+              }
+              if (!document.hasFullHistory() && mutation.needsFullHistory(document)) {
+                return serveProposeRequest(request, true, sendInterim);
+              }
+              CompletableFuture<Void> fetch = writer.fetchMissingChunks(copy, document, mutation);
+              if (fetch != null) {
+                return fetch.thenCompose(
+                    _ -> serveProposeRequest(request, needsFullHistory, sendInterim));
+              }
+              writer.putEdit(copy, document, mutation.applyTo(document), mutation.id());
+              StoreResponse response = createResponse(copy, true);
+              sendInterim.accept(response);
+              return respondAfterSync(copy, request.key(), response);
+            });
+  }
+
+  private CompletableFuture<StoreResponse> serveMergeRequest(MergeRequest request) {
+    ShardCopy copy = copies.getServingCopy(request.shard());
+    Document incoming = request.document();
+    return writer
+        .merge(copy, incoming, request.id())
+        .thenCompose(
+            previous ->
+                respondAfterSync(
+                    copy,
+                    incoming.key(),
+                    createResponse(copy, copy.isServing() && previous.canAcknowledge(incoming))));
+  }
+
+  private static StoreResponse createResponse(ShardCopy copy, boolean isStored) {
+    return new StoreResponse(copy.getVote(), copy.isStale(), isStored);
+  }
+
+  private static <R> CompletableFuture<R> respondAfterSync(
+      ShardCopy copy, DocumentKey key, R response) {
+    return copy.store.awaitSync(key).thenApply(_ -> response);
+  }
+}

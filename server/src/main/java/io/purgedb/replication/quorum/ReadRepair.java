@@ -1,0 +1,183 @@
+package io.purgedb.replication.quorum;
+
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
+import io.purgedb.replication.copy.HedgeTimer;
+import io.purgedb.replication.copy.QuorumContext;
+import io.purgedb.replication.copy.Refusals;
+import io.purgedb.replication.copy.ReplicaSet;
+import io.purgedb.replication.copy.Vote;
+import io.purgedb.replication.quorum.QuorumProtocol.Detail;
+import io.purgedb.replication.quorum.QuorumProtocol.MergeRequest;
+import io.purgedb.replication.quorum.QuorumProtocol.ReadRequest;
+import io.purgedb.replication.quorum.QuorumProtocol.ReadResponse;
+import io.purgedb.transport.Method;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * One attempt to merge the states of two copies and to make the result durable on two. A failed
+ * attempt starts the next, until the request times out.
+ */
+final class ReadRepair implements HedgeTimer.Operation {
+  private final QuorumContext context;
+  private final ReplicaSet replicaSet;
+  private final DocumentKey key;
+  private final byte[] id;
+  private final long startNanos;
+  private final CompletableFuture<Document> result;
+  private final List<ReadResponse> responses = new ArrayList<>();
+  private final List<Vote> holders = new ArrayList<>();
+
+  /** The number of unanswered calls to each copy. */
+  private final int[] pendingCounts;
+
+  private DatabaseException lastError = Refusals.createMismatch();
+  private boolean isMerged;
+  private boolean isAbandoned;
+
+  ReadRepair(
+      QuorumContext context,
+      ReplicaSet replicaSet,
+      DocumentKey key,
+      byte[] id,
+      long startNanos,
+      CompletableFuture<Document> result) {
+    this.context = context;
+    this.replicaSet = replicaSet;
+    this.key = key;
+    this.id = id;
+    this.startNanos = startNanos;
+    this.result = result;
+    this.pendingCounts = new int[replicaSet.getCopyCount()];
+  }
+
+  void start() {
+    if (!replicaSet.hasResponsiveQuorum()) {
+      // One copy's state completes nothing, and the requests of all coordinators would overload it.
+      noteUnresponsiveCopy();
+      retryIfStalled();
+      return;
+    }
+    ReadRequest request = new ReadRequest(replicaSet.getShard(), key, Detail.FULL_HISTORY, false);
+    callCopies(QuorumProtocol.READ, request, this::receiveState);
+    context.hedgeTimer().watch(this, context.loop().getNanos());
+  }
+
+  @Override
+  public boolean isFinished() {
+    return isAbandoned || result.isDone();
+  }
+
+  @Override
+  public void onHedgeDelay() {
+    retryIfStalled();
+    context.hedgeTimer().watch(this, context.loop().getNanos());
+  }
+
+  private void receiveState(ReadResponse response) {
+    Document state = Objects.requireNonNull(response.document());
+    if (response.vote().isSoleCopy()) {
+      result.complete(state);
+    }
+    for (ReadResponse other : responses) {
+      if (!isMerged && other.vote().formsQuorumWith(response.vote())) {
+        isMerged = true;
+        storeMerged(
+            state.merge(Objects.requireNonNull(other.document())), List.of(response, other));
+        return;
+      }
+    }
+    responses.add(response);
+  }
+
+  private void storeMerged(Document merged, List<ReadResponse> sources) {
+    for (ReadResponse source : sources) {
+      if (source.digest() == merged.computeDigest()) {
+        addHolder(source.vote(), merged);
+      }
+    }
+    if (!result.isDone()) {
+      callCopies(
+          QuorumProtocol.MERGE,
+          new MergeRequest(replicaSet.getShard(), merged, id),
+          response -> {
+            if (response.isStored()) {
+              addHolder(response.vote(), merged);
+            }
+          });
+    }
+  }
+
+  private void addHolder(Vote vote, Document merged) {
+    if (vote.completesQuorum(holders)) {
+      result.complete(merged);
+    }
+    holders.add(vote);
+  }
+
+  /** Returns the responsive copies that are not yet holders of the merged state. */
+  private List<Integer> listTargets() {
+    noteUnresponsiveCopy();
+    List<Integer> targets = new ArrayList<>();
+    for (int copyIndex = 0; copyIndex < pendingCounts.length; copyIndex++) {
+      int candidate = copyIndex;
+      if (replicaSet.isResponsive(copyIndex)
+          && holders.stream().noneMatch(holder -> holder.copyIndex() == candidate)) {
+        targets.add(copyIndex);
+      }
+    }
+    return targets;
+  }
+
+  private <Q, R> void callCopies(Method<Q, R> method, Q request, Consumer<R> onResponse) {
+    List<Integer> targets = listTargets();
+    targets.forEach(copyIndex -> pendingCounts[copyIndex]++);
+    for (int copyIndex : targets) {
+      context.handleOutcome(
+          context
+              .rpc()
+              .call(replicaSet.getNodeId(copyIndex), method, request, QuorumProtocol.TIMEOUT_NANOS),
+          response -> {
+            if (!isFinished()) {
+              onResponse.accept(response);
+            }
+            finishCall(copyIndex);
+          },
+          error -> {
+            lastError = error;
+            finishCall(copyIndex);
+          });
+    }
+  }
+
+  private void noteUnresponsiveCopy() {
+    for (int copyIndex = 0; copyIndex < pendingCounts.length; copyIndex++) {
+      if (!replicaSet.isResponsive(copyIndex)) {
+        lastError = Refusals.createUnresponsive(replicaSet.getNodeId(copyIndex));
+      }
+    }
+  }
+
+  private void finishCall(int copyIndex) {
+    pendingCounts[copyIndex]--;
+    retryIfStalled();
+  }
+
+  private void retryIfStalled() {
+    for (int copyIndex = 0; copyIndex < pendingCounts.length; copyIndex++) {
+      if (pendingCounts[copyIndex] > 0 && replicaSet.isResponsive(copyIndex)) {
+        return;
+      }
+    }
+    if (!isFinished()) {
+      isAbandoned = true;
+      ReadRepair next = new ReadRepair(context, replicaSet, key, id, startNanos, result);
+      context.retryPolicy().retry(replicaSet, startNanos, lastError, result, next::start);
+    }
+  }
+}

@@ -1,0 +1,143 @@
+package io.purgedb.replication.quorum;
+
+import io.netty.buffer.ByteBuf;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Document;
+import io.purgedb.model.DocumentCodec;
+import io.purgedb.model.Encoding;
+import io.purgedb.model.ShardId;
+import io.purgedb.replication.copy.CopyWriter;
+import io.purgedb.replication.copy.LocalCopies;
+import io.purgedb.replication.copy.QuorumContext;
+import io.purgedb.replication.copy.Refusals;
+import io.purgedb.replication.copy.ReplicaSet;
+import io.purgedb.replication.copy.ShardCopy;
+import io.purgedb.replication.copy.Vote;
+import io.purgedb.storage.Store;
+import io.purgedb.transport.Codec;
+import io.purgedb.transport.Method;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** One worker's part in a restore, as coordinator and as copy. Use it on the worker's loop. */
+public final class RestoreProtocol {
+  private record MergeRequest(ShardId shard, List<Document> documents) {}
+
+  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  /** Merges states into a copy, which responds after its sync. */
+  private static final Method<MergeRequest, Vote> MERGE_BATCH =
+      new Method<>(
+          120,
+          new Codec<>(
+              (buffer, request) -> {
+                DocumentCodec.writeShard(buffer, request.shard());
+                Encoding.writeList(buffer, request.documents(), DocumentCodec::writeKeyedDocument);
+              },
+              buffer ->
+                  new MergeRequest(
+                      DocumentCodec.readShard(buffer),
+                      Encoding.readList(buffer, DocumentCodec::readKeyedDocument))),
+          new Codec<>(Vote::write, Vote::read));
+
+  /** Takes a database id. The sync keeps a restarted node from applying older metadata. */
+  private static final Method<Long, Boolean> AWAIT_FROZEN = createDatabaseMethod(121);
+
+  /** Takes the id of a former staging database, and syncs for the same reason. */
+  private static final Method<Long, Boolean> CONFIRM_PUBLISHED = createDatabaseMethod(123);
+
+  private final QuorumContext context;
+  private final LocalCopies copies;
+  private final CopyWriter writer;
+
+  public RestoreProtocol(
+      QuorumContext context, Store store, LocalCopies copies, CopyWriter writer, EditGate gate) {
+    this.context = context;
+    this.copies = copies;
+    this.writer = writer;
+    context.rpc().register(MERGE_BATCH, this::mergeBatch);
+    context
+        .rpc()
+        .register(
+            AWAIT_FROZEN,
+            id -> gate.awaitFrozen(id).thenCompose(_ -> store.awaitSync()).thenApply(_ -> true));
+    context
+        .rpc()
+        .register(
+            CONFIRM_PUBLISHED,
+            id -> {
+              gate.checkPublished(id);
+              return store.awaitSync().thenApply(_ -> true);
+            });
+  }
+
+  /**
+   * Makes {@code documents} durable on a quorum, or fails with status 503. It waits for every
+   * responsive copy, so that a restore leaves none behind.
+   */
+  public CompletableFuture<Void> storeDocuments(ReplicaSet replicaSet, List<Document> documents) {
+    MergeRequest request = new MergeRequest(replicaSet.getShard(), documents);
+    List<Vote> votes = new ArrayList<>();
+    List<String> reasons = new ArrayList<>();
+    List<CompletableFuture<?>> calls = new ArrayList<>();
+    for (int copyIndex = 0; copyIndex < replicaSet.getCopyCount(); copyIndex++) {
+      if (replicaSet.isResponsive(copyIndex)) {
+        CompletableFuture<Boolean> call = new CompletableFuture<>();
+        calls.add(call);
+        context.handleOutcome(
+            context
+                .rpc()
+                .call(replicaSet.getNodeId(copyIndex), MERGE_BATCH, request, TIMEOUT_NANOS),
+            vote -> call.complete(votes.add(vote)),
+            error -> call.complete(reasons.add(error.getReason())));
+      }
+    }
+    return CompletableFuture.allOf(calls.toArray(new CompletableFuture<?>[0]))
+        .thenRun(
+            () -> {
+              if (votes.stream().noneMatch(vote -> vote.completesQuorum(votes))) {
+                throw DatabaseException.createUnavailable(
+                    "Shard " + request.shard() + " has no quorum. " + String.join(" ", reasons));
+              }
+            });
+  }
+
+  /** Completes when this worker's counterpart on {@code nodeId} can save no edit of a database. */
+  public CompletableFuture<Boolean> awaitFrozen(int nodeId, long databaseId) {
+    return context.rpc().call(nodeId, AWAIT_FROZEN, databaseId, TIMEOUT_NANOS);
+  }
+
+  /**
+   * Fails with status 503 unless the counterpart on {@code nodeId} has renamed {@code stagingId}.
+   */
+  public CompletableFuture<Boolean> confirmPublished(int nodeId, long stagingId) {
+    return context.rpc().call(nodeId, CONFIRM_PUBLISHED, stagingId, TIMEOUT_NANOS);
+  }
+
+  private static Method<Long, Boolean> createDatabaseMethod(int id) {
+    return new Method<>(
+        id,
+        new Codec<>(ByteBuf::writeLong, ByteBuf::readLong),
+        new Codec<>(ByteBuf::writeBoolean, ByteBuf::readBoolean));
+  }
+
+  private CompletableFuture<Vote> mergeBatch(MergeRequest request) {
+    ShardCopy copy = copies.getServingCopy(request.shard());
+    writer.checkBacklog();
+    long continuityId = copy.store.getContinuityId();
+    return CompletableFuture.allOf(
+            request.documents().stream()
+                .map(document -> writer.merge(copy, document, document.id()))
+                .toArray(CompletableFuture<?>[]::new))
+        .thenCompose(
+            _ -> {
+              if (!copy.isServing() || copy.store.getContinuityId() != continuityId) {
+                throw Refusals.createCopyUnavailable("The copy left service during a restore.");
+              }
+              Vote vote = copy.getVote();
+              return copy.store.awaitSync().thenApply(_ -> vote);
+            });
+  }
+}

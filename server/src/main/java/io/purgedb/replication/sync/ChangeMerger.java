@@ -1,0 +1,70 @@
+package io.purgedb.replication.sync;
+
+import io.purgedb.model.Document;
+import io.purgedb.storage.ColdEntry;
+import io.purgedb.storage.ColdPage;
+import io.purgedb.storage.ShardStore;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+
+/**
+ * One scan of a copy's changes in sequence order, over its memory and a page of its cold entries.
+ * It must run in the task in which the read of that page completed.
+ */
+final class ChangeMerger {
+  /** How far a scan got, and an upper bound of what it left out, which is 0 only at the end. */
+  record ScanResult(long cursor, long pendingCount) {}
+
+  private final ShardStore store;
+  private final long afterSequence;
+  private final ColdPage coldPage;
+  private long cursor;
+  private int coldIndex;
+
+  ChangeMerger(ShardStore store, long afterSequence, ColdPage coldPage) {
+    this.store = store;
+    this.afterSequence = afterSequence;
+    this.coldPage = coldPage;
+    this.cursor = afterSequence;
+  }
+
+  static long estimateCount(ShardStore store, long afterSequence) {
+    return store.estimateChangeCount(afterSequence) + store.estimateColdCount(afterSequence);
+  }
+
+  /** Passes each change to one of the visitors, until that returns false. */
+  ScanResult scanChanges(IntPredicate ordinalVisitor, Predicate<Document> coldVisitor) {
+    boolean reachesEnd =
+        store.scanChanges(
+            afterSequence,
+            (sequence, ordinal) -> {
+              if (!visitColdEntries(sequence, coldVisitor)
+                  || sequence > coldPage.throughSequence()) {
+                return false;
+              }
+              cursor = sequence;
+              return ordinalVisitor.test(ordinal);
+            });
+    if (reachesEnd) {
+      visitColdEntries(Long.MAX_VALUE, coldVisitor);
+    }
+    boolean isComplete =
+        coldPage.isLast() && (cursor == afterSequence || cursor >= store.getUpdateSequence());
+    return new ScanResult(cursor, isComplete ? 0 : Math.max(1, estimateCount(store, cursor)));
+  }
+
+  /** Returns false if the visitor stopped the scan. */
+  private boolean visitColdEntries(long beforeSequence, Predicate<Document> visitor) {
+    while (coldIndex < coldPage.entries().size()
+        && coldPage.entries().get(coldIndex).sequence() < beforeSequence) {
+      ColdEntry entry = coldPage.entries().get(coldIndex++);
+      cursor = entry.sequence();
+      int ordinal = store.findOrdinal(entry.state().key());
+      boolean isSuperseded = ordinal >= 0 && (store.getFlags(ordinal) & ShardStore.HAS_COVERS) != 0;
+      if (!isSuperseded && !visitor.test(entry.state())) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

@@ -1,0 +1,127 @@
+package io.purgedb.replication.sync;
+
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.ShardId;
+import io.purgedb.replication.copy.LocalCopies;
+import io.purgedb.replication.copy.PeerLink;
+import io.purgedb.replication.copy.ReplicationConfig;
+import io.purgedb.replication.copy.ShardCopy;
+import io.purgedb.runtime.EventLoop;
+import io.purgedb.storage.PurgeCheckpoint;
+import io.purgedb.storage.PurgeLog;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Expires purge checkpoints, by policy or on an operator's command. The policy expires a consumer
+ * that pins too many bytes or pins records for too long, unless it is reseeding or gaining on the
+ * log. The eraser never expires, and neither do both peers of a copy.
+ */
+public final class CheckpointExpiry {
+  private record Consumer(ShardId shard, String name) {}
+
+  /**
+   * A consumer at the previous check.
+   *
+   * @param stalledSinceNanos when it last advanced or pinned nothing
+   */
+  private record Observation(
+      long sequence, long logSequence, long lagCount, long stalledSinceNanos) {}
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointExpiry.class);
+
+  private final EventLoop loop;
+  private final LocalCopies copies;
+  private final ReplicationConfig.Expiry config;
+  private Map<Consumer, Observation> observations = new HashMap<>();
+
+  public CheckpointExpiry(EventLoop loop, LocalCopies copies, ReplicationConfig.Expiry config) {
+    this.loop = loop;
+    this.copies = copies;
+    this.config = config;
+    loop.scheduleRepeatedly(config.checkPeriod().toNanos(), this::applyPolicy);
+  }
+
+  /** Expires the checkpoint, or throws a {@link DatabaseException} that says why it must stay. */
+  public void expire(ShardCopy copy, String consumer) {
+    if (copy.store.getPurgeLog().findCheckpoint(consumer) == null) {
+      throw DatabaseException.createNotFound(
+          "Shard " + copy.getShard() + " has no checkpoint " + consumer + ".");
+    }
+    String refusalReason = findRefusalReason(copy, consumer);
+    if (refusalReason != null) {
+      throw new DatabaseException(409, "conflict", refusalReason);
+    }
+    copy.store.getPurgeLog().expireCheckpoint(consumer);
+    LOGGER.warn("Expired the purge checkpoint {} of shard {}", consumer, copy.getShard());
+  }
+
+  private static @Nullable String findRefusalReason(ShardCopy copy, String consumer) {
+    if (consumer.equals(PurgeCheckpoint.ERASER)) {
+      return "The eraser's checkpoint cannot expire.";
+    }
+    if (findLink(copy, consumer) != null) {
+      for (PeerLink other : copy.links) {
+        PurgeCheckpoint checkpoint = copy.store.getPurgeLog().findCheckpoint(other.consumer);
+        if (!other.consumer.equals(consumer) && checkpoint != null && checkpoint.isExpired()) {
+          return "The other peer of shard " + copy.getShard() + " is already expired.";
+        }
+      }
+    }
+    return null;
+  }
+
+  private void applyPolicy() {
+    Map<Consumer, Observation> nextObservations = new HashMap<>();
+    for (ShardCopy copy : copies.getCopies()) {
+      for (PurgeCheckpoint checkpoint : copy.store.getPurgeLog().getCheckpoints()) {
+        if (!checkpoint.isExpired()) {
+          Consumer consumer = new Consumer(copy.getShard(), checkpoint.consumer());
+          nextObservations.put(
+              consumer, checkConsumer(copy, checkpoint, observations.get(consumer)));
+        }
+      }
+      copy.links.forEach(link -> link.isPeerReseeding = false);
+      copy.role.targetLink.isPeerReseeding = false;
+    }
+    observations = nextObservations;
+  }
+
+  private Observation checkConsumer(
+      ShardCopy copy, PurgeCheckpoint checkpoint, @Nullable Observation previous) {
+    PurgeLog log = copy.store.getPurgeLog();
+    long nowNanos = loop.getNanos();
+    long lagCount = log.getRecordCount(checkpoint.sequence());
+    PeerLink link =
+        checkpoint.consumer().equals(copy.role.targetLink.consumer)
+            ? copy.role.targetLink
+            : findLink(copy, checkpoint.consumer());
+    if (previous == null || lagCount == 0 || (link != null && link.isPeerReseeding)) {
+      return new Observation(checkpoint.sequence(), log.getSequence(), lagCount, nowNanos);
+    }
+    boolean hasAdvanced = checkpoint.sequence() > previous.sequence();
+    boolean isGaining =
+        checkpoint.sequence() >= previous.logSequence()
+            || (hasAdvanced && lagCount <= previous.lagCount());
+    long stalledSinceNanos = hasAdvanced ? nowNanos : previous.stalledSinceNanos();
+    long pinnedBytes =
+        log.getSizeBytes(Math.max(checkpoint.sequence(), copy.reseededPurgeSequence));
+    boolean isOverLimit =
+        pinnedBytes > config.maxPinnedBytes() / copies.getCopies().size()
+            || nowNanos - stalledSinceNanos > config.maxSilence().toNanos();
+    if (isOverLimit && !isGaining && findRefusalReason(copy, checkpoint.consumer()) == null) {
+      expire(copy, checkpoint.consumer());
+    }
+    return new Observation(checkpoint.sequence(), log.getSequence(), lagCount, stalledSinceNanos);
+  }
+
+  private static @Nullable PeerLink findLink(ShardCopy copy, String consumer) {
+    return copy.links.stream()
+        .filter(link -> link.consumer.equals(consumer))
+        .findFirst()
+        .orElse(null);
+  }
+}

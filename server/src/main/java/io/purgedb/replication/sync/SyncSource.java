@@ -1,0 +1,307 @@
+package io.purgedb.replication.sync;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
+import io.purgedb.replication.copy.ChunkTable;
+import io.purgedb.replication.copy.CopyWriter;
+import io.purgedb.replication.copy.Incarnation;
+import io.purgedb.replication.copy.LocalCopies;
+import io.purgedb.replication.copy.PeerLink;
+import io.purgedb.replication.copy.ShardCopy;
+import io.purgedb.replication.copy.SyncProtocol;
+import io.purgedb.replication.copy.SyncProtocol.FetchRequest;
+import io.purgedb.replication.copy.SyncProtocol.IncarnationRequest;
+import io.purgedb.replication.copy.SyncProtocol.Page;
+import io.purgedb.replication.copy.SyncProtocol.Position;
+import io.purgedb.replication.copy.SyncProtocol.PullRequest;
+import io.purgedb.replication.copy.SyncProtocol.PullResult;
+import io.purgedb.replication.sync.ChangeMerger.ScanResult;
+import io.purgedb.runtime.Futures;
+import io.purgedb.storage.ColdPage;
+import io.purgedb.storage.PurgeLog;
+import io.purgedb.storage.PurgeRecord;
+import io.purgedb.storage.ShardStore;
+import io.purgedb.transport.Rpc;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/** Serves the {@link SyncProtocol} from the local copies, including those that refuse service. */
+public final class SyncSource {
+  private static final int MAX_FETCH_BYTES = 512 << 10;
+
+  /** A reseed page examines at most this many keys for each entry that it may return. */
+  private static final int REGISTRY_SCAN_FACTOR = 16;
+
+  /**
+   * A catch-up page holds this many changes for each purge that it may hold. Checking a change is
+   * cheap, and must outpace a bulk load, or no barrier would pass.
+   */
+  private static final int CATCH_UP_CHANGE_FACTOR = 16;
+
+  private static final byte[] NO_ID = {};
+  private static final long[] NO_CHANGES = {};
+
+  private final LocalCopies copies;
+  private final CopyWriter writer;
+  private final CatchUpBudget budget;
+
+  public SyncSource(LocalCopies copies, CopyWriter writer, CatchUpBudget budget) {
+    this.copies = copies;
+    this.writer = writer;
+    this.budget = budget;
+  }
+
+  public void registerMethods(Rpc rpc) {
+    rpc.register(
+        SyncProtocol.PULL,
+        (nodeId, request, _) -> runInBudget(request.isCatchUp(), () -> pull(nodeId, request)));
+    rpc.register(
+        SyncProtocol.FETCH, request -> runInBudget(request.isCatchUp(), () -> fetch(request)));
+    rpc.register(SyncProtocol.GET_INCARNATION, this::getIncarnation);
+  }
+
+  private <R> CompletableFuture<R> runInBudget(
+      boolean isCatchUp, Supplier<CompletableFuture<R>> handler) {
+    return isCatchUp ? budget.acquire().thenCompose(_ -> handler.get()) : handler.get();
+  }
+
+  private CompletableFuture<Integer> getIncarnation(IncarnationRequest request) {
+    ShardCopy copy = copies.findCopy(request.shard());
+    PeerLink link =
+        copy != null && copy.role.isMember() && copy.role.getGeneration() == request.generation()
+            ? copy.findLink(request.copyIndex())
+            : null;
+    if (link == null) {
+      throw copies.createRefusal(request.shard());
+    }
+    // Once the placement is durable, the former holder of the position cannot raise this number.
+    return link.copy.store.awaitSync().thenApply(_ -> link.incarnation);
+  }
+
+  private CompletableFuture<List<PullResult>> pull(int targetNodeId, PullRequest request) {
+    List<CompletableFuture<PullResult>> results = new ArrayList<>(request.positions().size());
+    for (Position position : request.positions()) {
+      ShardCopy copy = copies.findCopy(position.shard());
+      PeerLink link =
+          copy != null && copy.isActive()
+              ? copy.role.findPullingLink(targetNodeId, position.copyIndex(), position.generation())
+              : null;
+      if (link == null || position.incarnation().number() < link.incarnation) {
+
+        results.add(completedFuture(SyncProtocol.UNAVAILABLE));
+      } else {
+        // From here on, every vote of this copy voids the votes of the target's former disk.
+        if (link.copy.links.contains(link)) {
+          link.copy.observeIncarnation(link, position.incarnation());
+        }
+        results.add(
+            readResult(link, position, request)
+                .thenCompose(result -> link.copy.store.awaitSync().thenApply(_ -> result))
+                .exceptionally(SyncSource::toUnavailable));
+      }
+    }
+    return Futures.collectAll(results);
+  }
+
+  private CompletableFuture<PullResult> readResult(
+      PeerLink link, Position position, PullRequest request) {
+    ShardCopy copy = link.copy;
+    PurgeLog log = copy.store.getPurgeLog();
+    if (position.registryCursor() != PeerLink.NO_RESEED) {
+      return readRegistry(link, position.registryCursor(), request.maxCount());
+    }
+    if (position.purgeCursor() < log.getFloor()
+        || !log.advanceCheckpoint(link.consumer, position.checkpoint())) {
+      return completedFuture(new SyncProtocol.ReseedRequired(copy.getIncarnation()));
+    }
+    link.acknowledgedPurgeSequence = position.checkpoint();
+    Incarnation incarnation = copy.getIncarnation();
+    CompletableFuture<List<PurgeRecord>> purgeRead =
+        position.purgeCursor() >= log.getSequence()
+            ? completedFuture(List.of())
+            : log.read(position.purgeCursor(), request.maxCount());
+    return purgeRead.thenCompose(
+        purges -> {
+          long pendingPurgeCount =
+              purges.size() < request.maxCount()
+                  ? 0
+                  : log.getRecordCount(purges.getLast().sequence());
+          CompletableFuture<ColdPage> coldRead =
+              pendingPurgeCount > 0 || position.updateCursor() >= copy.store.getColdSequence()
+                  ? completedFuture(ColdPage.EMPTY)
+                  : copy.store.readColdEntries(position.updateCursor(), getMaxChangeCount(request));
+          return coldRead.thenApply(
+              coldPage ->
+                  copy.isActive() && copy.getIncarnation().equals(incarnation)
+                      ? createPage(copy, position, purges, pendingPurgeCount, coldPage, request)
+                      : SyncProtocol.UNAVAILABLE);
+        });
+  }
+
+  private static int getMaxChangeCount(PullRequest request) {
+    return request.maxCount() * (request.isCatchUp() ? CATCH_UP_CHANGE_FACTOR : 1);
+  }
+
+  private PullResult createPage(
+      ShardCopy copy,
+      Position position,
+      List<PurgeRecord> purges,
+      long pendingPurgeCount,
+      ColdPage coldPage,
+      PullRequest request) {
+    ShardStore store = copy.store;
+    long purgeCursor = purges.isEmpty() ? position.purgeCursor() : purges.getLast().sequence();
+    long[] changes = NO_CHANGES;
+    ScanResult scan;
+    if (pendingPurgeCount > 0) {
+      scan =
+          new ScanResult(
+              position.updateCursor(), ChangeMerger.estimateCount(store, position.updateCursor()));
+    } else if (position.updateCursor() >= store.getUpdateSequence()) {
+      scan = new ScanResult(position.updateCursor(), 0);
+    } else {
+      LongArrayList words = new LongArrayList();
+      int maxWordCount = getMaxChangeCount(request) * SyncProtocol.WORDS_PER_CHANGE;
+      scan =
+          new ChangeMerger(store, position.updateCursor(), coldPage)
+              .scanChanges(
+                  ordinal ->
+                      ChunkTable.isChunk(store, ordinal)
+                          || addChange(words, store.getKey(ordinal), store.getDigest(ordinal))
+                              < maxWordCount,
+                  state -> addChange(words, state.key(), state.computeDigest()) < maxWordCount);
+      changes = words.toLongArray();
+    }
+    if (request.isCatchUp()) {
+      budget.chargePage(purges.size(), changes.length / SyncProtocol.WORDS_PER_CHANGE);
+    }
+    return new Page(
+        copy.getIncarnation(),
+        copy.isServing(),
+        copy.isCatchingUp(),
+        purges,
+        changes,
+        scan.cursor(),
+        purgeCursor,
+        pendingPurgeCount + scan.pendingCount());
+  }
+
+  /** Reads a page of a reseed. The first one revives the checkpoint, before anything is read. */
+  private CompletableFuture<PullResult> readRegistry(PeerLink link, long cursor, int maxCount) {
+    ShardStore store = link.copy.store;
+    Incarnation incarnation = link.copy.getIncarnation();
+    long resumeSequence = store.getPurgeLog().getSequence();
+    if (cursor == 0) {
+      store.getPurgeLog().registerCheckpoint(link.consumer, resumeSequence);
+    }
+    link.isPeerReseeding = true;
+    return store
+        .readColdEntries(cursor, maxCount)
+        .thenCompose(
+            coldPage -> {
+              List<CompletableFuture<Document>> states = new ArrayList<>();
+              ScanResult scan = scanRegistry(store, cursor, coldPage, maxCount, states);
+              return Futures.collectAll(states)
+                  .thenApply(
+                      loaded ->
+                          new Page(
+                              incarnation,
+                              false,
+                              false,
+                              loaded.stream()
+                                  .map(state -> new PurgeRecord(0, NO_ID, state.toRegistryEntry()))
+                                  .toList(),
+                              NO_CHANGES,
+                              scan.cursor(),
+                              resumeSequence,
+                              scan.pendingCount()));
+            });
+  }
+
+  /** Adds up to {@code maxCount} states with covers after {@code cursor} to {@code states}. */
+  private ScanResult scanRegistry(
+      ShardStore store,
+      long cursor,
+      ColdPage coldPage,
+      int maxCount,
+      List<CompletableFuture<Document>> states) {
+    List<DocumentKey> keys = new ArrayList<>();
+    int[] scannedCount = {0};
+    BooleanSupplier hasCapacity =
+        () ->
+            keys.size() + states.size() < maxCount
+                && ++scannedCount[0] < maxCount * REGISTRY_SCAN_FACTOR;
+    ScanResult scan =
+        new ChangeMerger(store, cursor, coldPage)
+            .scanChanges(
+                ordinal -> {
+                  if ((store.getFlags(ordinal) & ShardStore.HAS_COVERS) != 0) {
+                    keys.add(store.getKey(ordinal));
+                  }
+                  return hasCapacity.getAsBoolean();
+                },
+                state -> {
+                  states.add(completedFuture(state));
+                  return hasCapacity.getAsBoolean();
+                });
+    keys.forEach(key -> states.add(store.load(key, false)));
+    budget.chargePage(0, scannedCount[0]);
+    budget.chargePurges(states.size());
+    return scan;
+  }
+
+  /** Returns the new size of {@code words}. */
+  private static int addChange(LongArrayList words, DocumentKey key, long digest) {
+    words.add(key.high());
+    words.add(key.low());
+    words.add(digest);
+    return words.size();
+  }
+
+  private CompletableFuture<List<Document>> fetch(FetchRequest request) {
+    ShardCopy copy = copies.findCopy(request.shard());
+    if (copy == null || !copy.isActive()) {
+      throw copies.createRefusal(request.shard());
+    }
+    return loadDocuments(copy, request, new ArrayList<>(), 0)
+        .thenCompose(documents -> copy.store.awaitSync().thenApply(_ -> documents));
+  }
+
+  /** Loads the requested documents after those in {@code documents}, up to the size limit. */
+  private CompletableFuture<List<Document>> loadDocuments(
+      ShardCopy copy, FetchRequest request, List<Document> documents, int sizeBytes) {
+    if (documents.size() == request.registryEntries().size() || sizeBytes >= MAX_FETCH_BYTES) {
+      if (request.isCatchUp()) {
+        budget.chargeDocuments(documents);
+      }
+      return completedFuture(documents);
+    }
+    Document entry = request.registryEntries().get(documents.size());
+    CompletableFuture<?> pulledPurges =
+        entry.covers().isEmpty() ? completedFuture(null) : writer.merge(copy, entry, NO_ID);
+    return pulledPurges
+        .thenCompose(_ -> copy.store.load(entry.key(), true))
+        .thenCompose(
+            document -> {
+              documents.add(document);
+              return loadDocuments(
+                  copy, request, documents, sizeBytes + document.getContentSizeBytes());
+            });
+  }
+
+  /** One copy's damaged record or truncated log must not fail the other shards of a pull. */
+  private static PullResult toUnavailable(Throwable failure) {
+    if (DatabaseException.unwrap(failure) instanceof DatabaseException) {
+      return SyncProtocol.UNAVAILABLE;
+    }
+    throw new CompletionException(failure);
+  }
+}

@@ -1,0 +1,344 @@
+package io.purgedb.replication.sync;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
+import io.purgedb.replication.copy.CopyWriter;
+import io.purgedb.replication.copy.Incarnation;
+import io.purgedb.replication.copy.PeerLink;
+import io.purgedb.replication.copy.QuorumContext;
+import io.purgedb.replication.copy.ShardCopy;
+import io.purgedb.replication.copy.SyncProtocol;
+import io.purgedb.replication.copy.SyncProtocol.FetchRequest;
+import io.purgedb.replication.copy.SyncProtocol.Page;
+import io.purgedb.replication.copy.SyncProtocol.Position;
+import io.purgedb.replication.copy.SyncProtocol.PullRequest;
+import io.purgedb.replication.copy.SyncProtocol.PullResult;
+import io.purgedb.runtime.Futures;
+import io.purgedb.storage.PurgeRecord;
+import io.purgedb.storage.ShardStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Runs anti-entropy rounds: it pulls a peer's purges and applies them, compares the digests of the
+ * peer's changes, and fetches the documents that differ. The cursors advance after the data.
+ *
+ * <p>Each round takes a <em>ticket</em> when it starts, and so does each barrier. A complete round
+ * with a higher ticket satisfies the barrier.
+ */
+public final class SyncTarget {
+  /** A regular round covers this many batches, divided among its shards. */
+  private static final int REGULAR_BATCH_COUNT = 8;
+
+  /** A regular round fetches at most this fraction of the changes that it may check. */
+  private static final int REGULAR_FETCH_DIVISOR = 8;
+
+  /** A catch-up step is this fraction of a batch, so that it occupies the loops only briefly. */
+  private static final int CATCH_UP_DIVISOR = 4;
+
+  /** The first round after a gap is this much smaller, since it is not rate-limited. */
+  private static final int PROBE_DIVISOR = 16;
+
+  private static final int MAX_FETCH_COUNT = 64;
+  private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final byte[] NO_ID = {};
+
+  private final QuorumContext context;
+  private final CopyWriter writer;
+  private final CatchUpBudget budget;
+  private final int batchCount;
+  private long lastTicket;
+
+  public SyncTarget(
+      QuorumContext context, CopyWriter writer, CatchUpBudget budget, int batchCount) {
+    this.context = context;
+    this.writer = writer;
+    this.budget = budget;
+    this.batchCount = batchCount;
+  }
+
+  long getLastTicket() {
+    return lastTicket;
+  }
+
+  long takeTicket() {
+    return ++lastTicket;
+  }
+
+  /** Runs one round for {@code links}, which lead to one node and have none in flight. */
+  void runRound(List<PeerLink> links, boolean isCatchUp, Runnable onFinish) {
+    int maxCount = Math.ceilDiv(REGULAR_BATCH_COUNT * batchCount, links.size());
+    if (isCatchUp) {
+      maxCount = Math.ceilDiv(batchCount, CATCH_UP_DIVISOR);
+    } else if (links.stream().allMatch(link -> link.isBacklogUnknown)) {
+      maxCount = Math.ceilDiv(maxCount, PROBE_DIVISOR);
+    }
+    new Round(links, maxCount, isCatchUp, onFinish).start();
+  }
+
+  /** One request to one node, and the work that its response causes. */
+  private final class Round {
+    private final List<PeerLink> links;
+    private final int maxCount;
+    private final boolean isCatchUp;
+    private final Runnable onFinish;
+    private final long ticket = takeTicket();
+    private final int[] resetCounts;
+    private int pendingLinkCount;
+
+    Round(List<PeerLink> links, int maxCount, boolean isCatchUp, Runnable onFinish) {
+      this.links = links;
+      this.maxCount = maxCount;
+      this.isCatchUp = isCatchUp;
+      this.onFinish = onFinish;
+      this.resetCounts = new int[links.size()];
+      this.pendingLinkCount = links.size();
+    }
+
+    void start() {
+      List<Position> positions = new ArrayList<>(links.size());
+      for (PeerLink link : links) {
+        link.isRoundInFlight = true;
+        resetCounts[positions.size()] = link.resetCount;
+        positions.add(link.getPosition());
+      }
+      PullRequest request = new PullRequest(positions, maxCount, isCatchUp);
+      context.handleOutcome(
+          context
+              .rpc()
+              .call(
+                  links.getFirst().nodeId, SyncProtocol.PULL, request, SyncProtocol.TIMEOUT_NANOS),
+          results -> {
+            for (int index = 0; index < results.size(); index++) {
+              applyResult(links.get(index), resetCounts[index], results.get(index));
+            }
+          },
+          _ -> links.forEach(this::failLink));
+    }
+
+    private void applyResult(PeerLink link, int resetCount, PullResult result) {
+      switch (result) {
+        case SyncProtocol.Unavailable _ -> failLink(link);
+        case SyncProtocol.ReseedRequired(Incarnation incarnation) -> {
+          if (isCurrent(link, resetCount, incarnation)) {
+            link.isCheckpointStateUnknown = false;
+            link.copy.startReseed(link, context.loop().getNanos());
+          }
+          finishLink(link);
+        }
+        case Page page -> {
+          if (isCurrent(link, resetCount, page.incarnation())) {
+            link.isCheckpointStateUnknown = false;
+            link.isExpiryUnconfirmed = false;
+            link.isBacklogUnknown = false;
+            link.hasPendingPurges = page.purges().size() >= maxCount && page.pendingCount() > 0;
+            applyPage(link, resetCount, page);
+          } else {
+            finishLink(link);
+          }
+        }
+      }
+    }
+
+    /** Returns whether the request's cursors were valid for the incarnation that answered. */
+    private boolean isCurrent(PeerLink link, int resetCount, Incarnation source) {
+      if (!link.copy.isActive() || link.resetCount != resetCount) {
+        return false;
+      }
+      if (link.peerIndex == link.copy.getCopyIndex() && source.number() < link.incarnation) {
+        // The outgoing copy of a move takes no new incarnation after the loss of its disk.
+        link.incarnation = 0;
+      }
+      link.copy.observeIncarnation(link, source);
+      return link.resetCount == resetCount && link.incarnation == source.number();
+    }
+
+    private void applyPage(PeerLink link, int resetCount, Page page) {
+      if (page.purges().isEmpty() && page.changes().length == 0) {
+        advanceCursors(link, page, 0);
+        finishLink(link);
+        return;
+      }
+      if (isCatchUp) {
+        budget.chargePage(
+            page.purges().size(), page.changes().length / SyncProtocol.WORDS_PER_CHANGE);
+      }
+      context.handleOutcome(
+          applyPurges(link.copy, page.purges()),
+          appliedPurgeCount ->
+              context.handleOutcome(
+                  findMissingKeys(link.copy, page.changes()),
+                  missingKeys ->
+                      applyChanges(link, resetCount, page, appliedPurgeCount, missingKeys),
+                  _ -> failLink(link)),
+          _ -> failLink(link));
+    }
+
+    /** Merges the {@code records} that {@code copy} may lack, and completes with their number. */
+    private CompletableFuture<Integer> applyPurges(ShardCopy copy, List<PurgeRecord> records) {
+      DigestComparison comparison = new DigestComparison(writer, copy);
+      records.forEach(
+          record -> comparison.addState(record.state().key(), record.state().computeDigest()));
+      return comparison
+          .findMissingIndexes()
+          .thenCompose(
+              indexes -> {
+                List<CompletableFuture<Document>> merges = new ArrayList<>();
+                indexes.stream()
+                    .mapToObj(records::get)
+                    .forEach(record -> merges.add(writer.merge(copy, record.state(), record.id())));
+                if (isCatchUp) {
+                  budget.chargePurges(merges.size());
+                }
+                return Futures.collectAll(merges).thenApply(List::size);
+              });
+    }
+
+    private CompletableFuture<List<DocumentKey>> findMissingKeys(ShardCopy copy, long[] changes) {
+      DigestComparison comparison = new DigestComparison(writer, copy);
+      for (int offset = 0; offset < changes.length; offset += SyncProtocol.WORDS_PER_CHANGE) {
+        comparison.addState(getKey(changes, offset), changes[offset + 2]);
+      }
+      return comparison
+          .findMissingIndexes()
+          .thenApply(
+              indexes ->
+                  indexes.stream()
+                      .mapToObj(index -> getKey(changes, index * SyncProtocol.WORDS_PER_CHANGE))
+                      .toList());
+    }
+
+    private void applyChanges(
+        PeerLink link,
+        int resetCount,
+        Page page,
+        int appliedPurgeCount,
+        List<DocumentKey> missingKeys) {
+      if (!isCatchUp && missingKeys.size() > getMaxRegularFetchCount()) {
+        link.isLagging = true;
+        link.isBehind = true;
+        link.pendingCount =
+            page.pendingCount() + page.changes().length / SyncProtocol.WORDS_PER_CHANGE;
+        finishLink(link);
+        return;
+      }
+      context.handleOutcome(
+          fetchDocuments(link, missingKeys),
+          _ -> {
+            if (link.resetCount == resetCount && link.copy.isActive()) {
+              advanceCursors(link, page, appliedPurgeCount + missingKeys.size());
+            }
+            finishLink(link);
+          },
+          _ -> failLink(link));
+    }
+
+    private int getMaxRegularFetchCount() {
+      return Math.ceilDiv(Math.min(maxCount, batchCount), REGULAR_FETCH_DIVISOR);
+    }
+
+    private CompletableFuture<Void> fetchDocuments(PeerLink link, List<DocumentKey> keys) {
+      if (keys.isEmpty()) {
+        return completedFuture(null);
+      }
+      ShardCopy copy = link.copy;
+      return (isCatchUp ? budget.acquire() : completedFuture(null))
+          .thenCompose(_ -> loadRegistryEntries(copy.store, keys))
+          .thenCompose(
+              entries ->
+                  context
+                      .rpc()
+                      .call(
+                          link.nodeId,
+                          SyncProtocol.FETCH,
+                          new FetchRequest(copy.getShard(), entries, isCatchUp),
+                          SyncProtocol.TIMEOUT_NANOS))
+          .thenCompose(documents -> storeDocuments(copy, documents))
+          .thenCompose(stored -> fetchDocuments(link, keys.subList(stored.size(), keys.size())));
+    }
+
+    private CompletableFuture<List<Document>> storeDocuments(
+        ShardCopy copy, List<Document> documents) {
+      if (isCatchUp) {
+        budget.chargeDocuments(documents);
+      }
+      List<CompletableFuture<Document>> merges = new ArrayList<>(documents.size());
+      documents.forEach(document -> merges.add(writer.merge(copy, document, NO_ID)));
+      return Futures.collectAll(merges);
+    }
+
+    private void advanceCursors(PeerLink link, Page page, int appliedCount) {
+      boolean isComplete = page.pendingCount() == 0;
+      link.pendingCount = page.pendingCount();
+      if (link.isReseeding()) {
+        link.copy.advanceReseed(link, page.cursor(), page.purgeCursor(), isComplete);
+        return;
+      }
+      if (link.updateCursor != page.cursor() || link.purgeCursor != page.purgeCursor()) {
+        link.updateCursor = page.cursor();
+        link.purgeCursor = page.purgeCursor();
+        link.copy.markDirty();
+      }
+      link.isPeerServing = page.isServing();
+      link.isPeerCatchingUp = page.isCatchingUp();
+      link.isLagging = !isComplete;
+      long nowNanos = context.loop().getNanos();
+      // The first page after a gap repeats changes that the copy has, so it shows no lack.
+      boolean followsGap =
+          !isCatchUp && nowNanos - link.copy.lastCompleteRoundNanos >= ShardCopy.GAP_NANOS;
+      link.isBehind =
+          !isComplete && (link.isBehind || followsGap || appliedCount > getMaxRegularFetchCount());
+      if (isComplete) {
+        link.copy.lastCompleteRoundNanos = nowNanos;
+        link.copy.releaseLink(link);
+        if (page.isServing()) {
+          link.barrierTicket = ticket;
+        }
+      }
+    }
+
+    private void failLink(PeerLink link) {
+      link.markUnreachable(context.loop().getNanos());
+      link.retryAtNanos = context.loop().getNanos() + RETRY_DELAY_NANOS;
+      finishLink(link);
+    }
+
+    private void finishLink(PeerLink link) {
+      link.isRoundInFlight = false;
+      link.copy.updateStaleness();
+      if (--pendingLinkCount == 0) {
+        onFinish.run();
+      }
+    }
+  }
+
+  private static DocumentKey getKey(long[] changes, int offset) {
+    return new DocumentKey(changes[offset], changes[offset + 1]);
+  }
+
+  private static CompletableFuture<List<Document>> loadRegistryEntries(
+      ShardStore store, List<DocumentKey> keys) {
+    List<CompletableFuture<Document>> entries = new ArrayList<>();
+    for (DocumentKey key : keys.subList(0, Math.min(keys.size(), MAX_FETCH_COUNT))) {
+      int ordinal = store.findOrdinal(key);
+      entries.add(
+          ordinal < 0 || (store.getFlags(ordinal) & ShardStore.HAS_COVERS) != 0
+              ? store.load(key, false).thenApply(Document::toRegistryEntry)
+              : completedFuture(Document.createAbsent(key)));
+    }
+    // A peer must not get covers by key alone whose record, with the id, a crash can still remove.
+    return Futures.collectAll(entries)
+        .thenCompose(
+            loaded ->
+                Futures.collectAll(
+                        loaded.stream()
+                            .filter(entry -> !entry.covers().isEmpty())
+                            .map(entry -> store.awaitSync(entry.key()))
+                            .toList())
+                    .thenApply(_ -> loaded));
+  }
+}

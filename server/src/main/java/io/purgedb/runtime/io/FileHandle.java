@@ -1,0 +1,38 @@
+package io.purgedb.runtime.io;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+
+/**
+ * An open file with positional, thread-safe access. Writes are durable only after {@link #sync}.
+ * The caller must not close it while another call is in progress.
+ */
+public interface FileHandle extends Closeable {
+  /** Fills {@code target} from {@code offset}, or throws {@link java.io.EOFException}. Blocks. */
+  void read(ByteBuffer target, long offset) throws IOException;
+
+  /**
+   * Fills the first {@code length} bytes of {@code target} from {@code offset} if that needs no
+   * disk access. Never blocks, so an event loop may call it.
+   *
+   * @return false if {@link #read} is needed
+   */
+  boolean tryReadCached(byte[] target, int length, long offset);
+
+  /** Writes all remaining bytes of {@code source} at {@code offset}. Blocks. */
+  void write(ByteBuffer source, long offset) throws IOException;
+
+  /**
+   * Like {@link #write}, and makes only that range durable, so it does not wait for other writes to
+   * the file. {@code source} is a direct buffer. Blocks.
+   */
+  void writeDurably(ByteBuffer source, long offset) throws IOException;
+
+  /** Makes the content and size durable (fdatasync). Blocks. */
+  void sync() throws IOException;
+
+  long getSize() throws IOException;
+
+  void truncate(long sizeBytes) throws IOException;
+}

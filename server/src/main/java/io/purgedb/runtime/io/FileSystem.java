@@ -1,0 +1,50 @@
+package io.purgedb.runtime.io;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * Blocking, thread-safe file operations. On an event loop, call them through {@link
+ * EventLoop#offload}, except during start-up. Creating, renaming or deleting a file is durable only
+ * after {@link #syncDirectory}. A full disk raises {@link DiskFullException}.
+ */
+public interface FileSystem {
+  /** Opens {@code path} for reading and writing, and creates it if it is absent. */
+  FileHandle open(Path path) throws IOException;
+
+  /**
+   * Like {@link #open}, for a file that has {@code sizeBytes} from its first {@link
+   * FileHandle#tryReadCached} until it is closed. Those reads are then cheaper, but may wait for
+   * the disk for about 0.5% of the time, and may return wrong bytes after an I/O error.
+   */
+  default FileHandle openMapped(Path path, long sizeBytes) throws IOException {
+    return open(path);
+  }
+
+  boolean exists(Path path) throws IOException;
+
+  /** Returns the entries of {@code directory}, sorted by name. */
+  List<Path> list(Path directory) throws IOException;
+
+  /** Creates {@code directory} and its parents durably. */
+  void createDirectories(Path directory) throws IOException;
+
+  /** Atomically renames {@code source}, replacing {@code target}. */
+  void rename(Path source, Path target) throws IOException;
+
+  /** Deletes a file or an empty directory, if it exists. */
+  void delete(Path path) throws IOException;
+
+  void syncDirectory(Path directory) throws IOException;
+
+  /** Returns the free bytes of the file system that holds {@code directory}. */
+  long getFreeBytes(Path directory) throws IOException;
+
+  /**
+   * Opens this node's marker for {@code directory}, creating it with zeros if it is absent. Only
+   * the path within the data directory counts, so a copied or moved data directory has the same
+   * markers.
+   */
+  Marker openMarker(Path directory) throws IOException;
+}

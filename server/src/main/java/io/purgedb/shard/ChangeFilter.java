@@ -1,0 +1,91 @@
+package io.purgedb.shard;
+
+import io.netty.buffer.ByteBuf;
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.model.Document;
+import io.purgedb.model.DocumentCodec;
+import io.purgedb.model.DocumentKey;
+import io.purgedb.model.Encoding;
+import io.purgedb.model.Leaf;
+import io.purgedb.model.Revision;
+import io.purgedb.selector.Selector;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Selects the rows of a change feed. The copies apply it, so rejected documents do not travel.
+ *
+ * @param keys the only documents to report, or null for all
+ * @param selector must match the winner, or with {@code testsAllLeaves} any leaf
+ */
+public record ChangeFilter(
+    @Nullable List<DocumentKey> keys, @Nullable Selector selector, boolean testsAllLeaves) {
+  public static final ChangeFilter NONE = new ChangeFilter(null, null, false);
+
+  /** Returns the shards that can have a row. */
+  public BitSet getShards(DatabaseInfo database) {
+    if (keys == null) {
+      return ShardQuery.getAllShards(database);
+    }
+    BitSet shards = new BitSet();
+    keys.forEach(key -> shards.set(key.getShardIndex(database.getShardCount())));
+    return shards;
+  }
+
+  public ChangeFilter restrictTo(BitSet shards, int shardCount) {
+    return keys == null
+        ? this
+        : new ChangeFilter(
+            keys.stream().filter(key -> shards.get(key.getShardIndex(shardCount))).toList(),
+            selector,
+            testsAllLeaves);
+  }
+
+  /** Returns the keys by shard index; the map is empty if the filter accepts all keys. */
+  Map<Integer, Set<DocumentKey>> groupKeys(int shardCount) {
+    return keys == null
+        ? Map.of()
+        : keys.stream()
+            .collect(
+                Collectors.groupingBy(key -> key.getShardIndex(shardCount), Collectors.toSet()));
+  }
+
+  /** The document has no row if the result has all of its leaves. */
+  List<Revision> findRejectedLeaves(Document document) {
+    Leaf winner = document.getWinner();
+    if (selector == null
+        || winner == null
+        || (!testsAllLeaves && selector.matches(document, winner))) {
+      return List.of();
+    }
+    List<Revision> rejected = new ArrayList<>();
+    for (Leaf leaf : document.leaves()) {
+      if (!testsAllLeaves || !selector.matches(document, leaf)) {
+        rejected.add(leaf.revision());
+      }
+    }
+    return rejected;
+  }
+
+  void write(ByteBuf buffer) {
+    buffer.writeBoolean(keys != null);
+    if (keys != null) {
+      Encoding.writeList(buffer, keys, DocumentCodec::writeKey);
+    }
+    Encoding.writeBytes(buffer, selector != null ? selector.getJson() : new byte[0]);
+    buffer.writeBoolean(testsAllLeaves);
+  }
+
+  static ChangeFilter read(ByteBuf buffer) {
+    List<DocumentKey> keys =
+        buffer.readBoolean() ? Encoding.readList(buffer, DocumentCodec::readKey) : null;
+    byte[] json = Encoding.readBytes(buffer);
+    return new ChangeFilter(
+        keys, json.length > 0 ? Selector.parse(json) : null, buffer.readBoolean());
+  }
+}

@@ -1,0 +1,159 @@
+package io.purgedb.shard;
+
+import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
+import io.purgedb.model.Revision;
+import io.purgedb.replication.sync.ChangeCursors;
+import io.purgedb.shard.ChangesEvaluator.Change;
+import io.purgedb.shard.ChangesEvaluator.ShardChanges;
+import io.purgedb.shard.ChangesEvaluator.ShardRange;
+import io.purgedb.shard.DocumentLoader.Target;
+import io.purgedb.storage.ShardStore;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One copy's part of a batch of changes. {@link #run} appends the documents to load to the targets
+ * of the whole response, and {@link #finish} turns them into rows.
+ *
+ * <p>A <em>cursor</em> is the last key that was passed: its sequence, or in a sweep its ordinal.
+ */
+final class ChangeScan {
+  /** A loaded document and the filter's verdict. A purged document has no row. */
+  record Candidate(Document document, List<Revision> rejectedLeaves) {
+    boolean hasRow() {
+      return rejectedLeaves.size() < document.leaves().size();
+    }
+  }
+
+  private final ShardStore copy;
+  private final int copyIndex;
+  private final ShardRange range;
+  private final @Nullable Set<DocumentKey> keys;
+  private final List<Target> targets;
+  private final int firstTargetIndex;
+  private final LongArrayList candidateCursors = new LongArrayList(0);
+  private @Nullable Sweep sweep;
+  private long startSequence;
+  private long startCursor;
+  private long lastCursor;
+  private int remainingHiddenCount;
+
+  /** The reader's position if it gets every candidate, or null if the scan stopped early. */
+  private @Nullable ShardPosition end;
+
+  /** {@code keys} are the only documents to report, or null for all. */
+  ChangeScan(
+      ShardStore copy,
+      int copyIndex,
+      ShardRange range,
+      @Nullable Set<DocumentKey> keys,
+      List<Target> targets) {
+    this.copy = copy;
+    this.copyIndex = copyIndex;
+    this.range = range;
+    this.keys = keys;
+    this.targets = targets;
+    this.firstTargetIndex = targets.size();
+  }
+
+  void run(ChangeCursors cursors, int maxHiddenCount) {
+    remainingHiddenCount = maxHiddenCount;
+    startSequence = cursors.clampSequence(copy.getShard(), range.start().getSequence(copyIndex));
+    if (startSequence > copy.getUpdateSequence()) {
+      // This copy has no such change, so only a restart is certain to skip nothing.
+      startSequence = 0;
+    }
+    ShardPosition head =
+        range.start().advanceToHead(copyIndex, cursors.getPeerCursors(copy.getShard()));
+    Sweep requested = range.sweep();
+    if (requested != null) {
+      boolean canResume = requested.hasStartedOn(copy) && requested.end().issuer() == copyIndex;
+      runSweep(canResume ? requested : Sweep.start(copy, startSequence, head));
+      return;
+    }
+    startCursor = startSequence;
+    lastCursor = startSequence;
+    boolean reachesHead =
+        (keys != null && keys.size() < copy.estimateChangeCount(startSequence))
+            ? scanKeys(keys)
+            : copy.scanChanges(startSequence, this::visitKey);
+    end = reachesHead ? head : null;
+  }
+
+  private void runSweep(Sweep current) {
+    sweep = current;
+    startCursor = current.nextOrdinal() - 1L;
+    lastCursor = startCursor;
+    for (int ordinal = current.nextOrdinal(); ordinal < current.endOrdinal(); ordinal++) {
+      if (!(copy.getUpdateSequence(ordinal) > startSequence
+          ? visitKey(ordinal, ordinal)
+          : skipKey(ordinal))) {
+        return;
+      }
+    }
+    end = current.end();
+  }
+
+  private boolean scanKeys(Set<DocumentKey> selectedKeys) {
+    return selectedKeys.stream()
+        .map(copy::findOrdinal)
+        .filter(ordinal -> ordinal >= 0 && copy.getUpdateSequence(ordinal) > startSequence)
+        .sorted(Comparator.comparingLong(copy::getUpdateSequence))
+        .allMatch(ordinal -> visitKey(copy.getUpdateSequence(ordinal), ordinal));
+  }
+
+  /** Returns whether the scan continues. */
+  private boolean visitKey(long cursor, int ordinal) {
+    int flags = copy.getFlags(ordinal) & (ShardStore.HAS_LEAVES | ShardStore.IS_LOCAL);
+    if (flags != ShardStore.HAS_LEAVES || (keys != null && !keys.contains(copy.getKey(ordinal)))) {
+      return skipKey(cursor);
+    }
+    if (candidateCursors.size() == range.maxCandidateCount()) {
+      return false;
+    }
+    lastCursor = cursor;
+    candidateCursors.add(cursor);
+    targets.add(new Target(copy, copy.getKey(ordinal)));
+    return true;
+  }
+
+  private boolean skipKey(long cursor) {
+    lastCursor = cursor;
+    return --remainingHiddenCount > 0;
+  }
+
+  /** {@code candidates} is the loaded prefix of all targets. */
+  ShardChanges finish(List<Candidate> candidates) {
+    int loadedCount =
+        Math.clamp((long) candidates.size() - firstTargetIndex, 0, candidateCursors.size());
+    List<Change> changes = new ArrayList<>();
+    int scannedCount = 0;
+    for (; scannedCount < loadedCount && changes.size() < range.maxRowCount(); scannedCount++) {
+      Candidate candidate = candidates.get(firstTargetIndex + scannedCount);
+      if (candidate.hasRow()) {
+        long sequence = sweep == null ? candidateCursors.getLong(scannedCount) : startSequence;
+        changes.add(new Change(sequence, candidate.document(), candidate.rejectedLeaves()));
+      }
+    }
+    if (scannedCount < candidateCursors.size()) {
+      lastCursor = scannedCount == 0 ? startCursor : candidateCursors.getLong(scannedCount - 1);
+    } else if (end != null) {
+      long pendingCount = sweep == null ? 0 : copy.estimateChangeCount(end.getIssuerSequence());
+      return new ShardChanges(range.shard(), changes, end, pendingCount, scannedCount, true, null);
+    }
+    long sequence = sweep == null ? lastCursor : startSequence;
+    return new ShardChanges(
+        range.shard(),
+        changes,
+        range.start().advanceTo(copyIndex, sequence),
+        Math.max(1, copy.estimateChangeCount(sequence)),
+        scannedCount,
+        false,
+        sweep == null ? null : sweep.resumeAt((int) lastCursor + 1));
+  }
+}

@@ -1,0 +1,165 @@
+package io.purgedb.shard;
+
+import io.netty.buffer.ByteBuf;
+import io.purgedb.model.Document;
+import io.purgedb.model.DocumentCodec;
+import io.purgedb.model.DocumentKey;
+import io.purgedb.model.Encoding;
+import io.purgedb.model.Revision;
+import io.purgedb.replication.sync.ChangeCursors;
+import io.purgedb.shard.DocumentLoader.Target;
+import io.purgedb.storage.ShardStore;
+import io.purgedb.transport.Codec;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Returns the next changes of each shard after a reader's position. */
+public final class ChangesEvaluator
+    implements ShardEvaluator<ChangesEvaluator.Parameters, List<ChangesEvaluator.ShardChanges>> {
+  public record Parameters(List<ShardRange> ranges, boolean includesBodies, ChangeFilter filter) {}
+
+  /**
+   * What a reader requests of one shard.
+   *
+   * @param maxCandidateCount bounds the documents to load and test
+   * @param sweep null for a scan in sequence order
+   */
+  public record ShardRange(
+      int shard,
+      ShardPosition start,
+      int maxRowCount,
+      int maxCandidateCount,
+      @Nullable Sweep sweep) {
+    static ShardRange read(ByteBuf buffer) {
+      return new ShardRange(
+          Encoding.readVarInt(buffer),
+          ShardPosition.read(buffer),
+          Encoding.readVarInt(buffer),
+          Encoding.readVarInt(buffer),
+          Sweep.readNullable(buffer));
+    }
+
+    static void write(ByteBuf buffer, ShardRange range) {
+      Encoding.writeVarLong(buffer, range.shard);
+      range.start.write(buffer);
+      Encoding.writeVarLong(buffer, range.maxRowCount);
+      Encoding.writeVarLong(buffer, range.maxCandidateCount);
+      Sweep.writeNullable(buffer, range.sweep);
+    }
+  }
+
+  /** {@code document} is at least as new as its change at {@code sequence}. */
+  public record Change(long sequence, Document document, List<Revision> rejectedLeaves) {
+    static Change read(ByteBuf buffer) {
+      return new Change(
+          buffer.readLong(),
+          DocumentLoader.readDocument(buffer),
+          DocumentCodec.readRevisions(buffer));
+    }
+
+    static void write(ByteBuf buffer, Change change) {
+      DocumentLoader.writeDocument(buffer.writeLong(change.sequence), change.document);
+      DocumentCodec.writeRevisions(buffer, change.rejectedLeaves);
+    }
+  }
+
+  /**
+   * The rows of one shard.
+   *
+   * @param changes in the sequence order of the issuer of {@code end}
+   * @param pendingCount an upper bound of the rows after {@code end}; 0 exactly at the head
+   * @param scannedCount the documents that were loaded and tested
+   * @param isComplete whether the scan reached the head, or the sweep its end
+   * @param sweep the rest of the sweep, if one was requested
+   */
+  public record ShardChanges(
+      int shard,
+      List<Change> changes,
+      ShardPosition end,
+      long pendingCount,
+      int scannedCount,
+      boolean isComplete,
+      @Nullable Sweep sweep) {
+    static ShardChanges read(ByteBuf buffer) {
+      return new ShardChanges(
+          Encoding.readVarInt(buffer),
+          Encoding.readList(buffer, Change::read),
+          ShardPosition.read(buffer),
+          Encoding.readVarLong(buffer),
+          Encoding.readVarInt(buffer),
+          buffer.readBoolean(),
+          Sweep.readNullable(buffer));
+    }
+
+    static void write(ByteBuf buffer, ShardChanges result) {
+      Encoding.writeVarLong(buffer, result.shard);
+      Encoding.writeList(buffer, result.changes, Change::write);
+      result.end.write(buffer);
+      Encoding.writeVarLong(buffer, result.pendingCount);
+      Encoding.writeVarLong(buffer, result.scannedCount);
+      Sweep.writeNullable(buffer.writeBoolean(result.isComplete), result.sweep);
+    }
+  }
+
+  public static final ShardMethod<Parameters, List<ShardChanges>> METHOD =
+      ShardMethod.create(
+          33,
+          new Codec<>(
+              (buffer, parameters) -> {
+                Encoding.writeList(buffer, parameters.ranges(), ShardRange::write);
+                parameters.filter().write(buffer.writeBoolean(parameters.includesBodies()));
+              },
+              buffer ->
+                  new Parameters(
+                      Encoding.readList(buffer, ShardRange::read),
+                      buffer.readBoolean(),
+                      ChangeFilter.read(buffer))),
+          Codec.createForList(ShardChanges::write, ShardChanges::read));
+
+  /** Bounds the purged and local keys that one request passes over, and so its event loop time. */
+  private static final int MAX_HIDDEN_KEY_COUNT = 1 << 17;
+
+  private final ChangeCursors cursors;
+
+  public ChangesEvaluator(ChangeCursors cursors) {
+    this.cursors = cursors;
+  }
+
+  @Override
+  public CompletableFuture<List<ShardChanges>> evaluate(
+      Evaluation evaluation, Parameters parameters) {
+    List<ShardStore> copies = evaluation.getCopies();
+    Int2ObjectMap<ShardRange> ranges = new Int2ObjectOpenHashMap<>(parameters.ranges().size());
+    parameters.ranges().forEach(range -> ranges.put(range.shard(), range));
+    List<Target> targets = new ArrayList<>();
+    List<ChangeScan> scans = new ArrayList<>(copies.size());
+    ChangeFilter filter = parameters.filter();
+    Map<Integer, Set<DocumentKey>> keysByShard =
+        filter.groupKeys(evaluation.getDatabase().getShardCount());
+    for (ShardStore copy : copies) {
+      int shard = copy.getShard().index();
+      ChangeScan scan =
+          new ChangeScan(
+              copy,
+              evaluation.getCopyIndex(copy),
+              ranges.get(shard),
+              keysByShard.get(shard),
+              targets);
+      scan.run(cursors, MAX_HIDDEN_KEY_COUNT / copies.size() + 1);
+      scans.add(scan);
+    }
+    return DocumentLoader.mapPrefix(
+            targets,
+            document ->
+                new ChangeScan.Candidate(
+                    DocumentLoader.project(document, parameters.includesBodies()),
+                    filter.findRejectedLeaves(document)))
+        .thenApply(candidates -> scans.stream().map(scan -> scan.finish(candidates)).toList());
+  }
+}

@@ -1,0 +1,74 @@
+package io.purgedb.shard;
+
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.storage.ShardStore;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The local copies that answer one request. They have passed the barrier. */
+public final class Evaluation {
+  private final DatabaseInfo database;
+  private final int localNodeId;
+  private final List<ShardStore> copies;
+  private final BitSet answeredShards;
+
+  Evaluation(DatabaseInfo database, int localNodeId, List<ShardStore> copies) {
+    this.database = database;
+    this.localNodeId = localNodeId;
+    this.copies = copies;
+    this.answeredShards = new BitSet(database.getShardCount());
+    copies.forEach(copy -> answeredShards.set(copy.getShard().index()));
+  }
+
+  DatabaseInfo getDatabase() {
+    return database;
+  }
+
+  public List<ShardStore> getCopies() {
+    return copies;
+  }
+
+  int getCopyIndex(ShardStore copy) {
+    return database.placement().get(copy.getShard().index()).indexOf(localNodeId);
+  }
+
+  /** Returns the shards that have not been declined. */
+  BitSet getAnsweredShards() {
+    return answeredShards;
+  }
+
+  /** Leaves the shard of {@code copy} to another node. */
+  void declineCopy(ShardStore copy) {
+    answeredShards.clear(copy.getShard().index());
+  }
+
+  /**
+   * Applies {@code action} to every copy concurrently, and returns the results that are not null. A
+   * copy whose action fails with status 503, such as one that rebuilds its index, is declined.
+   */
+  <T> CompletableFuture<List<T>> mapCopies(
+      Function<ShardStore, CompletableFuture<@Nullable T>> action) {
+    List<T> results = new ArrayList<>();
+    List<CompletableFuture<?>> futures = new ArrayList<>(copies.size());
+    for (ShardStore copy : copies) {
+      futures.add(
+          action
+              .apply(copy)
+              .handle(
+                  (result, failure) -> {
+                    if (failure != null) {
+                      DatabaseException.requireStatus(failure, 503);
+                      declineCopy(copy);
+                    }
+                    return result != null && results.add(result);
+                  }));
+    }
+    return CompletableFuture.allOf(futures.toArray(new CompletableFuture<?>[0]))
+        .thenApply(_ -> results);
+  }
+}

@@ -1,0 +1,49 @@
+package io.purgedb.shard;
+
+import io.purgedb.model.Document;
+import io.purgedb.model.DocumentCodec;
+import io.purgedb.model.DocumentKey;
+import io.purgedb.model.Encoding;
+import io.purgedb.shard.DocumentLoader.Target;
+import io.purgedb.storage.ShardStore;
+import io.purgedb.transport.Codec;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Returns the documents of a prefix of the requested keys; an unknown key has no leaves. */
+public final class FetchEvaluator
+    implements ShardEvaluator<FetchEvaluator.Parameters, List<Document>> {
+  public record Parameters(List<DocumentKey> keys, boolean includesBodies) {}
+
+  public static final ShardMethod<Parameters, List<Document>> METHOD =
+      ShardMethod.create(
+          32,
+          new Codec<>(
+              (buffer, parameters) -> {
+                Encoding.writeList(buffer, parameters.keys(), DocumentCodec::writeKey);
+                buffer.writeBoolean(parameters.includesBodies());
+              },
+              buffer ->
+                  new Parameters(
+                      Encoding.readList(buffer, DocumentCodec::readKey), buffer.readBoolean())),
+          Codec.createForList(DocumentLoader::writeDocument, DocumentLoader::readDocument));
+
+  @Override
+  public CompletableFuture<List<Document>> evaluate(Evaluation evaluation, Parameters parameters) {
+    List<ShardStore> copies = evaluation.getCopies();
+    Int2ObjectMap<ShardStore> copiesByShard = new Int2ObjectOpenHashMap<>(copies.size());
+    copies.forEach(copy -> copiesByShard.put(copy.getShard().index(), copy));
+    List<Target> targets = new ArrayList<>(parameters.keys().size());
+    for (DocumentKey key : parameters.keys()) {
+      ShardStore copy =
+          copiesByShard.get(key.getShardIndex(evaluation.getDatabase().getShardCount()));
+      if (copy != null) {
+        targets.add(new Target(copy, key));
+      }
+    }
+    return DocumentLoader.loadPrefix(targets, parameters.includesBodies());
+  }
+}

@@ -1,0 +1,174 @@
+package io.purgedb.shard;
+
+import io.netty.buffer.ByteBuf;
+import io.purgedb.index.IndexManager;
+import io.purgedb.index.analysis.JsonAnalyzer;
+import io.purgedb.index.search.IdPage;
+import io.purgedb.index.search.IdRange;
+import io.purgedb.model.Document;
+import io.purgedb.model.Encoding;
+import io.purgedb.selector.Selector;
+import io.purgedb.shard.DocumentLoader.Target;
+import io.purgedb.storage.ShardStore;
+import io.purgedb.transport.Codec;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Scans the first entries of an index range, and returns the documents that match a selector. */
+public final class FindEvaluator
+    implements ShardEvaluator<FindEvaluator.Parameters, FindEvaluator.Page> {
+  public record Parameters(
+      long indexId,
+      List<String> fields,
+      IdRange range,
+      Selector selector,
+      int entryCountPerShard,
+      int matchLimit) {
+    static Parameters read(ByteBuf buffer) {
+      return new Parameters(
+          buffer.readLong(),
+          Encoding.readList(buffer, Encoding::readString),
+          IdRanges.read(buffer),
+          Selector.parse(Encoding.readBytes(buffer)),
+          Encoding.readVarInt(buffer),
+          Encoding.readVarInt(buffer));
+    }
+
+    static void write(ByteBuf buffer, Parameters parameters) {
+      buffer.writeLong(parameters.indexId);
+      Encoding.writeList(buffer, parameters.fields, Encoding::writeString);
+      IdRanges.write(buffer, parameters.range);
+      Encoding.writeBytes(buffer, parameters.selector.getJson());
+      Encoding.writeVarLong(buffer, parameters.entryCountPerShard);
+      Encoding.writeVarLong(buffer, parameters.matchLimit);
+    }
+  }
+
+  /** A matching document and its current index entry. */
+  public record Match(byte[] entry, Document document) {
+    static Match read(ByteBuf buffer) {
+      return new Match(Encoding.readBytes(buffer), DocumentLoader.readDocument(buffer));
+    }
+
+    static void write(ByteBuf buffer, Match match) {
+      Encoding.writeBytes(buffer, match.entry);
+      DocumentLoader.writeDocument(buffer, match.document);
+    }
+  }
+
+  /**
+   * The result of one message.
+   *
+   * @param matches unordered: every match through {@code boundary}, and possibly later ones
+   * @param boundary the entry after which the next page begins, or null if the range is exhausted
+   * @param examinedCount the number of documents that were loaded
+   */
+  public record Page(List<Match> matches, byte @Nullable [] boundary, int examinedCount) {
+    static Page read(ByteBuf buffer) {
+      return new Page(
+          Encoding.readList(buffer, Match::read),
+          IdRanges.readOptionalId(buffer),
+          Encoding.readVarInt(buffer));
+    }
+
+    static void write(ByteBuf buffer, Page page) {
+      Encoding.writeList(buffer, page.matches, Match::write);
+      IdRanges.writeOptionalId(buffer, page.boundary);
+      Encoding.writeVarLong(buffer, page.examinedCount);
+    }
+  }
+
+  private record CopyPage(ShardStore copy, IdPage page) {}
+
+  private record Candidate(byte[] entry, Target target) {}
+
+  public static final ShardMethod<Parameters, Page> METHOD =
+      ShardMethod.create(
+          56,
+          new Codec<>(Parameters::write, Parameters::read),
+          new Codec<>(Page::write, Page::read));
+
+  /** Bounds the time for which one message occupies the event loop. */
+  private static final int MAX_EXAMINED_BYTES = 2 << 20;
+
+  private final IndexManager indexes;
+
+  public FindEvaluator(IndexManager indexes) {
+    this.indexes = indexes;
+  }
+
+  @Override
+  public CompletableFuture<Page> evaluate(Evaluation evaluation, Parameters parameters) {
+    return evaluation
+        .<CopyPage>mapCopies(
+            copy ->
+                indexes
+                    .scanEntries(
+                        copy,
+                        parameters.indexId(),
+                        parameters.range(),
+                        parameters.entryCountPerShard())
+                    .thenApply(page -> new CopyPage(copy, page)))
+        .thenCompose(pages -> new Filter(parameters, pages).loadMatches());
+  }
+
+  /** Loads the scanned documents in entry order, until a limit is reached. */
+  private static final class Filter {
+    private final Parameters parameters;
+    private final JsonAnalyzer analyzer;
+    private final List<Candidate> candidates = new ArrayList<>();
+    private final List<Match> matches = new ArrayList<>();
+    private byte @Nullable [] boundary;
+    private int examinedCount;
+    private long examinedBytes;
+    private long matchBytes;
+
+    Filter(Parameters parameters, List<CopyPage> pages) {
+      this.parameters = parameters;
+      this.analyzer = new JsonAnalyzer(parameters.fields());
+      IdRange range = parameters.range();
+      for (CopyPage next : pages) {
+        for (IdPage.Row row : next.page().rows()) {
+          candidates.add(new Candidate(row.id(), new Target(next.copy(), row.key())));
+        }
+        boundary =
+            IdRanges.selectEarlierBoundary(
+                range, boundary, MergedIdPage.create(next.page()).boundary());
+      }
+      candidates.removeIf(next -> IdRanges.isAfterBoundary(range, next.entry(), boundary));
+      candidates.sort(Comparator.comparing(Candidate::entry, IdRanges.getScanOrder(range)));
+    }
+
+    CompletableFuture<Page> loadMatches() {
+      return DocumentLoader.visitDocuments(
+              candidates.stream().map(Candidate::target).toList(), this::examineDocument)
+          .thenApply(
+              _ ->
+                  new Page(
+                      matches,
+                      examinedCount < candidates.size()
+                          ? candidates.get(examinedCount - 1).entry()
+                          : boundary,
+                      examinedCount));
+    }
+
+    /** The entry is computed again, because the document may have changed since the scan. */
+    private boolean examineDocument(Document document) {
+      examinedCount++;
+      examinedBytes += document.getContentSizeBytes();
+      byte[] entry = analyzer.computeEntry(document);
+      if (entry != null
+          && IdRanges.isAtOrAfterStart(parameters.range(), entry)
+          && parameters.selector().matches(document, document.leaves().getFirst())) {
+        matches.add(new Match(entry, DocumentLoader.project(document, true)));
+        matchBytes += document.getContentSizeBytes();
+      }
+      return matches.size() < parameters.matchLimit()
+          && matchBytes < DocumentLoader.MAX_RESPONSE_BYTES
+          && examinedBytes < MAX_EXAMINED_BYTES;
+    }
+  }
+}

@@ -1,0 +1,66 @@
+package io.purgedb.shard;
+
+import io.netty.buffer.ByteBuf;
+import io.purgedb.index.search.IdRange;
+import io.purgedb.model.Encoding;
+import java.util.Arrays;
+import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
+
+/** The order and the binary form of an {@link IdRange}. */
+public final class IdRanges {
+  private static final Comparator<byte[]> ASCENDING = Arrays::compareUnsigned;
+
+  private IdRanges() {}
+
+  /** Returns the order in which a scan of {@code range} visits ids. */
+  public static Comparator<byte[]> getScanOrder(IdRange range) {
+    return range.isDescending() ? ASCENDING.reversed() : ASCENDING;
+  }
+
+  /** Returns whether {@code id} satisfies the start bound of {@code range}. */
+  public static boolean isAtOrAfterStart(IdRange range, byte[] id) {
+    byte[] startId = range.startId();
+    int order = startId == null ? 1 : getScanOrder(range).compare(id, startId);
+    return order > 0 || (order == 0 && range.isStartInclusive());
+  }
+
+  /** A null {@code boundary} is the end of the range. */
+  public static boolean isAfterBoundary(IdRange range, byte[] id, byte @Nullable [] boundary) {
+    return boundary != null && getScanOrder(range).compare(id, boundary) > 0;
+  }
+
+  public static byte @Nullable [] selectEarlierBoundary(
+      IdRange range, byte @Nullable [] first, byte @Nullable [] second) {
+    return first == null || isAfterBoundary(range, first, second) ? second : first;
+  }
+
+  static IdRange read(ByteBuf buffer) {
+    return new IdRange(
+        readOptionalId(buffer),
+        buffer.readBoolean(),
+        readOptionalId(buffer),
+        buffer.readBoolean(),
+        buffer.readBoolean(),
+        buffer.readBoolean());
+  }
+
+  static void write(ByteBuf buffer, IdRange range) {
+    writeOptionalId(buffer, range.startId());
+    buffer.writeBoolean(range.isStartInclusive());
+    writeOptionalId(buffer, range.endId());
+    buffer.writeBoolean(range.isEndInclusive());
+    buffer.writeBoolean(range.isDescending()).writeBoolean(range.isLocal());
+  }
+
+  static byte @Nullable [] readOptionalId(ByteBuf buffer) {
+    return buffer.readBoolean() ? Encoding.readBytes(buffer) : null;
+  }
+
+  static void writeOptionalId(ByteBuf buffer, byte @Nullable [] id) {
+    buffer.writeBoolean(id != null);
+    if (id != null) {
+      Encoding.writeBytes(buffer, id);
+    }
+  }
+}

@@ -1,0 +1,17 @@
+package io.purgedb.shard;
+
+import java.util.concurrent.CompletableFuture;
+
+/** The answering side of one {@link ShardMethod}, on the copies of one worker. */
+public interface ShardEvaluator<Q, R> {
+  /**
+   * Returns the result for the copies of {@code evaluation} only, although {@code parameters} may
+   * name more shards. It may read unsynced state. A failure with status 503 declines every shard.
+   */
+  CompletableFuture<R> evaluate(Evaluation evaluation, Q parameters);
+
+  /** Returns whether {@link #evaluate} itself waits until everything that it read is synced. */
+  default boolean awaitsSync() {
+    return false;
+  }
+}

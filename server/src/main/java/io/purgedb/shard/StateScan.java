@@ -1,0 +1,211 @@
+package io.purgedb.shard;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.netty.buffer.ByteBuf;
+import io.purgedb.model.Document;
+import io.purgedb.model.DocumentCodec;
+import io.purgedb.model.Encoding;
+import io.purgedb.model.HiddenIds;
+import io.purgedb.model.Leaf;
+import io.purgedb.replication.copy.ChunkTable;
+import io.purgedb.storage.ColdEntry;
+import io.purgedb.storage.ShardStore;
+import io.purgedb.transport.Codec;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Pages through the stored states of one shard in ordinal order, which ends however fast the shard
+ * changes, and then through its cold entries. In that order it misses no key that becomes cold
+ * meanwhile, but it may return an earlier state of a key too, which a merge ignores. Every page
+ * follows a barrier. Ordinals belong to one copy, so the others decline its cursor, and the reader
+ * starts again if that copy fails.
+ */
+public final class StateScan implements ShardEvaluator<StateScan.Request, StateScan.Page> {
+  /** What a scan returns. It never returns attachment chunks, which follow their owners. */
+  public enum Scope {
+    /** Every state, with its full history. */
+    ALL,
+    /** The covers, without ids or content. */
+    REGISTRY,
+    /** The covers, and the states of hidden documents, such as erasure orders and receipts. */
+    REGISTRY_AND_HIDDEN
+  }
+
+  /**
+   * The ordinals from {@code nextOrdinal} up to {@code endOrdinal} of one copy are unread, and so
+   * are its cold entries after {@code coldSequence} and through {@code endColdSequence}.
+   */
+  public record Cursor(
+      int copyIndex,
+      long continuityId,
+      int nextOrdinal,
+      int endOrdinal,
+      long coldSequence,
+      long endColdSequence) {
+    public static final Cursor START = new Cursor(ShardQuery.ANY_COPY, 0, 0, 1, 0, 0);
+
+    public boolean isFinished() {
+      return nextOrdinal >= endOrdinal && coldSequence >= endColdSequence;
+    }
+
+    private Cursor moveTo(int ordinal, long sequence, long endSequence) {
+      return new Cursor(copyIndex, continuityId, ordinal, endOrdinal, sequence, endSequence);
+    }
+  }
+
+  public record Request(Scope scope, Cursor cursor) {
+    public static final Codec<Request> CODEC =
+        new Codec<>(
+            (buffer, request) -> {
+              Encoding.writeString(buffer, request.scope().name());
+              writeCursor(buffer, request.cursor());
+            },
+            buffer -> new Request(Scope.valueOf(Encoding.readString(buffer)), readCursor(buffer)));
+  }
+
+  public record Page(Cursor cursor, List<Document> documents) {
+    public static final Codec<Page> CODEC =
+        new Codec<>(
+            (buffer, page) -> {
+              writeCursor(buffer, page.cursor());
+              DOCUMENTS.writer().accept(buffer, page.documents());
+            },
+            buffer -> new Page(readCursor(buffer), DOCUMENTS.reader().apply(buffer)));
+  }
+
+  public static final Codec<List<Document>> DOCUMENTS =
+      Codec.createForList(DocumentCodec::writeKeyedDocument, DocumentCodec::readKeyedDocument);
+
+  public static final ShardMethod<Request, Page> METHOD =
+      ShardMethod.create(122, Request.CODEC, Page.CODEC);
+
+  // Both bound the event loop time of one page.
+  private static final int MAX_DOCUMENT_COUNT = 512;
+  private static final int MAX_ORDINAL_COUNT = 1 << 17;
+
+  private static final int REVISION_BYTES = 16;
+
+  public StateScan() {}
+
+  @Override
+  public CompletableFuture<Page> evaluate(Evaluation evaluation, Request request) {
+    ShardStore copy = evaluation.getCopies().getFirst();
+    int copyIndex = evaluation.getCopyIndex(copy);
+    Cursor start =
+        request.cursor().equals(Cursor.START)
+            ? new Cursor(copyIndex, copy.getContinuityId(), 0, copy.getOrdinalCount(), 0, 0)
+            : request.cursor();
+    if (start.continuityId() != copy.getContinuityId()
+        || start.copyIndex() != copyIndex
+        || start.nextOrdinal() < 0
+        || start.endOrdinal() > copy.getOrdinalCount()) {
+      evaluation.declineCopy(copy);
+      return completedFuture(new Page(start, List.of()));
+    }
+    return start.nextOrdinal() < start.endOrdinal()
+        ? readOrdinals(copy, request.scope(), start)
+        : readColdEntries(copy, start);
+  }
+
+  private static CompletableFuture<Page> readColdEntries(ShardStore copy, Cursor start) {
+    return copy.readColdEntries(start.coldSequence(), MAX_DOCUMENT_COUNT)
+        .thenApply(
+            page ->
+                new Page(
+                    start.moveTo(
+                        start.nextOrdinal(), page.throughSequence(), start.endColdSequence()),
+                    page.entries().stream().map(ColdEntry::state).toList()));
+  }
+
+  private static CompletableFuture<Page> readOrdinals(ShardStore copy, Scope scope, Cursor start) {
+    long endColdSequence = copy.getColdSequence();
+    List<DocumentLoader.Target> targets = new ArrayList<>();
+    IntArrayList ordinals = new IntArrayList();
+    int ordinal = start.nextOrdinal();
+    while (ordinal < start.endOrdinal()
+        && ordinal - start.nextOrdinal() < MAX_ORDINAL_COUNT
+        && targets.size() < MAX_DOCUMENT_COUNT) {
+      if (isCandidate(copy, ordinal, scope)) {
+        targets.add(new DocumentLoader.Target(copy, copy.getKey(ordinal)));
+        ordinals.add(ordinal);
+      }
+      ordinal++;
+    }
+    // Element i is where the scan resumes after i targets.
+    ordinals.add(ordinal);
+    List<Document> documents = new ArrayList<>();
+    long[] sizeBytes = {0};
+    return DocumentLoader.visitHistories(
+            targets,
+            document -> {
+              documents.add(projectState(document, scope));
+              sizeBytes[0] += estimateSizeBytes(document);
+              return sizeBytes[0] < DocumentLoader.MAX_RESPONSE_BYTES;
+            })
+        .thenApply(
+            _ ->
+                new Page(
+                    start.moveTo(ordinals.getInt(documents.size()), 0, endColdSequence),
+                    documents.stream()
+                        .filter(each -> !each.leaves().isEmpty() || !each.covers().isEmpty())
+                        .toList()));
+  }
+
+  /**
+   * Returns the covers of {@code document}. An exact cover cannot name an ancestor that was stemmed
+   * from the purged leaf's history, so the entry keeps the stem version, which drops such a leaf.
+   */
+  public static Document createRegistryEntry(Document document) {
+    Document entry = document.toRegistryEntry();
+    long stemVersion = document.stemVersion();
+    return document.leaves().isEmpty() || entry.covers().revisions().isEmpty()
+        ? entry
+        : new Document(
+            entry.key(), entry.id(), List.of(), entry.covers(), stemVersion, stemVersion);
+  }
+
+  private static boolean isCandidate(ShardStore copy, int ordinal, Scope scope) {
+    int mask =
+        switch (scope) {
+          case ALL -> ShardStore.HAS_COVERS | ShardStore.HAS_LEAVES;
+          case REGISTRY -> ShardStore.HAS_COVERS;
+          case REGISTRY_AND_HIDDEN -> ShardStore.HAS_COVERS | ShardStore.IS_LOCAL;
+        };
+    return (copy.getFlags(ordinal) & mask) != 0 && !ChunkTable.isChunk(copy, ordinal);
+  }
+
+  private static Document projectState(Document document, Scope scope) {
+    return scope == Scope.ALL
+            || (scope == Scope.REGISTRY_AND_HIDDEN && HiddenIds.isHidden(document.id()))
+        ? document
+        : createRegistryEntry(document);
+  }
+
+  private static long estimateSizeBytes(Document document) {
+    long revisionCount = document.covers().revisions().size();
+    for (Leaf leaf : document.leaves()) {
+      revisionCount += leaf.getAncestorCount();
+    }
+    return document.getContentSizeBytes() + revisionCount * REVISION_BYTES;
+  }
+
+  private static void writeCursor(ByteBuf buffer, Cursor cursor) {
+    buffer.writeByte(cursor.copyIndex()).writeLong(cursor.continuityId());
+    buffer.writeInt(cursor.nextOrdinal()).writeInt(cursor.endOrdinal());
+    buffer.writeLong(cursor.coldSequence()).writeLong(cursor.endColdSequence());
+  }
+
+  private static Cursor readCursor(ByteBuf buffer) {
+    return new Cursor(
+        buffer.readByte(),
+        buffer.readLong(),
+        buffer.readInt(),
+        buffer.readInt(),
+        buffer.readLong(),
+        buffer.readLong());
+  }
+}

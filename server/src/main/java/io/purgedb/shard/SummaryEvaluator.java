@@ -1,0 +1,77 @@
+package io.purgedb.shard;
+
+import io.netty.buffer.ByteBuf;
+import io.purgedb.model.Encoding;
+import io.purgedb.replication.sync.ChangeCursors;
+import io.purgedb.storage.ShardStore;
+import io.purgedb.transport.Codec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Returns the counts and the head position of each shard. */
+public final class SummaryEvaluator
+    implements ShardEvaluator<SummaryEvaluator.Parameters, List<SummaryEvaluator.ShardSummary>> {
+  public record Parameters() {}
+
+  public record ShardSummary(
+      int shard,
+      ShardPosition head,
+      long documentCount,
+      long deletedCount,
+      long purgeCount,
+      long liveBytes) {
+    static ShardSummary read(ByteBuf buffer) {
+      return new ShardSummary(
+          Encoding.readVarInt(buffer),
+          ShardPosition.read(buffer),
+          Encoding.readVarLong(buffer),
+          Encoding.readVarLong(buffer),
+          Encoding.readVarLong(buffer),
+          Encoding.readVarLong(buffer));
+    }
+
+    static void write(ByteBuf buffer, ShardSummary summary) {
+      Encoding.writeVarLong(buffer, summary.shard);
+      summary.head.write(buffer);
+      Encoding.writeVarLong(buffer, summary.documentCount);
+      Encoding.writeVarLong(buffer, summary.deletedCount);
+      Encoding.writeVarLong(buffer, summary.purgeCount);
+      Encoding.writeVarLong(buffer, summary.liveBytes);
+    }
+  }
+
+  public static final ShardMethod<Parameters, List<ShardSummary>> METHOD =
+      ShardMethod.create(
+          34,
+          Codec.createForConstant(new Parameters()),
+          Codec.createForList(ShardSummary::write, ShardSummary::read));
+
+  private final ChangeCursors cursors;
+
+  public SummaryEvaluator(ChangeCursors cursors) {
+    this.cursors = cursors;
+  }
+
+  @Override
+  public CompletableFuture<List<ShardSummary>> evaluate(
+      Evaluation evaluation, Parameters parameters) {
+    List<ShardStore> copies = evaluation.getCopies();
+    List<ShardSummary> summaries = new ArrayList<>(copies.size());
+    for (ShardStore copy : copies) {
+      int shard = copy.getShard().index();
+      int copyIndex = evaluation.getCopyIndex(copy);
+      ShardStore.Statistics statistics = copy.getStatistics();
+      summaries.add(
+          new ShardSummary(
+              shard,
+              ShardPosition.INITIAL.advanceToHead(
+                  copyIndex, cursors.getPeerCursors(copy.getShard())),
+              statistics.documentCount(),
+              statistics.deletedCount(),
+              ChangeToken.getCounter(copy.getPurgeLog().getSequence()),
+              statistics.liveBytes()));
+    }
+    return CompletableFuture.completedFuture(summaries);
+  }
+}
