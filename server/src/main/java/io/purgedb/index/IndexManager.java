@@ -9,6 +9,7 @@ import io.purgedb.index.analysis.TermList;
 import io.purgedb.index.analysis.TextAnalyzer;
 import io.purgedb.index.feed.AuditReader;
 import io.purgedb.index.feed.IndexCheckpoint;
+import io.purgedb.index.feed.IndexStatus;
 import io.purgedb.index.feed.ManagedIndex;
 import io.purgedb.index.feed.ManagedIndex.FedCopy;
 import io.purgedb.index.postings.DocumentSet;

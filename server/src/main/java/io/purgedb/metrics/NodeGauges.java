@@ -9,7 +9,7 @@ import io.purgedb.coordinator.admin.CheckpointReport;
 import io.purgedb.coordinator.admin.Convergence;
 import io.purgedb.coordinator.admin.CopyReport;
 import io.purgedb.coordinator.admin.WorkerReport;
-import io.purgedb.index.IndexStatus;
+import io.purgedb.index.feed.IndexStatus;
 import io.purgedb.replication.copy.CopyStatus;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -1,7 +1,7 @@
 package io.purgedb.shard;
 
 import io.purgedb.index.IndexManager;
-import io.purgedb.index.IndexStatus;
+import io.purgedb.index.feed.IndexStatus;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Encoding;
 import io.purgedb.storage.ShardStore;

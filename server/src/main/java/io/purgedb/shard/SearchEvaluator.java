@@ -2,7 +2,6 @@ package io.purgedb.shard;
 
 import io.netty.buffer.ByteBuf;
 import io.purgedb.cluster.IndexDefinition;
-import io.purgedb.coordinator.search.SearchHits.Hit;
 import io.purgedb.index.IndexManager;
 import io.purgedb.index.analysis.Query;
 import io.purgedb.index.search.SearchRequest;
@@ -13,6 +12,7 @@ import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Encoding;
 import io.purgedb.runtime.Futures;
 import io.purgedb.shard.DocumentLoader.Target;
+import io.purgedb.shard.SearchHits.Hit;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.transport.Codec;
 import java.util.ArrayList;

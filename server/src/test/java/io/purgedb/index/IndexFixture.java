@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.purgedb.cluster.IndexDefinition;
 import io.purgedb.index.analysis.Query;
+import io.purgedb.index.feed.IndexStatus;
 import io.purgedb.index.search.IdRange;
 import io.purgedb.index.search.SearchRequest;
 import io.purgedb.index.search.SearchResult;

@@ -8,7 +8,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.purgedb.index.IndexStatus.State;
+import io.purgedb.index.feed.IndexStatus.State;
 import io.purgedb.index.search.IdRange;
 import io.purgedb.index.search.SearchResult;
 import io.purgedb.model.DatabaseException;

@@ -4,8 +4,8 @@ import static io.purgedb.index.IndexFixture.TEXT_INDEX;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.index.IndexModel.Search;
-import io.purgedb.index.IndexStatus.State;
 import io.purgedb.index.analysis.Query;
+import io.purgedb.index.feed.IndexStatus.State;
 import io.purgedb.index.search.SearchRequest;
 import io.purgedb.index.search.SearchResult;
 import io.purgedb.index.segment.IndexConfig;

@@ -1,6 +1,6 @@
 package io.purgedb.coordinator.admin;
 
-import io.purgedb.index.IndexStatus;
+import io.purgedb.index.feed.IndexStatus;
 import io.purgedb.replication.copy.CopyStatus;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,7 @@
 package io.purgedb.coordinator.admin;
 
 import io.purgedb.coordinator.admin.WorkerReport.Task;
-import io.purgedb.index.IndexStatus;
+import io.purgedb.index.feed.IndexStatus;
 import io.purgedb.model.ShardId;
 import io.purgedb.replication.copy.CopyStatus;
 import io.purgedb.storage.PurgeCheckpoint;

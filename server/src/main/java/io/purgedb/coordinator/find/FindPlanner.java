@@ -1,13 +1,13 @@
 package io.purgedb.coordinator.find;
 
 import io.purgedb.cluster.IndexDefinition;
-import io.purgedb.coordinator.fanout.Bookmark;
 import io.purgedb.index.search.IdRange;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.selector.FieldPath;
 import io.purgedb.selector.JsonTrees;
 import io.purgedb.selector.Selector;
 import io.purgedb.selector.SortField;
+import io.purgedb.shard.Bookmark;
 import io.purgedb.shard.IdRanges;
 import java.util.ArrayList;
 import java.util.Comparator;

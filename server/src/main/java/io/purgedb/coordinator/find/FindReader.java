@@ -1,13 +1,13 @@
 package io.purgedb.coordinator.find;
 
 import io.purgedb.cluster.DatabaseInfo;
-import io.purgedb.coordinator.fanout.Bookmark;
 import io.purgedb.coordinator.fanout.FanOut;
 import io.purgedb.coordinator.range.RangeReader;
 import io.purgedb.index.analysis.JsonAnalyzer;
 import io.purgedb.index.search.IdRange;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
+import io.purgedb.shard.Bookmark;
 import io.purgedb.shard.FindEvaluator;
 import io.purgedb.shard.FindEvaluator.Match;
 import io.purgedb.shard.FindEvaluator.Page;

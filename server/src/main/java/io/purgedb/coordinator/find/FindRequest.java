@@ -1,8 +1,8 @@
 package io.purgedb.coordinator.find;
 
-import io.purgedb.coordinator.fanout.Bookmark;
 import io.purgedb.selector.Selector;
 import io.purgedb.selector.SortField;
+import io.purgedb.shard.Bookmark;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

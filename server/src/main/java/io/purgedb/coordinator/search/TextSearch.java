@@ -2,15 +2,16 @@ package io.purgedb.coordinator.search;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.IndexDefinition;
-import io.purgedb.coordinator.fanout.Bookmark;
 import io.purgedb.coordinator.fanout.FanOut;
-import io.purgedb.coordinator.search.SearchHits.Hit;
 import io.purgedb.index.IndexManager;
 import io.purgedb.index.analysis.Query;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.DocumentKey;
+import io.purgedb.shard.Bookmark;
 import io.purgedb.shard.SearchEvaluator;
 import io.purgedb.shard.SearchEvaluator.ShardHits;
+import io.purgedb.shard.SearchHits;
+import io.purgedb.shard.SearchHits.Hit;
 import io.purgedb.shard.ShardQuery;
 import io.purgedb.shard.ShardQuery.Answer;
 import java.util.ArrayList;

@@ -2,7 +2,6 @@ package io.purgedb.http.query;
 
 import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.cluster.IndexDefinition;
-import io.purgedb.coordinator.fanout.Bookmark;
 import io.purgedb.coordinator.find.FindReader;
 import io.purgedb.coordinator.find.FindRequest;
 import io.purgedb.coordinator.query.QueryService;
@@ -18,6 +17,7 @@ import io.purgedb.selector.FieldPath;
 import io.purgedb.selector.Projection;
 import io.purgedb.selector.Selector;
 import io.purgedb.selector.SortField;
+import io.purgedb.shard.Bookmark;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;

@@ -1,11 +1,8 @@
 package io.purgedb.http.query;
 
 import io.netty.handler.codec.http.HttpMethod;
-import io.purgedb.coordinator.fanout.Bookmark;
 import io.purgedb.coordinator.query.QueryService;
 import io.purgedb.coordinator.range.DocumentFetcher;
-import io.purgedb.coordinator.search.SearchHits;
-import io.purgedb.coordinator.search.SearchHits.Hit;
 import io.purgedb.http.Access;
 import io.purgedb.http.DocumentRenderer;
 import io.purgedb.http.JsonWriter;
@@ -18,6 +15,9 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.Revision;
+import io.purgedb.shard.Bookmark;
+import io.purgedb.shard.SearchHits;
+import io.purgedb.shard.SearchHits.Hit;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 

@@ -1,6 +1,6 @@
 package io.purgedb.index.feed;
 
-import io.purgedb.index.IndexStatus.State;
+import io.purgedb.index.feed.IndexStatus.State;
 import io.purgedb.index.feed.WaiterQueue.WaitListener;
 import io.purgedb.index.feed.WaiterQueue.Waiter;
 import io.purgedb.index.segment.BatchPacer;

@@ -6,11 +6,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.cluster.IndexDefinition;
-import io.purgedb.coordinator.search.SearchHits;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Edit;
 import io.purgedb.model.Revision;
 import io.purgedb.runtime.Futures;
+import io.purgedb.shard.SearchHits;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;

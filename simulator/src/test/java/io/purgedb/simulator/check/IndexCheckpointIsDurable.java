@@ -1,6 +1,6 @@
 package io.purgedb.simulator.check;
 
-import io.purgedb.index.IndexStatus;
+import io.purgedb.index.feed.IndexStatus;
 import io.purgedb.simulator.cluster.SimulatedCopy;
 import io.purgedb.simulator.history.InvariantViolation;
 import io.purgedb.storage.PurgeCheckpoint;

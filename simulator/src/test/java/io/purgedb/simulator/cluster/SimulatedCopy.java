@@ -1,7 +1,7 @@
 package io.purgedb.simulator.cluster;
 
 import io.purgedb.index.IndexManager;
-import io.purgedb.index.IndexStatus;
+import io.purgedb.index.feed.IndexStatus;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.ShardId;
 import io.purgedb.node.Worker;

@@ -5,7 +5,7 @@ import static io.purgedb.simulator.scenario.Scenario.getCopy;
 import static io.purgedb.simulator.scenario.Scenario.getPurgeLog;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.purgedb.index.IndexStatus;
+import io.purgedb.index.feed.IndexStatus;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.simulator.history.KnownRevision;
 import java.time.Duration;

@@ -4,13 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.purgedb.coordinator.changes.ChangeFeed;
 import io.purgedb.coordinator.range.RangeReader;
-import io.purgedb.coordinator.search.SearchHits;
 import io.purgedb.index.search.IdRange;
 import io.purgedb.model.Content;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
 import io.purgedb.model.Leaf;
+import io.purgedb.shard.SearchHits;
 import io.purgedb.simulator.cluster.Coverage.Event;
 import io.purgedb.simulator.cluster.SimulatedCluster;
 import io.purgedb.simulator.cluster.SimulatedNode;

@@ -1,4 +1,4 @@
-package io.purgedb.coordinator.fanout;
+package io.purgedb.shard;
 
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.DocumentKey;

@@ -1,6 +1,5 @@
-package io.purgedb.coordinator.search;
+package io.purgedb.shard;
 
-import io.purgedb.coordinator.fanout.Bookmark;
 import io.purgedb.model.Document;
 import io.purgedb.model.Revision;
 import java.util.List;

@@ -1,4 +1,4 @@
-package io.purgedb.index;
+package io.purgedb.index.feed;
 
 /**
  * The progress and size of one index of one copy.
