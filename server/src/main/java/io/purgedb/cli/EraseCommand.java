@@ -1,29 +1,28 @@
 package io.purgedb.cli;
 
 import io.purgedb.coordinator.admin.AdminJson;
+import io.purgedb.coordinator.erasure.ErasureService.DryRun;
 import io.purgedb.coordinator.erasure.Obligation;
 import io.purgedb.coordinator.erasure.Receipt;
 import io.purgedb.http.Json;
-import io.purgedb.http.document.DocumentIds;
 import io.purgedb.http.erasure.ErasureRoutes;
-import io.purgedb.model.DatabaseException;
 import io.purgedb.node.ConfigException;
 import java.io.Console;
 import java.io.IOException;
-import java.nio.charset.CharacterCodingException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.LinkedHashSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -49,7 +48,7 @@ final class EraseCommand implements Callable<Integer> {
   @Parameters(
       index = "1",
       paramLabel = "FILE",
-      description = "UTF-8 text with one id on each line.")
+      description = "UTF-8 text with one id on each line, or a CSV file with --column.")
   Path file = Path.of("");
 
   @Option(
@@ -66,6 +65,22 @@ final class EraseCommand implements Callable<Integer> {
       description = "Exit once the purges are saved, without waiting for the erasure.")
   boolean stopsWhenSaved;
 
+  @Option(
+      names = "--column",
+      paramLabel = "NAME",
+      description = "Read FILE as CSV, and take the ids from the column with this header.")
+  @Nullable String columnName;
+
+  @Option(
+      names = "--verbatim",
+      description = "Treat quotes, spaces and delimiters as part of an id.")
+  boolean isVerbatim;
+
+  @Option(
+      names = "--allow-unknown",
+      description = "Also purge the ids that match no document and were never purged.")
+  boolean allowsUnknownIds;
+
   private String lastProgressLine = "";
 
   @Override
@@ -73,11 +88,24 @@ final class EraseCommand implements Callable<Integer> {
     if (!isDryRun && reference.isBlank()) {
       throw new ConfigException("--reference is required without --dry-run");
     }
-    List<List<String>> orders = splitIntoOrders(readIds());
+    IdListFile idList = new IdListFile(file);
+    IdResolver resolver = new IdResolver(idList, idList.readEntries(columnName), isVerbatim);
     String path = "/" + ApiClient.encodeComponent(database) + "/_erasures";
     try (ApiClient client = connection.createClient()) {
+      Set<String> unknownIds = new HashSet<>();
+      previewOrders(client, path, splitIntoOrders(resolver.listCandidateIds()))
+          .forEach(preview -> unknownIds.addAll(preview.unknownIds()));
+      List<IdListFile.Entry> entries = resolver.resolveIds(unknownIds);
+      List<List<String>> orders =
+          splitIntoOrders(entries.stream().map(IdListFile.Entry::text).toList());
+      reportUnknownIds(
+          entries.stream().filter(entry -> unknownIds.contains(entry.text())).toList(),
+          entries.size());
       if (isDryRun) {
-        printDryRun(client, path, orders);
+        long matchedCount =
+            previewOrders(client, path, orders).stream().mapToLong(DryRun::matchedCount).sum();
+        System.out.println(
+            matchedCount + " of " + entries.size() + " ids exist. Nothing was erased.");
         return 0;
       }
       List<String> receiptPaths = new ArrayList<>();
@@ -97,36 +125,24 @@ final class EraseCommand implements Callable<Integer> {
     }
   }
 
-  /**
-   * Validates the whole file before anything is erased. A byte order mark and empty lines are
-   * skipped.
-   */
-  private Set<String> readIds() throws IOException {
-    List<String> lines;
-    try {
-      lines = Files.readString(file).replaceFirst("^\uFEFF", "").lines().toList();
-    } catch (CharacterCodingException _) {
-      throw new ConfigException(file + " is not UTF-8 text");
+  /** Prints each entry, and throws if there is one and {@code --allow-unknown} is absent. */
+  private void reportUnknownIds(List<IdListFile.Entry> unknownEntries, int idCount) {
+    for (IdListFile.Entry entry : unknownEntries) {
+      System.err.printf(
+          "%s, line %s: %s matches no document and was never purged%n",
+          file, entry.lineNumber(), IdResolver.quoteId(entry.text()));
     }
-    Set<String> ids = new LinkedHashSet<>();
-    for (int index = 0; index < lines.size(); index++) {
-      String id = lines.get(index);
-      if (!id.isEmpty()) {
-        try {
-          DocumentIds.encode(id);
-        } catch (DatabaseException error) {
-          throw new ConfigException(file + ", line " + (index + 1) + ": " + error.getReason());
-        }
-        ids.add(id);
-      }
+    if (!unknownEntries.isEmpty() && !allowsUnknownIds) {
+      throw new ConfigException(
+          unknownEntries.size()
+              + " of "
+              + idCount
+              + " ids are unknown, so nothing was erased. Correct them, pass --column NAME if the"
+              + " file has a header, or pass --allow-unknown");
     }
-    if (ids.isEmpty()) {
-      throw new ConfigException(file + " has no ids");
-    }
-    return ids;
   }
 
-  private static List<List<String>> splitIntoOrders(Set<String> ids) {
+  private static List<List<String>> splitIntoOrders(Collection<String> ids) {
     List<List<String>> orders = new ArrayList<>();
     long sizeBytes = 0;
     for (String id : ids) {
@@ -142,16 +158,15 @@ final class EraseCommand implements Callable<Integer> {
     return orders;
   }
 
-  private static void printDryRun(ApiClient client, String path, List<List<String>> orders)
+  private static List<DryRun> previewOrders(
+      ApiClient client, String path, List<List<String>> orders)
       throws IOException, InterruptedException {
-    long targetCount = 0;
-    long matchedCount = 0;
+    List<DryRun> previews = new ArrayList<>();
     for (List<String> ids : orders) {
       JsonNode result = client.sendJson("POST", path, Map.of("ids", ids, "dry_run", true));
-      targetCount += result.required("target_count").longValue();
-      matchedCount += result.required("matched_count").longValue();
+      previews.add(AdminJson.MAPPER.treeToValue(result, DryRun.class));
     }
-    System.out.println(matchedCount + " of " + targetCount + " ids exist. Nothing was erased.");
+    return previews;
   }
 
   private List<Receipt> waitForReceipts(ApiClient client, List<String> paths)

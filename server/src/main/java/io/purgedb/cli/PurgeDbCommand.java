@@ -3,6 +3,7 @@ package io.purgedb.cli;
 import io.purgedb.node.ConfigException;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
+import java.util.Arrays;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ParseResult;
@@ -48,7 +49,13 @@ public final class PurgeDbCommand {
   private PurgeDbCommand() {}
 
   public static void main(String[] arguments) {
-    CommandLine commandLine = new CommandLine(new PurgeDbCommand());
+    // The JVM substitutes U+FFFD for the bytes that the locale's encoding does not define.
+    if (Arrays.stream(arguments).anyMatch(argument -> argument.contains("\uFFFD"))) {
+      System.err.println(
+          "purgedb: an argument is not valid in the locale's encoding; pass UTF-8 with LC_ALL=C.UTF-8");
+      System.exit(FAILURE_EXIT_CODE);
+    }
+    CommandLine commandLine = new CommandLine(new PurgeDbCommand()).setExpandAtFiles(false);
     commandLine
         .getCommandSpec()
         .version("PurgeDB " + PurgeDbCommand.class.getPackage().getImplementationVersion());

@@ -33,6 +33,7 @@ final class TopologyRules {
   private final SortedMap<Integer, NodeInfo> nodes;
   private final List<Integer> removedNodeIds;
   private final SortedMap<Long, DatabaseInfo> databases = new TreeMap<>();
+  private Map<String, String> properties;
   private long voterEpoch;
 
   TopologyRules(ClusterMetadata previous) {
@@ -44,6 +45,7 @@ final class TopologyRules {
     version = previous.version() + 1;
     nodes = new TreeMap<>(previous.nodes());
     removedNodeIds = new ArrayList<>(previous.removedNodeIds());
+    properties = previous.properties();
     voterEpoch = previous.voterEpoch();
     remainingDatabases.values().forEach(database -> databases.put(database.id(), database));
   }
@@ -199,6 +201,11 @@ final class TopologyRules {
           && !state.assignsCopiesTo(node.id())) {
         nodes.remove(node.id());
         removedNodeIds.add(node.id());
+        if (node.state() == State.ERASED) {
+          Map<String, String> next = new TreeMap<>(properties);
+          next.put(FormerDisks.formatErasureProperty(node.id()), "true");
+          properties = Collections.unmodifiableMap(next);
+        }
       }
     }
   }
@@ -231,7 +238,7 @@ final class TopologyRules {
         Collections.unmodifiableSortedMap(new TreeMap<>(nodes)),
         List.copyOf(removedNodeIds),
         Collections.unmodifiableSortedMap(databasesByName),
-        previous.properties());
+        properties);
   }
 
   private static DatabaseException createConflict(String reason) {

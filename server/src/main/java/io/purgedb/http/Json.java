@@ -2,6 +2,7 @@ package io.purgedb.http;
 
 import io.purgedb.model.DatabaseException;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
@@ -27,6 +28,16 @@ public final class Json {
     scanner.skipValue();
     scanner.expectEnd();
     return parseValidated(bytes, start, bytes.length);
+  }
+
+  /** Throws status 400 if an object repeats a member name. {@link #parse} must accept the bytes. */
+  public static void requireUniqueMembers(byte[] bytes) {
+    try {
+      MAPPER.reader().with(StreamReadFeature.STRICT_DUPLICATE_DETECTION).readTree(bytes);
+    } catch (JacksonException exception) {
+      throw DatabaseException.createBadRequest(
+          "A JSON object repeats a member: " + exception.getOriginalMessage());
+    }
   }
 
   /** Parses a range that {@link JsonScanner} accepted. Jackson's limits on numbers still apply. */

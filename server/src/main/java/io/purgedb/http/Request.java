@@ -4,6 +4,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.util.AsciiString;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.document.DocumentService;
@@ -86,6 +87,14 @@ public final class Request {
 
   public Parameters getParameters() {
     return parameters;
+  }
+
+  /** Raises status 400 if the query repeats a parameter, of which only one value would count. */
+  public void requireUniqueParameters() {
+    if (new QueryStringDecoder(head.uri())
+        .parameters().values().stream().anyMatch(values -> values.size() > 1)) {
+      throw DatabaseException.createBadRequest("The query repeats a parameter.");
+    }
   }
 
   public @Nullable String findHeader(CharSequence name) {

@@ -14,11 +14,13 @@ import tools.jackson.databind.node.ObjectNode;
 public final class Selector {
   private final byte[] json;
   private final Condition condition;
+  private final boolean isExact;
 
   /** The top-level members that the condition reads; a match parses no others. */
   private final Set<String> memberNames = new HashSet<>();
 
-  private Selector(JsonNode source) {
+  private Selector(JsonNode source, boolean isExact) {
+    this.isExact = isExact;
     this.condition = SelectorParser.parse(source);
     this.json = JsonTrees.serialize(source);
     collectMemberNames(condition);
@@ -26,12 +28,29 @@ public final class Selector {
 
   /** Throws a {@link DatabaseException} with status 400 and CouchDB's error name if invalid. */
   public static Selector parse(JsonNode source) {
-    return new Selector(source);
+    return new Selector(source, false);
   }
 
   /** Parses the result of {@link #getJson}. */
   public static Selector parse(byte[] json) {
-    return new Selector(JsonTrees.parse(json));
+    return parse(JsonTrees.parse(json));
+  }
+
+  /**
+   * Returns a selector that compares strings by code point after NFC. The default collation equates
+   * distinct identifiers, such as those that differ in a control character or a digit's script.
+   */
+  public static Selector parseExact(JsonNode source) {
+    return new Selector(NfcTrees.normalize(source), true);
+  }
+
+  /** Parses the result of {@link #getJson} of a selector that {@link #isExact}. */
+  public static Selector parseExact(byte[] json) {
+    return parseExact(JsonTrees.parse(json));
+  }
+
+  public boolean isExact() {
+    return isExact;
   }
 
   /** Returns the selector as UTF-8 JSON, for messages and files. Do not modify the array. */
@@ -50,7 +69,9 @@ public final class Selector {
    * @throws DatabaseException with status 400 if a {@code $regex} would exceed its cost limit
    */
   public boolean matches(JsonNode document) {
-    return condition.matches(document, Collation.UNICODE);
+    return isExact
+        ? condition.matches(NfcTrees.normalize(document), Collation.CODE_POINT)
+        : condition.matches(document, Collation.UNICODE);
   }
 
   /** Tests the body of {@code leaf} with {@code _id, _rev, _deleted} and {@code _conflicts}. */

@@ -14,6 +14,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -78,6 +79,7 @@ public record ChangeFilter(
       Encoding.writeList(buffer, keys, DocumentCodec::writeKey);
     }
     Encoding.writeBytes(buffer, selector != null ? selector.getJson() : new byte[0]);
+    buffer.writeBoolean(selector != null && selector.isExact());
     buffer.writeBoolean(testsAllLeaves);
   }
 
@@ -85,7 +87,9 @@ public record ChangeFilter(
     List<DocumentKey> keys =
         buffer.readBoolean() ? Encoding.readList(buffer, DocumentCodec::readKey) : null;
     byte[] json = Encoding.readBytes(buffer);
+    Function<byte[], Selector> parser =
+        buffer.readBoolean() ? Selector::parseExact : Selector::parse;
     return new ChangeFilter(
-        keys, json.length > 0 ? Selector.parse(json) : null, buffer.readBoolean());
+        keys, json.length > 0 ? parser.apply(json) : null, buffer.readBoolean());
   }
 }

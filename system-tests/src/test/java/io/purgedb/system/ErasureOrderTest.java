@@ -111,7 +111,7 @@ class ErasureOrderTest extends ThreeNodeTestBase {
             .sendRequest(
                 "POST",
                 database.getPath("_erasures"),
-                Map.of("selector", selector, "reference", "case 18"))
+                Map.of("selector", selector, "max_matches", 10_000, "reference", "case 18"))
             .expectStatus(202)
             .required("id")
             .stringValue();

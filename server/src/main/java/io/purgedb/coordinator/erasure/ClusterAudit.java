@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.FormerDisks;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.cluster.Move;
 import io.purgedb.cluster.RestoreRules;
@@ -29,7 +30,7 @@ record ClusterAudit(List<WorkerParts> workers, MetadataService metadata) {
     List<CompletableFuture<List<Obligation>>> reports = new ArrayList<>();
     reports.add(completedFuture(listTransfers(cluster, database, receipt)));
     reports.add(new DroppedDatabaseAudit(workers, metadata).collectObligations(cluster, receipt));
-    for (int nodeId : cluster.nodes().keySet()) {
+    for (int nodeId : cluster.listRemainingNodeIds()) {
       for (int workerIndex = 0; workerIndex < workers.size(); workerIndex++) {
         reports.add(auditWorker(cluster, database, receipt, nodeId, workerIndex));
       }
@@ -53,6 +54,17 @@ record ClusterAudit(List<WorkerParts> workers, MetadataService metadata) {
                             : collectObligations(current, receipt);
                       });
             });
+  }
+
+  /** Returns the disks that no audit reaches. Call it after {@link #collectObligations}. */
+  List<UnerasedDisk> listUnerasedDisks() {
+    ClusterMetadata cluster = metadata.getCurrent();
+    return Stream.concat(
+            FormerDisks.listUnerasedNodeIds(cluster).stream()
+                .map(nodeId -> new UnerasedDisk(nodeId, UnerasedDisk.Cause.REMOVED_AS_LOST)),
+            FormerDisks.listDeclaredNodeIds(cluster).stream()
+                .map(nodeId -> new UnerasedDisk(nodeId, UnerasedDisk.Cause.DECLARED_LOST)))
+        .toList();
   }
 
   private CompletableFuture<List<Obligation>> auditWorker(

@@ -1,23 +1,23 @@
 package io.purgedb.coordinator.erasure;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.purgedb.cluster.DatabaseInfo;
-import io.purgedb.coordinator.changes.ChangeFeed;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.coordinator.query.QueryService;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
+import io.purgedb.selector.NfcTrees;
 import io.purgedb.selector.Selector;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Accepts erasure orders and returns their receipts. Thread-safe. */
@@ -28,11 +28,35 @@ public final class ErasureService {
   /** Distinct ids, which are purged whether or not they exist. */
   public record IdScope(List<String> ids) implements Scope {}
 
-  /** The documents, other than design documents, of which any leaf matches. */
-  public record SelectorScope(Selector selector) implements Scope {}
+  /**
+   * The documents, other than design documents, of which any leaf matches.
+   *
+   * @param selector a result of {@link Selector#parseExact}
+   * @param maxMatchCount with more matches, the order purges nothing
+   * @param isLeavesOnly see {@link Receipt#leavesOnly}
+   * @param countTimeout how long the submission counts them; a longer count runs in the background
+   */
+  public record SelectorScope(
+      Selector selector, long maxMatchCount, boolean isLeavesOnly, Duration countTimeout)
+      implements Scope {
+    public SelectorScope(Selector selector, long maxMatchCount, boolean isLeavesOnly) {
+      this(selector, maxMatchCount, isLeavesOnly, Duration.ofSeconds(5));
+    }
 
-  /** What an order would do. The counts are those of {@link Receipt}. */
-  public record DryRun(long targetCount, long matchedCount, List<String> sampleIds) {}
+    public SelectorScope(Selector selector) {
+      this(selector, DEFAULT_MAX_MATCH_COUNT, false);
+    }
+  }
+
+  /**
+   * What an order would do. The counts are those of {@link Receipt}.
+   *
+   * @param unknownIds the ids that have no revision and were never purged
+   */
+  public record DryRun(
+      long targetCount, long matchedCount, List<String> sampleIds, List<String> unknownIds) {}
+
+  public static final long DEFAULT_MAX_MATCH_COUNT = 1000;
 
   private static final int SAMPLE_COUNT = 100;
   private static final Pattern ORDER_ID = Pattern.compile("[0-9a-f]{28}");
@@ -93,13 +117,18 @@ public final class ErasureService {
                     return new DryRun(
                         ids.size(),
                         matchedIds.size(),
-                        matchedIds.stream().limit(SAMPLE_COUNT).toList());
+                        matchedIds.stream().limit(SAMPLE_COUNT).toList(),
+                        listUnknownIds(candidates));
                   });
-      case SelectorScope(Selector selector) ->
-          finder
-              .openScan(selector, "0")
-              .thenCompose(
-                  scan -> countMatches(finder, scan, selector, new DryRun(0, 0, List.of())));
+      case SelectorScope selection ->
+          MatchCounter.countMatches(finder, selection.selector(), Long.MAX_VALUE, () -> false)
+              .thenApply(
+                  counter ->
+                      new DryRun(
+                          counter.getMatchCount(),
+                          counter.getMatchCount(),
+                          counter.listSampleIds(SAMPLE_COUNT),
+                          List.of()));
     };
   }
 
@@ -110,13 +139,21 @@ public final class ErasureService {
         : failedFuture(OrderRecords.createNoOrderError());
   }
 
-  /** Returns up to {@code limit} receipts that precede the order {@code beforeId}, newest first. */
+  /**
+   * Returns up to {@code limit} receipts that precede the order {@code beforeId}, newest first.
+   *
+   * @param reference if not null, only the receipts with this reference, compared after NFC
+   */
   public CompletableFuture<List<Receipt>> listReceipts(
-      DatabaseInfo database, @Nullable String beforeId, int limit) {
+      DatabaseInfo database, @Nullable String beforeId, @Nullable String reference, int limit) {
     if (beforeId != null && !ORDER_ID.matcher(beforeId).matches()) {
       throw DatabaseException.createBadRequest("`before` must be the id of an erasure order.");
     }
-    return openRecords(database).listReceipts(beforeId, limit);
+    OrderRecords records = openRecords(database);
+    return reference == null
+        ? records.listReceipts(beforeId, limit)
+        : records.findReceipts(
+            beforeId, NfcTrees.normalizeText(reference), limit, new ArrayList<>());
   }
 
   private OrderRecords openRecords(DatabaseInfo database) {
@@ -136,12 +173,13 @@ public final class ErasureService {
     DatabaseInfo database = records.database();
     int shardCount = database.getShardCount();
     String createdAt = Receipt.formatTime(loop);
-    Function<IntStream, Receipt> receiptFactory =
-        shards ->
+    BiFunction<IntStream, Long, Receipt> receiptFactory =
+        (shards, unknownCount) ->
             new Receipt(
                 orderId,
                 reference,
                 scope instanceof IdScope ? Receipt.Kind.IDS : Receipt.Kind.SELECTOR,
+                scope instanceof SelectorScope selection ? selection.isLeavesOnly() : null,
                 Receipt.State.RUNNING,
                 createdAt,
                 null,
@@ -149,22 +187,28 @@ public final class ErasureService {
                 0,
                 0,
                 0,
+                unknownCount,
                 IntStream.concat(shards, IntStream.of(records.getOrderShard(orderId)))
                     .distinct()
                     .sorted()
                     .boxed()
                     .toList(),
                 List.of(),
+                List.of(),
                 null);
     return switch (scope) {
-      case SelectorScope(Selector selector) ->
-          completedFuture(
+      case SelectorScope selection ->
+          checkMatchCount(
+              database,
+              selection,
               new Order(
-                  receiptFactory.apply(IntStream.range(0, shardCount)),
+                  receiptFactory.apply(IntStream.range(0, shardCount), 0L),
                   List.of(),
-                  new String(selector.getJson(), UTF_8),
+                  new String(selection.selector().getJson(), UTF_8),
                   "0",
-                  null));
+                  null,
+                  selection.maxMatchCount(),
+                  true));
       case IdScope(List<String> ids) ->
           new TargetFinder(database, queries)
               .readCandidates(ids, null)
@@ -172,6 +216,8 @@ public final class ErasureService {
                   candidates ->
                       loop.offload(
                           () -> {
+                            List<String> unknownIds = listUnknownIds(candidates);
+                            unknownIds.forEach(ErasureService::requireNoPadding);
                             Receipt receipt =
                                 receiptFactory.apply(
                                     ids.stream()
@@ -179,7 +225,8 @@ public final class ErasureService {
                                             id ->
                                                 database
                                                     .computeKey(id.getBytes(UTF_8))
-                                                    .getShardIndex(shardCount)));
+                                                    .getShardIndex(shardCount)),
+                                    (long) unknownIds.size());
                             long matchedCount =
                                 candidates.stream().filter(TargetFinder.Candidate::isMatch).count();
                             return new Order(
@@ -187,27 +234,46 @@ public final class ErasureService {
                                 candidates.stream().map(TargetFinder.Candidate::target).toList(),
                                 null,
                                 "0",
-                                null);
+                                null,
+                                null,
+                                false);
                           }),
                   loop);
     };
   }
 
-  private static CompletableFuture<DryRun> countMatches(
-      TargetFinder finder, ChangeFeed scan, Selector selector, DryRun total) {
-    if (scan.isFinished()) {
-      return completedFuture(total);
-    }
-    return finder
-        .readMatches(scan, selector)
-        .thenCompose(
-            targets -> {
-              long count = total.matchedCount() + targets.size();
-              List<String> sampleIds =
-                  Stream.concat(total.sampleIds().stream(), targets.stream().map(Target::id))
-                      .limit(SAMPLE_COUNT)
-                      .toList();
-              return countMatches(finder, scan, selector, new DryRun(count, count, sampleIds));
+  /** Fails with status 400 if the count exceeds the bound of {@code scope} before its timeout. */
+  private CompletableFuture<Order> checkMatchCount(
+      DatabaseInfo database, SelectorScope scope, Order order) {
+    long startNanos = loop.getNanos();
+    return MatchCounter.countMatches(
+            new TargetFinder(database, queries),
+            scope.selector(),
+            scope.maxMatchCount(),
+            () -> loop.getNanos() - startNanos >= scope.countTimeout().toNanos())
+        .thenApply(
+            counter -> {
+              if (counter.getMatchCount() > scope.maxMatchCount()) {
+                throw new DatabaseException(
+                    400, "too_many_matches", OrderPurger.formatLimitError(scope.maxMatchCount()));
+              }
+              return counter.applyTo(order);
             });
+  }
+
+  private static List<String> listUnknownIds(List<TargetFinder.Candidate> candidates) {
+    return candidates.stream()
+        .filter(TargetFinder.Candidate::isUnknown)
+        .map(candidate -> candidate.target().id())
+        .toList();
+  }
+
+  private static void requireNoPadding(String unknownId) {
+    if (!IdPadding.stripPadding(unknownId).equals(unknownId)) {
+      throw DatabaseException.createBadRequest(
+          "The id `"
+              + unknownId
+              + "` matches no document, and has enclosing quotes or white space.");
+    }
   }
 }

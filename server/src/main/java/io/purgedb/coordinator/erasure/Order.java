@@ -11,13 +11,25 @@ import org.jspecify.annotations.Nullable;
  * @param selector its JSON text, or null if there is nothing left to scan
  * @param since the position in the change feed after {@code targets}
  * @param error see {@link Receipt#error}
+ * @param maxMatchCount the bound on the matches of {@code selector}, or null for none
+ * @param isCountPending true until the matches are known to be within the bound; null before 0.3.0
  */
 record Order(
     Receipt receipt,
     List<Target> targets,
     @Nullable String selector,
     String since,
-    @Nullable String error) {
+    @Nullable String error,
+    @Nullable Long maxMatchCount,
+    @Nullable Boolean isCountPending) {
+  long resolveMatchLimit() {
+    return maxMatchCount != null ? maxMatchCount : Long.MAX_VALUE;
+  }
+
+  Order withFinishedCount() {
+    return new Order(receipt, targets, selector, since, error, maxMatchCount, false);
+  }
+
   Order withNextBatch(List<Target> nextTargets, String nextSince) {
     long count = receipt.targetCount() + nextTargets.size();
     return new Order(
@@ -25,10 +37,12 @@ record Order(
         nextTargets,
         selector,
         nextSince,
-        null);
+        null,
+        maxMatchCount,
+        isCountPending);
   }
 
   Order withFinishedScan(@Nullable String scanError) {
-    return new Order(receipt, List.of(), null, since, scanError);
+    return new Order(receipt, List.of(), null, since, scanError, maxMatchCount, false);
   }
 }

@@ -9,6 +9,7 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.selector.Selector;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -45,11 +46,33 @@ final class OrderPurger {
                 return purgeBatch(order, Math.toIntExact(receipt.purgedCount()))
                     .thenCompose(_ -> markSaved(order));
               }
-              Selector selector = Selector.parse(selectorText.getBytes(UTF_8));
-              return purgeBatch(order, 0)
-                  .thenCompose(_ -> finder.openScan(selector, order.since()))
-                  .thenCompose(scan -> continueScan(stored, scan, selector));
+              Selector selector = Selector.parseExact(selectorText.getBytes(UTF_8));
+              return Objects.equals(order.isCountPending(), true)
+                  ? countMatches(stored, selector)
+                  : startPurging(stored, selector);
             });
+  }
+
+  private CompletableFuture<Receipt> countMatches(
+      OrderRecords.StoredOrder stored, Selector selector) {
+    long matchLimit = stored.order().resolveMatchLimit();
+    return continueUnlessTooCostly(
+        stored,
+        MatchCounter.countMatches(finder, selector, matchLimit, () -> false),
+        counter ->
+            counter.getMatchCount() > matchLimit
+                ? finishScan(stored, formatLimitError(matchLimit))
+                : records
+                    .replaceOrder(stored, counter.applyTo(stored.order()))
+                    .thenCompose(counted -> startPurging(counted, selector)));
+  }
+
+  /** Runs a selector order whose count is within its bound. No earlier step has an effect. */
+  private CompletableFuture<Receipt> startPurging(
+      OrderRecords.StoredOrder stored, Selector selector) {
+    return purgeBatch(stored.order(), 0)
+        .thenCompose(_ -> finder.openScan(selector, stored.order().since()))
+        .thenCompose(scan -> continueScan(stored, scan, selector));
   }
 
   private CompletableFuture<Receipt> continueScan(
@@ -57,13 +80,33 @@ final class OrderPurger {
     if (scan.isFinished()) {
       return finishScan(stored, null);
     }
-    return finder
-        .readMatches(scan, selector)
+    long matchLimit = stored.order().resolveMatchLimit();
+    return continueUnlessTooCostly(
+        stored,
+        finder.readMatches(scan, selector),
+        targets ->
+            stored.order().receipt().targetCount() + targets.size() > matchLimit
+                ? finishScan(stored, formatLimitError(matchLimit))
+                : purgeMatches(stored, targets, scan)
+                    .thenCompose(next -> continueScan(next, scan, selector)));
+  }
+
+  static String formatLimitError(long matchLimit) {
+    return "The selector matches more than "
+        + matchLimit
+        + " documents. Check it with `dry_run`, and raise `max_matches` if it is correct.";
+  }
+
+  /** Passes the result of {@code scanStep} on, or ends the order if it failed with status 400. */
+  private <T> CompletableFuture<Receipt> continueUnlessTooCostly(
+      OrderRecords.StoredOrder stored,
+      CompletableFuture<T> scanStep,
+      Function<T, CompletableFuture<Receipt>> continuation) {
+    return scanStep
         .handle(
-            (targets, failure) -> {
+            (result, failure) -> {
               if (failure == null) {
-                return purgeMatches(stored, targets, scan)
-                    .thenCompose(next -> continueScan(next, scan, selector));
+                return continuation.apply(result);
               }
               // A retry cannot help. The reason of the failure may quote the selector, so it is not
               // stored.

@@ -17,6 +17,7 @@ import io.purgedb.model.HiddenIds;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.Revision;
 import io.purgedb.runtime.Futures;
+import io.purgedb.selector.NfcTrees;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -44,6 +45,7 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
 
   private static final String OPEN_PREFIX = "erasure/open/";
   private static final String RECEIPT_PREFIX = "erasure/receipt/";
+  private static final int RECEIPT_PAGE_SIZE = 1000;
   private static final Revision FIRST_REVISION = new Revision(1, 0, 1);
 
   /** Returns the index of the shard that holds the order's ids or selector. */
@@ -134,6 +136,22 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
             true);
     return readRows(queries.openRange(database, range, 0, limit, true), new ArrayList<>())
         .thenCompose(rows -> Futures.collectAll(rows.stream().map(this::resolveReceipt).toList()));
+  }
+
+  /** Adds the receipts whose reference in NFC is {@code reference} to {@code matches}. */
+  CompletableFuture<List<Receipt>> findReceipts(
+      @Nullable String beforeId, String reference, int limit, List<Receipt> matches) {
+    return listReceipts(beforeId, RECEIPT_PAGE_SIZE)
+        .thenCompose(
+            page -> {
+              page.stream()
+                  .filter(receipt -> NfcTrees.normalizeText(receipt.reference()).equals(reference))
+                  .limit((long) limit - matches.size())
+                  .forEach(matches::add);
+              return page.size() < RECEIPT_PAGE_SIZE || matches.size() == limit
+                  ? completedFuture(matches)
+                  : findReceipts(page.getLast().id(), reference, limit, matches);
+            });
   }
 
   /**

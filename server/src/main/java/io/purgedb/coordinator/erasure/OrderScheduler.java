@@ -128,7 +128,9 @@ final class OrderScheduler {
                 records.updateReceipt(
                     receipt.id(),
                     Receipt.State.SAVED,
-                    current -> current.withAudit(owed, Receipt.formatTime(loop))))
+                    current ->
+                        current.withAudit(
+                            owed, audit.listUnerasedDisks(), Receipt.formatTime(loop))))
         .whenCompleteAsync(
             (next, failure) -> {
               if (failure != null) {

@@ -10,17 +10,22 @@ import org.jspecify.annotations.Nullable;
  * The progress of an order, without any document id, selector or content. Times are ISO 8601.
  *
  * @param kind null for an order that release 0.1.0 accepted
+ * @param leavesOnly whether a selector applies only to the current leaves; null for ids
  * @param targetCount the ids to purge; for a selector, those found so far
  * @param matchedCount the targets that had a revision
  * @param purgedCount the targets whose purge is saved
+ * @param unknownCount the targets that had no revision and no earlier purge; null before 0.3.0
  * @param shards the shards that hold the targets or the order itself
  * @param owed what keeps a saved order from being erased, as of the latest audit
+ * @param unerasedDisks the disks that the order cannot erase, as of the latest audit; null before
+ *     0.3.0
  * @param error why the scan for a selector ended before the last document
  */
 public record Receipt(
     String id,
     String reference,
     @Nullable Kind kind,
+    @Nullable Boolean leavesOnly,
     State state,
     String createdAt,
     @Nullable String savedAt,
@@ -28,9 +33,18 @@ public record Receipt(
     long targetCount,
     long matchedCount,
     long purgedCount,
+    @Nullable Long unknownCount,
     List<Integer> shards,
     List<Obligation> owed,
+    @Nullable List<UnerasedDisk> unerasedDisks,
     @Nullable String error) {
+  /** The selector orders of releases before 0.3.0 applied only to leaves. */
+  public Receipt {
+    if (kind == Kind.SELECTOR && leavesOnly == null) {
+      leavesOnly = true;
+    }
+  }
+
   /** How an order names its documents. */
   public enum Kind {
     IDS,
@@ -59,6 +73,7 @@ public record Receipt(
         id,
         reference,
         kind,
+        leavesOnly,
         state,
         createdAt,
         savedAt,
@@ -66,8 +81,10 @@ public record Receipt(
         newTargetCount,
         newMatchedCount,
         newPurgedCount,
+        unknownCount,
         shards,
         owed,
+        unerasedDisks,
         error);
   }
 
@@ -76,6 +93,7 @@ public record Receipt(
         id,
         reference,
         kind,
+        leavesOnly,
         State.SAVED,
         createdAt,
         time,
@@ -83,19 +101,22 @@ public record Receipt(
         targetCount,
         matchedCount,
         targetCount,
+        unknownCount,
         shards,
         owed,
+        unerasedDisks,
         scanError);
   }
 
   /** Returns the receipt after an audit at {@code time}, which is final if nothing is owed. */
-  Receipt withAudit(List<Obligation> newOwed, String time) {
+  Receipt withAudit(List<Obligation> newOwed, List<UnerasedDisk> newDisks, String time) {
     State finalState = error == null ? State.ERASED : State.FAILED;
     boolean isFinal = newOwed.isEmpty();
     return new Receipt(
         id,
         reference,
         kind,
+        leavesOnly,
         isFinal ? finalState : state,
         createdAt,
         savedAt,
@@ -103,8 +124,10 @@ public record Receipt(
         targetCount,
         matchedCount,
         purgedCount,
+        unknownCount,
         shards,
         newOwed,
+        newDisks,
         error);
   }
 

@@ -18,8 +18,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns the ids or the selector of an order into targets. Thread-safe. */
 record TargetFinder(DatabaseInfo database, QueryService queries) {
-  /** A target, and whether the id has a revision that the order applies to. */
-  record Candidate(Target target, boolean isMatch) {}
+  /**
+   * A target and the state of its id.
+   *
+   * @param isMatch whether it has a revision that the order applies to
+   * @param isUnknown whether it has no revision and was never purged
+   */
+  record Candidate(Target target, boolean isMatch, boolean isUnknown) {}
 
   private static final int MAX_IN_FLIGHT_COUNT = 256;
 
@@ -37,8 +42,8 @@ record TargetFinder(DatabaseInfo database, QueryService queries) {
                             new Target(id, document.covers().getRootEpoch()),
                             document.leaves().stream()
                                 .anyMatch(
-                                    leaf ->
-                                        selector == null || selector.matches(document, leaf)))));
+                                    leaf -> selector == null || selector.matches(document, leaf)),
+                            document.leaves().isEmpty() && document.covers().isEmpty())));
   }
 
   /** Opens a scan. Unlike the id index, the change feed includes tombstones and conflicts. */

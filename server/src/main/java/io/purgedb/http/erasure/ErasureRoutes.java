@@ -4,13 +4,12 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.coordinator.erasure.ErasureService;
 import io.purgedb.http.Access;
+import io.purgedb.http.Json;
 import io.purgedb.http.Request;
 import io.purgedb.http.Response;
 import io.purgedb.http.RouteTable;
 import io.purgedb.http.document.DocumentIds;
 import io.purgedb.model.DatabaseException;
-import io.purgedb.selector.Condition;
-import io.purgedb.selector.Selector;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -22,7 +21,8 @@ public final class ErasureRoutes {
   public static final int MAX_ID_COUNT = 200_000;
 
   private static final int MAX_REFERENCE_LENGTH = 1024;
-  private static final Set<String> MEMBER_NAMES = Set.of("ids", "selector", "reference", "dry_run");
+  private static final Set<String> MEMBER_NAMES =
+      Set.of("ids", "selector", "max_matches", "leaves_only", "reference", "dry_run");
 
   private final ErasureService erasures;
 
@@ -46,17 +46,16 @@ public final class ErasureRoutes {
   /** An order cannot be undone, so a misspelled {@code dry_run} must not start one. */
   private CompletableFuture<Response> postOrder(Request request) {
     JsonNode body = request.parseJsonObject();
+    request.requireUniqueParameters();
+    Json.requireUniqueMembers(request.getBody());
     if (!MEMBER_NAMES.containsAll(body.propertyNames())
         || !Set.of("dry_run").containsAll(request.getParameters().getNames())) {
       throw DatabaseException.createBadRequest(
-          "An order has only the members `ids`, `selector`, `reference` and `dry_run`, and the parameter `dry_run`.");
+          "An order has only the members `ids`, `selector`, `max_matches`, `leaves_only`, `reference` and `dry_run`, and the parameter `dry_run`.");
     }
-    JsonNode dryRun = body.path("dry_run");
-    if (!dryRun.isMissingNode() && !dryRun.isBoolean()) {
-      throw DatabaseException.createBadRequest("`dry_run` must be true or false.");
-    }
+    boolean isDryRun = parseFlag(body, "dry_run");
     ErasureService.Scope scope = parseScope(body);
-    if (request.getParameters().getBoolean("dry_run", false) || dryRun.asBoolean(false)) {
+    if (request.getParameters().getBoolean("dry_run", false) || isDryRun) {
       return erasures
           .previewOrder(request.getDatabase(), scope)
           .thenApply(ErasureRoutes::createResponse);
@@ -67,10 +66,15 @@ public final class ErasureRoutes {
   }
 
   private CompletableFuture<Response> listReceipts(Request request) {
+    if (!Set.of("before", "limit", "reference").containsAll(request.getParameters().getNames())) {
+      throw DatabaseException.createBadRequest(
+          "The list of receipts has only the parameters `before`, `limit` and `reference`.");
+    }
     return erasures
         .listReceipts(
             request.getDatabase(),
             request.getParameters().findString("before"),
+            request.getParameters().findString("reference"),
             request.getParameters().getInt("limit", 100, 1, 1000))
         .thenApply(receipts -> createResponse(Map.of("erasures", receipts)));
   }
@@ -80,14 +84,34 @@ public final class ErasureRoutes {
       throw DatabaseException.createBadRequest("Exactly one of `ids` and `selector` is required.");
     }
     if (body.has("ids")) {
+      if (body.has("max_matches") || body.has("leaves_only")) {
+        throw DatabaseException.createBadRequest(
+            "`max_matches` and `leaves_only` apply only to a `selector`.");
+      }
       return new ErasureService.IdScope(parseIds(body.required("ids")));
     }
-    Selector selector = Selector.parse(body.required("selector"));
-    if (selector.getCondition() instanceof Condition.And and && and.conditions().isEmpty()) {
-      throw DatabaseException.createBadRequest(
-          "`selector` has no condition. To erase every document, delete the database.");
+    return new ErasureService.SelectorScope(
+        OrderSelectors.parseSelector(body.required("selector")),
+        parseMaxMatchCount(body.path("max_matches")),
+        parseFlag(body, "leaves_only"));
+  }
+
+  private static boolean parseFlag(JsonNode body, String name) {
+    JsonNode value = body.path(name);
+    if (!value.isMissingNode() && !value.isBoolean()) {
+      throw DatabaseException.createBadRequest("`" + name + "` must be true or false.");
     }
-    return new ErasureService.SelectorScope(selector);
+    return value.asBoolean(false);
+  }
+
+  private static long parseMaxMatchCount(JsonNode value) {
+    if (value.isMissingNode()) {
+      return ErasureService.DEFAULT_MAX_MATCH_COUNT;
+    }
+    if (!value.isIntegralNumber() || !value.canConvertToLong() || value.longValue() < 1) {
+      throw DatabaseException.createBadRequest("`max_matches` must be a positive integer.");
+    }
+    return value.longValue();
   }
 
   private static List<String> parseIds(JsonNode array) {
@@ -109,6 +133,10 @@ public final class ErasureRoutes {
         || value.stringValue().length() > MAX_REFERENCE_LENGTH) {
       throw DatabaseException.createBadRequest(
           "`reference` must be a string of 1 to " + MAX_REFERENCE_LENGTH + " characters.");
+    }
+    if (value.stringValue().contains("\uFFFD")) {
+      throw DatabaseException.createBadRequest(
+          "`reference` contains U+FFFD, so the client decoded it with the wrong encoding.");
     }
     return value.stringValue();
   }

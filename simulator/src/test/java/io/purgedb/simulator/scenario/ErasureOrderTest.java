@@ -7,6 +7,7 @@ import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.cluster.Move;
+import io.purgedb.cluster.NodeInfo;
 import io.purgedb.coordinator.attachment.AttachmentUpload;
 import io.purgedb.coordinator.backup.BackupService;
 import io.purgedb.coordinator.document.DocumentCoordinator;
@@ -16,6 +17,7 @@ import io.purgedb.coordinator.erasure.Obligation;
 import io.purgedb.coordinator.erasure.Obligation.Task;
 import io.purgedb.coordinator.erasure.Receipt;
 import io.purgedb.coordinator.erasure.Receipt.State;
+import io.purgedb.coordinator.erasure.UnerasedDisk;
 import io.purgedb.model.Attachment;
 import io.purgedb.model.Content;
 import io.purgedb.model.Document;
@@ -151,7 +153,7 @@ class ErasureOrderTest {
     String selector =
         "{\"notes\":{\"$in\":[\"%s\",\"%s\"]}}".formatted(BODY_MARKER, SELECTOR_MARKER);
     ErasureService.Scope scope =
-        new ErasureService.SelectorScope(Selector.parse(selector.getBytes(UTF_8)));
+        new ErasureService.SelectorScope(Selector.parseExact(selector.getBytes(UTF_8)));
     ErasureService.DryRun dryRun =
         fixture.callErasures(0, service -> service.previewOrder(fixture.getDatabase(), scope));
     assertThat(dryRun.sampleIds()).containsExactlyInAnyOrderElementsOf(ids);
@@ -184,7 +186,7 @@ class ErasureOrderTest {
     fixture.runForSeconds(5);
     assertThat(fixture.findNodesWithMarker(BODY_MARKER)).containsExactly(0, 1, 2);
 
-    submitOrder(new ErasureService.SelectorScope(Selector.parse(BODY.getBytes(UTF_8))));
+    submitOrder(new ErasureService.SelectorScope(Selector.parseExact(BODY.getBytes(UTF_8))));
 
     assertThat(waitForState(State.ERASED).targetCount()).isZero();
     assertThat(fixture.findNodesWithMarker(BODY_MARKER)).isEmpty();
@@ -204,7 +206,7 @@ class ErasureOrderTest {
             1, () -> upload.appendChunk(new byte[200]).thenCompose(_ -> upload.finishUpload()));
     assertThat(stored.location()).isInstanceOf(Attachment.Chunked.class);
 
-    submitOrder(new ErasureService.SelectorScope(Selector.parse(BODY.getBytes(UTF_8))));
+    submitOrder(new ErasureService.SelectorScope(Selector.parseExact(BODY.getBytes(UTF_8))));
     fixture.runForSeconds(30);
     replaceContent("uploaded", Content.TOMBSTONE.withAttachments(List.of(stored)));
 
@@ -284,6 +286,7 @@ class ErasureOrderTest {
         .anyMatch(each -> each.node() == 2 && each.task() == Task.RESPOND);
     fixture.restartNode(2);
     assertErased();
+    assertThat(readReceipt().unerasedDisks()).isEmpty();
   }
 
   @SeededTest
@@ -291,9 +294,45 @@ class ErasureOrderTest {
     fixture = new ErasureFixture(seed, 3);
     fixture.saveDocument("long", "{\"notes\":\"" + "a".repeat(60_000) + "\"}");
     String selector = "{\"notes\":{\"$regex\":\"" + SELECTOR_MARKER + "b{900}c{900}\"}}";
-    submitOrder(new ErasureService.SelectorScope(Selector.parse(selector.getBytes(UTF_8))));
+    submitOrder(createBackgroundScope(selector, 1));
     assertThat(waitForState(State.FAILED).error()).contains("cost limit");
     assertThat(fixture.findNodesWithMarker(SELECTOR_MARKER)).isEmpty();
+  }
+
+  @SeededTest
+  void backgroundCountPurgesNothingAboveTheBound(long seed) {
+    startCluster(seed);
+    submitOrder(createBackgroundScope(BODY, ids.size() - 1));
+    Receipt receipt = waitForState(State.FAILED);
+    assertThat(receipt.error()).contains("max_matches");
+    assertThat(receipt.purgedCount()).isZero();
+    assertThat(ids).allMatch(id -> fixture.readDocument(id).leaves().size() == 1);
+
+    submitOrder(createBackgroundScope(BODY, ids.size()));
+    assertThat(waitForState(State.ERASED).purgedCount()).isEqualTo(ids.size());
+  }
+
+  @SeededTest
+  void receiptNamesANodeThatWasRemovedAsLost(long seed) {
+    startCluster(seed);
+    fixture.getNode(2).crashProcess();
+    fixture
+        .cluster
+        .metadata
+        .submit(
+            new MetadataCommand.ChangeNodes(
+                List.of(new NodeInfo(3, "", "node3", 1, false)), List.of(2), true))
+        .join();
+    fixture.runForSeconds(30);
+    submitOrder(new ErasureService.IdScope(ids));
+    assertThat(waitForState(State.ERASED).unerasedDisks())
+        .containsExactly(new UnerasedDisk(2, UnerasedDisk.Cause.REMOVED_AS_LOST));
+    assertThat(fixture.findNodesWithMarker(BODY_MARKER)).containsExactly(2);
+  }
+
+  private static ErasureService.Scope createBackgroundScope(String selector, long maxMatchCount) {
+    return new ErasureService.SelectorScope(
+        Selector.parseExact(selector.getBytes(UTF_8)), maxMatchCount, true, Duration.ZERO);
   }
 
   private void startCluster(long seed) {
@@ -344,7 +383,8 @@ class ErasureOrderTest {
     assertThat(ids).allMatch(id -> fixture.readDocument(id).leaves().isEmpty());
     assertThat(fixture.readDocument("retained").leaves()).hasSize(1);
     List<Receipt> listed =
-        fixture.callErasures(1, service -> service.listReceipts(fixture.getDatabase(), null, 10));
+        fixture.callErasures(
+            1, service -> service.listReceipts(fixture.getDatabase(), null, null, 10));
     assertThat(listed).containsExactly(receipt);
   }
 }

@@ -1,0 +1,12 @@
+package io.purgedb.coordinator.erasure;
+
+/** A disk of {@code node} that may hold bytes of an order's documents after the order is final. */
+public record UnerasedDisk(int node, Cause cause) {
+  /** Why the cluster cannot erase the disk. */
+  public enum Cause {
+    /** The node left the cluster without a recorded erasure of its copies. */
+    REMOVED_AS_LOST,
+    /** An operator declared a data directory of the node lost. */
+    DECLARED_LOST
+  }
+}

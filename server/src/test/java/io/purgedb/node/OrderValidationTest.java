@@ -1,0 +1,157 @@
+package io.purgedb.node;
+
+import static io.purgedb.node.LocalCluster.ADMIN;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Which documents an erasure order selects, and which orders are refused, over HTTP. */
+@Timeout(120)
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+final class OrderValidationTest {
+  private LocalCluster cluster;
+  private int databaseCount;
+
+  @BeforeAll
+  void startCluster(@TempDir Path directory) throws Exception {
+    cluster = new LocalCluster(directory, 1).startNodes();
+  }
+
+  @BeforeEach
+  void createDatabase() throws Exception {
+    cluster.createDatabase("db" + ++databaseCount);
+  }
+
+  @AfterAll
+  void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void refusesABranchWithoutACondition() throws Exception {
+    for (String selector :
+        List.of(
+            "{'$or':[{'patient':'p1'},{}]}",
+            "{'$or':[{},{}]}",
+            "{'$and':[{'type':'visit'},{}]}",
+            "{'type':'visit','$and':[]}",
+            "{'$nor':[]}",
+            "{'$not':{'$or':[]}}",
+            "{'$not':{'patient':{}}}",
+            "{'patient':null}",
+            "{'patient':{'$in':['p1',null]}}",
+            "{'patient':{'$nin':[]}}",
+            "{'patients':{'$elemMatch':{}}}",
+            "{'patient':{'$beginsWith':''}}",
+            "{'patient':{'$regex':'p1|'}}")) {
+      sendRequest("POST", "_erasures", "{'reference':'r','selector':" + selector + "}", 400);
+    }
+    for (String operand : List.of("{'$eq':{}}", "{'$eq':null}", "{'$regex':'^$'}", "[]")) {
+      sendRequest("POST", "_erasures?dry_run=true", "{'selector':{'a':" + operand + "}}", 200);
+    }
+    assertThat(listReferences("")).isEmpty();
+  }
+
+  @Test
+  void refusesRepeatedMembersAndGarbledValues() throws Exception {
+    for (String members :
+        List.of(
+            "'ids':['a'],'ids':['b']",
+            "'ids':['a'],'dry_run':true,'dry_run':false",
+            "'selector':{'date':{'$gte':1},'d\\u0061te':{'$lt':2}}",
+            "'selector':{'$or':[{'a':1,'a':2}]}",
+            "'selector':{'a':1},'max_matches':'5'",
+            "'ids':['a'],'max_matches':5",
+            "'ids':['a ']",
+            "'ids':['\\'a\\'']")) {
+      sendRequest("POST", "_erasures", "{'reference':'r'," + members + "}", 400);
+    }
+    sendRequest("POST", "_erasures", "{'reference':'Az. \\uFFFD','ids':['a']}", 400);
+    sendRequest(
+        "POST", "_erasures?dry_run=true&dry_run=false", "{'reference':'r','ids':['a']}", 400);
+    assertThat(listReferences("")).isEmpty();
+  }
+
+  @Test
+  void purgesNothingAboveTheBoundUntilTheRequestRaisesIt() throws Exception {
+    savePatients(IntStream.range(0, 1100).mapToObj(_ -> "p1").toList());
+    String members = "'reference':'r','selector':{'patient':'p1'}";
+    for (String bound : List.of("", ",'max_matches':1099")) {
+      assertThat(sendRequest("POST", "_erasures", "{" + members + bound + "}", 400).toString())
+          .contains("too_many_matches");
+    }
+    assertThat(listIds()).hasSize(1100);
+    assertThat(runOrder(members + ",'max_matches':1100").path("purged_count").asInt())
+        .isEqualTo(1100);
+    assertThat(listIds()).isEmpty();
+  }
+
+  @Test
+  void comparesCodePointsAfterNormalization() throws Exception {
+    savePatients(
+        List.of("p\\u0661", "p\\u001f1", "Viet", "p1", "Vi\\u1ec7t", "Vie\\u0302\\u0323t"));
+    runOrder("'reference':'r','selector':{'patient':'p1'}");
+    runOrder("'reference':'r','selector':{'patient':{'$in':['Vi\\u00ea\\u0323t','p1']}}");
+    assertThat(listIds()).containsExactly("0", "1", "2");
+  }
+
+  @Test
+  void filtersReceiptsByReferenceAndCountsUnknownIds() throws Exception {
+    savePatients(List.of("p1"));
+    assertThat(runOrder("'reference':'Ö','ids':['0','a']").path("unknown_count").asInt()).isOne();
+    runOrder("'reference':'other','ids':['a']");
+    assertThat(listReferences("?limit=1&reference=O%CC%88")).containsExactly("Ö");
+    assertThat(listReferences("?reference=x")).isEmpty();
+    sendRequest("GET", "_erasures?ref=x", "", 400);
+    JsonNode preview = sendRequest("POST", "_erasures?dry_run=true", "{'ids':['0','a','b']}", 200);
+    assertThat(preview.path("unknown_ids")).hasToString("[\"b\"]");
+  }
+
+  private void savePatients(List<String> patients) throws Exception {
+    String documents =
+        IntStream.range(0, patients.size())
+            .mapToObj(index -> "{'_id':'" + index + "','patient':'" + patients.get(index) + "'}")
+            .collect(joining(","));
+    sendRequest("POST", "_bulk_docs", "{'docs':[" + documents + "]}", 201);
+  }
+
+  /** Returns the receipt once the purges are saved. */
+  private JsonNode runOrder(String members) throws Exception {
+    String orderId =
+        sendRequest("POST", "_erasures", "{" + members + "}", 202).path("id").asString();
+    while (true) {
+      JsonNode receipt = sendRequest("GET", "_erasures/" + orderId, "", 200);
+      if (!receipt.path("state").asString().equals("running")) {
+        return receipt;
+      }
+      Thread.sleep(20);
+    }
+  }
+
+  private List<String> listIds() throws Exception {
+    return sendRequest("GET", "_all_docs", "", 200).findValuesAsString("id");
+  }
+
+  private List<String> listReferences(String query) throws Exception {
+    return sendRequest("GET", "_erasures" + query, "", 200).findValuesAsString("reference");
+  }
+
+  private JsonNode sendRequest(String method, String path, String body, int expectedStatus)
+      throws Exception {
+    return cluster
+        .send(0, ADMIN, method, "/db" + databaseCount + "/" + path, body.replace('\'', '"'))
+        .expectStatus(expectedStatus);
+  }
+}
