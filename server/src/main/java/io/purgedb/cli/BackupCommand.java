@@ -19,7 +19,8 @@ import picocli.CommandLine.Mixin;
 class BackupCommand implements Callable<Integer> {
   @Command(
       name = "export-registry",
-      description = "Write the purge registry of a database, which holds no id and no content.")
+      description =
+          "Write the purge registry and erasure receipts of a database, which hold no id and no content.")
   static final class RegistryExport extends BackupCommand {
     @Override
     StateScan.Scope getScope() {
@@ -41,9 +42,11 @@ class BackupCommand implements Callable<Integer> {
         OutputFile file = options.openFile()) {
       DatabaseScanner scanner = new DatabaseScanner(client, options.database);
       BackupFile.Writer writer = new BackupFile.Writer(file.getStream());
+      boolean isBackup = getScope() == StateScan.Scope.ALL;
       writer.writeFrame(
-          getScope() == StateScan.Scope.ALL ? FrameType.BACKUP_HEADER : FrameType.REGISTRY_HEADER,
-          encodeBody(BackupProtocol.HEADER, scanner.getHeader()));
+          isBackup ? FrameType.BACKUP_HEADER : FrameType.REGISTRY_HEADER,
+          encodeBody(
+              BackupProtocol.HEADER, isBackup ? scanner.startBackup() : scanner.getHeader()));
       Progress progress = new Progress("Entries written");
       scanner.scanStates(
           getScope(),

@@ -3,6 +3,8 @@ package io.purgedb.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.purgedb.http.backup.BackupProtocol;
+import io.purgedb.model.Document;
+import io.purgedb.shard.StateScan;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -13,11 +15,12 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The format of backups and registry exports, version 2: the 8 bytes {@code PurgeDB\n}, a 4-byte
+ * The format of backups and registry exports, version 3: the 8 bytes {@code PurgeDB\n}, a 4-byte
  * version, and frames. A frame is a type byte, a 4-byte length, the payload, and the CRC-32C of the
  * types, lengths and payloads of all frames so far, so it also detects a missing or moved frame.
  * Numbers are big-endian. The first frame is a header and the last is {@link FrameType#END}.
@@ -43,12 +46,24 @@ final class BackupFile {
     }
   }
 
-  record Frame(FrameType type, byte[] payload) {}
+  record Frame(FrameType type, byte[] payload) {
+    /** Returns the states that the frame introduces. */
+    List<Document> decodeStates() {
+      return switch (type) {
+        case STATES -> BackupProtocol.decodeBody(StateScan.DOCUMENTS, payload);
+        case OWNER_START -> List.of(BackupProtocol.decodeBody(BackupProtocol.DOCUMENT, payload));
+        default -> List.of();
+      };
+    }
+  }
 
   private static final byte[] MAGIC = "PurgeDB\n".getBytes(UTF_8);
 
-  /** Version 2 adds the checksums of chunks to leaves, so it reads version 1 unchanged. */
-  private static final int VERSION = 2;
+  /**
+   * Version 2 adds the checksums of chunks, and version 3 adds suppression entries and further
+   * kinds of covers. Each reads its predecessors unchanged.
+   */
+  private static final int VERSION = 3;
 
   private static final int MIN_VERSION = 1;
   private static final int FRAME_OVERHEAD_BYTES = 9;

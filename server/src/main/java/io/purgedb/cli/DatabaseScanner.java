@@ -1,5 +1,6 @@
 package io.purgedb.cli;
 
+import io.purgedb.http.Json;
 import io.purgedb.http.backup.BackupProtocol;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
@@ -33,6 +34,14 @@ final class DatabaseScanner {
 
   BackupProtocol.Header getHeader() {
     return header;
+  }
+
+  /** Returns the header of a backup whose scan starts after the call. */
+  BackupProtocol.Header startBackup() throws IOException, InterruptedException {
+    byte[] response =
+        Retries.callWithRetries(
+            () -> client.sendBytes("PUT", path + "/number?id=" + header.databaseId(), new byte[0]));
+    return header.withBackupNumber(Json.parse(response).required("number").intValue());
   }
 
   /** Passes every state that was saved before the call, or a newer one, at least once. */

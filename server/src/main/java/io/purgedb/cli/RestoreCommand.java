@@ -58,12 +58,17 @@ final class RestoreCommand implements Callable<Integer> {
       throw new ConfigException(path + " is a registry export, not a backup");
     }
     BackupProtocol.Header header = decodeHeader(headerFrame);
+    if (registryPath != null && !registryPath.equals(path)) {
+      BackupFile.verifyFile(registryPath);
+    }
     String targetName = name != null ? name : header.name();
     try (BackupFile.Reader backup = new BackupFile.Reader(path);
+        BackupFile.Reader secondPass = new BackupFile.Reader(path);
         BackupFile.Reader registry =
             registryPath == null ? null : new BackupFile.Reader(registryPath);
         ApiClient client = connection.createClient()) {
-      if (!Arrays.equals(backup.readHeader().payload(), headerFrame.payload())) {
+      if (!Arrays.equals(backup.readHeader().payload(), headerFrame.payload())
+          || !Arrays.equals(secondPass.readHeader().payload(), headerFrame.payload())) {
         throw new IOException(path + " changed while it was read");
       }
       BackupProtocol.Header registryHeader =
@@ -80,12 +85,14 @@ final class RestoreCommand implements Callable<Integer> {
               + "&name="
               + ApiClient.encodeComponent(targetName);
       JsonNode idsByName = Json.parse(client.sendBytes("PUT", beginPath, beginBody));
-      StagingDatabase staging = new StagingDatabase(client, idsByName.path(targetName).asLong(0));
+      StagingDatabase staging =
+          new StagingDatabase(
+              client, idsByName.path(targetName).asLong(0), header.getBackupNumber());
       Thread abortHook = new Thread(() -> abortRestore(staging, targetName));
       Runtime.getRuntime().addShutdownHook(abortHook);
       long entryCount;
       try {
-        entryCount = fillDatabase(staging, targetName, backup, registry);
+        entryCount = fillDatabase(staging, targetName, backup, secondPass, registry);
         staging.publishAs(targetName, replacesSurvivor);
       } catch (IOException | RuntimeException failure) {
         abortRestore(staging, targetName);
@@ -102,6 +109,10 @@ final class RestoreCommand implements Callable<Integer> {
   private void checkRegistry(
       BackupProtocol.Header backup, BackupProtocol.@Nullable Header registry) {
     if (registry == null) {
+      if (confirmedTime != null) {
+        throw new ConfigException(
+            "--confirm-registry-time needs --registry with the file of that time");
+      }
       if (!replacesSurvivor) {
         throw new ConfigException(
             "a restore needs the purges since %s: use --replace if %s still exists, or else --registry with its latest registry export or backup"
@@ -115,7 +126,8 @@ final class RestoreCommand implements Callable<Integer> {
       throw new ConfigException(
           "%s of %s is older than the backup of %s; if nothing is newer, pass the backup as --registry"
               .formatted(registryPath, registry.time(), backup.time()));
-    } else if (!replacesSurvivor && !registry.time().toString().equals(confirmedTime)) {
+    } else if ((!replacesSurvivor || confirmedTime != null)
+        && !registry.time().toString().equals(confirmedTime)) {
       throw new ConfigException(
           "%s has the purges until %s, and a document that was purged later would return. If none was, add --confirm-registry-time %s"
               .formatted(registryPath, registry.time(), registry.time()));
@@ -126,20 +138,29 @@ final class RestoreCommand implements Callable<Integer> {
       StagingDatabase staging,
       String targetName,
       BackupFile.Reader backup,
+      BackupFile.Reader secondPass,
       BackupFile.@Nullable Reader registry)
       throws IOException, InterruptedException {
+    RegistryObserver observer = new RegistryObserver();
     if (registry != null) {
-      staging.loadRegistry(registry);
+      staging.loadRegistry(registry, observer);
     }
     if (!replacesSurvivor) {
       return staging.loadBackup(backup);
     }
     DatabaseScanner survivor = new DatabaseScanner(staging.client(), targetName);
-    survivor.scanStates(StateScan.Scope.REGISTRY, staging::storeStates);
+    DatabaseScanner.PageConsumer mergePage =
+        states -> staging.storeStates(observer.recordStates(states));
+    survivor.scanStates(StateScan.Scope.REGISTRY, mergePage);
+    int appliedStateCount = observer.getSuppressionStateCount();
     long entryCount = staging.loadBackup(backup);
     System.err.println("Freezing " + targetName + " to merge its latest purges");
     staging.sendStep("freeze");
-    survivor.scanStates(StateScan.Scope.REGISTRY_AND_HIDDEN, staging::storeStates);
+    survivor.scanStates(StateScan.Scope.REGISTRY_AND_HIDDEN, mergePage);
+    if (observer.getSuppressionStateCount() > appliedStateCount) {
+      System.err.println("Applying the selector orders that arrived during the restore");
+      staging.recheckBackup(secondPass);
+    }
     return entryCount;
   }
 

@@ -19,15 +19,24 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 
 /** The hidden database that a restore fills. Thread-safe. */
-record StagingDatabase(ApiClient client, long id) {
+record StagingDatabase(ApiClient client, long id, int backupNumber) {
+  StagingDatabase(ApiClient client, long id) {
+    this(client, id, 0);
+  }
+
   /** The requests that store the chunks of one document. */
   private record Upload(CompletableFuture<LongSet> neededIds, List<CompletableFuture<?>> chunks) {}
 
   byte[] sendStep(String step, byte[] body) throws IOException, InterruptedException {
     return Retries.callWithRetries(
-        () -> client.sendBytes("PUT", "/_restores/" + step + "?id=" + id, body));
+        () ->
+            client.sendBytes(
+                "PUT",
+                "/_restores/" + step + "?id=" + id + "&backup_number=" + backupNumber,
+                body));
   }
 
   void sendStep(String step) throws IOException, InterruptedException {
@@ -57,25 +66,36 @@ record StagingDatabase(ApiClient client, long id) {
     return sendStep("states", encodeBody(StateScan.DOCUMENTS, documents));
   }
 
-  /** Merges the covers of a registry export or of a backup. */
-  void loadRegistry(BackupFile.Reader reader) throws IOException, InterruptedException {
-    Progress progress = new Progress("Registry entries merged");
+  /** Merges the covers and the hidden documents of a registry export or of a backup. */
+  void loadRegistry(BackupFile.Reader reader, RegistryObserver observer)
+      throws IOException, InterruptedException {
+    sendStates(
+        reader,
+        "states",
+        "Registry entries merged",
+        states ->
+            observer.recordStates(
+                StateScan.projectStates(states, StateScan.Scope.REGISTRY_AND_HIDDEN)));
+  }
+
+  /** Purges the loaded documents of a backup that match a suppression entry. */
+  void recheckBackup(BackupFile.Reader reader) throws IOException, InterruptedException {
+    sendStates(reader, "recheck", "Entries rechecked", UnaryOperator.identity());
+  }
+
+  private void sendStates(
+      BackupFile.Reader reader,
+      String step,
+      String progressLabel,
+      UnaryOperator<List<Document>> projection)
+      throws IOException, InterruptedException {
+    Progress progress = new Progress(progressLabel);
     try (TaskPool pool = new TaskPool()) {
       for (BackupFile.Frame frame = reader.readFrame(); frame != null; frame = reader.readFrame()) {
-        List<Document> documents =
-            switch (frame.type()) {
-              case STATES -> decodeBody(StateScan.DOCUMENTS, frame.payload());
-              case OWNER_START -> List.of(decodeBody(BackupProtocol.DOCUMENT, frame.payload()));
-              default -> List.of();
-            };
-        List<Document> entries =
-            documents.stream()
-                .filter(document -> !document.covers().isEmpty())
-                .map(StateScan::createRegistryEntry)
-                .toList();
-        if (!entries.isEmpty()) {
-          pool.submitTask(() -> storeStates(entries));
-          progress.addCount(entries.size());
+        List<Document> states = projection.apply(frame.decodeStates());
+        if (!states.isEmpty()) {
+          pool.submitTask(() -> sendStep(step, encodeBody(StateScan.DOCUMENTS, states)));
+          progress.addCount(states.size());
         }
       }
       pool.awaitTasks();

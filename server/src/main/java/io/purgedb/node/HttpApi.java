@@ -10,6 +10,7 @@ import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.coordinator.erasure.ErasureService;
 import io.purgedb.coordinator.feed.PurgeFeed;
 import io.purgedb.coordinator.query.QueryService;
+import io.purgedb.coordinator.suppression.SuppressionGuard;
 import io.purgedb.http.Admission;
 import io.purgedb.http.HttpLimits;
 import io.purgedb.http.HttpServer;
@@ -61,7 +62,10 @@ final class HttpApi {
         new DocumentCoordinator(
             workers.stream().map(Worker::getReplication).toList(), config.tuning().writeRouting());
     AttachmentService attachments =
-        new AttachmentService(coordinator, coordinator, AttachmentService.Sizes.DEFAULT);
+        new AttachmentService(
+            new SuppressionGuard(loops.getFirst(), coordinator),
+            coordinator,
+            AttachmentService.Sizes.DEFAULT);
     DocumentService documents =
         new UserWriter(attachments, PasswordHash.DEFAULT_ITERATION_COUNT, UserDirectory.LEASE);
     Authenticator authenticator = createAuthenticator(config, metadata, documents);

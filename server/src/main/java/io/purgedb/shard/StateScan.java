@@ -8,6 +8,7 @@ import io.purgedb.model.DocumentCodec;
 import io.purgedb.model.Encoding;
 import io.purgedb.model.HiddenIds;
 import io.purgedb.model.Leaf;
+import io.purgedb.model.RegistryRecords;
 import io.purgedb.replication.copy.ChunkTable;
 import io.purgedb.storage.ColdEntry;
 import io.purgedb.storage.ShardStore;
@@ -29,9 +30,9 @@ public final class StateScan implements ShardEvaluator<StateScan.Request, StateS
   public enum Scope {
     /** Every state, with its full history. */
     ALL,
-    /** The covers, without ids or content. */
+    /** The covers and the {@link RegistryRecords}, without ids or content. */
     REGISTRY,
-    /** The covers, and the states of hidden documents, such as erasure orders and receipts. */
+    /** The covers, and the states of hidden documents, which include unfinished erasure orders. */
     REGISTRY_AND_HIDDEN
   }
 
@@ -142,7 +143,7 @@ public final class StateScan implements ShardEvaluator<StateScan.Request, StateS
     return DocumentLoader.visitHistories(
             targets,
             document -> {
-              documents.add(projectState(document, scope));
+              documents.add(document);
               sizeBytes[0] += estimateSizeBytes(document);
               return sizeBytes[0] < DocumentLoader.MAX_RESPONSE_BYTES;
             })
@@ -150,16 +151,14 @@ public final class StateScan implements ShardEvaluator<StateScan.Request, StateS
             _ ->
                 new Page(
                     start.moveTo(ordinals.getInt(documents.size()), 0, endColdSequence),
-                    documents.stream()
-                        .filter(each -> !each.leaves().isEmpty() || !each.covers().isEmpty())
-                        .toList()));
+                    projectStates(documents, scope)));
   }
 
   /**
    * Returns the covers of {@code document}. An exact cover cannot name an ancestor that was stemmed
    * from the purged leaf's history, so the entry keeps the stem version, which drops such a leaf.
    */
-  public static Document createRegistryEntry(Document document) {
+  private static Document createRegistryEntry(Document document) {
     Document entry = document.toRegistryEntry();
     long stemVersion = document.stemVersion();
     return document.leaves().isEmpty() || entry.covers().revisions().isEmpty()
@@ -172,14 +171,22 @@ public final class StateScan implements ShardEvaluator<StateScan.Request, StateS
     int mask =
         switch (scope) {
           case ALL -> ShardStore.HAS_COVERS | ShardStore.HAS_LEAVES;
-          case REGISTRY -> ShardStore.HAS_COVERS;
-          case REGISTRY_AND_HIDDEN -> ShardStore.HAS_COVERS | ShardStore.IS_LOCAL;
+          case REGISTRY, REGISTRY_AND_HIDDEN -> ShardStore.HAS_COVERS | ShardStore.IS_LOCAL;
         };
     return (copy.getFlags(ordinal) & mask) != 0 && !ChunkTable.isChunk(copy, ordinal);
   }
 
+  /** Returns the parts of {@code documents} that are in {@code scope}. */
+  public static List<Document> projectStates(List<Document> documents, Scope scope) {
+    return documents.stream()
+        .map(document -> projectState(document, scope))
+        .filter(state -> !state.leaves().isEmpty() || !state.covers().isEmpty())
+        .toList();
+  }
+
   private static Document projectState(Document document, Scope scope) {
     return scope == Scope.ALL
+            || RegistryRecords.isPermanent(document)
             || (scope == Scope.REGISTRY_AND_HIDDEN && HiddenIds.isHidden(document.id()))
         ? document
         : createRegistryEntry(document);

@@ -98,11 +98,16 @@ public final class AttachmentService extends DocumentServiceDecorator {
           EditResult stored = checkEdit(database, document, edit);
           return stored != null
               ? completedFuture(stored)
-              : saveEdit(
-                  database,
-                  document,
-                  edit,
-                  declared.stream().map(next -> resolveStub(document, edit, next)).toList());
+              : checkContent(database, document, edit)
+                  .thenCompose(
+                      _ ->
+                          saveEdit(
+                              database,
+                              document,
+                              edit,
+                              declared.stream()
+                                  .map(next -> resolveStub(document, edit, next))
+                                  .toList()));
         });
   }
 

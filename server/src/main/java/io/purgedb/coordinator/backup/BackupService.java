@@ -9,19 +9,27 @@ import io.purgedb.cluster.MetadataService;
 import io.purgedb.cluster.NodeInfo;
 import io.purgedb.cluster.RestoreRules;
 import io.purgedb.coordinator.document.DocumentCoordinator;
+import io.purgedb.coordinator.suppression.BackupNumbers;
+import io.purgedb.coordinator.suppression.HistoryGap;
+import io.purgedb.coordinator.suppression.RestoreFilter;
 import io.purgedb.model.Chunks;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
+import io.purgedb.model.HiddenIds;
+import io.purgedb.model.Leaf;
 import io.purgedb.model.ShardId;
 import io.purgedb.replication.Replication;
 import io.purgedb.replication.copy.QuorumContext;
 import io.purgedb.replication.quorum.RestoreProtocol;
+import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
+import io.purgedb.selector.JsonTrees;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 
@@ -29,6 +37,8 @@ import java.util.function.BiFunction;
  * Reads attachment chunks for a backup, and fills and publishes the staging database of a restore.
  */
 public final class BackupService {
+  private static final Set<String> CHECKPOINT_MEMBERS = Set.of("session_id", "history");
+
   private final List<Replication> workers;
   private final DocumentCoordinator coordinator;
   private final MetadataService metadata;
@@ -44,6 +54,63 @@ public final class BackupService {
   /** The caller compares the bytes with their checksum. */
   public CompletableFuture<byte[]> readChunk(DatabaseInfo database, DocumentKey owner, long id) {
     return coordinator.readChunk(database, owner, id, _ -> true);
+  }
+
+  /** Numbers a backup of {@code database}. Call it before the backup's first read. */
+  public CompletableFuture<Integer> allocateBackupNumber(DatabaseInfo database) {
+    return BackupNumbers.allocateNumber(getLoop(), coordinator, database);
+  }
+
+  /** Merges the states of a backup, without the content that later selector orders erased. */
+  public CompletableFuture<?> restoreDocuments(
+      DatabaseInfo staging, int backupNumber, List<Document> documents) {
+    return purgeMatches(
+            staging,
+            backupNumber,
+            documents.stream().filter(each -> !isReplicationCheckpoint(each)).toList())
+        .thenCompose(states -> storeDocuments(staging, states));
+  }
+
+  /** Applies the suppression entries that reached {@code staging} after {@code documents} did. */
+  public CompletableFuture<?> recheckDocuments(
+      DatabaseInfo staging, int backupNumber, List<Document> documents) {
+    return purgeMatches(
+            staging,
+            backupNumber,
+            documents.stream().filter(each -> !each.leaves().isEmpty()).toList())
+        .thenCompose(
+            states ->
+                storeDocuments(
+                    staging, states.stream().filter(each -> each.leaves().isEmpty()).toList()));
+  }
+
+  private CompletableFuture<List<Document>> purgeMatches(
+      DatabaseInfo staging, int backupNumber, List<Document> documents) {
+    documents.forEach(BackupService::checkDocument);
+    return new RestoreFilter(getLoop(), coordinator, staging, backupNumber).purgeMatches(documents);
+  }
+
+  /** Call it once {@code staging} is complete. Without a backup, {@code backupNumber} is 0. */
+  public CompletableFuture<?> recordHistoryGap(DatabaseInfo staging, int backupNumber) {
+    return HistoryGap.createStates(getLoop(), coordinator, staging, backupNumber)
+        .thenCompose(states -> storeDocuments(staging, states));
+  }
+
+  /**
+   * A replicator that finds its session in both checkpoints resumes from the source's sequence, and
+   * would never resend what the restore discarded.
+   */
+  private static boolean isReplicationCheckpoint(Document document) {
+    Leaf winner = document.getWinner();
+    return winner != null
+        && document.isLocal()
+        && !HiddenIds.isHidden(document.id())
+        && JsonTrees.parseMembers(winner.content().body(), CHECKPOINT_MEMBERS::contains).size()
+            == CHECKPOINT_MEMBERS.size();
+  }
+
+  private EventLoop getLoop() {
+    return workers.getFirst().getContext().loop();
   }
 
   /** Merges {@code documents} into {@code staging}, after their chunks have been stored. */
@@ -69,13 +136,17 @@ public final class BackupService {
   /**
    * Returns the chunks of those leaves of {@code owner} that the merged registry does not cover.
    */
-  public CompletableFuture<long[]> findNeededChunks(DatabaseInfo staging, Document owner) {
-    checkDocument(owner);
+  public CompletableFuture<long[]> findNeededChunks(
+      DatabaseInfo staging, int backupNumber, Document owner) {
+    CompletableFuture<List<Document>> filtered =
+        purgeMatches(staging, backupNumber, List.of(owner));
     return coordinator
         .runOnWorker(
             staging.getShard(owner.key()),
             (worker, replicaSet) -> worker.read(replicaSet, owner.key(), owner.id(), true))
-        .thenApply(stored -> Chunks.collectIds(stored.merge(owner)).toLongArray());
+        .thenCombine(
+            filtered,
+            (stored, states) -> Chunks.collectIds(stored.merge(states.getFirst())).toLongArray());
   }
 
   public CompletableFuture<Void> storeChunk(DatabaseInfo staging, DocumentKey owner, byte[] bytes) {

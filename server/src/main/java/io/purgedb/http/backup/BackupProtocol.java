@@ -14,6 +14,7 @@ import java.time.DateTimeException;
 import java.time.Instant;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The binary bodies of {@link BackupRoutes}. Backup files hold them too, so they must not change.
@@ -33,10 +34,26 @@ public final class BackupProtocol {
       int shardCount,
       int revsLimit,
       Map<String, String> properties) {
+    private static final String NUMBER_PROPERTY = "_backup_number";
+
+    /** Returns the number that orders the backup among erasure orders; 0 before format 3. */
+    public int getBackupNumber() {
+      return Integer.parseInt(properties.getOrDefault(NUMBER_PROPERTY, "0"));
+    }
+
+    public Header withBackupNumber(int number) {
+      return withProperty(NUMBER_PROPERTY, Integer.toString(number));
+    }
+
     /** Returns this header with the security object of {@code other}. */
     public Header withSecurityOf(Header other) {
+      return withProperty(
+          DatabaseInfo.SECURITY_PROPERTY, other.properties.get(DatabaseInfo.SECURITY_PROPERTY));
+    }
+
+    private Header withProperty(String key, @Nullable String value) {
       Map<String, String> merged = new TreeMap<>(properties);
-      merged.compute(DatabaseInfo.SECURITY_PROPERTY, (key, _) -> other.properties.get(key));
+      merged.compute(key, (_, _) -> value);
       return new Header(databaseId, name, time, hashKey, shardCount, revsLimit, merged);
     }
   }

@@ -19,9 +19,11 @@ import io.purgedb.http.RouteTable;
 import io.purgedb.http.auth.SecurityObject;
 import io.purgedb.http.query.CompatibilityRoutes;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Document;
 import io.purgedb.shard.StateScan;
 import io.purgedb.transport.Codec;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -56,16 +58,39 @@ public final class BackupRoutes {
     routes.add(HttpMethod.PUT, "/{db}/_backup/chunk", Access.SERVER_ADMIN, this::readChunk);
     routes.add(HttpMethod.GET, "/_restores", Access.SERVER_ADMIN, _ -> listRestores());
     routes.add(HttpMethod.PUT, "/_restores", Access.SERVER_ADMIN, this::beginRestore);
+    routes.add(
+        HttpMethod.PUT,
+        "/{db}/_backup/number",
+        Access.SERVER_ADMIN,
+        request ->
+            backups
+                .allocateBackupNumber(getSource(request))
+                .thenApply(number -> Response.serializeJson(200, Map.of("number", number))));
     addStep(
         routes,
         "states",
-        (staging, body) ->
+        (staging, request) ->
             acknowledgeStep(
-                backups.storeDocuments(staging, decodeBody(StateScan.DOCUMENTS, body))));
+                backups.restoreDocuments(
+                    staging, getBackupNumber(request), decodeStates(request))));
+    addStep(
+        routes,
+        "recheck",
+        (staging, request) ->
+            acknowledgeStep(
+                backups.recheckDocuments(
+                    staging, getBackupNumber(request), decodeStates(request))));
     addStep(routes, "needed_chunks", this::findNeededChunks);
     addStep(routes, "chunk", this::storeChunk);
     addStep(routes, "freeze", (staging, _) -> acknowledgeStep(backups.freezeSurvivor(staging)));
-    addStep(routes, "finish", (staging, _) -> acknowledgeStep(backups.finishRestore(staging)));
+    addStep(
+        routes,
+        "finish",
+        (staging, request) ->
+            acknowledgeStep(
+                backups
+                    .recordHistoryGap(staging, getBackupNumber(request))
+                    .thenCompose(_ -> backups.finishRestore(staging))));
     routes.add(
         HttpMethod.PUT,
         "/_restores/confirm",
@@ -77,7 +102,7 @@ public final class BackupRoutes {
   private void addStep(
       RouteTable routes,
       String name,
-      BiFunction<DatabaseInfo, byte[], CompletableFuture<Response>> step) {
+      BiFunction<DatabaseInfo, Request, CompletableFuture<Response>> step) {
     routes.add(
         new Route(
             HttpMethod.PUT,
@@ -90,9 +115,7 @@ public final class BackupRoutes {
               ClusterMetadata cached = metadata.getCurrent();
               return (cached.version() >= id ? completedFuture(cached) : metadata.readLatest())
                   .thenCompose(
-                      state ->
-                          step.apply(
-                              RestoreRules.getStagingDatabase(state, id), request.getBody()));
+                      state -> step.apply(RestoreRules.getStagingDatabase(state, id), request));
             }));
   }
 
@@ -172,14 +195,17 @@ public final class BackupRoutes {
         .thenApply(BackupRoutes::describeRestores);
   }
 
-  private CompletableFuture<Response> findNeededChunks(DatabaseInfo staging, byte[] body) {
+  private CompletableFuture<Response> findNeededChunks(DatabaseInfo staging, Request request) {
     return backups
-        .findNeededChunks(staging, decodeBody(BackupProtocol.DOCUMENT, body))
+        .findNeededChunks(
+            staging,
+            getBackupNumber(request),
+            decodeBody(BackupProtocol.DOCUMENT, request.getBody()))
         .thenApply(ids -> createResponse(BackupProtocol.CHUNK_IDS, ids));
   }
 
-  private CompletableFuture<Response> storeChunk(DatabaseInfo staging, byte[] body) {
-    BackupProtocol.Chunk chunk = decodeBody(BackupProtocol.CHUNK, body);
+  private CompletableFuture<Response> storeChunk(DatabaseInfo staging, Request request) {
+    BackupProtocol.Chunk chunk = decodeBody(BackupProtocol.CHUNK, request.getBody());
     return acknowledgeStep(backups.storeChunk(staging, chunk.owner(), chunk.bytes()));
   }
 
@@ -189,6 +215,14 @@ public final class BackupRoutes {
       throw DatabaseException.createNotFound("The database was deleted or replaced.");
     }
     return request.getDatabase();
+  }
+
+  private static List<Document> decodeStates(Request request) {
+    return decodeBody(StateScan.DOCUMENTS, request.getBody());
+  }
+
+  private static int getBackupNumber(Request request) {
+    return request.getParameters().getInt("backup_number", 0, 0, Integer.MAX_VALUE);
   }
 
   private static long getDatabaseId(Request request) {

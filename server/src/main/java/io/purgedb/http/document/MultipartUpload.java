@@ -74,6 +74,7 @@ final class MultipartUpload {
     DatabaseInfo database = request.getDatabase();
     Document owner = attachments.read(database, edit.id(), EditRules.needsFullHistory(edit)).join();
     AttachmentService.checkEdit(database, owner, edit);
+    attachments.checkContent(database, owner, edit).join();
     List<Attachment> stored = new ArrayList<>();
     for (Attachment declared : Attachment.decodeAll(AttachmentService.getContent(edit))) {
       stored.add(

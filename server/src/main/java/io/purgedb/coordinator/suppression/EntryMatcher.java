@@ -1,0 +1,127 @@
+package io.purgedb.coordinator.suppression;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.purgedb.model.Document;
+import io.purgedb.model.Revision;
+import io.purgedb.selector.Collation;
+import io.purgedb.selector.Condition;
+import io.purgedb.selector.Selector;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Finds the entries that revisions match, including every entry that was saved before the call. A
+ * revision costs one quorum read for each of its values at an indexed path, at any entry count.
+ */
+record EntryMatcher(SuppressionRecords records) {
+  /** A parsed {@link SuppressionEntry}. */
+  record Match(
+      Revision entryId, Condition condition, int firstBackupNumber, int lastBackupNumber) {}
+
+  private record HashedRevision(JsonNode tree, Set<Term> terms) {}
+
+  /** Returns the matches of each element of {@code revisions}, in order. */
+  CompletableFuture<List<List<Match>>> findMatches(List<IncomingRevision> revisions) {
+    return records
+        .readSet(SuppressionRecords.FIELD_SET)
+        .thenApply(Set::copyOf)
+        .thenCompose(
+            fields ->
+                fields.isEmpty()
+                    ? completedFuture(Collections.nCopies(revisions.size(), List.of()))
+                    : records
+                        .offloadTask(
+                            () ->
+                                revisions.stream().map(each -> hashRevision(each, fields)).toList())
+                        .thenCompose(hashed -> lookUpEntries(hashed, fields)));
+  }
+
+  private HashedRevision hashRevision(IncomingRevision revision, Set<Revision> fields) {
+    JsonNode tree =
+        new JsonHasher(records.database().hashKey())
+            .hashRevision(
+                revision, name -> fields.contains(SuppressionRecords.getMemberElement(name)));
+    Set<Term> terms = new LinkedHashSet<>();
+    Consumer<Term> addIfIndexed =
+        term -> {
+          if (fields.contains(SuppressionRecords.getPathElement(term))) {
+            terms.add(term);
+          }
+        };
+    addIfIndexed.accept(Term.UNIVERSAL);
+    Term.visitTerms(0, tree, addIfIndexed);
+    return new HashedRevision(tree, terms);
+  }
+
+  private CompletableFuture<List<List<Match>>> lookUpEntries(
+      List<HashedRevision> revisions, Set<Revision> fields) {
+    return records
+        .readEntryIds(revisions.stream().flatMap(each -> each.terms().stream()).toList())
+        .thenCompose(
+            entryIdsByTerm ->
+                records
+                    .mapConcurrently(
+                        entryIdsByTerm.values().stream().flatMap(List::stream).toList(),
+                        records::readEntryDocument)
+                    .thenCompose(
+                        documents ->
+                            records.offloadTask(
+                                () ->
+                                    testEntries(
+                                        revisions,
+                                        entryIdsByTerm,
+                                        parseEntries(documents, fields)))));
+  }
+
+  /**
+   * Omits an entry that reads a member outside {@code fields}. It was saved during the call, and
+   * would take that member for absent.
+   */
+  private static Map<Revision, Match> parseEntries(
+      Map<Revision, Document> documents, Set<Revision> fields) {
+    Map<Revision, Match> entries = new HashMap<>();
+    documents.forEach(
+        (entryId, document) ->
+            SuppressionEntry.parseDocument(document)
+                .map(
+                    entry ->
+                        new Match(
+                            entryId,
+                            Selector.parse(entry.selector()).getCondition(),
+                            entry.firstBackupNumber(),
+                            entry.lastBackupNumber()))
+                .filter(
+                    entry ->
+                        SuppressionEntries.listMemberNames(entry.condition())
+                            .map(SuppressionRecords::getMemberElement)
+                            .allMatch(fields::contains))
+                .ifPresent(entry -> entries.put(entryId, entry)));
+    return entries;
+  }
+
+  private static List<List<Match>> testEntries(
+      List<HashedRevision> revisions,
+      Map<Term, List<Revision>> entryIdsByTerm,
+      Map<Revision, Match> entries) {
+    return revisions.stream()
+        .map(
+            revision ->
+                revision.terms().stream()
+                    .flatMap(term -> entryIdsByTerm.getOrDefault(term, List.of()).stream())
+                    .distinct()
+                    .flatMap(entryId -> Stream.ofNullable(entries.get(entryId)))
+                    .filter(
+                        entry -> entry.condition().matches(revision.tree(), Collation.CODE_POINT))
+                    .toList())
+        .toList();
+  }
+}

@@ -1,0 +1,195 @@
+package io.purgedb.coordinator.suppression;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.coordinator.document.DocumentService;
+import io.purgedb.model.Content;
+import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
+import io.purgedb.model.Edit;
+import io.purgedb.model.EditRules;
+import io.purgedb.model.Leaf;
+import io.purgedb.model.Revision;
+import io.purgedb.runtime.EventLoop;
+import io.purgedb.selector.Condition;
+import io.purgedb.selector.Selector;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+
+/** Writes the suppression entries of one database. Every method is idempotent. */
+public final class SuppressionEntries {
+  /** {@code candidateTerms} includes every result of {@link Term#selectTerms}. */
+  private record HashedSelector(
+      Revision entryId, JsonNode json, Condition condition, Set<Term> candidateTerms) {}
+
+  /** The elements that the field set lacks, and the terms that do not yet index the entry. */
+  private record IndexUpdate(List<Revision> fields, List<Term> terms) {}
+
+  private static final int MAX_TERM_COUNT = 100_000;
+
+  /** The other half is for the orders that are accepted and have yet to save their entries. */
+  private static final int MAX_SET_SIZE = EditRules.MAX_LEAF_COUNT / 2;
+
+  /** The entry count of a term that already indexes the entry, which makes it the first choice. */
+  private static final int INDEXED = -1;
+
+  private final SuppressionRecords records;
+
+  /** {@code documents} must not validate or rewrite documents. */
+  public SuppressionEntries(EventLoop loop, DocumentService documents, DatabaseInfo database) {
+    records = new SuppressionRecords(loop, documents, database);
+  }
+
+  /** Fails with status 400 unless an entry can express {@code selector}. Stores nothing. */
+  public CompletableFuture<?> checkSelector(Selector selector) {
+    return hashSelector(selector).thenCompose(hashed -> planIndexUpdate(hashed, MAX_SET_SIZE));
+  }
+
+  /**
+   * Saves the entry of {@code selector}. Call it before the order's scan, so that the scan finds
+   * every external revision that was saved without a test against the entry.
+   */
+  public CompletableFuture<?> saveEntry(Selector selector) {
+    return hashSelector(selector)
+        .thenCompose(
+            hashed ->
+                CompletableFuture.allOf(
+                    writeEntry(hashed),
+                    planIndexUpdate(hashed, EditRules.MAX_LEAF_COUNT)
+                        .thenCompose(update -> applyIndexUpdate(hashed.entryId(), update))));
+  }
+
+  /** Extends the entry to the backups that began during the order. Call it after the scan. */
+  public CompletableFuture<?> renewEntry(Selector selector) {
+    return hashSelector(selector).thenCompose(this::writeEntry);
+  }
+
+  private CompletableFuture<HashedSelector> hashSelector(Selector selector) {
+    byte[] hashKey = records.database().hashKey();
+    return records.offloadTask(
+        () -> {
+          JsonNode json = new JsonHasher(hashKey).hashCondition(selector.getCondition());
+          Condition condition = Selector.parse(json).getCondition();
+          Set<Term> terms = new LinkedHashSet<>();
+          ToIntFunction<Term> recordTerm =
+              term -> {
+                terms.add(term);
+                return 0;
+              };
+          terms.addAll(Term.selectTerms(0, condition, recordTerm));
+          if (terms.size() > MAX_TERM_COUNT) {
+            throw JsonHasher.createInexpressibleError("more than " + MAX_TERM_COUNT + " values");
+          }
+          DocumentKey hash = DocumentKey.compute(hashKey, json.toString().getBytes(UTF_8));
+          return new HashedSelector(
+              new Revision(1, hash.high(), hash.low()), json, condition, terms);
+        });
+  }
+
+  private CompletableFuture<IndexUpdate> planIndexUpdate(HashedSelector hashed, int maxSetSize) {
+    CompletableFuture<List<Revision>> fieldRead = records.readSet(SuppressionRecords.FIELD_SET);
+    return records
+        .readEntryIds(hashed.candidateTerms())
+        .thenCompose(
+            entryIds ->
+                fieldRead.thenCompose(
+                    fields ->
+                        records.offloadTask(
+                            () -> computeIndexUpdate(hashed, entryIds, fields, maxSetSize))));
+  }
+
+  private static IndexUpdate computeIndexUpdate(
+      HashedSelector hashed,
+      Map<Term, List<Revision>> entryIdsByTerm,
+      List<Revision> fields,
+      int maxSetSize) {
+    ToIntFunction<Term> entryCounts =
+        term -> {
+          List<Revision> entryIds = entryIdsByTerm.getOrDefault(term, List.of());
+          return entryIds.contains(hashed.entryId()) ? INDEXED : entryIds.size();
+        };
+    List<Term> terms = Term.selectTerms(0, hashed.condition(), entryCounts);
+    if (terms.stream().anyMatch(term -> entryCounts.applyAsInt(term) >= maxSetSize)) {
+      throw JsonHasher.createInexpressibleError(
+          "only values that " + maxSetSize + " earlier selectors share");
+    }
+    List<Revision> newFields =
+        Stream.concat(
+                terms.stream().map(SuppressionRecords::getPathElement),
+                listMemberNames(hashed.condition()).map(SuppressionRecords::getMemberElement))
+            .distinct()
+            .filter(field -> !fields.contains(field))
+            .toList();
+    if (!newFields.isEmpty() && fields.size() + newFields.size() > maxSetSize) {
+      throw JsonHasher.createInexpressibleError(
+          "more than " + maxSetSize / 2 + " distinct fields of one database");
+    }
+    return new IndexUpdate(
+        newFields, terms.stream().filter(term -> entryCounts.applyAsInt(term) != INDEXED).toList());
+  }
+
+  static Stream<String> listMemberNames(Condition condition) {
+    return switch (condition) {
+      case Condition.And and ->
+          and.conditions().stream().flatMap(SuppressionEntries::listMemberNames);
+      case Condition.Or or -> or.conditions().stream().flatMap(SuppressionEntries::listMemberNames);
+      case Condition.Field field -> Stream.of(field.path().names().getFirst());
+      default -> Stream.of();
+    };
+  }
+
+  private CompletableFuture<?> applyIndexUpdate(Revision entryId, IndexUpdate update) {
+    // Concurrent edits of one document would make each other retry.
+    CompletableFuture<?> lastAddition = completedFuture(null);
+    for (Revision field : update.fields()) {
+      lastAddition =
+          lastAddition.thenCompose(_ -> records.addElement(SuppressionRecords.FIELD_SET, field));
+    }
+    return lastAddition.thenCompose(
+        _ ->
+            records.mapConcurrently(
+                update.terms(),
+                term -> records.addElement(SuppressionRecords.getSetName(term), entryId)));
+  }
+
+  private CompletableFuture<?> writeEntry(HashedSelector hashed) {
+    CompletableFuture<Integer> numberRead = BackupNumbers.readNumber(records);
+    return records
+        .readEntryDocument(hashed.entryId())
+        .thenCompose(
+            stored ->
+                numberRead.thenCompose(
+                    number -> records.offloadTask(() -> createEntryEdit(hashed, stored, number))))
+        .thenCompose(
+            edit ->
+                edit.isEmpty()
+                    ? completedFuture(null)
+                    : records.documents().edit(records.database(), edit.get()));
+  }
+
+  /** Returns no edit if {@code stored} already applies to the backup {@code backupNumber}. */
+  private static Optional<Edit> createEntryEdit(
+      HashedSelector hashed, Document stored, int backupNumber) {
+    Optional<SuppressionEntry> previous = SuppressionEntry.parseDocument(stored);
+    if (previous.filter(entry -> entry.lastBackupNumber() >= backupNumber).isPresent()) {
+      return Optional.empty();
+    }
+    byte[] id = SuppressionRecords.getEntryDocumentId(hashed.entryId());
+    SuppressionEntry current = new SuppressionEntry(hashed.json(), backupNumber, backupNumber);
+    Content content = previous.map(current::mergeEntry).orElse(current).toContent();
+    Leaf parent = stored.getWinner();
+    return Optional.of(
+        parent == null
+            ? new Edit.Replicate(id, List.of(new Revision(1, 0, backupNumber)), content)
+            : new Edit.Update(id, parent.revision(), content));
+  }
+}

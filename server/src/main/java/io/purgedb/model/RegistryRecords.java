@@ -1,0 +1,27 @@
+package io.purgedb.model;
+
+/**
+ * Names the hidden documents that belong to the purge registry: suppression entries and erasure
+ * receipts. They hold no document id and no content, and they go wherever the covers go.
+ */
+public final class RegistryRecords {
+  public static final String SUPPRESSION_PREFIX = "suppression/";
+  public static final String RECEIPT_PREFIX = "erasure/receipt/";
+
+  private static final byte[] SUPPRESSION_ID_PREFIX = HiddenIds.createId(SUPPRESSION_PREFIX);
+  private static final byte[] RECEIPT_ID_PREFIX = HiddenIds.createId(RECEIPT_PREFIX);
+
+  private RegistryRecords() {}
+
+  public static boolean isPermanent(Document document) {
+    return isSuppressionRecord(document) || isReceipt(document);
+  }
+
+  public static boolean isSuppressionRecord(Document document) {
+    return Document.hasPrefix(document.id(), SUPPRESSION_ID_PREFIX);
+  }
+
+  public static boolean isReceipt(Document document) {
+    return Document.hasPrefix(document.id(), RECEIPT_ID_PREFIX);
+  }
+}
