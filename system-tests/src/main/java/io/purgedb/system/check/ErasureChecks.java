@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -58,10 +59,7 @@ final class ErasureChecks {
               .flatMap(document -> streamErasedEdits(document, order))
               .flatMap(edit -> Stream.ofNullable(edit.writeId()))
               .collect(Collectors.toSet());
-      Optional<Exchange> receipt =
-          history.listReceipts(order).stream()
-              .filter(exchange -> exchange.response().path("state").asString().equals("erased"))
-              .findFirst();
+      Optional<Exchange> receipt = history.findErasedReceipt(order);
       for (Exchange search : searches) {
         // No erasure reaches a backup.
         boolean hasOldDisk =
@@ -112,7 +110,40 @@ final class ErasureChecks {
             .noneMatch(revision.toString()::equals);
   }
 
-  private static List<Exchange> listAcceptedOrders(History history) {
+  /**
+   * After a selector order is {@code erased}, a replicated revision that matches it is refused if
+   * its parent was superseded before the order.
+   */
+  static void checkSuppression(History history, Consumer<String> violations) {
+    for (Exchange order : history.listExchanges(Kind.SELECTOR_ORDER)) {
+      Optional<Exchange> receipt =
+          order.status() == 202 ? history.findErasedReceipt(order) : Optional.empty();
+      if (receipt.isEmpty()) {
+        continue;
+      }
+      String subject = History.parseSelectedSubject(order);
+      for (DocumentHistory document : history.getDocuments()) {
+        document.getEdits().stream()
+            .filter(edit -> edit.isReplicated() && receipt.get().precedes(edit.exchange()))
+            .filter(
+                edit -> edit.exchange().request().at("/docs/0/subject").asString().equals(subject))
+            .filter(
+                edit -> edit.parent() != null && document.isSupersededBefore(edit.parent(), order))
+            .filter(
+                edit ->
+                    document.getObservations().stream()
+                        .anyMatch(
+                            observation -> Objects.equals(observation.writeId(), edit.writeId())))
+            .forEach(
+                edit ->
+                    violations.accept(
+                        "%s: %s stored %s after %s"
+                            .formatted(document.getId(), edit.exchange(), subject, receipt.get())));
+      }
+    }
+  }
+
+  static List<Exchange> listAcceptedOrders(History history) {
     return Stream.of(Kind.ERASURE_ORDER, Kind.SELECTOR_ORDER)
         .flatMap(kind -> history.listExchanges(kind).stream())
         .filter(order -> order.status() == 202)

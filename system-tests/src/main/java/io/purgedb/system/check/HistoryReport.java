@@ -22,6 +22,8 @@ public final class HistoryReport {
           Exchange.Kind.FILE_SEARCH,
           Exchange.Kind.DISK_ROLLBACK,
           Exchange.Kind.DISK_WIPE,
+          Exchange.Kind.SAFE_TO_STOP,
+          Exchange.Kind.NODE_STATE,
           Exchange.Kind.NODE_FENCE);
 
   private HistoryReport() {}

@@ -26,6 +26,14 @@ public enum Promise {
   ERASED_BODY_IS_IN_NO_FILE,
   REVOKED_USER_IS_REFUSED,
   FENCED_NODE_GIVES_NO_VERDICT,
+  PURGED_TREE_NEVER_RETURNS,
+  ERASED_CONTENT_IS_SUPPRESSED,
+  TWO_LOST_COPIES_REFUSE_SERVICE,
+  FOREIGN_DIRECTORY_GIVES_NO_VERDICT,
+  STATUS_MATCHES_STATE,
+  HEALTH_MATCHES_STATE,
+  SAFE_TO_STOP_MATCHES_STATE,
+  RECEIPT_MATCHES_STATE,
   RESPONSES_FOLLOW_API,
   NODES_CONVERGE;
 
@@ -51,6 +59,15 @@ public enum Promise {
       case ERASED_BODY_IS_IN_NO_FILE -> checkHistory(history, ErasureChecks::checkFiles);
       case REVOKED_USER_IS_REFUSED -> checkHistory(history, AccessChecks::checkRevocations);
       case FENCED_NODE_GIVES_NO_VERDICT -> checkHistory(history, AccessChecks::checkFencedNodes);
+      case PURGED_TREE_NEVER_RETURNS -> checkDocuments(history, PurgeChecks::checkTrees);
+      case ERASED_CONTENT_IS_SUPPRESSED -> checkHistory(history, ErasureChecks::checkSuppression);
+      case TWO_LOST_COPIES_REFUSE_SERVICE -> checkHistory(history, StatusChecks::checkLostCopies);
+      case FOREIGN_DIRECTORY_GIVES_NO_VERDICT ->
+          checkHistory(history, StatusChecks::checkForeignDirectories);
+      case STATUS_MATCHES_STATE -> checkHistory(history, StatusChecks::checkConvergence);
+      case HEALTH_MATCHES_STATE -> checkHistory(history, StatusChecks::checkHealth);
+      case SAFE_TO_STOP_MATCHES_STATE -> checkHistory(history, StatusChecks::checkSafeToStop);
+      case RECEIPT_MATCHES_STATE -> checkHistory(history, StatusChecks::checkReceipts);
       case RESPONSES_FOLLOW_API -> checkHistory(history, ResponseChecks::checkFormats);
       case NODES_CONVERGE -> checkHistory(history, ResponseChecks::checkFinalRound);
     };

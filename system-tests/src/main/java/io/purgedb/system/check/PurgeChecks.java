@@ -38,6 +38,31 @@ final class PurgeChecks {
     }
   }
 
+  /**
+   * After {@code remaining: []}, no response has a revision that shares a root with a named one.
+   */
+  static void checkTrees(DocumentHistory document, Consumer<String> violations) {
+    for (Purge purge : document.getPurges()) {
+      if (!purge.hasRemovedTree()) {
+        continue;
+      }
+      Set<Revision> covered = findCoveredRevisions(document, purge);
+      document.getObservations().stream()
+          .filter(observation -> purge.isSavedBefore(observation.exchange()))
+          .filter(
+              observation ->
+                  observation.leaves().stream()
+                      .flatMap(document::streamLineage)
+                      .anyMatch(covered::contains))
+          .findFirst()
+          .ifPresent(
+              observation ->
+                  violations.accept(
+                      "%s is in the tree of %s, of which nothing remained in %s"
+                          .formatted(observation, purge.named(), purge.exchange())));
+    }
+  }
+
   static void checkEdits(DocumentHistory document, Consumer<String> violations) {
     Set<String> observedWriteIds =
         document.getObservations().stream()

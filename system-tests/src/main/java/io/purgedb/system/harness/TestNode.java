@@ -50,16 +50,23 @@ public final class TestNode {
 
   /** Sends SIGKILL and waits for the process to exit. */
   public void killProcess() {
-    endProcess(ProcessHandle::destroyForcibly);
+    endProcess(getRunningProcess(), ProcessHandle::destroyForcibly);
+  }
+
+  /** Like {@link #killProcess}, for a process that may have exited by itself. */
+  public void killProcessIfRunning() {
+    ProcessHandle handle = process;
+    if (handle != null) {
+      endProcess(handle, ProcessHandle::destroyForcibly);
+    }
   }
 
   /** Sends SIGTERM and waits for the process to exit. */
   public void stopProcess() {
-    endProcess(ProcessHandle::destroy);
+    endProcess(getRunningProcess(), ProcessHandle::destroy);
   }
 
-  private void endProcess(Consumer<ProcessHandle> sendSignal) {
-    ProcessHandle handle = getRunningProcess();
+  private void endProcess(ProcessHandle handle, Consumer<ProcessHandle> sendSignal) {
     sendSignal.accept(handle);
     Polling.waitUntil("the exit of " + this, handle::isAlive, isAlive -> !isAlive);
     process = null;
@@ -115,6 +122,14 @@ public final class TestNode {
         this + " to answer",
         () -> sendToRunningNode("GET", "/", null),
         reply -> reply.status() <= 503);
+  }
+
+  /** Like {@link #waitUntilListening}, for a node that may refuse to start. */
+  public void waitUntilListeningOrExited() {
+    Polling.waitUntil(
+        this + " to answer or exit",
+        () -> sendRequest("GET", "/", null),
+        reply -> reply.status() <= 503 || !isRunning());
   }
 
   /** Waits until {@code /_up} answers 200. */

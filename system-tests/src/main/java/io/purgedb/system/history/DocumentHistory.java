@@ -201,11 +201,12 @@ public final class DocumentHistory {
     if (creator != null && purge.isSavedBefore(creator.exchange())) {
       return false;
     }
-    // A purge of every leaf also removes overlapping edits of no higher generation.
+    // A purge of every leaf also removes overlapping edits.
     return purge.isWildcard()
         || (!isConfirmedBefore(revision, purge.exchange())
-            && purge.named().stream()
-                .anyMatch(named -> named.generation() >= revision.generation()));
+            && (purge.hasRemovedTree()
+                || purge.named().stream()
+                    .anyMatch(named -> named.generation() >= revision.generation())));
   }
 
   /** Returns the newest member of the lineage at or below the generation, or null if unknown. */

@@ -83,6 +83,13 @@ public record Exchange(
     REVOKE(200, 201, 404, 409),
     /** A request as the user in {@code ids}, which needs the rights of a member. */
     USER_READ(200, 401, 403, 404),
+    /** {@code GET /_up}. */
+    HEALTH(200),
+    /** {@code GET /_cluster/status}, reduced to {@code is_converged}. */
+    CLUSTER_STATUS(200),
+    SAFE_TO_STOP(200),
+    /** Not a request: the {@link NodeState} in the response held from the start to the end. */
+    NODE_STATE(200),
     /** Not a request: the node was removed or declared lost. */
     NODE_FENCE(200),
     /** Not a request: the data directory of a node was deleted. */
@@ -107,7 +114,8 @@ public record Exchange(
     public boolean needsQuorum() {
       return switch (this) {
         case ACCESS_SETUP, GRANT, REVOKE, USER_READ -> false;
-        case NODE_FENCE, DISK_WIPE, FILE_SEARCH, DISK_ROLLBACK -> false;
+        case HEALTH, CLUSTER_STATUS, SAFE_TO_STOP -> false;
+        case NODE_STATE, NODE_FENCE, DISK_WIPE, FILE_SEARCH, DISK_ROLLBACK -> false;
         default -> true;
       };
     }

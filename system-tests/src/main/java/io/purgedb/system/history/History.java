@@ -10,6 +10,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -25,6 +26,9 @@ public final class History {
 
   /** The only documents that are not part of the workload. */
   public static final List<String> DESIGN_IDS = List.of(DESIGN_ID, JSON_INDEX_ID);
+
+  /** A body's member {@code subject} is this prefix and the {@code write} that introduced it. */
+  public static final String SUBJECT_PREFIX = "subject";
 
   private final List<Exchange> exchanges;
   private final Map<String, List<Exchange>> receiptsByOrderId;
@@ -64,6 +68,17 @@ public final class History {
   /** Returns the requests for the receipt of an accepted order, in the order of their sending. */
   public List<Exchange> listReceipts(Exchange order) {
     return receiptsByOrderId.getOrDefault(order.response().required("id").stringValue(), List.of());
+  }
+
+  /** Returns the first receipt of an accepted order that has the state {@code erased}. */
+  public Optional<Exchange> findErasedReceipt(Exchange order) {
+    return listReceipts(order).stream()
+        .filter(receipt -> receipt.response().path("state").asString().equals("erased"))
+        .findFirst();
+  }
+
+  public static String parseSelectedSubject(Exchange selectorOrder) {
+    return selectorOrder.request().requiredAt("/selector/subject").stringValue();
   }
 
   /** Returns the id of a document, or of a row of a query. */
@@ -130,6 +145,10 @@ public final class History {
           GRANT,
           REVOKE,
           USER_READ,
+          HEALTH,
+          CLUSTER_STATUS,
+          SAFE_TO_STOP,
+          NODE_STATE,
           NODE_FENCE,
           DISK_WIPE,
           RECEIPT,
@@ -202,8 +221,7 @@ public final class History {
    */
   private void addSelectorOrder(Exchange order) {
     DocumentHistory document = getDocument(order.ids().getFirst());
-    Edit edit =
-        document.findEdit(order.request().requiredAt("/selector/write/$in/0").stringValue());
+    Edit edit = document.findEdit(parseSelectedSubject(order).substring(SUBJECT_PREFIX.length()));
     Revision revision = edit == null ? null : edit.revision();
     if (revision != null && document.isSupersededBefore(revision, order)) {
       return;

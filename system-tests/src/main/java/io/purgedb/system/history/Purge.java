@@ -2,6 +2,7 @@ package io.purgedb.system.history;
 
 import io.purgedb.system.history.Exchange.Outcome;
 import java.util.List;
+import tools.jackson.databind.JsonNode;
 
 /**
  * A request to purge one document.
@@ -12,6 +13,13 @@ import java.util.List;
 public record Purge(Exchange exchange, List<Revision> named, List<Revision> removed) {
   public boolean isWildcard() {
     return named.isEmpty();
+  }
+
+  /** Returns whether a purge by revision answered {@code remaining: []}. */
+  public boolean hasRemovedTree() {
+    return !isWildcard()
+        && exchange.getOutcome() == Outcome.SAVED
+        && exchange.response().required("remaining").valueStream().allMatch(JsonNode::isEmpty);
   }
 
   public boolean isSavedBefore(Exchange other) {

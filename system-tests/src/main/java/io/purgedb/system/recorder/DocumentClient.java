@@ -7,7 +7,6 @@ import io.purgedb.system.history.Exchange;
 import io.purgedb.system.history.Exchange.Kind;
 import io.purgedb.system.history.History;
 import io.purgedb.system.history.Revision;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
@@ -62,7 +61,7 @@ final class DocumentClient {
     }
     JsonNode earlier = keys.selectReadDocument(key, random);
     if (earlier != null && random.nextBoolean()) {
-      replicateDocument(Kind.REPLAY, key, replaceStubs(earlier));
+      client.replicateDocument(Kind.REPLAY, key, replaceStubs(earlier));
     }
     changeDocument(key);
   }
@@ -81,7 +80,7 @@ final class DocumentClient {
               "GET",
               "/" + id + "?rev=" + earlier.required("_rev").stringValue(),
               null);
-      default -> replicateDocument(Kind.REPLAY, key, replaceStubs(earlier));
+      default -> client.replicateDocument(Kind.REPLAY, key, replaceStubs(earlier));
     }
   }
 
@@ -111,7 +110,10 @@ final class DocumentClient {
     } else if (choice < 22) {
       putDocument(key, createBody(key).put("_rev", anyLeaf).put("_deleted", true));
     } else if (choice < 30) {
-      replicateDocument(Kind.CONFLICT, key, createReplicatedEdit(key, base));
+      client.replicateDocument(
+          Kind.CONFLICT,
+          key,
+          KeySpace.attachToHistory(createBody(key), base, random.nextInt(3) == 0, random));
     } else if (choice < 40) {
       int otherKey = keys.selectWriteKey(random);
       client.sendRequest(
@@ -160,15 +162,6 @@ final class DocumentClient {
     client.sendRequest(Kind.PURGE, List.of(id), "POST", "/_purge", Map.of(id, revisions));
   }
 
-  private void replicateDocument(Kind kind, int key, JsonNode body) {
-    client.sendRequest(
-        kind,
-        List.of(KeySpace.formatId(key)),
-        "POST",
-        "/_bulk_docs",
-        Map.of("new_edits", false, "docs", List.of(body)));
-  }
-
   private ObjectNode createBody(int key) {
     String writeId = "client" + client.clientIndex() + "write" + writeCount++;
     ObjectNode body = KeySpace.createBody(key, writeId);
@@ -188,20 +181,5 @@ final class DocumentClient {
   private static void putData(ObjectNode attachment, String name) {
     attachment.remove("stub");
     attachment.put("data", JsonMapper.shared().writeValueAsBytes(Attachment.createContent(name)));
-  }
-
-  /** Returns a sibling or a child of {@code document}, as a device would create it offline. */
-  private ObjectNode createReplicatedEdit(int key, JsonNode document) {
-    String hash = HexFormat.of().toHexDigits(random.nextLong()).repeat(2);
-    ObjectNode revisions = (ObjectNode) document.required("_revisions").deepCopy();
-    if (random.nextInt(3) == 0) {
-      revisions.put("start", revisions.required("start").intValue() + 1);
-      revisions.withArray("/ids").insert(0, hash);
-    } else {
-      revisions.withArray("/ids").set(0, hash);
-    }
-    return createBody(key)
-        .put("_rev", new Revision(revisions.required("start").intValue(), hash).toString())
-        .set("_revisions", revisions);
   }
 }

@@ -3,11 +3,14 @@ package io.purgedb.system.recorder;
 import io.purgedb.system.history.Exchange;
 import io.purgedb.system.history.Exchange.Kind;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Submits erasure orders and polls their receipts, each request through a random URL. */
 final class ErasureClient {
@@ -17,6 +20,10 @@ final class ErasureClient {
   private final KeySpace keys;
   private final RandomGenerator random;
   private final List<String> unfinishedOrderIds = new ArrayList<>();
+
+  /** For each selector order, the replication of a matching revision that follows its erasure. */
+  private final Map<String, Runnable> replicationByOrderId = new HashMap<>();
+
   private int submitCount;
   private volatile boolean sendsSelectorOrders;
 
@@ -39,7 +46,7 @@ final class ErasureClient {
       String orderId =
           unfinishedOrderIds.get(
               random.nextBoolean() ? orderCount - 1 : random.nextInt(orderCount));
-      if (isErased(orderId)) {
+      if (pollReceipt(orderId)) {
         unfinishedOrderIds.remove(orderId);
       }
     }
@@ -47,7 +54,7 @@ final class ErasureClient {
 
   /** Reads the receipt of each unfinished order, and returns whether all are erased. */
   boolean pollAllReceipts() {
-    unfinishedOrderIds.removeIf(this::isErased);
+    unfinishedOrderIds.removeIf(this::pollReceipt);
     return unfinishedOrderIds.isEmpty();
   }
 
@@ -74,25 +81,48 @@ final class ErasureClient {
         random.nextBoolean()
             ? selectClient().readDocument(key).response()
             : keys.selectReadDocument(key, random);
-    if (document != null && document.has("write")) {
-      // With an equality, the stored selector would look like a body to the search of the files.
-      Object selector = Map.of("write", Map.of("$in", List.of(document.required("write"))));
-      sendOrder(Kind.SELECTOR_ORDER, List.of(KeySpace.formatId(key)), "selector", selector);
+    if (document == null || !document.has("subject")) {
+      return;
     }
+    JsonNode subject = document.required("subject");
+    ObjectNode child =
+        KeySpace.attachToHistory(
+            KeySpace.createBody(key, "device" + key).set("subject", subject),
+            document,
+            /* isChild= */ true,
+            random);
+    sendOrder(
+            Kind.SELECTOR_ORDER,
+            List.of(KeySpace.formatId(key)),
+            "selector",
+            Map.of("subject", subject))
+        .ifPresent(
+            orderId ->
+                replicationByOrderId.put(
+                    orderId, () -> selectClient().replicateDocument(Kind.CONFLICT, key, child)));
   }
 
-  private void sendOrder(Kind kind, List<String> ids, String targetName, Object target) {
+  /** Returns the id of the order if it was accepted. */
+  private Optional<String> sendOrder(
+      Kind kind, List<String> ids, String targetName, Object target) {
     Object body = Map.of(targetName, target, "reference", "recorder");
     Exchange order = selectClient().sendRequest(kind, ids, "POST", "/_erasures", body);
-    if (order.status() == 202) {
-      unfinishedOrderIds.add(order.response().required("id").stringValue());
+    if (order.status() != 202) {
+      return Optional.empty();
     }
+    unfinishedOrderIds.add(order.response().required("id").stringValue());
+    return Optional.of(unfinishedOrderIds.getLast());
   }
 
-  private boolean isErased(String orderId) {
+  /** Returns whether the order is erased, and then runs its pending replication. */
+  private boolean pollReceipt(String orderId) {
     Exchange receipt =
         selectClient().sendRequest(Kind.RECEIPT, List.of(), "GET", "/_erasures/" + orderId, null);
-    return receipt.response().path("state").asString().equals("erased");
+    boolean isErased = receipt.response().path("state").asString().equals("erased");
+    if (isErased) {
+      Optional.ofNullable(replicationByOrderId.remove(orderId)).ifPresent(Runnable::run);
+    }
+    return isErased;
   }
 
   private RecordingClient selectClient() {

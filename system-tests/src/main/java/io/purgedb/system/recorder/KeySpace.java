@@ -1,7 +1,10 @@
 package io.purgedb.system.recorder;
 
+import io.purgedb.system.history.History;
+import io.purgedb.system.history.Revision;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
@@ -52,7 +55,23 @@ final class KeySpace {
         .createObjectNode()
         .put("_id", formatId(key))
         .put("write", writeId)
+        .put("subject", History.SUBJECT_PREFIX + writeId)
         .put("group", formatGroupTerm(key));
+  }
+
+  /** Makes {@code body} a child or a sibling of {@code document}, as an offline device does. */
+  static ObjectNode attachToHistory(
+      ObjectNode body, JsonNode document, boolean isChild, RandomGenerator random) {
+    String hash = HexFormat.of().toHexDigits(random.nextLong()).repeat(2);
+    ObjectNode revisions = (ObjectNode) document.required("_revisions").deepCopy();
+    if (isChild) {
+      revisions.put("start", revisions.required("start").intValue() + 1);
+      revisions.withArray("/ids").insert(0, hash);
+    } else {
+      revisions.withArray("/ids").set(0, hash);
+    }
+    return body.put("_rev", new Revision(revisions.required("start").intValue(), hash).toString())
+        .set("_revisions", revisions);
   }
 
   synchronized int getKeyCount() {

@@ -7,6 +7,7 @@ import io.purgedb.system.harness.Reply;
 import io.purgedb.system.harness.TestNode;
 import io.purgedb.system.history.Exchange;
 import io.purgedb.system.history.History;
+import io.purgedb.system.history.NodeState;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -32,6 +33,7 @@ public final class Recorder {
   private static final Duration FEED_PERIOD = Duration.ofMillis(50);
   private static final Duration ACCESS_CHANGE_PERIOD = Duration.ofMillis(200);
   private static final Duration FILLER_PERIOD = Duration.ofMillis(200);
+  private static final Duration STATUS_PERIOD = Duration.ofMillis(250);
   private static final Duration FEED_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration FINAL_ROUND_DELAY = Duration.ofSeconds(3);
@@ -114,6 +116,27 @@ public final class Recorder {
     accessClient.enableDatabaseDeletions();
   }
 
+  /**
+   * Polls {@code safe_to_stop} through every URL. The index of a URL must be the id of its node.
+   */
+  public void startSafeToStopClients(SplittableRandom random) {
+    for (RecordingClient client : createClients(NO_CLIENT_INDEX, FEED_TIMEOUT)) {
+      SplittableRandom clientRandom = random.split();
+      startLoop(
+          () ->
+              client.readServerResource(
+                  Exchange.Kind.SAFE_TO_STOP,
+                  "/_cluster/safe_to_stop?nodes=" + clientRandom.nextInt(endpoints.size())),
+          STATUS_PERIOD);
+    }
+  }
+
+  /** Records that {@code state} holds from now until the returned action runs. */
+  public Runnable startState(TestNode node, NodeState state) {
+    long startMicros = file.getElapsedMicros();
+    return () -> appendAction(Exchange.Kind.NODE_STATE, node, startMicros, state);
+  }
+
   /** Runs rounds of concurrent updates. The caller guarantees that the cluster is healthy. */
   public void runRaces(int raceCount) {
     IntStream.range(0, raceCount).forEach(_ -> raceClient.runRace());
@@ -154,7 +177,11 @@ public final class Recorder {
   /** Runs and records an action on {@code node}, with its result as the response. */
   private void recordAction(Exchange.Kind kind, TestNode node, Supplier<Object> action) {
     long startMicros = file.getElapsedMicros();
-    JsonNode result = JsonMapper.shared().valueToTree(action.get());
+    appendAction(kind, node, startMicros, action.get());
+  }
+
+  private void appendAction(Exchange.Kind kind, TestNode node, long startMicros, Object value) {
+    JsonNode result = JsonMapper.shared().valueToTree(value);
     file.appendExchange(
         new Exchange(
             kind,
@@ -222,6 +249,10 @@ public final class Recorder {
     for (RecordingClient client : createClients(NO_CLIENT_INDEX, FEED_TIMEOUT)) {
       SplittableRandom readerRandom = random.split();
       startLoop(() -> accessClient.readAsUser(client, readerRandom), THINK_TIME);
+      startLoop(() -> client.readServerResource(Exchange.Kind.HEALTH, "/_up"), STATUS_PERIOD);
+      startLoop(
+          () -> client.readServerResource(Exchange.Kind.CLUSTER_STATUS, "/_cluster/status"),
+          STATUS_PERIOD);
     }
     RegistryFiller filler =
         new RegistryFiller(createClients(NO_CLIENT_INDEX, FEED_TIMEOUT), random.split());

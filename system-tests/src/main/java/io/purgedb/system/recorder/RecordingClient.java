@@ -89,6 +89,19 @@ record RecordingClient(
         kind, ids, "GET", "/" + History.DESIGN_ID + "/_nouveau/text?q=" + term, null);
   }
 
+  void replicateDocument(Kind kind, int key, JsonNode body) {
+    sendRequest(
+        kind,
+        List.of(KeySpace.formatId(key)),
+        "POST",
+        "/_bulk_docs",
+        Map.of("new_edits", false, "docs", List.of(body)));
+  }
+
+  void readServerResource(Kind kind, String path) {
+    withDatabasePath("").sendRequest(kind, List.of(), "GET", path, null);
+  }
+
   Exchange sendRequest(
       Kind kind, List<String> ids, String method, String suffix, @Nullable Object body) {
     JsonNode request = JsonMapper.shared().valueToTree(body);
@@ -99,9 +112,13 @@ record RecordingClient(
             databasePath + suffix,
             body,
             timeout,
-            kind == Kind.CONTINUOUS
-                ? RecordingClient::parseFeedLines
-                : JsonMapper.shared()::readTree);
+            switch (kind) {
+              case CONTINUOUS -> RecordingClient::parseFeedLines;
+              case CLUSTER_STATUS ->
+                  bytes ->
+                      ((ObjectNode) JsonMapper.shared().readTree(bytes)).retain("is_converged");
+              default -> JsonMapper.shared()::readTree;
+            });
     Exchange exchange =
         new Exchange(
             kind,

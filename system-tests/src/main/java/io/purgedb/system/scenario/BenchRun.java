@@ -15,6 +15,9 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** A process of the load generator, which checks every answer. */
 final class BenchRun {
+  /** The {@code --duration} of a run that {@link #stopLoad} ends. */
+  static final int MAX_RUN_SECONDS = 86_400;
+
   private final Path logFile;
   private final Path reportFile;
   private final Path stopFile;
@@ -45,12 +48,16 @@ final class BenchRun {
   }
 
   /** Ends the run before its duration. The generator still verifies the documents. */
-  JsonNode stopAndWaitForReport() {
+  void stopLoad() {
     try {
       Files.createFile(stopFile);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
+  }
+
+  JsonNode stopAndWaitForReport() {
+    stopLoad();
     return waitForReport();
   }
 }

@@ -22,7 +22,6 @@ final class FailoverScenario extends LatencyScenario {
   private record Phase(String name, long startMillis, long endMillis) {}
 
   private static final int FAILING_NODE_INDEX = 2;
-  private static final int MAX_RUN_SECONDS = 86_400;
 
   @Option(names = "--healthy-seconds", description = "The measured time without a fault.")
   private int healthySeconds = 60;
@@ -43,7 +42,7 @@ final class FailoverScenario extends LatencyScenario {
   void runScenario(TestCluster cluster) {
     measureHealthyCluster(cluster);
     BenchRun bench =
-        startOpenLoop(cluster, "failover", "--warmup=0", "--duration=" + MAX_RUN_SECONDS);
+        startOpenLoop(cluster, "failover", "--warmup=0", "--duration=" + BenchRun.MAX_RUN_SECONDS);
     ClusterAdmin admin = new ClusterAdmin(cluster);
     TestNode node = cluster.getNode(FAILING_NODE_INDEX);
     bench.waitForSecond(warmupSeconds);

@@ -1,12 +1,10 @@
 package io.purgedb.system.scenario;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import io.purgedb.system.harness.Polling;
 import io.purgedb.system.harness.TestCluster;
 import io.purgedb.system.harness.TestDatabase;
 import io.purgedb.system.harness.TestNode;
-import io.purgedb.system.history.Exchange.Kind;
+import io.purgedb.system.history.NodeState.Condition;
 import io.purgedb.system.recorder.Recorder;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,10 +17,11 @@ import java.util.function.IntConsumer;
 
 /**
  * Injects a seeded sequence of faults. It stays within the fault model of docs/guarantees.md: a
- * node loses its disk only after the previous such node has recovered.
+ * node loses its disk only after the previous such node has recovered. The one exception, {@code
+ * TWO_UNMOUNTED_DIRECTORIES}, must be refused until both disks return.
  */
 final class FaultInjector {
-  private enum Fault {
+  enum Fault {
     KILL,
     KILL_ALL,
     PAUSE,
@@ -38,8 +37,19 @@ final class FaultInjector {
     REBOOT_ALL,
     WIPE,
     ROLL_BACK,
-    /** The node starts again on its declared data directory, and then on an empty one. */
-    DECLARE_LOST
+    DECLARE_LOST,
+    WRONG_DECLARE_LOST,
+    FORMER_DIRECTORY,
+    SWAPPED_DIRECTORIES,
+    COPIED_DIRECTORY,
+    UNMOUNTED_DIRECTORY,
+    TWO_UNMOUNTED_DIRECTORIES,
+    STALE_CONFIGURATION;
+
+    /** Holds for the constants from {@link #WIPE} on. */
+    boolean replacesDirectory() {
+      return compareTo(WIPE) >= 0;
+    }
   }
 
   private final TestCluster cluster;
@@ -65,21 +75,21 @@ final class FaultInjector {
   }
 
   /** Leaves every node serving. */
-  void runRounds(int roundCount) {
+  void runRounds(int roundCount, List<Fault> selectedFaults) {
     for (int round = 0; round < roundCount; round++) {
-      List<Fault> faults = new ArrayList<>(List.of(Fault.values()));
+      List<Fault> faults = new ArrayList<>(selectedFaults);
       Collections.shuffle(faults, random);
-      waitRandomly();
+      ActiveFault.waitRandomly(random);
       membership.listMembers().forEach(TestNode::saveBackup);
       for (Fault fault : faults) {
         membership.startChangeIfStable(recorder);
-        if (fault == Fault.WIPE || fault == Fault.ROLL_BACK || fault == Fault.DECLARE_LOST) {
+        if (fault.replacesDirectory()) {
           membership.prepareDiskLoss(recorder);
         }
         // Only the initial nodes have clients that would see an answer of a declared node.
         List<Integer> candidates =
             new ArrayList<>(
-                fault == Fault.DECLARE_LOST
+                fault == Fault.DECLARE_LOST || fault == Fault.WRONG_DECLARE_LOST
                     ? membership.listInitialIndexes()
                     : membership.getMemberIndexes());
         Collections.shuffle(candidates, random);
@@ -91,8 +101,17 @@ final class FaultInjector {
           // up.
           cluster.getNode(peerIndex).sendRequest("POST", database.getPath("_compact"), Map.of());
         }
-        injectFault(fault, nodeIndex, peerIndex);
-        waitRandomly();
+        ActiveFault active =
+            new ActiveFault(
+                cluster,
+                recorder,
+                random,
+                nodeIndex,
+                peerIndex,
+                membership.getMemberIndexes().size());
+        injectFault(fault, active, nodeIndex, peerIndex);
+        active.waitRandomly();
+        active.endFault();
         // A stopped or isolated node still lacks the latest purges.
         recorder.searchFiles(membership.listMembers());
         cluster.getNetwork().healLinks();
@@ -103,7 +122,7 @@ final class FaultInjector {
     membership.finishChange(recorder);
   }
 
-  private void injectFault(Fault fault, int nodeIndex, int peerIndex) {
+  private void injectFault(Fault fault, ActiveFault active, int nodeIndex, int peerIndex) {
     TestNode node = cluster.getNode(nodeIndex);
     switch (fault) {
       case KILL -> node.killProcess();
@@ -117,13 +136,13 @@ final class FaultInjector {
       case BLOCK_ONE_PAIR -> cluster.getNetwork().blockBothWays(nodeIndex, peerIndex);
       case ISOLATE_THEN_KILL_PEER -> {
         cluster.getNetwork().isolateNodes(List.of(nodeIndex));
-        waitRandomly();
+        active.waitRandomly();
         cluster.getNode(peerIndex).killProcess();
         cluster.getNetwork().healLinks();
       }
       case EXPIRE_PEER -> {
         cluster.getNetwork().isolateNodes(List.of(nodeIndex));
-        waitRandomly();
+        active.waitRandomly();
         log.accept(new ClusterAdmin(cluster).expirePeer(nodeIndex) + " checkpoints expired");
       }
       case EXPIRE_INDEXES ->
@@ -131,62 +150,23 @@ final class FaultInjector {
       case REBOOT -> rebootNode(node);
       case REBOOT_ALL ->
           membership.listMembers().parallelStream().forEach(FaultInjector::rebootNode);
-      case WIPE -> loseDisk(nodeIndex, peerIndex, () -> wipeDisk(node));
-      case ROLL_BACK -> loseDisk(nodeIndex, peerIndex, () -> restoreBackup(node));
-      case DECLARE_LOST -> declareLost(nodeIndex, peerIndex);
+      case WIPE -> active.wipeDisk();
+      case ROLL_BACK -> active.rollBackDisk();
+      case DECLARE_LOST -> active.declareStoppedNodeLost();
+      case WRONG_DECLARE_LOST -> active.declareRunningNodeLost();
+      case FORMER_DIRECTORY -> active.returnToFormerDirectory();
+      case SWAPPED_DIRECTORIES -> active.swapDirectories();
+      case COPIED_DIRECTORY -> active.copyPeerDirectory();
+      case UNMOUNTED_DIRECTORY -> active.unmountDirectory();
+      case TWO_UNMOUNTED_DIRECTORIES -> active.unmountTwoDirectories();
+      case STALE_CONFIGURATION -> active.useStaleConfiguration();
     }
-  }
-
-  /**
-   * Isolates the peer first, so that some saved changes are left on a single copy. The node then
-   * returns while it can reach only the peer that lacks them.
-   */
-  private void loseDisk(int nodeIndex, int peerIndex, Runnable diskFault) {
-    TestNode node = cluster.getNode(nodeIndex);
-    cluster.getNetwork().isolateNodes(List.of(peerIndex));
-    waitRandomly();
-    node.killProcess();
-    if (random.nextBoolean()) {
-      node.getFiles().deleteMarkers();
+    switch (fault) {
+      case KILL, PAUSE, ISOLATE, BLOCK_SENDING, BLOCK_RECEIVING, EXPIRE_PEER, REBOOT ->
+          active.recordState(nodeIndex, Condition.UNREACHABLE);
+      case ISOLATE_THEN_KILL_PEER -> active.recordState(peerIndex, Condition.UNREACHABLE);
+      default -> {}
     }
-    diskFault.run();
-    cluster.getNetwork().isolateNodes(List.of(nodeIndex, peerIndex));
-    cluster.getNetwork().healPair(nodeIndex, peerIndex);
-    node.startProcess();
-    // The fault lasts until the node answers clients, so that it can give a wrong answer.
-    node.waitUntilListening();
-    waitRandomly();
-  }
-
-  private void declareLost(int nodeIndex, int peerIndex) {
-    TestNode node = cluster.getNode(nodeIndex);
-    node.killProcess();
-    recorder.recordChange(
-        Kind.NODE_FENCE,
-        node,
-        () ->
-            cluster.getNode(peerIndex).runCommand(0, "declare-lost", "" + nodeIndex, "--confirm"));
-    // The node listens to clients before it can learn of the declaration.
-    cluster.getNetwork().isolateNodes(List.of(nodeIndex));
-    node.startProcess();
-    node.waitUntilListening();
-    waitRandomly();
-    cluster.getNetwork().healLinks();
-    Polling.waitUntil("the exit of the declared " + node, node::isRunning, isRunning -> !isRunning);
-    assertThat(node.readLog()).contains("was declared lost");
-    wipeDisk(node);
-    node.startProcess();
-    node.waitUntilUp();
-    // The earlier backup is a copy of the declared directory.
-    node.saveBackup();
-  }
-
-  private void wipeDisk(TestNode node) {
-    recorder.recordChange(Kind.DISK_WIPE, node, node.getFiles()::deleteData);
-  }
-
-  private void restoreBackup(TestNode node) {
-    recorder.recordChange(Kind.DISK_ROLLBACK, node, node.getFiles()::restoreBackup);
   }
 
   private void forEachPeer(int nodeIndex, IntConsumer action) {
@@ -199,9 +179,5 @@ final class FaultInjector {
   private static void rebootNode(TestNode node) {
     node.killProcess();
     node.getFiles().deleteMarkers();
-  }
-
-  private void waitRandomly() {
-    Polling.sleepFor(Duration.ofMillis(random.nextInt(500, 3_000)));
   }
 }

@@ -10,13 +10,16 @@ import io.purgedb.system.harness.TestNode;
 import io.purgedb.system.history.Exchange.Kind;
 import io.purgedb.system.history.History;
 import io.purgedb.system.recorder.Recorder;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
 
 @Command(
     name = "faults",
@@ -47,6 +50,21 @@ final class FaultsScenario extends ClusterScenario {
       description = "Adds selector orders and deletions of databases, which rewrite the logs.")
   private boolean rewritesLogs;
 
+  @Option(
+      names = "--faults",
+      split = ",",
+      paramLabel = "FAULT",
+      description = "The faults of a round.")
+  private List<FaultInjector.Fault> faults = new ArrayList<>(List.of(FaultInjector.Fault.values()));
+
+  @Option(
+      names = "--rate",
+      description = "Also runs the checked main workload, at this many requests per second.")
+  private int requestRate;
+
+  @Option(names = "--documents", description = "Documents of the main workload.")
+  private int documentCount = 10_000;
+
   @Override
   int getSpareNodeCount() {
     return changesNodes ? ADDED_NODES_PER_ROUND * roundCount : 0;
@@ -69,6 +87,7 @@ final class FaultsScenario extends ClusterScenario {
     TestDatabase database = TestDatabase.createDatabase(cluster);
     Membership membership = new Membership(cluster, getSpareNodeCount(), this::printProgress);
     ClusterAdmin admin = new ClusterAdmin(cluster);
+    BenchRun bench = requestRate == 0 ? null : startMainWorkload(cluster);
     History history =
         Recorder.recordHistory(
             cluster.getEndpoints(),
@@ -80,6 +99,7 @@ final class FaultsScenario extends ClusterScenario {
               if (rewritesLogs) {
                 recorder.enableLogRewrites();
               }
+              recorder.startSafeToStopClients(new SplittableRandom(seed));
               recorder.runRaces(RACE_COUNT);
               new FaultInjector(
                       cluster,
@@ -88,7 +108,10 @@ final class FaultsScenario extends ClusterScenario {
                       recorder,
                       new Random(seed),
                       this::printProgress)
-                  .runRounds(roundCount);
+                  .runRounds(roundCount, faults);
+              if (bench != null) {
+                bench.stopLoad();
+              }
               Polling.waitUntil(
                   "a registry file on each member",
                   () ->
@@ -101,6 +124,12 @@ final class FaultsScenario extends ClusterScenario {
             },
             recorder -> recorder.searchFiles(membership.listMembers()));
     HistoryReport.assertPromises(history);
+    if (bench != null) {
+      JsonNode run = bench.waitForReport();
+      printProgress(
+          "Main workload: %s requests, %s failures, no wrong answer"
+              .formatted(run.required("requests"), run.required("failures")));
+    }
     if (rewritesLogs) {
       assertThat(history.listExchanges(Kind.SELECTOR_ORDER))
           .as("selector orders")
@@ -108,6 +137,23 @@ final class FaultsScenario extends ClusterScenario {
     }
     admin.assertCopiesIdentical();
     assertPurgedBodiesErased(membership.listMembers(), history);
+  }
+
+  private BenchRun startMainWorkload(TestCluster cluster) {
+    BenchRun bench =
+        new BenchRun(
+            cluster.getDirectory(),
+            "workload",
+            cluster.getNodes(),
+            List.of(
+                "--documents=" + documentCount,
+                "--shards=8",
+                "--rate=" + requestRate,
+                "--threads=2",
+                "--warmup=0",
+                "--duration=" + BenchRun.MAX_RUN_SECONDS));
+    bench.waitForSecond(1);
+    return bench;
   }
 
   /** Requires that the files hold bodies, but none that a saved purge certainly covers. */

@@ -24,7 +24,6 @@ final class TopologyScenario extends ClusterScenario {
   private record Phase(String name, long startMillis, long endMillis) {}
 
   private static final int FINAL_NODE_INDEX = 6;
-  private static final int MAX_RUN_SECONDS = 86_400;
   private static final int COMMAND_TIMEOUT_MINUTES = 30;
 
   /** A search reads all files into memory, so larger runs omit it. */
@@ -86,7 +85,7 @@ final class TopologyScenario extends ClusterScenario {
                 "--rate=" + requestRate,
                 "--connections=2048",
                 "--warmup=0",
-                "--duration=" + MAX_RUN_SECONDS));
+                "--duration=" + BenchRun.MAX_RUN_SECONDS));
     bench.waitForSecond(warmupSeconds / 2);
     runPhase("Baseline", () -> bench.waitForSecond(warmupSeconds));
     runPhase(

@@ -4,11 +4,13 @@ import io.purgedb.system.history.Attachment;
 import io.purgedb.system.history.Exchange;
 import io.purgedb.system.history.Exchange.Kind;
 import io.purgedb.system.history.History;
+import io.purgedb.system.history.NodeState;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Builds the history of one document. Each exchange starts after the previous one has ended. */
@@ -159,12 +161,54 @@ final class HistoryBuilder {
     return addExchange(Kind.CONFLICT, "", Map.of("docs", List.of(body)), 201, rows);
   }
 
+  /** Adds a replication of 2-c, a child of 1-a with the subject of w1. */
+  HistoryBuilder addMatchingBranch(String... errors) {
+    Object rows = Arrays.stream(errors).map(error -> Map.of("error", error)).toList();
+    Object body =
+        Map.of(
+            "write",
+            "w3",
+            "subject",
+            History.SUBJECT_PREFIX + "w1",
+            "_revisions",
+            Map.of("start", 2, "ids", List.of("c", "a")));
+    return addExchange(Kind.CONFLICT, "", Map.of("docs", List.of(body)), 201, rows);
+  }
+
+  /** Puts node 0 into {@code condition} for the next {@code exchangeCount} exchanges. */
+  HistoryBuilder addState(NodeState.Condition condition, int exchangeCount) {
+    JsonNode state = JsonMapper.shared().valueToTree(new NodeState(0, condition, true));
+    exchanges.add(
+        new Exchange(
+            Kind.NODE_STATE,
+            0,
+            0,
+            nowMicros - 1,
+            nowMicros + 20L * exchangeCount - 1,
+            "node",
+            List.of(),
+            "",
+            "",
+            state,
+            200,
+            state));
+    return this;
+  }
+
+  HistoryBuilder addClusterStatus(boolean isConverged) {
+    return addExchange(Kind.CLUSTER_STATUS, "", null, 200, Map.of("is_converged", isConverged));
+  }
+
+  HistoryBuilder addSafeToStop(int nodeId, boolean isSafe) {
+    return addExchange(Kind.SAFE_TO_STOP, "?nodes=" + nodeId, null, 200, Map.of("is_safe", isSafe));
+  }
+
   HistoryBuilder addErasureOrder() {
     return addExchange(Kind.ERASURE_ORDER, "", null, 202, Map.of("id", "order"));
   }
 
   HistoryBuilder addSelectorOrder(String writeId) {
-    Object body = Map.of("selector", Map.of("write", Map.of("$in", List.of(writeId))));
+    Object body = Map.of("selector", Map.of("subject", History.SUBJECT_PREFIX + writeId));
     return addExchange(Kind.SELECTOR_ORDER, "", body, 202, Map.of("id", "order"));
   }
 

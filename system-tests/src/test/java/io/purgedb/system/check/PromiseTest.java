@@ -26,6 +26,7 @@ import io.purgedb.system.history.History;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
@@ -99,7 +100,7 @@ class PromiseTest {
               PURGED_REVISION_NEVER_RETURNS,
               "edit in flight",
               history -> history.addPut("w2", "1-a", 503, null),
-              history -> history.addPurge("1-a", 201).addRead("2-b", "w2"),
+              history -> history.addPurge("1-a", 503).addRead("2-b", "w2"),
               history -> history.addPurge("*", 201).addRead("2-b", "w2")),
           new Case(
               EDIT_OF_PURGED_REVISION_IS_REFUSED,
@@ -448,7 +449,7 @@ class PromiseTest {
               history -> history.addDatabaseInfo(2)));
 
   @ParameterizedTest
-  @FieldSource("CASES")
+  @FieldSource({"CASES", "io.purgedb.system.check.StateCases#CASES"})
   void reportsOnlyTheViolatingHistory(Case testCase) {
     HistoryBuilder permitted = buildHistory(testCase.prefix().andThen(testCase.permitted()));
     History history = permitted.startFinalRound().addDatabaseInfoIfRoundIsEmpty().build();
@@ -467,7 +468,8 @@ class PromiseTest {
 
   @Test
   void everyPromiseHasCase() {
-    assertThat(CASES.stream().map(Case::promise)).contains(Promise.values());
+    assertThat(Stream.concat(CASES.stream(), StateCases.CASES.stream()).map(Case::promise))
+        .contains(Promise.values());
   }
 
   private static HistoryBuilder buildHistory(Consumer<HistoryBuilder> steps) {

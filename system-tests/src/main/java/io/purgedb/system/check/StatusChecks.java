@@ -1,0 +1,127 @@
+package io.purgedb.system.check;
+
+import io.purgedb.system.history.Exchange;
+import io.purgedb.system.history.Exchange.Kind;
+import io.purgedb.system.history.History;
+import io.purgedb.system.history.NodeState;
+import io.purgedb.system.history.NodeState.Condition;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Compares what the cluster reports with the recorded true state of its nodes. */
+final class StatusChecks {
+  /** Decides whether a request that ran entirely during {@code state} contradicts it. */
+  private interface Rule {
+    boolean isViolated(NodeState state, boolean isSentToNode, Exchange request);
+  }
+
+  private StatusChecks() {}
+
+  static void checkConvergence(History history, Consumer<String> violations) {
+    checkRule(
+        history,
+        violations,
+        (_, _, request) ->
+            request.kind() == Kind.CLUSTER_STATUS
+                && request.status() == 200
+                && request.response().required("is_converged").booleanValue());
+  }
+
+  /** A node that has had no quorum since its start does not report that it serves. */
+  static void checkHealth(History history, Consumer<String> violations) {
+    checkRule(
+        history,
+        violations,
+        (state, isSentToNode, request) ->
+            request.kind() == Kind.HEALTH
+                && request.status() == 200
+                && isSentToNode
+                && state.holdsEveryShard()
+                && state.condition() != Condition.UNREACHABLE);
+  }
+
+  static void checkSafeToStop(History history, Consumer<String> violations) {
+    checkRule(
+        history,
+        violations,
+        (state, _, request) ->
+            request.kind() == Kind.SAFE_TO_STOP
+                && request.status() == 200
+                && state.holdsEveryShard()
+                && Integer.parseInt(request.getParameter("nodes")) != state.nodeId()
+                && request.response().required("is_safe").booleanValue());
+  }
+
+  static void checkForeignDirectories(History history, Consumer<String> violations) {
+    checkRule(
+        history,
+        violations,
+        (state, isSentToNode, request) ->
+            state.condition() == Condition.FOREIGN_DIRECTORY
+                && isSentToNode
+                && hasDocumentVerdict(request));
+  }
+
+  static void checkLostCopies(History history, Consumer<String> violations) {
+    checkRule(
+        history,
+        violations,
+        (state, _, request) ->
+            state.condition() == Condition.ONE_OF_TWO_LOST
+                && state.holdsEveryShard()
+                && hasDocumentVerdict(request));
+  }
+
+  /**
+   * A node that is in no quorum from an order until its receipt cannot have confirmed the erasure.
+   */
+  static void checkReceipts(History history, Consumer<String> violations) {
+    List<Exchange> periods =
+        history.listExchanges(Kind.NODE_STATE).stream()
+            .filter(period -> NodeState.parseExchange(period).holdsEveryShard())
+            .toList();
+    for (Exchange order : ErasureChecks.listAcceptedOrders(history)) {
+      for (Exchange period : periods) {
+        if (isDuring(order, period)) {
+          history
+              .findErasedReceipt(order)
+              .filter(receipt -> isDuring(receipt, period))
+              .ifPresent(receipt -> violations.accept(describeViolation(receipt, period)));
+        }
+      }
+    }
+  }
+
+  private static void checkRule(History history, Consumer<String> violations, Rule rule) {
+    for (Exchange period : history.listExchanges(Kind.NODE_STATE)) {
+      NodeState state = NodeState.parseExchange(period);
+      history.getExchanges().stream()
+          .filter(request -> isDuring(request, period))
+          .filter(request -> rule.isViolated(state, request.url().equals(period.url()), request))
+          .findFirst()
+          .ifPresent(request -> violations.accept(describeViolation(request, period)));
+    }
+  }
+
+  private static boolean hasDocumentVerdict(Exchange request) {
+    return request.kind().needsQuorum()
+        && !request.ids().isEmpty()
+        && request.status() < 500
+        && request.status() != 202;
+  }
+
+  private static boolean isDuring(Exchange request, Exchange period) {
+    return period.startMicros() < request.startMicros() && request.endMicros() < period.endMicros();
+  }
+
+  private static String describeViolation(Exchange request, Exchange period) {
+    return "%s: %s answers %s during %s from %d to %d us"
+        .formatted(
+            request,
+            request.path(),
+            request.response(),
+            period.response(),
+            period.startMicros(),
+            period.endMicros());
+  }
+}

@@ -1,0 +1,66 @@
+package io.purgedb.system.check;
+
+import io.purgedb.system.check.PromiseTest.Case;
+import io.purgedb.system.history.Exchange.Kind;
+import io.purgedb.system.history.NodeState.Condition;
+import java.util.List;
+
+/** The cases of {@link PromiseTest} for whole trees, suppression and the true state of nodes. */
+final class StateCases {
+  static final List<Case> CASES =
+      List.of(
+          new Case(
+              Promise.PURGED_TREE_NEVER_RETURNS,
+              "unsaved child",
+              history -> history.addPut("w2", "1-a", 503, null),
+              history -> history.addPurge("1-a", 503).addRead("2-b", "w2"),
+              history -> history.addPurge("1-a", 201, "1-a").addRead("2-b", "w2")),
+          new Case(
+              Promise.ERASED_CONTENT_IS_SUPPRESSED,
+              "branch of a superseded revision",
+              history ->
+                  history
+                      .addPut("w2", "1-a", 201, "2-b")
+                      .addSelectorOrder("w1")
+                      .addReceipt("erased"),
+              history -> history.addMatchingBranch("forbidden"),
+              history -> history.addMatchingBranch()),
+          new Case(
+              Promise.TWO_LOST_COPIES_REFUSE_SERVICE,
+              "read",
+              history -> history.addState(Condition.ONE_OF_TWO_LOST, 1),
+              history -> history.addStatus(Kind.READ, 503).addRead("1-a", "w1"),
+              history -> history.addRead("1-a", "w1")),
+          new Case(
+              Promise.FOREIGN_DIRECTORY_GIVES_NO_VERDICT,
+              "read",
+              history -> history.addState(Condition.FOREIGN_DIRECTORY, 1),
+              history -> history.addStatus(Kind.READ, 503),
+              history -> history.addRead("1-a", "w1")),
+          new Case(
+              Promise.STATUS_MATCHES_STATE,
+              "unreachable node",
+              history -> history.addState(Condition.UNREACHABLE, 1),
+              history -> history.addClusterStatus(false).addClusterStatus(true),
+              history -> history.addClusterStatus(true)),
+          new Case(
+              Promise.HEALTH_MATCHES_STATE,
+              "old disk",
+              history -> history.addState(Condition.UNRECOVERED, 1),
+              history -> history.addStatus(Kind.HEALTH, 503).addStatus(Kind.HEALTH, 200),
+              history -> history.addStatus(Kind.HEALTH, 200)),
+          new Case(
+              Promise.SAFE_TO_STOP_MATCHES_STATE,
+              "second node",
+              history -> history.addState(Condition.UNREACHABLE, 2),
+              history -> history.addSafeToStop(0, true).addSafeToStop(1, false),
+              history -> history.addSafeToStop(1, true)),
+          new Case(
+              Promise.RECEIPT_MATCHES_STATE,
+              "unreachable node",
+              history -> history.addState(Condition.UNREACHABLE, 2).addErasureOrder(),
+              history -> history.addReceipt("saved").addReceipt("erased"),
+              history -> history.addReceipt("erased")));
+
+  private StateCases() {}
+}
