@@ -9,6 +9,7 @@ import io.purgedb.bench.mongodb.MongoDbDriver;
 import io.purgedb.bench.report.Report;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.util.Arrays;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -26,7 +27,9 @@ import picocli.CommandLine.Spec;
     abbreviateSynopsis = true,
     usageHelpWidth = 100,
     exitCodeOnExecutionException = BenchCommand.EXIT_INCOMPLETE,
-    footer = "%nExit status: 0 success, 1 wrong answer, 2 invalid option, 3 incomplete run.")
+    footer =
+        "%n'purgedb bench merge FILE...' merges the reports of several generators."
+            + "%nExit status: 0 success, 1 wrong answer, 2 invalid option, 3 incomplete run.")
 public final class BenchCommand implements Callable<Integer> {
   static final int EXIT_WRONG_ANSWER = 1;
   static final int EXIT_INCOMPLETE = 3;
@@ -45,7 +48,13 @@ public final class BenchCommand implements Callable<Integer> {
 
   public static void main(String[] arguments) {
     ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
-    System.exit(createCommandLine().execute(arguments));
+    // As a picocli subcommand, it would inherit the requirement of a URL.
+    boolean isMerge = arguments.length > 0 && arguments[0].equals("merge");
+    System.exit(
+        isMerge
+            ? new CommandLine(new MergeCommand())
+                .execute(Arrays.copyOfRange(arguments, 1, arguments.length))
+            : createCommandLine().execute(arguments));
   }
 
   static CommandLine createCommandLine() {
@@ -75,10 +84,14 @@ public final class BenchCommand implements Callable<Integer> {
     if (options.jsonFile != null) {
       report.writeJson(options.jsonFile);
     }
-    if (report.wrongAnswers() > 0) {
+    return selectExitStatus(report.wrongAnswers(), report.error() == null);
+  }
+
+  static int selectExitStatus(long wrongAnswerCount, boolean isComplete) {
+    if (wrongAnswerCount > 0) {
       return EXIT_WRONG_ANSWER;
     }
-    return report.error() == null ? 0 : EXIT_INCOMPLETE;
+    return isComplete ? 0 : EXIT_INCOMPLETE;
   }
 
   private static @Nullable String readCredentials() {

@@ -93,9 +93,28 @@ final class BenchOptions {
   int requestsPerSecond;
 
   @Option(
+      names = "--surge-rate",
+      paramLabel = "N",
+      description = "Add N writes and searches per second to --rate, during the surge.")
+  int surgeRequestsPerSecond;
+
+  @Option(
+      names = "--surge-start",
+      paramLabel = "SECONDS",
+      description = "Measured time before the surge. Default: ${DEFAULT-VALUE}.")
+  int surgeStartSeconds;
+
+  @Option(
+      names = "--surge-duration",
+      paramLabel = "SECONDS",
+      description = "Default: ${DEFAULT-VALUE}.")
+  int surgeDurationSeconds = 30;
+
+  @Option(
       names = "--connections",
       paramLabel = "N",
-      description = "Connections to all URLs together. Default: ${DEFAULT-VALUE}.")
+      description =
+          "Connections to all URLs; with --rate, per request class. Default: ${DEFAULT-VALUE}.")
   int connectionCount = 512;
 
   @Option(
@@ -150,6 +169,11 @@ final class BenchOptions {
   @Option(names = "--json", paramLabel = "FILE", description = "Also write the report as JSON.")
   @Nullable Path jsonFile;
 
+  @Option(
+      names = "--url-histograms",
+      description = "Add each second's histograms by URL to the JSON report.")
+  boolean withUrlHistograms;
+
   /** Throws an IllegalArgumentException that names the first invalid option. */
   void validate() {
     requireRange("--shards", shardCount, 1, 65_536);
@@ -163,6 +187,12 @@ final class BenchOptions {
     requireRange("--duration", durationSeconds, 1, 604_800);
     requireRange("--warmup", warmupSeconds, 0, 604_800);
     requireRange("--rate", requestsPerSecond, 0, 100_000_000);
+    requireRange("--surge-rate", surgeRequestsPerSecond, 0, 100_000_000);
+    requireRange("--surge-start", surgeStartSeconds, 0, 604_800);
+    requireRange("--surge-duration", surgeDurationSeconds, 1, 604_800);
+    if (surgeRequestsPerSecond > 0 && requestsPerSecond == 0) {
+      throw new IllegalArgumentException("--surge-rate needs --rate");
+    }
     requireRange("--connections", connectionCount, 1, 1_000_000);
     requireRange("--load-concurrency", loadConcurrency, 1, 1_000_000);
     requireRange("--threads", threadCount, 1, 1_024);

@@ -61,7 +61,12 @@ final class Benchmark {
       driver.prepareDatabase(options.shardCount, !options.omitsQueries);
       Duration timeout = Duration.ofSeconds(options.timeoutSeconds);
       try (Engine engine =
-          new Engine(driver, options.threadCount, options.connectionCount, timeout)) {
+          new Engine(
+              driver,
+              options.threadCount,
+              options.connectionCount,
+              timeout,
+              options.requestsPerSecond > 0)) {
         scanDocuments(engine);
         if (options.phases != Phases.RUN) {
           loadDocuments(engine);
@@ -128,21 +133,29 @@ final class Benchmark {
         "start: %,d documents, %d connections, %d threads%n",
         countLiveDocuments(), engine.getConnectionCount(), options.threadCount);
     int totalSeconds = options.warmupSeconds + options.durationSeconds;
+    Duration surgeStart =
+        Duration.ofSeconds(options.warmupSeconds).plusSeconds(options.surgeStartSeconds);
     MainWorkload.Settings settings =
         new MainWorkload.Settings(
             Duration.ofSeconds(totalSeconds),
             options.keys,
             !options.omitsQueries,
-            options.extraPurgesPerSecond);
+            options.extraPurgesPerSecond,
+            options.requestsPerSecond,
+            new MainWorkload.Surge(
+                options.surgeRequestsPerSecond,
+                surgeStart,
+                surgeStart.plusSeconds(options.surgeDurationSeconds)));
     RunRecorder recorder =
         new RunRecorder(
-            driver.getEndpointNames(), new CpuMeter(options.pids, options.clusterDirectories));
+            driver.getEndpointNames(),
+            new CpuMeter(options.pids, options.clusterDirectories),
+            options.withUrlHistograms);
     MainWorkload workload = new MainWorkload(settings, state, reads, writes);
     try {
       engine.runPhase(
           workload,
           engine.getConnectionCount(),
-          options.requestsPerSecond,
           totalSeconds,
           (secondIndex, interval) -> {
             recordRunInterval(recorder, secondIndex, interval);
@@ -190,7 +203,6 @@ final class Benchmark {
     engine.runPhase(
         sweep,
         concurrency,
-        0,
         0,
         (secondIndex, interval) ->
             reportProgress(

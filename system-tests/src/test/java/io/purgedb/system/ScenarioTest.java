@@ -14,12 +14,16 @@ class ScenarioTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "faults --rounds=1 --seed=1 --moves --rewrites",
+        "faults --rounds=1 --seed=1 --moves --rewrites --rate=100 --documents=1000",
         "long-split --purges=30000 --documents=5000 --shards=8 --set=checkpoint_expiry.max_silence=8s"
             + " --set=checkpoint_expiry.check_period=500ms --set=catch_up.max_rate=2000",
         "index-crashes --kills=5 --documents=70000 --shards=1 --purge-rate=1000",
         "heal --documents=5000 --rate=1000 --warmup-seconds=2 --split-seconds=5 --heal-seconds=5 --report-only",
         "failover --documents=5000 --rate=1000 --warmup-seconds=2 --healthy-seconds=2 --fault-seconds=2 --report-only",
+        "slow-node --documents=5000 --shards=8 --rate=1000 --connections=96 --warmup-seconds=1"
+            + " --healthy-seconds=2 --fault-seconds=4 --report-only",
+        "overload --documents=5000 --shards=8 --rate=1000 --connections=96 --warmup-seconds=1"
+            + " --healthy-seconds=2 --fault-seconds=2 --report-only",
         "topology --documents=5000 --shards=16 --rate=1000 --warmup-seconds=4 --report-only",
         "hot-document --updates=1200"
       })

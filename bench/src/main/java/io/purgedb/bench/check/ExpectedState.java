@@ -22,6 +22,9 @@ public final class ExpectedState {
   /** The minimum generation of a document whose purge is saved. */
   static final int PURGED = Integer.MAX_VALUE;
 
+  /** Each invocation starts the incarnations of its empty slots at a new multiple of this. */
+  public static final int INCARNATION_STRIDE = 1_000;
+
   /** An operation owns the slot. */
   private static final int CLAIMED = 1;
 
@@ -37,6 +40,12 @@ public final class ExpectedState {
   private final SlotTable table = new SlotTable();
   private final AtomicInteger slotCount = new AtomicInteger();
   private final Queue<Integer> emptySlots = new ConcurrentLinkedQueue<>();
+
+  /**
+   * Exceeds the incarnations that earlier runs purged, whose new roots may not have generation 1.
+   */
+  private final AtomicInteger firstIncarnation = new AtomicInteger();
+
   private final long startNanos = System.nanoTime();
 
   /** Returns the exclusive upper bound of the slots in use. */
@@ -107,6 +116,9 @@ public final class ExpectedState {
       if (state.hasAnyFlag(CLAIMED) || (state.getGeneration() > 0) != isUpdate) {
         return null;
       }
+      if (!isUpdate && state.getIncarnation() == 0) {
+        state.setIncarnation(firstIncarnation.get(), 0);
+      }
       state.setFlags(CLAIMED | WRITE_SENT);
       return new Edit(new DocumentId(slot, state.getIncarnation()), state.getRevision());
     }
@@ -153,6 +165,8 @@ public final class ExpectedState {
   /** Records a document of an earlier run. */
   @Nullable String adoptDocument(DocumentRevision row) {
     int slot = row.id().slot();
+    int strideCount = Math.round((float) row.id().incarnation() / INCARNATION_STRIDE) + 1;
+    firstIncarnation.accumulateAndGet(strideCount * INCARNATION_STRIDE, Math::max);
     slotCount.accumulateAndGet(slot + 1, Math::max);
     synchronized (table.getLock(slot)) {
       Slot state = table.getSlot(slot);

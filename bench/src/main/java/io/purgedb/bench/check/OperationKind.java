@@ -14,7 +14,9 @@ public enum OperationKind {
   CHANGES,
   LIST,
   /** A request that resolves an unknown outcome, or repeats one that must succeed. */
-  RETRY;
+  RETRY,
+  /** A read through an ejected endpoint. It is checked, but not measured. */
+  PROBE;
 
   public String getLabel() {
     return name().toLowerCase(Locale.ROOT);

@@ -13,12 +13,13 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One event loop's connections to all endpoints. Requests rotate over the endpoints that have an
- * idle connection. A connection is unused for a delay after a failure, and reopened after it
- * closes, so an unavailable endpoint is skipped and retried.
+ * idle connection. A connection is reopened a delay after it closes, so a stopped endpoint is
+ * skipped and retried.
  */
 final class ConnectionPool {
   private static final long FAILURE_DELAY_MILLIS = 250;
@@ -41,7 +42,7 @@ final class ConnectionPool {
   private final Listener listener;
   private final List<PooledConnection> connections = new ArrayList<>();
   private final List<Deque<PooledConnection>> idleByEndpoint = new ArrayList<>();
-  private int idleCount;
+  private boolean pausesAfterFailure = true;
   private int nextEndpointIndex;
 
   ConnectionPool(Driver driver, EventLoop eventLoop, Listener listener) {
@@ -61,18 +62,26 @@ final class ConnectionPool {
     connections.forEach(PooledConnection::open);
   }
 
-  boolean hasIdleConnection() {
-    return idleCount > 0;
+  /** Sets whether a connection is unused for a delay after a failed request. */
+  void setPausesAfterFailure(boolean pausesAfterFailure) {
+    this.pausesAfterFailure = pausesAfterFailure;
   }
 
-  /** Requires {@link #hasIdleConnection}. */
-  void send(Operation operation, long scheduledNanos, long nowNanos) {
-    PooledConnection connection = null;
-    while (connection == null) {
-      connection = idleByEndpoint.get(nextEndpointIndex).pollLast();
-      nextEndpointIndex = (nextEndpointIndex + 1) % idleByEndpoint.size();
+  /** Returns the next endpoint with an idle connection that {@code isUsable} accepts, or -1. */
+  int findIdleEndpoint(IntPredicate isUsable) {
+    for (int offset = 0; offset < idleByEndpoint.size(); offset++) {
+      int endpointIndex = (nextEndpointIndex + offset) % idleByEndpoint.size();
+      if (!idleByEndpoint.get(endpointIndex).isEmpty() && isUsable.test(endpointIndex)) {
+        return endpointIndex;
+      }
     }
-    idleCount--;
+    return -1;
+  }
+
+  /** {@code endpointIndex} is a result of {@link #findIdleEndpoint}. */
+  void sendOperation(int endpointIndex, Operation operation, long scheduledNanos, long nowNanos) {
+    PooledConnection connection = idleByEndpoint.get(endpointIndex).removeLast();
+    nextEndpointIndex = endpointIndex + 1;
     connection.isIdle = false;
     connection.operation = operation;
     connection.scheduledNanos = scheduledNanos;
@@ -132,7 +141,7 @@ final class ConnectionPool {
     private void markIdle(int expectedCloseCount) {
       if (closeCount == expectedCloseCount) {
         idleByEndpoint.get(endpointIndex).addLast(this);
-        idleCount++;
+
         isIdle = true;
         idleSinceNanos = System.nanoTime();
         listener.onConnectionIdle();
@@ -143,7 +152,7 @@ final class ConnectionPool {
     public void onResponse(Response response) {
       Operation completed = Objects.requireNonNull(operation);
       operation = null;
-      hasFailed = response instanceof Response.Failed;
+      hasFailed = pausesAfterFailure && response instanceof Response.Failed;
       listener.onResponse(completed, endpointIndex, response, scheduledNanos);
     }
 
@@ -154,9 +163,7 @@ final class ConnectionPool {
       }
       closeCount++;
       isIdle = false;
-      if (idleByEndpoint.get(endpointIndex).remove(this)) {
-        idleCount--;
-      }
+      idleByEndpoint.get(endpointIndex).remove(this);
       if (operation != null) {
         onResponse(new Response.Failed(reason, ""));
       }

@@ -6,6 +6,7 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.concurrent.Future;
 import io.purgedb.bench.driver.Driver;
 import io.purgedb.bench.workload.OperationSource;
+import io.purgedb.bench.workload.RequestClass;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -34,16 +35,24 @@ public final class Engine implements AutoCloseable {
 
   /**
    * Opens at least {@code minConnectionCount} connections, equally many per thread and endpoint.
+   * With {@code hasOpenLoop}, it opens as many for each {@link RequestClass}.
    */
-  public Engine(Driver driver, int threadCount, int minConnectionCount, Duration requestTimeout) {
+  public Engine(
+      Driver driver,
+      int threadCount,
+      int minConnectionCount,
+      Duration requestTimeout,
+      boolean hasOpenLoop) {
+    List<RequestClass> classes =
+        hasOpenLoop ? List.of(RequestClass.values()) : List.of(RequestClass.READ);
     eventLoops = new MultiThreadIoEventLoopGroup(threadCount, EpollIoHandler.newFactory());
     endpointCount = driver.getEndpointNames().size();
     int countPerEndpoint = Math.ceilDiv(minConnectionCount, threadCount * endpointCount);
     connectionCount = countPerEndpoint * threadCount * endpointCount;
     for (int index = 0; index < threadCount; index++) {
-      Worker worker = new Worker(driver, eventLoops.next());
+      Worker worker = new Worker(driver, eventLoops.next(), threadCount, countPerEndpoint);
       workers.add(worker);
-      worker.getEventLoop().execute(() -> worker.openConnections(countPerEndpoint, requestTimeout));
+      worker.getEventLoop().execute(() -> worker.openConnections(classes, requestTimeout));
     }
   }
 
@@ -54,26 +63,16 @@ public final class Engine implements AutoCloseable {
   /**
    * Runs a phase until {@code source} is exhausted and every outcome is known.
    *
-   * @param requestsPerSecond the arrival rate of an open loop, or 0 for a closed loop
    * @param expectedSeconds the duration of a timed phase, or 0
    * @throws IOException if the phase stalls
    */
   public void runPhase(
-      OperationSource source,
-      int maxInFlightCount,
-      double requestsPerSecond,
-      int expectedSeconds,
-      IntervalListener listener)
+      OperationSource source, int maxInFlightCount, int expectedSeconds, IntervalListener listener)
       throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     int workerInFlightCount = Math.ceilDiv(maxInFlightCount, workers.size());
     for (Worker worker : workers) {
-      worker
-          .getEventLoop()
-          .execute(
-              () ->
-                  worker.startPhase(
-                      source, workerInFlightCount, requestsPerSecond / workers.size()));
+      worker.getEventLoop().execute(() -> worker.startPhase(source, workerInFlightCount));
     }
     int deadlineSecond = expectedSeconds + STALL_TIMEOUT_SECONDS;
     for (int second = 0; ; second++) {

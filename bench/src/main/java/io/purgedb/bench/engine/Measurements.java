@@ -18,16 +18,18 @@ import org.HdrHistogram.Histogram;
  * requests. Not thread-safe.
  */
 public final class Measurements {
+  /** The latency of a failed read: the highest {@code --timeout}, and above any latency limit. */
+  private static final long FAILED_READ_MICROS = 100_000_000;
+
   private static final int MAX_EXAMPLE_COUNT = 20;
 
-  /** The requests of one operation kind or one endpoint. */
+  /** A set of requests. */
   public static final class Series {
     private final Histogram latencyMicros = new Histogram(2);
     private final Map<String, Long> failureCounts = new TreeMap<>();
     private long successCount;
     private long documentCount;
 
-    /** For an endpoint, holds reads only. */
     public Histogram getLatencyMicros() {
       return latencyMicros;
     }
@@ -72,17 +74,19 @@ public final class Measurements {
     }
   }
 
-  private final Map<OperationKind, Series> seriesByKind = new EnumMap<>(OperationKind.class);
-  private final List<Series> seriesByEndpoint;
+  private final List<Map<OperationKind, Series>> seriesByEndpoint = new ArrayList<>();
   private final List<String> wrongAnswerExamples = new ArrayList<>();
   private long wrongAnswerCount;
   private String failureExample = "";
 
   public Measurements(int endpointCount) {
-    for (OperationKind kind : OperationKind.values()) {
-      seriesByKind.put(kind, new Series());
+    for (int index = 0; index < endpointCount; index++) {
+      seriesByEndpoint.add(new EnumMap<>(OperationKind.class));
     }
-    seriesByEndpoint = Stream.generate(Series::new).limit(endpointCount).toList();
+  }
+
+  private Series getOrCreateSeries(int endpointIndex, OperationKind kind) {
+    return seriesByEndpoint.get(endpointIndex).computeIfAbsent(kind, _ -> new Series());
   }
 
   void recordRequest(
@@ -91,17 +95,13 @@ public final class Measurements {
       Request request,
       Response response,
       long latencyNanos) {
-    Series kindSeries = getSeries(kind);
-    Series endpointSeries = getSeries(endpointIndex);
-    kindSeries.countResponse(request, response);
-    endpointSeries.countResponse(request, response);
+    Series series = getOrCreateSeries(endpointIndex, kind);
+    series.countResponse(request, response);
     if (response instanceof Response.Failed failed) {
       failureExample = kind.getLabel() + ": " + failed.reason() + " " + failed.detail();
     }
-    kindSeries.latencyMicros.recordValue(latencyNanos / 1000);
-    if (kind == OperationKind.READ) {
-      endpointSeries.latencyMicros.recordValue(latencyNanos / 1000);
-    }
+    boolean isFailedRead = kind == OperationKind.READ && response instanceof Response.Failed;
+    series.latencyMicros.recordValue(isFailedRead ? FAILED_READ_MICROS : latencyNanos / 1000);
   }
 
   void recordWrongAnswer(String description) {
@@ -110,9 +110,12 @@ public final class Measurements {
   }
 
   public void add(Measurements other) {
-    seriesByKind.forEach((kind, series) -> series.add(other.getSeries(kind)));
+
     for (int index = 0; index < seriesByEndpoint.size(); index++) {
-      getSeries(index).add(other.getSeries(index));
+      int endpointIndex = index;
+      other
+          .getSeriesByKind(index)
+          .forEach((kind, series) -> getOrCreateSeries(endpointIndex, kind).add(series));
     }
     if (!other.failureExample.isEmpty()) {
       failureExample = other.failureExample;
@@ -127,20 +130,42 @@ public final class Measurements {
     }
   }
 
-  public Series getSeries(OperationKind kind) {
-    return Objects.requireNonNull(seriesByKind.get(kind));
+  /** Omits the kinds without a request through the endpoint. */
+  public Map<OperationKind, Series> getSeriesByKind(int endpointIndex) {
+    return Collections.unmodifiableMap(seriesByEndpoint.get(endpointIndex));
   }
 
-  public Series getSeries(int endpointIndex) {
-    return seriesByEndpoint.get(endpointIndex);
+  /** Returns the requests of {@code kind} through all endpoints. */
+  public Series mergeSeries(OperationKind kind) {
+    return sumSeries(
+        seriesByEndpoint.stream()
+            .map(seriesByKind -> seriesByKind.get(kind))
+            .filter(Objects::nonNull));
+  }
+
+  /** Returns the requests of all kinds through one endpoint. */
+  public Series mergeSeries(int endpointIndex) {
+    return sumSeries(seriesByEndpoint.get(endpointIndex).values().stream());
+  }
+
+  public Series getReadSeries(int endpointIndex) {
+    return seriesByEndpoint.get(endpointIndex).getOrDefault(OperationKind.READ, new Series());
   }
 
   public long getSuccessCount() {
-    return seriesByEndpoint.stream().mapToLong(Series::getSuccessCount).sum();
+    return streamSeries().mapToLong(Series::getSuccessCount).sum();
   }
 
   public long getFailureCount() {
-    return seriesByEndpoint.stream().mapToLong(Series::getFailureCount).sum();
+    return streamSeries().mapToLong(Series::getFailureCount).sum();
+  }
+
+  private Stream<Series> streamSeries() {
+    return seriesByEndpoint.stream().flatMap(seriesByKind -> seriesByKind.values().stream());
+  }
+
+  private static Series sumSeries(Stream<Series> parts) {
+    return parts.collect(Series::new, Series::add, Series::add);
   }
 
   /** Returns the description of one failed request, or an empty string if there was none. */

@@ -26,12 +26,18 @@ public record Report(
 
   public record LoadResult(long documents, double seconds) {}
 
+  private static final JsonMapper MAPPER =
+      JsonMapper.builder()
+          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .enable(SerializationFeature.INDENT_OUTPUT)
+          .build();
+
+  public static Report readJson(Path file) {
+    return MAPPER.readValue(file, Report.class);
+  }
+
   public void writeJson(Path file) {
-    JsonMapper.builder()
-        .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-        .enable(SerializationFeature.INDENT_OUTPUT)
-        .build()
-        .writeValue(file, this);
+    MAPPER.writeValue(file, this);
   }
 
   public void printText(PrintWriter output) {

@@ -11,11 +11,14 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Accumulates the seconds of the run phase into a {@link RunResult}. */
 public final class RunRecorder {
   private final List<String> urls;
+  private final boolean withUrlHistograms;
   private final CpuMeter serverCpu;
   private final CpuMeter generatorCpu =
       new CpuMeter(List.of(ProcessHandle.current().pid()), List.of());
@@ -26,7 +29,8 @@ public final class RunRecorder {
   private Duration generatorCpuTime = Duration.ZERO;
 
   /** CPU accounting starts now. */
-  public RunRecorder(List<String> urls, CpuMeter serverCpu) {
+  public RunRecorder(List<String> urls, CpuMeter serverCpu, boolean withUrlHistograms) {
+    this.withUrlHistograms = withUrlHistograms;
     this.urls = urls;
     this.serverCpu = serverCpu;
     this.total = new Measurements(urls.size());
@@ -44,12 +48,16 @@ public final class RunRecorder {
             Instant.now().toEpochMilli(),
             interval.getSuccessCount(),
             interval.getFailureCount(),
-            getP99Ms(interval.getSeries(OperationKind.READ)),
+            getP99Ms(interval.mergeSeries(OperationKind.READ)),
             IntStream.range(0, urls.size())
-                .mapToObj(index -> getP99Ms(interval.getSeries(index)))
+                .mapToObj(index -> getP99Ms(interval.getReadSeries(index)))
                 .toList(),
-            getP99Ms(interval.getSeries(OperationKind.UPDATE)),
-            serverTime.toMillis() / 1e3);
+            getP99Ms(interval.mergeSeries(OperationKind.UPDATE)),
+            serverTime.toMillis() / 1e3,
+            createSamples(interval::mergeSeries),
+            IntStream.range(0, withUrlHistograms ? urls.size() : 0)
+                .mapToObj(index -> createSamples(interval.getSeriesByKind(index)::get))
+                .toList());
     if (isMeasured) {
       timeline.add(second);
       total.add(interval);
@@ -66,7 +74,7 @@ public final class RunRecorder {
   public RunResult createResult(int targetRequestsPerSecond) {
     Map<String, RunResult.OperationResult> operations = new LinkedHashMap<>();
     for (OperationKind kind : OperationKind.values()) {
-      Series series = total.getSeries(kind);
+      Series series = total.mergeSeries(kind);
       if (series.getLatencyMicros().getTotalCount() > 0) {
         operations.put(
             kind.getLabel(),
@@ -79,13 +87,13 @@ public final class RunRecorder {
     }
     List<RunResult.UrlResult> urlResults = new ArrayList<>();
     for (int index = 0; index < urls.size(); index++) {
-      Series series = total.getSeries(index);
+      Series series = total.mergeSeries(index);
       urlResults.add(
           new RunResult.UrlResult(
               urls.get(index),
               series.getSuccessCount(),
               series.getFailureCountsByReason(),
-              getP99Ms(series),
+              getP99Ms(total.getReadSeries(index)),
               worstReadP99MsByUrl[index]));
     }
     long requestCount = total.getSuccessCount();
@@ -101,6 +109,18 @@ public final class RunRecorder {
         operations,
         urlResults,
         List.copyOf(timeline));
+  }
+
+  private static Map<String, RunResult.Sample> createSamples(
+      Function<OperationKind, @Nullable Series> findSeries) {
+    Map<String, RunResult.Sample> samples = new LinkedHashMap<>();
+    for (OperationKind kind : OperationKind.values()) {
+      Series series = findSeries.apply(kind);
+      if (series != null && series.getLatencyMicros().getTotalCount() > 0) {
+        samples.put(kind.getLabel(), RunResult.Sample.fromSeries(series));
+      }
+    }
+    return samples;
   }
 
   private double getMicrosPerRequest(Duration cpuTime) {

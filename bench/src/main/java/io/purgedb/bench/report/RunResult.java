@@ -1,5 +1,8 @@
 package io.purgedb.bench.report;
 
+import io.purgedb.bench.engine.Measurements;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.HdrHistogram.Histogram;
@@ -33,6 +36,12 @@ public record RunResult(
       double readP99Ms,
       double worstSecondReadP99Ms) {}
 
+  /**
+   * One second of the run.
+   *
+   * @param operations by label; omits those without a request
+   * @param operationsByUrl empty without {@code --url-histograms}
+   */
   public record Second(
       long endEpochMillis,
       long requests,
@@ -40,7 +49,24 @@ public record RunResult(
       double readP99Ms,
       List<Double> readP99MsByUrl,
       double writeP99Ms,
-      double serverCores) {}
+      double serverCores,
+      Map<String, Sample> operations,
+      List<Map<String, Sample>> operationsByUrl) {}
+
+  /**
+   * The requests of one operation. {@code histogram} is a compressed HdrHistogram of microseconds.
+   */
+  public record Sample(long requests, long failures, byte[] histogram) {
+    static Sample fromSeries(Measurements.Series series) {
+      Histogram micros = series.getLatencyMicros();
+      ByteBuffer buffer = ByteBuffer.allocate(micros.getNeededByteBufferCapacity());
+      int length = micros.encodeIntoCompressedByteBuffer(buffer);
+      return new Sample(
+          series.getSuccessCount(),
+          series.getFailureCount(),
+          Arrays.copyOf(buffer.array(), length));
+    }
+  }
 
   public record Latency(double p50, double p90, double p99, double p999, double max) {
     static Latency fromHistogram(Histogram micros) {

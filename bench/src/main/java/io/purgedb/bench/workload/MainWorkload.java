@@ -12,16 +12,54 @@ import io.purgedb.bench.driver.Request.Edit;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** 120 reads to 40 written documents to 3 purged documents, with queries and change feed reads. */
 public final class MainWorkload implements OperationSource {
-  /** {@code extraPurgesPerSecond} counts documents, in addition to those of the mix. */
+  /**
+   * The options of the run phase.
+   *
+   * @param extraPurgesPerSecond documents, in addition to those of the mix
+   * @param requestsPerSecond 0 for a closed loop
+   */
   public record Settings(
-      Duration duration, KeyDistribution keys, boolean withQueries, int extraPurgesPerSecond) {}
+      Duration duration,
+      KeyDistribution keys,
+      boolean withQueries,
+      int extraPurgesPerSecond,
+      int requestsPerSecond,
+      Surge surge) {}
+
+  /** Additional writes and searches of an open loop, in their usual proportion. */
+  public record Surge(int requestsPerSecond, Duration start, Duration end) {}
+
+  /** The relative frequencies of the requests other than reads and change feed reads. */
+  private record Weights(
+      double write, double bulkWrite, double purge, double purgeBatch, double query) {
+    double getWeight(RequestClass requestClass) {
+      return switch (requestClass) {
+        case READ -> READ_WEIGHT;
+        case WRITE -> write + bulkWrite + purge + purgeBatch;
+        case QUERY -> query + CHANGES_WEIGHT;
+      };
+    }
+
+    double getTotalWeight() {
+      return READ_WEIGHT + getWeight(RequestClass.WRITE) + getWeight(RequestClass.QUERY);
+    }
+
+    Weights addSurge(double surgeWeight) {
+      double factor = 1 + surgeWeight / (write + bulkWrite + query);
+      return new Weights(write * factor, bulkWrite * factor, purge, purgeBatch, query * factor);
+    }
+  }
 
   private static final int BULK_WRITE_SIZE = 20;
   private static final int PURGE_BATCH_SIZE = 50;
@@ -81,36 +119,97 @@ public final class MainWorkload implements OperationSource {
   }
 
   @Override
+  public Map<RequestClass, ArrivalSource> createArrivalSources() {
+    return settings.requestsPerSecond() == 0
+        ? Map.of()
+        : Stream.of(RequestClass.values())
+            .collect(Collectors.toMap(Function.identity(), ClassArrivals::new));
+  }
+
+  private final class ClassArrivals implements ArrivalSource {
+    private final RequestClass requestClass;
+
+    ClassArrivals(RequestClass requestClass) {
+      this.requestClass = requestClass;
+    }
+
+    @Override
+    public double getArrivalRate(long timeNanos) {
+      long elapsedNanos = timeNanos - startNanos;
+      return settings.requestsPerSecond()
+          * getWeights(elapsedNanos).getWeight(requestClass)
+          / getBaseWeights(elapsedNanos).getTotalWeight();
+    }
+
+    @Override
+    public @Nullable Operation createOperation(RandomGenerator random, long nowNanos) {
+      return createOperationOfClass(requestClass, random, nowNanos - startNanos);
+    }
+  }
+
+  @Override
   public @Nullable Operation createOperation(RandomGenerator random, long nowNanos) {
     long elapsedNanos = nowNanos - startNanos;
+    Weights weights = getBaseWeights(elapsedNanos);
+    double sample = random.nextDouble(weights.getTotalWeight()) - READ_WEIGHT;
+    RequestClass requestClass =
+        sample < 0
+            ? RequestClass.READ
+            : sample < weights.getWeight(RequestClass.WRITE)
+                ? RequestClass.WRITE
+                : RequestClass.QUERY;
+    return createOperationOfClass(requestClass, random, elapsedNanos);
+  }
+
+  private @Nullable Operation createOperationOfClass(
+      RequestClass requestClass, RandomGenerator random, long elapsedNanos) {
     if (elapsedNanos >= durationNanos || isStopped) {
       return null;
     }
-    if (claimExtraPurgeBatch(elapsedNanos)) {
-      return createPurge(random, EXTRA_PURGE_BATCH_SIZE);
-    }
+    Weights weights = getWeights(elapsedNanos);
+    return switch (requestClass) {
+      case READ -> reads.createRead(sampleId(random));
+      case WRITE ->
+          claimExtraPurgeBatch(elapsedNanos)
+              ? createPurge(random, EXTRA_PURGE_BATCH_SIZE)
+              : createWriteOrPurge(random, weights);
+      case QUERY ->
+          random.nextDouble(weights.getWeight(requestClass)) < weights.query()
+              ? createQuery(random)
+              : reads.createChangesRead(changesCursor, cursor -> changesCursor = cursor);
+    };
+  }
+
+  private Operation createWriteOrPurge(RandomGenerator random, Weights weights) {
+    double sample = random.nextDouble(weights.getWeight(RequestClass.WRITE));
+    double writeBound = weights.write() + weights.bulkWrite();
+    return sample < writeBound
+        ? createWrite(random, sample < weights.write() ? 1 : BULK_WRITE_SIZE)
+        : createPurge(random, sample < writeBound + weights.purge() ? 1 : PURGE_BATCH_SIZE);
+  }
+
+  private Weights getWeights(long elapsedNanos) {
+    Weights base = getBaseWeights(elapsedNanos);
+    Surge surge = settings.surge();
+    boolean isSurging =
+        surge.requestsPerSecond() > 0
+            && elapsedNanos >= surge.start().toNanos()
+            && elapsedNanos < surge.end().toNanos();
+    return isSurging
+        ? base.addSurge(
+            base.getTotalWeight() * surge.requestsPerSecond() / settings.requestsPerSecond())
+        : base;
+  }
+
+  private Weights getBaseWeights(long elapsedNanos) {
     double purgeFactor =
         elapsedNanos % BURST_PERIOD_NANOS < BURST_NANOS ? BURST_FACTOR : BASE_FACTOR;
-    double writeBound = READ_WEIGHT + WRITE_WEIGHT;
-    double bulkWriteBound = writeBound + BULK_WRITE_WEIGHT;
-    double purgeBound = bulkWriteBound + PURGE_WEIGHT * purgeFactor;
-    double purgeBatchBound = purgeBound + PURGE_BATCH_WEIGHT * purgeFactor;
-    double queryBound = purgeBatchBound + (settings.withQueries() ? QUERY_WEIGHT : 0);
-    double sample = random.nextDouble(queryBound + CHANGES_WEIGHT);
-    if (sample < READ_WEIGHT) {
-      return reads.createRead(sampleId(random));
-    } else if (sample < writeBound) {
-      return createWrite(random, 1);
-    } else if (sample < bulkWriteBound) {
-      return createWrite(random, BULK_WRITE_SIZE);
-    } else if (sample < purgeBound) {
-      return createPurge(random, 1);
-    } else if (sample < purgeBatchBound) {
-      return createPurge(random, PURGE_BATCH_SIZE);
-    } else if (sample < queryBound) {
-      return createQuery(random);
-    }
-    return reads.createChangesRead(changesCursor, cursor -> changesCursor = cursor);
+    return new Weights(
+        WRITE_WEIGHT,
+        BULK_WRITE_WEIGHT,
+        PURGE_WEIGHT * purgeFactor,
+        PURGE_BATCH_WEIGHT * purgeFactor,
+        settings.withQueries() ? QUERY_WEIGHT : 0);
   }
 
   private boolean claimExtraPurgeBatch(long elapsedNanos) {

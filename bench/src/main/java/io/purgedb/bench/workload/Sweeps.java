@@ -68,7 +68,9 @@ public record Sweeps(ExpectedState state, ReadOperations reads, WriteOperations 
             return;
           }
           int lastIncarnation = state.getCurrentId(slot).incarnation();
-          for (int incarnation = 0; incarnation <= lastIncarnation; incarnation++) {
+          int firstIncarnation =
+              lastIncarnation - lastIncarnation % ExpectedState.INCARNATION_STRIDE;
+          for (int incarnation = firstIncarnation; incarnation <= lastIncarnation; incarnation++) {
             DocumentId id = new DocumentId(slot, incarnation);
             output.accept(reads.createRead(id).withRetries());
             if (withQueries && slot % SLOTS_PER_QUERY == 0) {

@@ -9,11 +9,16 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 
 /**
  * A TCP proxy for each ordered pair of nodes, each on its own loopback address.
@@ -29,6 +34,7 @@ public final class ProxyNetwork implements AutoCloseable {
 
   private final List<InetSocketAddress> listenAddresses = new CopyOnWriteArrayList<>();
   private final Set<Closeable> openSockets = ConcurrentHashMap.newKeySet();
+  private final Map<Integer, Duration> delayBySenderIndex = new ConcurrentHashMap<>();
   private volatile Set<Link> blockedLinks = Set.of();
 
   ProxyNetwork(List<InetSocketAddress> listenAddresses) {
@@ -58,6 +64,11 @@ public final class ProxyNetwork implements AutoCloseable {
     Set<Link> links = new HashSet<>(blockedLinks);
     links.add(new Link(senderIndex, receiverIndex));
     blockedLinks = links;
+  }
+
+  /** Delays all bytes that the node sends from now on, without limiting their rate. */
+  public void setSendDelay(int senderIndex, Duration delay) {
+    delayBySenderIndex.put(senderIndex, delay);
   }
 
   public void blockBothWays(int firstIndex, int secondIndex) {
@@ -164,11 +175,20 @@ public final class ProxyNetwork implements AutoCloseable {
 
   private void copyBytes(Socket sender, Socket receiver, Link link) {
     byte[] buffer = new byte[BUFFER_BYTES];
-    try {
+    // Its thread starts with the first delayed write, and closing it waits for the last one.
+    try (ExecutorService delayedWriter =
+        Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().factory())) {
       receiver.setTcpNoDelay(true);
       for (int count; (count = sender.getInputStream().read(buffer)) >= 0; ) {
         waitUntilUnblocked(link);
-        receiver.getOutputStream().write(buffer, 0, count);
+        Duration delay = delayBySenderIndex.get(link.senderIndex());
+        if (delay == null) {
+          receiver.getOutputStream().write(buffer, 0, count);
+        } else {
+          byte[] bytes = Arrays.copyOf(buffer, count);
+          long dueNanos = System.nanoTime() + delay.toNanos();
+          delayedWriter.execute(() -> writeWhenDue(receiver, bytes, dueNanos));
+        }
       }
     } catch (IOException _) {
       // A reset ends the connection like a close.
@@ -176,6 +196,15 @@ public final class ProxyNetwork implements AutoCloseable {
     waitUntilUnblocked(link);
     closeSocket(sender);
     closeSocket(receiver);
+  }
+
+  private void writeWhenDue(Socket receiver, byte[] bytes, long dueNanos) {
+    Polling.sleepFor(Duration.ofNanos(dueNanos - System.nanoTime()));
+    try {
+      receiver.getOutputStream().write(bytes);
+    } catch (IOException _) {
+      closeSocket(receiver);
+    }
   }
 
   private void waitUntilUnblocked(Link link) {

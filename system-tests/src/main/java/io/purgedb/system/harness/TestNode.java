@@ -3,6 +3,7 @@ package io.purgedb.system.harness;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
@@ -107,6 +108,24 @@ public final class TestNode {
   public void resumeProcess() {
     sendSignal("CONT");
     isPaused = false;
+  }
+
+  /** Runs {@code action} while the process is paused for 10 ms of every 20 ms. */
+  public void halveCpuDuring(Runnable action) {
+    // The loop ends when its standard input is closed, and always with SIGCONT.
+    String script =
+        "while kill -STOP $0; read -t 0.01; kill -CONT $0 || exit; read -t 0.01; (($? > 128)); do :; done";
+    Process loop =
+        Launcher.startProgram(
+            directory.resolveSibling("half-cpu.log"),
+            List.of("bash", "-c", script, Long.toString(getRunningProcess().pid())));
+    try (OutputStream _ = loop.getOutputStream()) {
+      action.run();
+      assertThat(loop.isAlive()).as("the signal loop of %s is running", this).isTrue();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    loop.onExit().join();
   }
 
   /** Copies the data directory while the process is paused. */

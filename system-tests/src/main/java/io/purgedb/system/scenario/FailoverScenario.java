@@ -74,15 +74,12 @@ final class FailoverScenario extends LatencyScenario {
     assertThat(run.required("urls").valueStream().limit(FAILING_NODE_INDEX))
         .as("the nodes that stay have no failed request")
         .allMatch(url -> url.required("failures").isEmpty());
-    if (!isReportOnly) {
-      assertThat(
-              timeline
-                  .selectSeconds(phases.getFirst().startMillis(), Long.MAX_VALUE)
-                  .selectNodes(isStaying)
-                  .findSlowSeconds(maxReadP99Millis))
-          .as("seconds with a read p99 above %s ms", maxReadP99Millis)
-          .isEmpty();
-    }
+    checkReadLimit(
+        "All faults, other nodes",
+        timeline
+            .selectSeconds(phases.getFirst().startMillis(), phases.getLast().endMillis() + 1_000)
+            .selectNodes(isStaying));
+    assertConditions();
   }
 
   private void measureHealthyCluster(TestCluster cluster) {

@@ -1,10 +1,7 @@
 package io.purgedb.system.scenario;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import io.purgedb.system.harness.ClusterOptions;
 import io.purgedb.system.harness.TestCluster;
-import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -24,6 +21,9 @@ final class HealScenario extends LatencyScenario {
    * applies to such a node after this time, and to the other nodes at once.
    */
   private static final long DRAIN_MILLIS = 2_000;
+
+  /** The write requests among all requests of the workload in docs/benchmark.md. */
+  private static final double WRITE_SHARE = 38.1 / 161.31;
 
   @Option(names = "--nodes", description = "A multiple of 3.")
   private int nodeCount = 3;
@@ -86,20 +86,39 @@ final class HealScenario extends LatencyScenario {
         timeline.selectSeconds(Math.max(drainedMillis, convergedMillis + 1_000), Long.MAX_VALUE));
     printProgress("Time to converge: %.1f s".formatted((convergedMillis - healMillis) / 1e3));
     admin.assertCopiesIdentical();
-    if (!isReportOnly && !isLimiterOff) {
-      assertThat(convergedMillis)
-          .as("the end of catch-up; raise --heal-seconds")
-          .isLessThan(timeline.getEndMillis());
-      for (Timeline limited :
-          List.of(
-              firstSeconds.selectNodes(isConnected),
-              timeline.selectSeconds(drainedMillis, Long.MAX_VALUE))) {
-        assertThat(limited.findSlowSeconds(maxReadP99Millis))
-            .as(
-                "seconds with a read p99 above %s ms after the heal at %d",
-                maxReadP99Millis, healMillis)
-            .isEmpty();
-      }
+    checkMajority(
+        timeline.selectSeconds(splitMillis, healMillis).selectNodes(isConnected), cluster);
+    checkReadLimit("First 2 s, majority", firstSeconds.selectNodes(isConnected));
+    checkReadLimit(
+        "From 2 s after the heal", timeline.selectSeconds(drainedMillis, Long.MAX_VALUE));
+    checkCondition(
+        convergedMillis < timeline.getEndMillis(), "catch-up ends within --heal-seconds");
+    checkSuccesses(
+        "After the heal, majority",
+        timeline.selectSeconds(healMillis, Long.MAX_VALUE).selectNodes(isConnected),
+        cluster);
+    if (!isLimiterOff) {
+      assertConditions();
+    }
+  }
+
+  private void checkMajority(Timeline split, TestCluster cluster) {
+    checkReadLimit("Split, majority", split);
+    checkSuccesses("Split, majority", split, cluster);
+    // A write that still waits for a connection has neither succeeded nor failed.
+    double offeredCount = WRITE_SHARE * getRequestRate(cluster) * split.seconds().size();
+    long savedCount = split.countSuccesses(Timeline.WRITES);
+    checkCondition(
+        savedCount >= 0.9 * offeredCount,
+        "Split, majority: 90%% of %,.0f offered writes must be saved; %,d were"
+            .formatted(offeredCount, savedCount));
+  }
+
+  private void checkSuccesses(String phaseName, Timeline timeline, TestCluster cluster) {
+    checkSuccessPercent(phaseName + ", purges", timeline, Timeline.PURGES, 100);
+    checkSuccessPercent(phaseName + ", writes", timeline, Timeline.WRITES, 90);
+    if (getRequestRate(cluster) <= getCapacity(cluster) / 2) {
+      checkSuccessPercent(phaseName + ", all requests", timeline, Timeline.ALL_OPERATIONS, 100);
     }
   }
 

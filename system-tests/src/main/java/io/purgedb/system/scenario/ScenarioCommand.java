@@ -17,6 +17,8 @@ import picocli.CommandLine.ScopeType;
       IndexCrashesScenario.class,
       HealScenario.class,
       FailoverScenario.class,
+      SlowNodeScenario.class,
+      OverloadScenario.class,
       HotDocumentScenario.class,
       TopologyScenario.class,
       RecordCommand.class,
