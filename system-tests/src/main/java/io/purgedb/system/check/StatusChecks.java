@@ -37,7 +37,8 @@ final class StatusChecks {
                 && request.status() == 200
                 && isSentToNode
                 && state.holdsEveryShard()
-                && state.condition() != Condition.UNREACHABLE);
+                && state.condition() != Condition.UNREACHABLE
+                && state.condition() != Condition.ALONE_UNTIL_KILLED);
   }
 
   static void checkSafeToStop(History history, Consumer<String> violations) {

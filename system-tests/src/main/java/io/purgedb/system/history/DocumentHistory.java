@@ -203,7 +203,8 @@ public final class DocumentHistory {
     }
     // A purge of every leaf also removes overlapping edits.
     return purge.isWildcard()
-        || (!isConfirmedBefore(revision, purge.exchange())
+        || (purge.mayHaveQuorum()
+            && !isConfirmedBefore(revision, purge.exchange())
             && (purge.hasRemovedTree()
                 || purge.named().stream()
                     .anyMatch(named -> named.generation() >= revision.generation())));

@@ -31,12 +31,20 @@ public final class History {
   public static final String SUBJECT_PREFIX = "subject";
 
   private final List<Exchange> exchanges;
+  private final List<Exchange> alonePeriods;
   private final Map<String, List<Exchange>> receiptsByOrderId;
   private final Map<String, DocumentHistory> documentById = new TreeMap<>();
 
   /** The exchanges of each client must be in the order in which it sent them. */
   public History(List<Exchange> exchanges) {
     this.exchanges = exchanges;
+    alonePeriods =
+        listExchanges(Kind.NODE_STATE).stream()
+            .filter(
+                period ->
+                    NodeState.parseExchange(period).condition()
+                        == NodeState.Condition.ALONE_UNTIL_KILLED)
+            .toList();
     receiptsByOrderId =
         listExchanges(Kind.RECEIPT).stream()
             .collect(Collectors.groupingBy(Exchange::parseLastSegment));
@@ -201,7 +209,11 @@ public final class History {
     DocumentHistory document = getDocument(id);
     List<Revision> removed = parseRevisions(exchange.response().path("purged").path(id));
     document.addPurge(
-        new Purge(exchange, parseRevisions(exchange.request().required(id)), removed));
+        new Purge(
+            exchange,
+            parseRevisions(exchange.request().required(id)),
+            removed,
+            mayHaveQuorum(exchange)));
     if (exchange.getOutcome() == Outcome.SAVED) {
       List<Revision> remaining =
           parseRevisions(exchange.response().required("remaining").required(id));
@@ -210,9 +222,18 @@ public final class History {
     }
   }
 
+  private boolean mayHaveQuorum(Exchange request) {
+    return alonePeriods.stream()
+        .noneMatch(
+            period ->
+                period.url().equals(request.url())
+                    && period.startMicros() < request.startMicros()
+                    && !period.precedes(request));
+  }
+
   private void addErasureOrder(Exchange order) {
     Exchange purge = convertToPurge(order);
-    order.ids().forEach(id -> getDocument(id).addPurge(new Purge(purge, List.of(), List.of())));
+    order.ids().forEach(id -> getDocument(id).addPurge(Purge.createWildcard(purge)));
   }
 
   /**
@@ -231,7 +252,7 @@ public final class History {
         && (revision == null || !document.isCertainlyLeaf(revision, purge))) {
       purge = purge.withEnd(purge.endMicros(), Reply.NO_RESPONSE);
     }
-    document.addPurge(new Purge(purge, List.of(), List.of()));
+    document.addPurge(Purge.createWildcard(purge));
   }
 
   /** An order is a purge with "*" that lasts until a receipt says that it is saved. */

@@ -11,6 +11,8 @@ public record NodeState(int nodeId, Condition condition, boolean holdsEveryShard
   public enum Condition {
     /** The process is killed, paused or isolated. */
     UNREACHABLE,
+    /** It gets no reply from any peer, and is killed at the end. */
+    ALONE_UNTIL_KILLED,
     /** It started on an empty or old data directory, and reaches too few peers to recover. */
     UNRECOVERED,
     /** It started on the data directory of another node. */

@@ -9,8 +9,14 @@ import tools.jackson.databind.JsonNode;
  *
  * @param named empty for {@code "*"}
  * @param removed the leaves that the response lists as {@code purged}
+ * @param mayHaveQuorum false if its node certainly got no reply from a second copy
  */
-public record Purge(Exchange exchange, List<Revision> named, List<Revision> removed) {
+public record Purge(
+    Exchange exchange, List<Revision> named, List<Revision> removed, boolean mayHaveQuorum) {
+  static Purge createWildcard(Exchange exchange) {
+    return new Purge(exchange, List.of(), List.of(), /* mayHaveQuorum= */ true);
+  }
+
   public boolean isWildcard() {
     return named.isEmpty();
   }

@@ -56,7 +56,7 @@ final class DocumentClient {
     JsonNode current = readDocument(key);
     if (current != null && random.nextInt(4) != 0) {
       List<String> leaves = History.parseLeaves(current).stream().map(Revision::toString).toList();
-      purgeDocument(key, random.nextBoolean() ? "*" : leaves);
+      client.purgeDocument(key, random.nextBoolean() ? "*" : leaves);
       return;
     }
     JsonNode earlier = keys.selectReadDocument(key, random);
@@ -88,13 +88,13 @@ final class DocumentClient {
   private void changeDocument(int key) {
     int choice = random.nextInt(100);
     if (choice < 2) {
-      purgeDocument(key, "*");
+      client.purgeDocument(key, "*");
       return;
     }
     JsonNode base =
         random.nextInt(4) == 0 ? keys.selectReadDocument(key, random) : readDocument(key);
     if (base == null) {
-      putDocument(key, createBody(key));
+      client.putDocument(key, createBody(key));
       return;
     }
     List<Revision> leaves = History.parseLeaves(base);
@@ -102,13 +102,13 @@ final class DocumentClient {
     String anyLeaf = leaves.get(random.nextInt(leaves.size())).toString();
     String id = KeySpace.formatId(key);
     if (choice < 10) {
-      purgeDocument(key, leaves.stream().map(Revision::toString).toList());
+      client.purgeDocument(key, leaves.stream().map(Revision::toString).toList());
     } else if (choice < 14) {
-      purgeDocument(key, List.of(anyLeaf));
+      client.purgeDocument(key, List.of(anyLeaf));
     } else if (choice < 18) {
       client.sendRequest(Kind.DELETE, List.of(id), "DELETE", "/" + id + "?rev=" + winner, null);
     } else if (choice < 22) {
-      putDocument(key, createBody(key).put("_rev", anyLeaf).put("_deleted", true));
+      client.putDocument(key, createBody(key).put("_rev", anyLeaf).put("_deleted", true));
     } else if (choice < 30) {
       client.replicateDocument(
           Kind.CONFLICT,
@@ -127,7 +127,7 @@ final class DocumentClient {
       if (choice >= 70 && base.has("_attachments")) {
         body.set("_attachments", base.required("_attachments"));
       }
-      putDocument(key, body);
+      client.putDocument(key, body);
     }
   }
 
@@ -150,16 +150,6 @@ final class DocumentClient {
         client.sendRequest(Kind.ATTACHMENT, List.of(id), "GET", suffix, null);
       }
     }
-  }
-
-  private void putDocument(int key, JsonNode body) {
-    String id = KeySpace.formatId(key);
-    client.sendRequest(Kind.PUT, List.of(id), "PUT", "/" + id, body);
-  }
-
-  private void purgeDocument(int key, Object revisions) {
-    String id = KeySpace.formatId(key);
-    client.sendRequest(Kind.PURGE, List.of(id), "POST", "/_purge", Map.of(id, revisions));
   }
 
   private ObjectNode createBody(int key) {

@@ -97,6 +97,16 @@ final class KeySpace {
     return selectorKey - OLD_KEY_STRIDE;
   }
 
+  /** Returns the newest {@code maxCount} keys behind the window that no other client writes. */
+  List<Integer> listIdleKeys(int maxCount) {
+    return IntStream.iterate(
+            getKeyCount() - WINDOW_SIZE - 1, key -> key >= RACE_KEY_COUNT, key -> key - 1)
+        .filter(key -> (key - RACE_KEY_COUNT) % OLD_KEY_STRIDE >= 2)
+        .limit(maxCount)
+        .boxed()
+        .toList();
+  }
+
   /** Selects within the window, just behind it, or among all keys. */
   int selectReadKey(RandomGenerator random) {
     int keyCount = getKeyCount();

@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -135,6 +136,15 @@ public final class Recorder {
   public Runnable startState(TestNode node, NodeState state) {
     long startMicros = file.getElapsedMicros();
     return () -> appendAction(Exchange.Kind.NODE_STATE, node, startMicros, state);
+  }
+
+  /** Creates the documents of the returned client. */
+  public UnsavedChangeClient prepareUnsavedChanges(TestNode entryNode, RandomGenerator random) {
+    UnsavedChangeClient client =
+        new UnsavedChangeClient(
+            createClient(entryNode.getEndpoint(), NO_CLIENT_INDEX, 0, REQUEST_TIMEOUT), random);
+    client.createDocuments(keys);
+    return client;
   }
 
   /** Runs rounds of concurrent updates. The caller guarantees that the cluster is healthy. */

@@ -89,6 +89,16 @@ record RecordingClient(
         kind, ids, "GET", "/" + History.DESIGN_ID + "/_nouveau/text?q=" + term, null);
   }
 
+  void putDocument(int key, JsonNode body) {
+    String id = KeySpace.formatId(key);
+    sendRequest(Kind.PUT, List.of(id), "PUT", "/" + id, body);
+  }
+
+  void purgeDocument(int key, Object revisions) {
+    String id = KeySpace.formatId(key);
+    sendRequest(Kind.PURGE, List.of(id), "POST", "/_purge", Map.of(id, revisions));
+  }
+
   void replicateDocument(Kind kind, int key, JsonNode body) {
     sendRequest(
         kind,

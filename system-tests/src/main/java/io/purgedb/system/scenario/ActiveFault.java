@@ -11,17 +11,21 @@ import io.purgedb.system.history.Exchange.Kind;
 import io.purgedb.system.history.NodeState;
 import io.purgedb.system.history.NodeState.Condition;
 import io.purgedb.system.recorder.Recorder;
+import io.purgedb.system.recorder.UnsavedChangeClient;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 
 /** One fault on a node and a peer: the true states that it causes, and the steps that undo it. */
 final class ActiveFault {
+
   private final TestCluster cluster;
   private final Recorder recorder;
   private final Random random;
@@ -71,6 +75,32 @@ final class ActiveFault {
 
   static void waitRandomly(Random random) {
     Polling.sleepFor(Duration.ofMillis(random.nextInt(500, 3_000)));
+  }
+
+  /**
+   * Updates and purges reach only the node, which can send nothing. All nodes are killed, so that
+   * no request or blocked message is completed later, and the others restart.
+   */
+  void leaveUnsavedChanges(List<Integer> otherIndexes) {
+    UnsavedChangeClient client =
+        recorder.prepareUnsavedChanges(peer, new SplittableRandom(random.nextLong()));
+    List<TestNode> otherNodes = otherIndexes.stream().map(cluster::getNode).toList();
+    otherNodes.stream().filter(other -> !other.equals(peer)).forEach(TestNode::killProcess);
+    otherIndexes.forEach(index -> cluster.getNetwork().blockOneWay(nodeIndex, index));
+    recordState(nodeIndex, Condition.UNREACHABLE);
+    Runnable endPeerState =
+        recorder.startState(
+            peer, new NodeState(peerIndex, Condition.ALONE_UNTIL_KILLED, holdsEveryShard));
+    CompletableFuture<Void> requests = client.startChanges();
+    waitRandomly();
+    node.killProcess();
+    peer.killProcess();
+    endPeerState.run();
+    requests.join();
+    otherNodes.forEach(TestNode::startProcess);
+    otherNodes.forEach(TestNode::waitUntilListening);
+    waitRandomly();
+    client.contradictChanges();
   }
 
   void wipeDisk() {

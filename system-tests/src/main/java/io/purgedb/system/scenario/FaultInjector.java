@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.Consumer;
-import java.util.function.IntConsumer;
 
 /**
  * Injects a seeded sequence of faults. It stays within the fault model of docs/guarantees.md: a
@@ -35,6 +34,7 @@ final class FaultInjector {
     EXPIRE_INDEXES,
     REBOOT,
     REBOOT_ALL,
+    UNSAVED_CHANGES,
     WIPE,
     ROLL_BACK,
     DECLARE_LOST,
@@ -130,9 +130,11 @@ final class FaultInjector {
       case PAUSE -> node.pauseProcess();
       case ISOLATE -> cluster.getNetwork().isolateNodes(List.of(nodeIndex));
       case BLOCK_SENDING ->
-          forEachPeer(nodeIndex, index -> cluster.getNetwork().blockOneWay(nodeIndex, index));
+          listPeerIndexes(nodeIndex)
+              .forEach(index -> cluster.getNetwork().blockOneWay(nodeIndex, index));
       case BLOCK_RECEIVING ->
-          forEachPeer(nodeIndex, index -> cluster.getNetwork().blockOneWay(index, nodeIndex));
+          listPeerIndexes(nodeIndex)
+              .forEach(index -> cluster.getNetwork().blockOneWay(index, nodeIndex));
       case BLOCK_ONE_PAIR -> cluster.getNetwork().blockBothWays(nodeIndex, peerIndex);
       case ISOLATE_THEN_KILL_PEER -> {
         cluster.getNetwork().isolateNodes(List.of(nodeIndex));
@@ -150,6 +152,7 @@ final class FaultInjector {
       case REBOOT -> rebootNode(node);
       case REBOOT_ALL ->
           membership.listMembers().parallelStream().forEach(FaultInjector::rebootNode);
+      case UNSAVED_CHANGES -> active.leaveUnsavedChanges(listPeerIndexes(nodeIndex));
       case WIPE -> active.wipeDisk();
       case ROLL_BACK -> active.rollBackDisk();
       case DECLARE_LOST -> active.declareStoppedNodeLost();
@@ -165,15 +168,13 @@ final class FaultInjector {
       case KILL, PAUSE, ISOLATE, BLOCK_SENDING, BLOCK_RECEIVING, EXPIRE_PEER, REBOOT ->
           active.recordState(nodeIndex, Condition.UNREACHABLE);
       case ISOLATE_THEN_KILL_PEER -> active.recordState(peerIndex, Condition.UNREACHABLE);
+
       default -> {}
     }
   }
 
-  private void forEachPeer(int nodeIndex, IntConsumer action) {
-    membership.getMemberIndexes().stream()
-        .mapToInt(Integer::intValue)
-        .filter(index -> index != nodeIndex)
-        .forEach(action);
+  private List<Integer> listPeerIndexes(int nodeIndex) {
+    return membership.getMemberIndexes().stream().filter(index -> index != nodeIndex).toList();
   }
 
   private static void rebootNode(TestNode node) {

@@ -30,7 +30,7 @@ final class FaultsScenario extends ClusterScenario {
 
   @Option(
       names = "--rounds",
-      description = "A round injects each kind of fault once, in about a minute.")
+      description = "A round injects each kind of fault once, in a few minutes.")
   private int roundCount = 10;
 
   @Option(names = "--seed", description = "Selects the faults and the clients' operations.")

@@ -10,6 +10,17 @@ final class StateCases {
   static final List<Case> CASES =
       List.of(
           new Case(
+              Promise.SAVED_WRITE_IS_REFLECTED,
+              "conflict after a purge on one copy",
+              history ->
+                  history
+                      .addPut("w2", "1-a", 201, "2-b")
+                      .addState(Condition.ALONE_UNTIL_KILLED, 1)
+                      .addPurge("2-b", 503)
+                      .addMatchingBranch(),
+              history -> history.addRead("2-c", "w3"),
+              HistoryBuilder::addMissingRead),
+          new Case(
               Promise.PURGED_TREE_NEVER_RETURNS,
               "unsaved child",
               history -> history.addPut("w2", "1-a", 503, null),
