@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,15 +53,36 @@ public final class RouteTable {
   }
 
   public void add(Route route) {
-    PathNode node = root;
-    for (String segment : Uris.splitPath(route.pattern())) {
-      node = node.getOrCreateChild(segment);
-    }
-    if (node.routes.putIfAbsent(route.method(), route) != null) {
+    if (getOrCreateNode(route.pattern()).routes.putIfAbsent(route.method(), route) != null) {
       throw new IllegalArgumentException(
           "duplicate route " + route.method() + " " + route.pattern());
     }
     routes.add(route);
+  }
+
+  /** Replaces the handler of an existing route by the result of {@code decorator}. */
+  void decorateHandler(HttpMethod method, String pattern, UnaryOperator<Handler> decorator) {
+    Route route = getOrCreateNode(pattern).routes.remove(method);
+    if (route == null) {
+      throw new IllegalArgumentException("no route " + method + " " + pattern);
+    }
+    routes.remove(route);
+    add(
+        new Route(
+            method,
+            route.pattern(),
+            route.access(),
+            route.maxBodyBytes(),
+            route.streamsBody(),
+            decorator.apply(route.handler())));
+  }
+
+  private PathNode getOrCreateNode(String pattern) {
+    PathNode node = root;
+    for (String segment : Uris.splitPath(pattern)) {
+      node = node.getOrCreateChild(segment);
+    }
+    return node;
   }
 
   public void setObserver(RequestObserver observer) {

@@ -12,6 +12,7 @@ import io.purgedb.coordinator.feed.PurgeFeed;
 import io.purgedb.coordinator.query.QueryService;
 import io.purgedb.coordinator.suppression.SuppressionGuard;
 import io.purgedb.http.Admission;
+import io.purgedb.http.AuditLog;
 import io.purgedb.http.HttpLimits;
 import io.purgedb.http.HttpServer;
 import io.purgedb.http.RouteTable;
@@ -96,6 +97,7 @@ final class HttpApi {
     new AdminRoutes(admin).addTo(routes);
     new SecurityRoutes(metadata, documents, authenticator).addTo(routes);
     StatusPageRoutes.addTo(routes);
+    AuditLog.attachTo(routes);
     new MetricsRoute(admin, loops.getFirst()).addTo(routes);
     return HttpServer.start(
         address,
