@@ -14,8 +14,13 @@ import tools.jackson.databind.JsonNode;
 public enum Collation implements Comparator<JsonNode> {
   /** Compares strings with ICU's root collation: a, A, b, B. Equivalent spellings are equal. */
   UNICODE,
-  /** Compares strings by code point, which is the order of document ids. */
-  CODE_POINT;
+  /** Compares strings by code point. */
+  CODE_POINT,
+  /**
+   * The order for {@code _id}, which CouchDB compares as an Erlang term: strings by code point, and
+   * after the values of every other type.
+   */
+  DOCUMENT_ID;
 
   private static final Collator COLLATOR = Collator.getInstance(ULocale.ROOT).freeze();
   private static final Comparator<String> CODE_POINT_ORDER =
@@ -65,6 +70,9 @@ public enum Collation implements Comparator<JsonNode> {
 
   @Override
   public int compare(JsonNode left, JsonNode right) {
+    if (this == DOCUMENT_ID && left.isString() != right.isString()) {
+      return left.isString() ? 1 : -1;
+    }
     int order = Integer.compare(getTypeRank(left), getTypeRank(right));
     if (order != 0) {
       return order;

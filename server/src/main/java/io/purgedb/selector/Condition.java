@@ -80,7 +80,7 @@ public sealed interface Condition {
             && !exists.isExpected()
             && path.isAbsentMember(value);
       }
-      return condition.matches(child, path.isDocumentId() ? Collation.CODE_POINT : collation);
+      return condition.matches(child, path.isDocumentId() ? Collation.DOCUMENT_ID : collation);
     }
   }
 
@@ -108,8 +108,9 @@ public sealed interface Condition {
     @Override
     public boolean matches(JsonNode value, Collation collation) {
       List<JsonNode> sorted = collation == Collation.UNICODE ? operands : operandsByCodePoint;
+      Collation order = collation == Collation.UNICODE ? collation : Collation.CODE_POINT;
       return (value.isArray() ? value.valueStream() : List.of(value).stream())
-          .anyMatch(element -> Collections.binarySearch(sorted, element, collation) >= 0);
+          .anyMatch(element -> Collections.binarySearch(sorted, element, order) >= 0);
     }
   }
 

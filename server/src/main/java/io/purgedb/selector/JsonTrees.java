@@ -1,5 +1,6 @@
 package io.purgedb.selector;
 
+import tools.jackson.databind.util.RawValue;
 import java.math.BigDecimal;
 import java.util.function.Predicate;
 import tools.jackson.core.JsonParser;
@@ -17,6 +18,11 @@ import tools.jackson.databind.node.ObjectNode;
  * Jackson's default limits. The last of duplicate members counts.
  */
 public final class JsonTrees {
+  @FunctionalInterface
+  private interface NumberReader {
+    JsonNode readNumber(JsonParser parser);
+  }
+
   /** Accepts the names, numbers and strings of any stored document. */
   public static final StreamReadConstraints UNLIMITED_LENGTHS =
       StreamReadConstraints.builder()
@@ -43,15 +49,29 @@ public final class JsonTrees {
   public static JsonNode parse(byte[] json) {
     try (JsonParser parser = MAPPER.createParser(json)) {
       parser.nextToken();
-      return readValue(parser);
+      return readValue(parser, JsonTrees::readNumber);
     }
   }
 
   /** Parses those members of {@code object} whose names {@code isIncluded} accepts. */
   public static ObjectNode parseMembers(byte[] object, Predicate<String> isIncluded) {
+    return parseObject(object, isIncluded, JsonTrees::readNumber);
+  }
+
+  /**
+   * As {@link #parseMembers}, for a tree that is serialized again. Each number is a raw value that
+   * keeps its token, and has no {@link Collation} order.
+   */
+  public static ObjectNode parseMembersWithRawNumbers(byte[] object, Predicate<String> isIncluded) {
+    return parseObject(
+        object, isIncluded, parser -> NODES.rawValueNode(new RawValue(parser.getString())));
+  }
+
+  private static ObjectNode parseObject(
+      byte[] object, Predicate<String> isIncluded, NumberReader numberReader) {
     try (JsonParser parser = MAPPER.createParser(object)) {
       parser.nextToken();
-      return readObject(parser, isIncluded);
+      return readObject(parser, isIncluded, numberReader);
     }
   }
 
@@ -59,23 +79,23 @@ public final class JsonTrees {
     return MAPPER.writeValueAsBytes(value);
   }
 
-  private static JsonNode readValue(JsonParser parser) {
+  private static JsonNode readValue(JsonParser parser, NumberReader numberReader) {
     return switch (parser.currentToken()) {
-      case START_OBJECT -> readObject(parser, name -> true);
-      case START_ARRAY -> readArray(parser);
+      case START_OBJECT -> readObject(parser, name -> true, numberReader);
+      case START_ARRAY -> readArray(parser, numberReader);
       case VALUE_STRING -> NODES.stringNode(parser.getString());
-      case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> readNumber(parser);
+      case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> numberReader.readNumber(parser);
       case VALUE_TRUE, VALUE_FALSE -> NODES.booleanNode(parser.getBooleanValue());
       default -> NODES.nullNode();
     };
   }
 
-  private static ObjectNode readObject(JsonParser parser, Predicate<String> isIncluded) {
+  private static ObjectNode readObject(JsonParser parser, Predicate<String> isIncluded, NumberReader numberReader) {
     ObjectNode object = NODES.objectNode();
     for (String name = parser.nextName(); name != null; name = parser.nextName()) {
       parser.nextToken();
       if (isIncluded.test(name)) {
-        object.set(name, readValue(parser));
+        object.set(name, readValue(parser, numberReader));
       } else {
         parser.skipChildren();
       }
@@ -83,10 +103,10 @@ public final class JsonTrees {
     return object;
   }
 
-  private static ArrayNode readArray(JsonParser parser) {
+  private static ArrayNode readArray(JsonParser parser, NumberReader numberReader) {
     ArrayNode array = NODES.arrayNode();
     while (parser.nextToken() != JsonToken.END_ARRAY) {
-      array.add(readValue(parser));
+      array.add(readValue(parser, numberReader));
     }
     return array;
   }

@@ -19,7 +19,7 @@ public final class Projection {
 
   /** Returns the selected fields of {@code document}. An array index becomes a member name. */
   public byte[] selectFields(byte[] document) {
-    ObjectNode source = JsonTrees.parseMembers(document, memberNames::contains);
+    ObjectNode source = JsonTrees.parseMembersWithRawNumbers(document, memberNames::contains);
     ObjectNode result = source.objectNode();
     for (FieldPath path : paths) {
       JsonNode value = path.findValue(source);

@@ -1,5 +1,7 @@
 package io.purgedb.selector;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -32,6 +34,10 @@ class SelectorTest {
           true; {"age":{"$gt":29,"$lte":30},"empty":{},"none":null,"tags.1":"y"}
           true; {"age":{"$lt":"a"},"name":{"$gt":"a"},"_id":{"$lt":"a"},"huge":{"$gt":1e300}}
           false; {"name":"zoë"}
+          false; {"_id":{"$lt":{}}}
+          false; {"_id":{"$lte":[]}}
+          true; {"_id":{"$gt":{},"$gte":[],"$ne":1,"$in":[{},[],null,"B",{"a":1}]}}
+          true; {"_id":{"$gt":null},"name":{"$lt":{}}}
           false; {"absent":{"$ne":1}}
           false; {"$not":{"absent":1}}
           true; {"$not":{"age":30,"name":"other"}}
@@ -80,6 +86,28 @@ class SelectorTest {
   void evaluatesAmbiguousRegexWithoutBacktracking() {
     Selector selector = Selector.parse(parseJson("{\"a\":{\"$regex\":\"^(a+)+$\"}}"));
     assertThat(selector.matches(parseJson("{\"a\":\"" + "a".repeat(100_000) + "b\"}"))).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "-0",
+        "-0.0",
+        "0.00000001",
+        "1.10",
+        "1e2",
+        "1E+99999999999",
+        "12345678901234567890.123456789",
+        "\"\\uD800x\"",
+        "\"😀\""
+      })
+  void projectionKeepsStoredTokens(String token) {
+    String members = "\"a\":%1$s,\"b\":{\"c\":[%1$s]}".formatted(token);
+    Projection projection =
+        new Projection(Stream.of("a", "b.c", "b.c.0").map(FieldPath::parse).toList());
+    assertThat(projection.selectFields(("{" + members + ",\"d\":1}").getBytes(UTF_8)))
+        .asString(UTF_8)
+        .isEqualTo("{" + members + "}");
   }
 
   @Test
