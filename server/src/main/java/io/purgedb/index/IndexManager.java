@@ -5,19 +5,17 @@ import io.purgedb.index.analysis.Analyzer;
 import io.purgedb.index.analysis.IdAnalyzer;
 import io.purgedb.index.analysis.JsonAnalyzer;
 import io.purgedb.index.analysis.Query;
-import io.purgedb.index.analysis.TermList;
+import io.purgedb.index.analysis.QueryMatcher;
 import io.purgedb.index.analysis.TextAnalyzer;
 import io.purgedb.index.feed.AuditReader;
 import io.purgedb.index.feed.IndexCheckpoint;
 import io.purgedb.index.feed.IndexStatus;
 import io.purgedb.index.feed.ManagedIndex;
 import io.purgedb.index.feed.ManagedIndex.FedCopy;
-import io.purgedb.index.postings.DocumentSet;
 import io.purgedb.index.search.GroupSearch;
 import io.purgedb.index.search.IdPage;
 import io.purgedb.index.search.IdRange;
 import io.purgedb.index.search.IdScan;
-import io.purgedb.index.search.QueryEvaluator;
 import io.purgedb.index.search.SearchRequest;
 import io.purgedb.index.search.SearchResult;
 import io.purgedb.index.segment.DirectoryEraser;
@@ -299,22 +297,7 @@ public final class IndexManager {
 
   /** Returns whether a text index of {@code definition} would match {@code document}. */
   public static boolean matches(IndexDefinition definition, Query query, Document document) {
-    TermList terms = new TermList();
-    if (!new TextAnalyzer(definition.fields()).analyze(document, terms)) {
-      return false;
-    }
-    terms.expandWords();
-    QueryEvaluator.TermLookup<RuntimeException> lookup =
-        (term, _) -> {
-          for (int index = 0; index < terms.count; index++) {
-            if (term.matchesTerm(
-                terms.content.bytes, terms.getOffset(index), terms.getLength(index))) {
-              return DocumentSet.wrapSorted(new int[] {0}, 1);
-            }
-          }
-          return DocumentSet.EMPTY;
-        };
-    return new QueryEvaluator<>(1, _ -> true, lookup).evaluateQuery(query).countRange(0, 1) == 1;
+    return new QueryMatcher(new TextAnalyzer(definition.fields()), query).matchesDocument(document);
   }
 
   /**

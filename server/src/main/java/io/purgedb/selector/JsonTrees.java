@@ -1,6 +1,5 @@
 package io.purgedb.selector;
 
-import tools.jackson.databind.util.RawValue;
 import java.math.BigDecimal;
 import java.util.function.Predicate;
 import tools.jackson.core.JsonParser;
@@ -12,6 +11,7 @@ import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.util.RawValue;
 
 /**
  * Builds trees from validated JSON, such as stored bodies, whose names, strings and numbers exceed
@@ -90,7 +90,8 @@ public final class JsonTrees {
     };
   }
 
-  private static ObjectNode readObject(JsonParser parser, Predicate<String> isIncluded, NumberReader numberReader) {
+  private static ObjectNode readObject(
+      JsonParser parser, Predicate<String> isIncluded, NumberReader numberReader) {
     ObjectNode object = NODES.objectNode();
     for (String name = parser.nextName(); name != null; name = parser.nextName()) {
       parser.nextToken();

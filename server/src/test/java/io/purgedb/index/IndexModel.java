@@ -60,7 +60,7 @@ final class IndexModel {
   }
 
   private String drawWord() {
-    int rank = (int) Math.pow(2000, random.nextDouble());
+    int rank = (int) Math.pow(random.nextBoolean() ? 2000 : 4, random.nextDouble());
     return List.of("w", "ü", "averylongsharedprefix").get(rank % 3) + rank;
   }
 
@@ -72,7 +72,11 @@ final class IndexModel {
       case 2 ->
           new Search(
               "b.c:" + word, body -> body.indexOf(" " + word + " ", body.indexOf("\"b\"")) >= 0);
-      case 3, 4 -> new Search(word, body -> body.contains(" " + word + " "));
+      case 3 -> {
+        String phrase = drawWord() + " " + word;
+        yield new Search("\"" + phrase + "\"", body -> body.contains(" " + phrase + " "));
+      }
+      case 4 -> new Search(word, body -> body.contains(" " + word + " "));
       case 5 -> {
         Search clause = drawSearch(depth - 1);
         yield new Search("(NOT " + clause.text() + ")", clause.matchesBody().negate());

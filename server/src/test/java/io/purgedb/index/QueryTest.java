@@ -39,6 +39,12 @@ class QueryTest {
         "müller",
         "STRASSE",
         "müller-straße",
+        "\"zoë müller\"",
+        "name:\"Müller Stra\"*",
+        "name:(\"absent word\" OR zoë.müller)",
+        "\"break \\\"quoted\\\" / école\"",
+        "zoë NOT straße-müller",
+        "a漢字b",
         "break",
         "quoted",
         "école",
@@ -82,6 +88,15 @@ class QueryTest {
         "snake",
         "mül",
         "müller-absent",
+        "straße-müller",
+        "zoë-straße",
+        "zoë-zoë",
+        "note:müller-straße",
+        "\"inner outer\"",
+        "\"zoë OR müller\"",
+        "mül-straße*",
+        "NOT müller-straße",
+        "字漢",
         "list:inner",
         "list.tag:outer",
         "name:inner",
@@ -121,7 +136,12 @@ class QueryTest {
         "(a",
         "a)",
         "()",
-        "\"a b\"",
+        "\"a b",
+        "\"a b\\",
+        "\"a b\"~2",
+        "\"a\"b",
+        "\"a\":b",
+        "\"\"",
         "a~",
         "a^2",
         "a?",
@@ -158,6 +178,14 @@ class QueryTest {
     assertThat(matchesBody("é".repeat(100), body, "*")).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3, 1023, 1024, 1025, 100_000})
+  void findsPhraseAfterOverlappingPartialOccurrences(int wordCount) {
+    String body = "{\"f\":[\"" + "a ".repeat(wordCount) + "b c\",\"d\"]}";
+    assertThat(matchesBody("f:a-a-b-c", body, "*")).isTrue();
+    assertThat(matchesBody("f:a-c OR f:c-d OR b-a", body, "*")).isFalse();
+  }
+
   @Test
   void tokenizerAgreesWithRegularExpression() {
     SplittableRandom random = new SplittableRandom(1);
@@ -171,7 +199,7 @@ class QueryTest {
           .forEach(index -> text.appendCodePoint(alphabet[index]));
       TermList terms = new TermList();
       byte[] json = JsonStrings.encodeContent(text.toString());
-      assertThat(WordTokenizer.tokenizeString(json, 0, 0, terms)).isEqualTo(json.length);
+      assertThat(WordTokenizer.tokenizeWords(json, 0, 0, terms, 100)).isEqualTo(json.length - 1);
       terms.expandWords();
       List<String> words = new ArrayList<>();
       for (int index = 0; index < terms.count; index++) {
@@ -192,7 +220,8 @@ class QueryTest {
   @Test
   void parserAcceptsOrRefusesRandomInput() {
     SplittableRandom random = new SplittableRandom(1);
-    List<String> tokens = List.of("a", "é", " ", " AND ", " OR ", "NOT ", "(", ")", ":", "*", "\\");
+    List<String> tokens =
+        List.of("a", "é", " ", " AND ", " OR ", "NOT ", "(", ")", ":", "*", "\\", "\"");
     int acceptedCount = 0;
     for (int round = 0; round < 20_000; round++) {
       StringBuilder text = new StringBuilder();

@@ -184,7 +184,7 @@ final class IndexRoutes {
       byte[] id, @Nullable Leaf winner, Predicate<ObjectNode> editor) {
     Leaf parent = winner == null || winner.isDeleted() ? null : winner;
     Content content = parent == null ? Content.TOMBSTONE : parent.content();
-    ObjectNode body = JsonTrees.parseMembers(content.body(), _ -> true);
+    ObjectNode body = JsonTrees.parseMembersWithRawNumbers(content.body(), _ -> true);
     if (!body.has("language") && !body.has("views")) {
       body.put("language", JsonViews.LANGUAGE);
     }

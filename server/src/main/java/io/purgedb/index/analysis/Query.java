@@ -3,7 +3,8 @@ package io.purgedb.index.analysis;
 import java.util.List;
 
 /** A parsed full-text query. It is immutable, so one instance serves every shard and thread. */
-public sealed interface Query permits Query.All, Query.And, Query.Or, Query.Not, TermQuery {
+public sealed interface Query
+    permits Query.All, Query.And, Query.Or, Query.Not, Query.Phrase, TermQuery {
   /** Parses {@code text}, or throws a {@code DatabaseException} with status 400. */
   static Query parse(String text) {
     return QueryParser.parseQuery(text);
@@ -20,4 +21,7 @@ public sealed interface Query permits Query.All, Query.And, Query.Or, Query.Not,
 
   /** Matches the indexed documents that do not match the clause. */
   record Not(Query clause) implements Query {}
+
+  /** Matches the documents in which {@code words} are consecutive words of one string value. */
+  record Phrase(List<TermQuery> words) implements Query {}
 }

@@ -12,10 +12,12 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * disjunction = conjunction { [ "OR" ] conjunction }
  * conjunction = clause { "AND" clause | "NOT" clause }
- * clause      = "NOT" clause | "*:*" | [ field ":" ] ( "(" disjunction ")" | text [ "*" ] )
+ * clause      = "NOT" clause | "*:*" | [ field ":" ] ( "(" disjunction ")" | phrase [ "*" ] )
+ * phrase      = text | '"' { character } '"'
  * </pre>
  *
- * A backslash escapes the next character. A text of several words matches if all of them do.
+ * A backslash escapes the next character. The words of a phrase match consecutive words of one
+ * value.
  */
 final class QueryParser {
   private static final int MAX_WORD_COUNT = 256;
@@ -75,15 +77,19 @@ final class QueryParser {
       }
       return group;
     }
-    String token = readText();
-    if (acceptCharacter(':')) {
+    boolean isQuoted = acceptCharacter('"');
+    String token = isQuoted ? readQuotedText() : readText();
+    if (!isQuoted && acceptCharacter(':')) {
       return parseClause(token, depth + 1);
     }
     boolean isPrefix = acceptCharacter('*');
     if (!isDelimiter(position)) {
-      throw createError("'*' is supported only at the end of a term");
+      throw createError(
+          isPrefix
+              ? "'*' is supported only at the end of a term"
+              : "expected whitespace or a parenthesis after the closing quote");
     }
-    return createWordClauses(token, field, isPrefix);
+    return createPhrase(token, field, isPrefix);
   }
 
   private String readText() {
@@ -108,19 +114,31 @@ final class QueryParser {
     return token.toString();
   }
 
-  private Query createWordClauses(String token, @Nullable String field, boolean isPrefix) {
+  private String readQuotedText() {
+    StringBuilder token = new StringBuilder();
+    while (!acceptCharacter('"')) {
+      acceptCharacter('\\');
+      if (position == text.length()) {
+        throw createError("expected the closing quote");
+      }
+      token.append(text.charAt(position++));
+    }
+    return token.toString();
+  }
+
+  private Query createPhrase(String token, @Nullable String field, boolean isPrefix) {
     terms.clear();
-    WordTokenizer.tokenizeString(JsonStrings.encodeContent(token), 0, 0, terms);
+    WordTokenizer.tokenizeWords(JsonStrings.encodeContent(token), 0, 0, terms, MAX_WORD_COUNT + 1);
     if (terms.count == 0) {
       throw createError("the term has no letter or digit");
     }
     countWords(terms.count);
     terms.expandWords();
-    List<Query> clauses = new ArrayList<>();
+    List<TermQuery> words = new ArrayList<>();
     for (int index = 0; index < terms.count; index++) {
-      clauses.add(new TermQuery(terms, index, field, isPrefix && index == terms.count - 1));
+      words.add(new TermQuery(terms, index, field, isPrefix && index == terms.count - 1));
     }
-    return combineClauses(clauses, Query.And::new);
+    return words.size() == 1 ? words.getFirst() : new Query.Phrase(List.copyOf(words));
   }
 
   private static Query combineClauses(List<Query> clauses, Function<List<Query>, Query> operator) {

@@ -25,7 +25,7 @@ public final class TermQuery implements Query {
     this.isPrefix = isPrefix;
     this.stemHash = Bytes.computeHash(bytes, 0, length, 0);
     this.hasField = field != null;
-    this.fieldHash = field == null ? 0 : TextAnalyzer.computeFieldHash(field);
+    this.fieldHash = field == null ? 0 : StringValueCursor.computeFieldHash(field);
   }
 
   public boolean matchesWord(byte[] term, int offset, int termLength) {

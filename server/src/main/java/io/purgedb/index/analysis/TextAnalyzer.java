@@ -3,8 +3,8 @@ package io.purgedb.index.analysis;
 import io.purgedb.model.Document;
 import io.purgedb.model.Leaf;
 import io.purgedb.storage.ShardStore;
-import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tokenizes the string values of a document's winning revision. A field path is the dotted member
@@ -14,84 +14,34 @@ public final class TextAnalyzer implements Analyzer {
   /** The Java release that 0.1.0 ran on. */
   private static final int FIRST_JAVA_RELEASE = 25;
 
-  private static final long ROOT_HASH = 0xCBF29CE484222325L;
-  private static final int IS_SELECTED = 1;
-  private static final int IS_OBJECT = 2;
-
   private final boolean selectsAll;
   private final long[] selectedHashes;
 
   public TextAnalyzer(List<String> fields) {
     selectsAll = fields.contains("*");
-    selectedHashes = fields.stream().mapToLong(TextAnalyzer::computeFieldHash).sorted().toArray();
-  }
-
-  /** Returns the hash of a dotted field path. Terms store it, so it must never change. */
-  public static long computeFieldHash(String path) {
-    long hash = extendHash(ROOT_HASH, '.');
-    for (int codePoint : path.codePoints().toArray()) {
-      hash = extendHash(hash, codePoint);
-    }
-    return hash;
+    selectedHashes =
+        fields.stream().mapToLong(StringValueCursor::computeFieldHash).sorted().toArray();
   }
 
   @Override
   public boolean analyze(Document document, TermList terms) {
+    StringValueCursor cursor = openCursor(document);
+    while (cursor != null && cursor.advanceValue()) {
+      cursor.readWords(terms, Integer.MAX_VALUE);
+    }
+    return cursor != null;
+  }
+
+  /** Returns a cursor over the selected values, or null if the index excludes {@code document}. */
+  @Nullable StringValueCursor openCursor(Document document) {
     Leaf winner = document.getWinner();
     if (winner == null
         || winner.isDeleted()
         || document.isLocal()
         || Document.isDesignId(document.id())) {
-      return false;
+      return null;
     }
-    tokenizeObject(winner.content().body(), terms);
-    return true;
-  }
-
-  private void tokenizeObject(byte[] json, TermList terms) {
-    // Two entries for each open container: its path hash and its flags.
-    long[] stack = new long[16];
-    int stackSize = 0;
-    long pathHash = ROOT_HASH;
-    boolean isSelected = selectsAll;
-    boolean expectsName = false;
-    int position = 0;
-    while (position < json.length) {
-      int token = json[position++];
-      if (token == '"' && expectsName) {
-        pathHash = extendHash(pathHash, '.');
-        while (json[position] != '"') {
-          int decoded = JsonStrings.decodeCharacter(json, position);
-          pathHash = extendHash(pathHash, JsonStrings.getCodePoint(decoded));
-          position += JsonStrings.getEncodedLength(decoded);
-        }
-        position++;
-        isSelected = isSelected || Arrays.binarySearch(selectedHashes, pathHash) >= 0;
-        expectsName = false;
-      } else if (token == '"') {
-        position =
-            isSelected
-                ? WordTokenizer.tokenizeString(json, position, pathHash, terms)
-                : JsonStrings.skipString(json, position);
-      } else if (token == ',') {
-        pathHash = stack[stackSize - 2];
-        isSelected = (stack[stackSize - 1] & IS_SELECTED) != 0;
-        expectsName = (stack[stackSize - 1] & IS_OBJECT) != 0;
-      } else if (token == '{' || token == '[') {
-        if (stackSize == stack.length) {
-          stack = Arrays.copyOf(stack, stackSize * 2);
-        }
-        expectsName = token == '{';
-        stack[stackSize++] = pathHash;
-        stack[stackSize++] = (isSelected ? IS_SELECTED : 0) | (expectsName ? IS_OBJECT : 0);
-      } else if (token == '}' || token == ']') {
-        stackSize -= 2;
-      }
-    }
-  }
-
-  private static long extendHash(long hash, int codePoint) {
-    return Long.rotateLeft((hash ^ codePoint) * 0x9E3779B97F4A7C15L, 29);
+    return new StringValueCursor(winner.content().body(), selectsAll, selectedHashes);
   }
 
   @Override

@@ -53,18 +53,19 @@ public final class WordTokenizer {
   private WordTokenizer() {}
 
   /**
-   * Appends the terms of the string whose content starts at {@code offset}.
+   * Appends the terms of a string's content from {@code offset}, until the string ends or {@code
+   * terms} has {@code termLimit} terms.
    *
-   * @return the offset after the closing quote
+   * @return the offset of the closing quote, or else the offset at which to continue
    */
-  public static int tokenizeString(byte[] json, int offset, long fieldHash, TermList terms) {
+  public static int tokenizeWords(
+      byte[] json, int offset, long fieldHash, TermList terms, int termLimit) {
     int position = offset;
-    while (json[position] != '"') {
-      position =
-          tokenizeWord(
-              json, tokenizeAsciiWords(json, position, fieldHash, terms), fieldHash, terms);
+    while (json[position] != '"' && terms.count < termLimit) {
+      position = tokenizeAsciiWords(json, position, fieldHash, terms, termLimit - 1);
+      position = tokenizeWord(json, position, fieldHash, terms);
     }
-    return position + 1;
+    return position;
   }
 
   /**
@@ -72,10 +73,11 @@ public final class WordTokenizer {
    * or the closing quote, and returns the offset after them. No branch depends on the length of a
    * word.
    */
-  private static int tokenizeAsciiWords(byte[] json, int offset, long fieldHash, TermList terms) {
+  private static int tokenizeAsciiWords(
+      byte[] json, int offset, long fieldHash, TermList terms, int termLimit) {
     long[] keys = terms.reserveKeys(1);
     int count = terms.count;
-    int maxCount = keys.length / TermList.KEY_LENGTH;
+    int maxCount = Math.min(termLimit, keys.length / TermList.KEY_LENGTH);
     int position = offset;
     while (count < maxCount && position < json.length - TermList.MAX_INLINE_BYTES) {
       long first = Bytes.getLong(json, position);

@@ -1,6 +1,7 @@
 package io.purgedb.index.postings;
 
 import java.util.Arrays;
+import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -128,6 +129,18 @@ public final class DocumentSet {
       }
     }
     return result;
+  }
+
+  /** Passes the members to {@code action} in ascending order. */
+  public void forEachMember(IntConsumer action) {
+    for (int index = 0; index < size; index++) {
+      action.accept(numbers[index]);
+    }
+    for (int wordIndex = 0; words != null && wordIndex < words.length; wordIndex++) {
+      for (long word = words[wordIndex]; word != 0; word &= word - 1) {
+        action.accept(wordIndex << 6 | Long.numberOfTrailingZeros(word));
+      }
+    }
   }
 
   private int findRank(int number) {

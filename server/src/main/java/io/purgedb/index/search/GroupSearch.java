@@ -1,11 +1,15 @@
 package io.purgedb.index.search;
 
+import io.purgedb.index.analysis.QueryMatcher;
+import io.purgedb.index.analysis.TextAnalyzer;
 import io.purgedb.index.feed.ManagedIndex;
 import io.purgedb.index.feed.ManagedIndex.FedCopy;
-import io.purgedb.index.search.TextSearch.SectionHits;
+import io.purgedb.index.search.TextSearch.SegmentHits;
 import io.purgedb.index.segment.IndexMember;
 import io.purgedb.index.segment.IndexResources;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class GroupSearch {
   private final ManagedIndex index;
   private final SearchRequest request;
+  private final QueryBounds bounds;
   private final @Nullable SearchResult[] results;
 
   /** By position in {@link #results}. A copy that cannot answer is replaced by null. */
@@ -25,6 +30,7 @@ public final class GroupSearch {
   public GroupSearch(ManagedIndex index, SearchRequest request, @Nullable SearchResult[] results) {
     this.index = index;
     this.request = request;
+    this.bounds = QueryBounds.computeBounds(request.query());
     this.results = results;
     this.copies = new FedCopy[results.length];
   }
@@ -48,7 +54,12 @@ public final class GroupSearch {
       }
     }
     countDown();
-    return current.thenCompose(_ -> resources.submitQuery(this::searchCopies));
+    long deadlineNanos = nowNanos + PhraseVerifier.TIMEOUT_NANOS;
+    return current.thenCompose(
+        _ ->
+            bounds.isExact()
+                ? resources.submitQuery(() -> searchPostings().thenAccept(this::storeResults))
+                : resources.submitPhraseSearch(() -> searchPhrases(resources, deadlineNanos)));
   }
 
   private void awaitCopy(FedCopy copy, int position, long nowNanos) {
@@ -70,32 +81,64 @@ public final class GroupSearch {
     }
   }
 
-  private CompletableFuture<Void> searchCopies() {
+  private CompletableFuture<TextSearch> searchPostings() {
     List<IndexMember> members = removeInvalidCopies();
+    TextSearch search = new TextSearch(request, bounds, members);
     if (members.isEmpty()) {
-      return CompletableFuture.completedFuture(null);
+      return CompletableFuture.completedFuture(search);
     }
-    TextSearch search = new TextSearch(request, members);
-    CompletableFuture<List<List<SectionHits>>> read = search.searchParts(index.segments);
+    CompletableFuture<List<SegmentHits>> read = search.searchParts(index.segments);
     boolean isOffloaded = !read.isDone();
     return read.handle(
         (segmentHits, failure) -> {
           if (failure != null) {
+            Arrays.fill(copies, null);
             index.handleFailure(failure);
-            return null;
+            return search;
           }
           if (isOffloaded) {
             removeInvalidCopies();
           }
           search.addSegmentHits(segmentHits);
-          for (int position = 0; position < copies.length; position++) {
-            FedCopy copy = copies[position];
-            if (copy != null) {
-              results[position] = search.createResult(copy.member().shard);
-            }
-          }
-          return null;
+          return search;
         });
+  }
+
+  private CompletableFuture<Void> searchPhrases(IndexResources resources, long deadlineNanos) {
+    QueryMatcher matcher = new QueryMatcher((TextAnalyzer) index.analyzer, request.query());
+    return index.segments.retainOrdinals(
+        resources
+            .submitQuery(this::searchPostings)
+            .thenCompose(
+                search ->
+                    new PhraseVerifier(
+                            resources,
+                            matcher,
+                            search.getCandidates(),
+                            search::addVerifiedHit,
+                            deadlineNanos)
+                        .verifyCandidates()
+                        .thenAccept(failedShards -> storeVerifiedResults(search, failedShards))));
+  }
+
+  private void storeVerifiedResults(TextSearch search, BitSet failedShards) {
+    for (int position = 0; position < copies.length; position++) {
+      FedCopy copy = copies[position];
+      if (copy != null && failedShards.get(copy.member().shard)) {
+        copies[position] = null;
+      }
+    }
+    removeInvalidCopies();
+    storeResults(search);
+  }
+
+  private void storeResults(TextSearch search) {
+    for (int position = 0; position < copies.length; position++) {
+      FedCopy copy = copies[position];
+      if (copy != null) {
+        results[position] = search.createResult(copy.member().shard);
+      }
+    }
   }
 
   /** Returns the members of the remaining copies. */

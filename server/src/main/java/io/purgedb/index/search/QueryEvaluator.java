@@ -40,6 +40,8 @@ public final class QueryEvaluator<E extends Exception> {
   private DocumentSet evaluateQuery(Query query, @Nullable DocumentSet candidates) throws E {
     return switch (query) {
       case TermQuery term -> lookup.findDocuments(term, candidates);
+      case Query.Phrase _ ->
+          throw new IllegalArgumentException("query has a phrase; evaluate its QueryBounds");
       case Query.All() -> DocumentSet.EMPTY.computeComplement(documentCount);
       case Query.Not(Query clause) ->
           evaluateQuery(clause, candidates).computeComplement(documentCount);

@@ -2,7 +2,9 @@ package io.purgedb.index.search;
 
 import io.purgedb.index.postings.Bitmaps;
 import io.purgedb.index.postings.DocumentSet;
+import io.purgedb.index.search.PhraseVerifier.Candidates;
 import io.purgedb.index.segment.IndexMember;
+import io.purgedb.index.segment.IndexPart;
 import io.purgedb.index.segment.PostingBuffer;
 import io.purgedb.index.segment.RegionReader;
 import io.purgedb.index.segment.Segment;
@@ -10,6 +12,8 @@ import io.purgedb.index.segment.Segment.Section;
 import io.purgedb.index.segment.SegmentIndex;
 import io.purgedb.index.segment.WordBuffer;
 import io.purgedb.model.DocumentKey;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -18,12 +22,19 @@ import java.util.List;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /** One execution of a {@link Query} for some members of one text index. */
 final class TextSearch {
   /** The matches of one member in a segment: their number, and the first ones in key order. */
   record SectionHits(int shard, int hitCount, int[] ordinals) {}
+
+  /**
+   * What the postings of one segment prove to match, and the candidates that they cannot decide.
+   */
+  record SegmentHits(List<SectionHits> sections, List<Candidates> candidates) {}
 
   /** The matches of one member so far. */
   private static final class ShardHits {
@@ -50,6 +61,8 @@ final class TextSearch {
   private static final int[] NO_ORDINALS = {};
 
   private final SearchRequest request;
+  private final QueryBounds bounds;
+  private final List<Candidates> candidates = new ArrayList<>();
 
   /** These arrays are indexed by shard. A shard that is not searched has no member. */
   private final @Nullable IndexMember[] members;
@@ -58,7 +71,8 @@ final class TextSearch {
   private final @Nullable ShardHits[] hits;
   private long totalCount;
 
-  TextSearch(SearchRequest request, List<IndexMember> searchedMembers) {
+  TextSearch(SearchRequest request, QueryBounds bounds, List<IndexMember> searchedMembers) {
+    this.bounds = bounds;
     this.request = request;
     int shardCount = 0;
     for (IndexMember member : searchedMembers) {
@@ -74,7 +88,7 @@ final class TextSearch {
   }
 
   /** Searches the buffers now, and the segments as they are now. */
-  CompletableFuture<List<List<SectionHits>>> searchParts(SegmentIndex index) {
+  CompletableFuture<List<SegmentHits>> searchParts(SegmentIndex index) {
     for (PostingBuffer buffer : index.parts.buffers) {
       searchBuffer((WordBuffer) buffer);
     }
@@ -90,12 +104,13 @@ final class TextSearch {
   }
 
   /** Adds the results of {@link #searchParts}, while their ordinals are still valid. */
-  void addSegmentHits(List<List<SectionHits>> segmentHits) {
-    for (List<SectionHits> sections : segmentHits) {
-      sections.forEach(section -> countHits(section.shard(), section.hitCount()));
+  void addSegmentHits(List<SegmentHits> segmentHits) {
+    for (SegmentHits next : segmentHits) {
+      next.sections().forEach(section -> countHits(section.shard(), section.hitCount()));
+      candidates.addAll(next.candidates());
     }
-    for (List<SectionHits> sections : segmentHits) {
-      for (SectionHits section : sections) {
+    for (SegmentHits next : segmentHits) {
+      for (SectionHits section : next.sections()) {
         IndexMember member = Objects.requireNonNull(members[section.shard()]);
         int limit = member.isClosed ? 0 : getLimit(member.shard, totalCount);
         ShardHits shardHits = getHits(member.shard);
@@ -105,6 +120,21 @@ final class TextSearch {
           }
         }
       }
+    }
+  }
+
+  /** Returns the documents that match only if their content has the query's phrases. */
+  List<Candidates> getCandidates() {
+    return candidates;
+  }
+
+  /** Adds a candidate whose content matches. */
+  void addVerifiedHit(DocumentKey key, int shard) {
+    countHits(shard, 1);
+    int limit = getLimit(shard, totalCount);
+    DocumentKey afterKey = request.afterKey();
+    if (limit > 0 && (afterKey == null || key.compareTo(afterKey) > 0)) {
+      getHits(shard).offerKey(key, limit);
     }
   }
 
@@ -123,13 +153,17 @@ final class TextSearch {
 
   private void searchBuffer(WordBuffer buffer) {
     char[] shards = buffer.listShards();
-    DocumentSet matches =
+    QueryEvaluator<RuntimeException> evaluator =
         new QueryEvaluator<>(
-                buffer.documentCount,
-                number -> Bitmaps.isSet(buffer.liveBits, number) && isSearched(shards[number]),
-                buffer::findDocuments)
-            .evaluateQuery(request.query())
-            .retainLive(buffer.liveBits);
+            buffer.documentCount,
+            number -> Bitmaps.isSet(buffer.liveBits, number) && isSearched(shards[number]),
+            buffer::findDocuments);
+    if (!bounds.isExact()) {
+      DocumentSet numbers = evaluator.evaluateQuery(bounds.createCandidateQuery());
+      candidates.addAll(
+          groupCandidates(numbers.retainLive(buffer.liveBits), buffer, number -> shards[number]));
+    }
+    DocumentSet matches = evaluator.evaluateQuery(bounds.lower()).retainLive(buffer.liveBits);
     if (matches.isKnownEmpty()) {
       return;
     }
@@ -163,16 +197,47 @@ final class TextSearch {
   }
 
   /** It may run on another thread, so it uses no mutable field. */
-  private List<SectionHits> searchSegment(
+  private SegmentHits searchSegment(
       Segment segment, long[] liveBits, int[] firstNumbers, RegionReader reader)
       throws IOException {
-    DocumentSet matches =
+    QueryEvaluator<IOException> evaluator =
         new QueryEvaluator<>(
-                segment.documentCount,
-                number -> isSearched(segment.getShard(number)) && Bitmaps.isSet(liveBits, number),
-                (term, candidates) -> segment.findDocuments(term, candidates, reader))
-            .evaluateQuery(request.query())
-            .retainLive(liveBits);
+            segment.documentCount,
+            number -> isSearched(segment.getShard(number)) && Bitmaps.isSet(liveBits, number),
+            (term, relevant) -> segment.findDocuments(term, relevant, reader));
+    DocumentSet matches = evaluator.evaluateQuery(bounds.lower()).retainLive(liveBits);
+    return new SegmentHits(
+        listSectionHits(segment, matches, firstNumbers),
+        bounds.isExact()
+            ? List.of()
+            : groupCandidates(
+                evaluator.evaluateQuery(bounds.createCandidateQuery()).retainLive(liveBits),
+                segment,
+                segment::getShard));
+  }
+
+  private List<Candidates> groupCandidates(
+      DocumentSet numbers, IndexPart part, IntUnaryOperator getShard) {
+    Int2ObjectMap<RoaringBitmap> ordinalsByShard = new Int2ObjectOpenHashMap<>();
+    numbers.forEachMember(
+        number -> {
+          int shard = getShard.applyAsInt(number);
+          if (isSearched(shard)) {
+            ordinalsByShard
+                .computeIfAbsent(shard, _ -> new RoaringBitmap())
+                .add(part.ordinals[number]);
+          }
+        });
+    List<Candidates> result = new ArrayList<>();
+    ordinalsByShard.forEach(
+        (shard, ordinals) ->
+            result.add(
+                new Candidates(Objects.requireNonNull(members[shard]), ordinals.getIntIterator())));
+    return result;
+  }
+
+  private List<SectionHits> listSectionHits(
+      Segment segment, DocumentSet matches, int[] firstNumbers) {
     if (matches.isKnownEmpty()) {
       return List.of();
     }

@@ -35,6 +35,9 @@ public final class IndexResources {
   /** Limits opening indexes, erasing dropped ones and writing manifests. */
   final TaskLimiter fileTasks = new TaskLimiter(4);
 
+  /** Limits the searches with phrases, each of which holds a bitmap of candidates. */
+  private final TaskLimiter phraseSearches = new TaskLimiter(16);
+
   /** Limits the queries that read segments, each of which may copy the bitmaps of a whole index. */
   private final TaskLimiter queries = new TaskLimiter(8);
 
@@ -57,8 +60,18 @@ public final class IndexResources {
 
   /** Runs {@code query} in its turn, or fails with status 503 if too many wait already. */
   public <T> CompletableFuture<T> submitQuery(Supplier<CompletableFuture<T>> query) {
-    return queries.getQueuedCount() < MAX_QUEUED_QUERY_COUNT
-        ? queries.submitTask(() -> urgentPacer.awaitTurn().thenCompose(_ -> runQuery(query)))
+    return submitBounded(queries, () -> urgentPacer.awaitTurn().thenCompose(_ -> runQuery(query)));
+  }
+
+  /** As {@link #submitQuery}, for a search that also loads the candidates of its phrases. */
+  public <T> CompletableFuture<T> submitPhraseSearch(Supplier<CompletableFuture<T>> search) {
+    return submitBounded(phraseSearches, search);
+  }
+
+  private static <T> CompletableFuture<T> submitBounded(
+      TaskLimiter limiter, Supplier<CompletableFuture<T>> task) {
+    return limiter.getQueuedCount() < MAX_QUEUED_QUERY_COUNT
+        ? limiter.submitTask(task)
         : CompletableFuture.failedFuture(
             DatabaseException.createUnavailable(
                 MAX_QUEUED_QUERY_COUNT + " index queries are waiting."));

@@ -123,7 +123,12 @@ final class SegmentFiles {
 
   /** Offloads a task that reads segments which are not released at the call. */
   <T> CompletableFuture<T> offloadRead(Callable<T> task) {
-    return trackIn(runningReads, trackTask(offloadIfOpen(task)));
+    return trackRead(trackTask(offloadIfOpen(task)));
+  }
+
+  /** Makes {@link #awaitReads} wait for {@code read}. */
+  <T> CompletableFuture<T> trackRead(CompletableFuture<T> read) {
+    return trackIn(runningReads, read);
   }
 
   /** Completes when the reads that are running have finished. */

@@ -259,6 +259,11 @@ public final class SegmentIndex {
     }
   }
 
+  /** Keeps the members from reusing the ordinals of the live documents until {@code read} ends. */
+  public <T> CompletableFuture<T> retainOrdinals(CompletableFuture<T> read) {
+    return files.trackRead(read);
+  }
+
   /** Adds the postings of every part to {@code audits}, on another thread. */
   public CompletableFuture<List<IndexAudit>> readForAudits(List<IndexAudit> audits) {
     Supplier<CompletableFuture<List<IndexAudit>>> startRead =

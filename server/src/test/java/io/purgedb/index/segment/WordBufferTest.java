@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.index.analysis.JsonStrings;
 import io.purgedb.index.analysis.Query;
+import io.purgedb.index.analysis.StringValueCursor;
 import io.purgedb.index.analysis.TermList;
 import io.purgedb.index.analysis.TermQuery;
-import io.purgedb.index.analysis.TextAnalyzer;
 import io.purgedb.index.analysis.WordTokenizer;
 import io.purgedb.index.postings.Bytes;
 import io.purgedb.index.postings.DocumentSet;
@@ -48,8 +48,12 @@ class WordBufferTest {
         String word =
             "x".repeat(random.nextInt(40)) + (char) ('a' + Math.pow(random.nextDouble(), 9) * 26);
         String field = FIELDS.get(random.nextInt(50) == 0 ? 0 : 1);
-        WordTokenizer.tokenizeString(
-            JsonStrings.encodeContent(word), 0, TextAnalyzer.computeFieldHash(field), terms);
+        WordTokenizer.tokenizeWords(
+            JsonStrings.encodeContent(word),
+            0,
+            StringValueCursor.computeFieldHash(field),
+            terms,
+            Integer.MAX_VALUE);
         expectedPostings.computeIfAbsent(new Term(word, field), _ -> new TreeSet<>()).add(number);
       }
       buffer.addTerms(terms, 0, terms.count);
@@ -78,7 +82,7 @@ class WordBufferTest {
       int wordLength = iterator.termLength - 1 - WordTokenizer.FIELD_HASH_BYTES;
       words.add(new String(iterator.term, iterator.termOffset, wordLength, UTF_8));
       long fieldHash = Bytes.getLong(iterator.term, iterator.termOffset + wordLength + 1);
-      String field = fieldHash == TextAnalyzer.computeFieldHash("a") ? "a" : "b";
+      String field = fieldHash == StringValueCursor.computeFieldHash("a") ? "a" : "b";
       postings.count = 0;
       iterator.collectPostings(newNumbers, postings);
       assertThat(Arrays.copyOf(postings.numbers, postings.count))

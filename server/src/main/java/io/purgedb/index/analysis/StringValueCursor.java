@@ -1,0 +1,110 @@
+package io.purgedb.index.analysis;
+
+import java.util.Arrays;
+
+/** Iterates over the string values of a validated JSON object that a text index selects. */
+public final class StringValueCursor {
+  private static final long ROOT_HASH = 0xCBF29CE484222325L;
+  private static final int IS_SELECTED = 1;
+  private static final int IS_OBJECT = 2;
+
+  private final byte[] json;
+  private final long[] selectedHashes;
+
+  /** Two entries for each open container: its path hash and its flags. */
+  private long[] stack = new long[16];
+
+  private int stackSize;
+  private long pathHash = ROOT_HASH;
+  private boolean isSelected;
+  private boolean isInsideValue;
+  private int position;
+
+  /** {@code selectedHashes} is sorted, and holds results of {@link #computeFieldHash}. */
+  StringValueCursor(byte[] json, boolean selectsAll, long[] selectedHashes) {
+    this.json = json;
+    this.isSelected = selectsAll;
+    this.selectedHashes = selectedHashes;
+  }
+
+  /** Returns the hash of a dotted field path. Terms store it, so it must never change. */
+  public static long computeFieldHash(String path) {
+    long hash = extendHash(ROOT_HASH, '.');
+    for (int codePoint : path.codePoints().toArray()) {
+      hash = extendHash(hash, codePoint);
+    }
+    return hash;
+  }
+
+  /** Skips the rest of the current value. Returns false if no selected value follows. */
+  boolean advanceValue() {
+    int offset = isInsideValue ? JsonStrings.skipString(json, position) : position;
+    boolean expectsName = false;
+    isInsideValue = false;
+    while (!isInsideValue && offset < json.length) {
+      int token = json[offset++];
+      if (token == '"' && expectsName) {
+        offset = enterMember(offset);
+        expectsName = false;
+      } else if (token == '"') {
+        isInsideValue = isSelected;
+        offset = isSelected ? offset : JsonStrings.skipString(json, offset);
+      } else if (token == ',') {
+        pathHash = stack[stackSize - 2];
+        isSelected = (stack[stackSize - 1] & IS_SELECTED) != 0;
+        expectsName = (stack[stackSize - 1] & IS_OBJECT) != 0;
+      } else if (token == '{' || token == '[') {
+        if (stackSize == stack.length) {
+          stack = Arrays.copyOf(stack, stackSize * 2);
+        }
+        expectsName = token == '{';
+        stack[stackSize++] = pathHash;
+        stack[stackSize++] = (isSelected ? IS_SELECTED : 0) | (expectsName ? IS_OBJECT : 0);
+      } else if (token == '}' || token == ']') {
+        stackSize -= 2;
+      }
+    }
+    position = offset;
+    return isInsideValue;
+  }
+
+  /** Appends words of the current value until it ends, or {@code terms} has {@code termLimit}. */
+  void readWords(TermList terms, int termLimit) {
+    position = WordTokenizer.tokenizeWords(json, position, pathHash, terms, termLimit);
+    if (json[position] == '"') {
+      position++;
+      isInsideValue = false;
+    }
+  }
+
+  /** Returns whether the closing quote of the current value is still unread. */
+  boolean isInsideValue() {
+    return isInsideValue;
+  }
+
+  long getFieldHash() {
+    return pathHash;
+  }
+
+  int getOffset() {
+    return position;
+  }
+
+  /** Adds the name at {@code nameOffset} to the path, and returns the offset after its quote. */
+  private int enterMember(int nameOffset) {
+    long hash = extendHash(pathHash, '.');
+    int offset = nameOffset;
+    while (json[offset] != '"') {
+      int decoded = JsonStrings.decodeCharacter(json, offset);
+      hash = extendHash(hash, JsonStrings.getCodePoint(decoded));
+      offset += JsonStrings.getEncodedLength(decoded);
+    }
+    pathHash = hash;
+    isSelected = isSelected || Arrays.binarySearch(selectedHashes, hash) >= 0;
+    return offset + 1;
+  }
+
+  private static long extendHash(long hash, int codePoint) {
+    return Long.rotateLeft((hash ^ codePoint) * 0x9E3779B97F4A7C15L, 29);
+  }
+}

@@ -1,0 +1,153 @@
+package io.purgedb.index.search;
+
+import io.purgedb.index.analysis.QueryMatcher;
+import io.purgedb.index.segment.BatchPacer;
+import io.purgedb.index.segment.IndexMember;
+import io.purgedb.index.segment.IndexResources;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ObjIntConsumer;
+import org.roaringbitmap.IntIterator;
+
+/**
+ * Loads the candidates of a search with phrases, and evaluates the query on their content. A
+ * candidate that has changed since the search of the postings is evaluated in its new state.
+ */
+final class PhraseVerifier {
+  /** The ordinals of one copy's candidates. */
+  record Candidates(IndexMember member, IntIterator ordinals) {}
+
+  private record Load(IndexMember member, CompletableFuture<Document> document) {}
+
+  /** Below the timeout of a shard call, so that the client learns the cause. */
+  static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(50);
+
+  private static final int MAX_PENDING_LOAD_COUNT = 16;
+  private static final int MAX_PENDING_BYTES = 1 << 20;
+
+  /** The number of steps that take as long as indexing one document. */
+  private static final int STEPS_PER_DOCUMENT = 4;
+
+  private final IndexResources resources;
+  private final QueryMatcher matcher;
+  private final ArrayDeque<Candidates> remainingCandidates;
+  private final ObjIntConsumer<DocumentKey> hitConsumer;
+  private final long deadlineNanos;
+  private final ArrayDeque<Load> loads = new ArrayDeque<>();
+  private final BitSet failedShards = new BitSet();
+  private final CompletableFuture<BitSet> completion = new CompletableFuture<>();
+  private boolean isMatcherStarted;
+  private long loadedCount;
+  private long maxDocumentBytes = 1;
+
+  /** {@code hitConsumer} receives the key and the shard index of each match. */
+  PhraseVerifier(
+      IndexResources resources,
+      QueryMatcher matcher,
+      List<Candidates> candidates,
+      ObjIntConsumer<DocumentKey> hitConsumer,
+      long deadlineNanos) {
+    this.resources = resources;
+    this.matcher = matcher;
+    this.remainingCandidates = new ArrayDeque<>(candidates);
+    this.hitConsumer = hitConsumer;
+    this.deadlineNanos = deadlineNanos;
+  }
+
+  /** Returns the indexes of the shards whose copies failed to load a candidate. */
+  CompletableFuture<BitSet> verifyCandidates() {
+    scheduleSlice(CompletableFuture.completedFuture(null), resources.urgentPacer);
+    return completion;
+  }
+
+  private void scheduleSlice(CompletableFuture<?> prerequisite, BatchPacer pacer) {
+    prerequisite
+        .handle((_, _) -> null)
+        .thenCompose(_ -> pacer.awaitTurn())
+        .thenRun(() -> runSlice(pacer))
+        .exceptionally(
+            failure -> {
+              completion.completeExceptionally(failure);
+              return null;
+            });
+  }
+
+  private void runSlice(BatchPacer pacer) {
+    if (resources.loop.getNanos() - deadlineNanos > 0) {
+      throw new DatabaseException(
+          500,
+          "timeout",
+          "Checking the documents that have all words of a phrase exceeded %d s. Add a field or a rarer word."
+              .formatted(TimeUnit.NANOSECONDS.toSeconds(TIMEOUT_NANOS)));
+    }
+    int stepLimit = pacer.getBatchLimit() * STEPS_PER_DOCUMENT;
+    int stepCount = 0;
+    startLoads();
+    while (stepCount < stepLimit && !loads.isEmpty() && loads.element().document.isDone()) {
+      stepCount++;
+      if (runStep(loads.element())) {
+        loads.remove();
+        startLoads();
+      }
+    }
+    pacer.countDocuments(stepCount / STEPS_PER_DOCUMENT, !loads.isEmpty());
+    if (loads.isEmpty()) {
+      completion.complete(failedShards);
+    } else {
+      scheduleSlice(loads.element().document, resources.backgroundPacer);
+    }
+  }
+
+  /** Returns whether the evaluation of the completed {@code load} has finished. */
+  private boolean runStep(Load load) {
+    if (load.document.isCompletedExceptionally()) {
+      DatabaseException.requireStatus(load.document.exceptionNow(), 503);
+      failedShards.set(load.member.shard);
+      return true;
+    }
+    Document document = load.document.resultNow();
+    if (!isMatcherStarted) {
+      matcher.startDocument(document);
+      loadedCount++;
+      maxDocumentBytes = Math.max(maxDocumentBytes, document.getContentSizeBytes());
+    }
+    isMatcherStarted = !matcher.runStep();
+    if (!isMatcherStarted && matcher.isMatch()) {
+      hitConsumer.accept(document.key(), load.member.shard);
+    }
+    return !isMatcherStarted;
+  }
+
+  /** Reads ahead only while the latest load waits for the disk. */
+  private void startLoads() {
+    int loadLimit =
+        Math.clamp(
+            Math.min(loadedCount, MAX_PENDING_BYTES / maxDocumentBytes), 1, MAX_PENDING_LOAD_COUNT);
+    while (!remainingCandidates.isEmpty()
+        && loads.size() < loadLimit
+        && (loads.isEmpty() || !loads.getLast().document.isDone())) {
+      Candidates next = remainingCandidates.element();
+      IndexMember member = next.member;
+      if (member.isClosed || failedShards.get(member.shard) || !next.ordinals.hasNext()) {
+        remainingCandidates.remove();
+      } else {
+        loads.add(new Load(member, loadSynced(member, next.ordinals.next())));
+      }
+    }
+  }
+
+  /** A count is evidence of the copy's state, so it must not depend on an unsynced change. */
+  private static CompletableFuture<Document> loadSynced(IndexMember member, int ordinal) {
+    DocumentKey key = member.copy.getKey(ordinal);
+    return member
+        .copy
+        .load(key, false)
+        .thenCompose(document -> member.copy.awaitSync(key).thenApply(_ -> document));
+  }
+}
