@@ -1,67 +1,240 @@
 package io.purgedb.model;
 
-import java.util.Collection;
+import io.purgedb.model.ExactCover.Kind;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The purged revisions of one document. Covers only grow, and they are kept forever.
+ * The purged revisions of one document. The set of covered revisions only grows, and is kept
+ * forever. An epoch is <em>closed</em> once the watermark covers all its generations.
  *
  * @param watermark the highest covered position, with the epoch in the upper 32 bits and the
- *     generation in the lower; 0 covers nothing
- * @param revisions individually covered revisions, sorted and distinct
+ *     generation in the lower; 0 covers nothing. Only formats 1 and 2 stored a watermark that does
+ *     not close its epoch
+ * @param pendingEpochCount the number of epochs that are closed after the second phase of a purge
+ *     whose first phase left no leaf; 0 if they are closed
+ * @param purgedGeneration the highest generation of the wholly purged trees
+ * @param exactCovers sorted and distinct in {@link ExactCover#ORDER}; none is in a closed epoch
+ * @param legacyRevisions the revisions that formats 1 and 2 covered exactly, sorted and distinct
  */
-public record Covers(long watermark, List<Revision> revisions) {
+public record Covers(
+    long watermark,
+    int pendingEpochCount,
+    int purgedGeneration,
+    List<ExactCover> exactCovers,
+    List<Revision> legacyRevisions) {
   public static final Covers NONE = new Covers(0, List.of());
+
+  /** Bounds the generation of a new root, so that clients can still name its descendants. */
+  private static final int MAX_ROOT_GENERATION = Revision.MAX_GENERATION / 2;
+
+  /** Creates covers with the components of formats 1 and 2. */
+  public Covers(long watermark, List<Revision> legacyRevisions) {
+    this(watermark, 0, 0, List.of(), legacyRevisions);
+  }
 
   static long toPosition(int epoch, int generation) {
     return (long) epoch << 32 | generation;
   }
 
-  static Covers createExact(Collection<Revision> revisions) {
-    return new Covers(0, List.copyOf(new TreeSet<>(revisions)));
+  /** Returns covers that close {@code lastEpoch} and all earlier epochs. */
+  static Covers createClosed(int lastEpoch, int purgedGeneration) {
+    return new Covers(
+        toPosition(lastEpoch, Integer.MAX_VALUE), 0, purgedGeneration, List.of(), List.of());
+  }
+
+  /** Returns covers that cover nothing, and give new roots the epoch after {@code lastEpoch}. */
+  static Covers createPending(int lastEpoch, int purgedGeneration) {
+    return new Covers(0, Math.addExact(lastEpoch, 1), purgedGeneration, List.of(), List.of());
+  }
+
+  static Covers createExact(List<ExactCover> exactCovers) {
+    return new Covers(0, 0, 0, mergeExactCovers(exactCovers, List.of(), 0), List.of());
   }
 
   public boolean isEmpty() {
-    return watermark == 0 && revisions.isEmpty();
+    return watermark == 0 && pendingEpochCount == 0 && getExactCount() == 0;
   }
 
-  public boolean covers(Leaf leaf) {
-    return covers(leaf.epoch(), leaf.revision());
+  /** Returns the number of individually covered revisions. */
+  public int getExactCount() {
+    return exactCovers.size() + legacyRevisions.size();
   }
 
-  boolean covers(int epoch, Revision revision) {
-    return toPosition(epoch, revision.generation()) <= watermark || coversExactly(revision);
+  /**
+   * Returns whether {@code leaf} of the document {@code id} is covered. Needs the full history of a
+   * leaf that a {@link Kind#SUBTREE} cover may include.
+   */
+  public boolean covers(byte[] id, Leaf leaf) {
+    if (covers(id, leaf.epoch(), leaf.revision())) {
+      return true;
+    }
+    for (ExactCover cover : exactCovers) {
+      int distance = leaf.revision().generation() - cover.keyedHash().generation();
+      if (cover.kind() == Kind.SUBTREE
+          && distance > 0
+          && distance <= leaf.getAncestorCount()
+          && ExactCover.computeKeyedHash(id, leaf.getAncestor(distance))
+              .equals(cover.keyedHash())) {
+        return true;
+      }
+    }
+    return false;
   }
 
-  boolean coversExactly(Revision revision) {
-    return Collections.binarySearch(revisions, revision) >= 0;
+  boolean covers(byte[] id, int epoch, Revision revision) {
+    return toPosition(epoch, revision.generation()) <= watermark || coversExactly(id, revision);
+  }
+
+  boolean coversExactly(byte[] id, Revision revision) {
+    return findExactCover(id, revision) != null
+        || findExactCover(ExactCover.LEGACY_KEY, revision) != null
+        || Collections.binarySearch(legacyRevisions, revision) >= 0;
+  }
+
+  /**
+   * Returns the element of {@code exactCovers} for {@code revision} with the last kind, or null.
+   */
+  @Nullable ExactCover findExactCover(byte[] id, Revision revision) {
+    int index = findFirstIndex(new Revision(revision.generation(), 0, 0));
+    if (index == exactCovers.size()
+        || exactCovers.get(index).keyedHash().generation() != revision.generation()) {
+      return null;
+    }
+    Revision keyedHash = ExactCover.computeKeyedHash(id, revision);
+    ExactCover match = null;
+    for (ExactCover cover : exactCovers.subList(findFirstIndex(keyedHash), exactCovers.size())) {
+      if (!cover.keyedHash().equals(keyedHash)) {
+        break;
+      }
+      if (match == null || cover.includesKind(match.kind())) {
+        match = cover;
+      }
+    }
+    return match;
+  }
+
+  /** Returns the index of the first exact cover whose hash is not below {@code keyedHash}. */
+  private int findFirstIndex(Revision keyedHash) {
+    ExactCover lowerBound = new ExactCover(keyedHash, -1, Kind.LEGACY);
+    return -Collections.binarySearch(exactCovers, lowerBound, ExactCover.ORDER) - 1;
   }
 
   /** Returns the epoch that a new root takes. */
   public int getRootEpoch() {
-    return watermark == 0 ? 0 : Math.addExact((int) (watermark >>> 32), 1);
+    return Math.max(
+        pendingEpochCount, watermark == 0 ? 0 : Math.addExact((int) (watermark >>> 32), 1));
+  }
+
+  /** Returns the generation of a new root, which wins over the purged tree on a device. */
+  int getRootGeneration() {
+    return Math.min(getHighestGeneration() + 1, MAX_ROOT_GENERATION);
+  }
+
+  /** Returns {@code purgedGeneration}, or the watermark's generation if it is finite and higher. */
+  int getHighestGeneration() {
+    return Math.max(purgedGeneration, (int) watermark == Integer.MAX_VALUE ? 0 : (int) watermark);
+  }
+
+  /** Returns whether these covers are the result of {@link #createClosed}. */
+  boolean isClosed() {
+    return (int) watermark == Integer.MAX_VALUE && pendingEpochCount == 0 && getExactCount() == 0;
   }
 
   /** Returns the union, which is this instance if {@code other} adds nothing. */
   public Covers merge(Covers other) {
-    List<Revision> union = revisions;
-    if (!other.revisions.isEmpty()) {
-      TreeSet<Revision> sorted = new TreeSet<>(revisions);
-      if (sorted.addAll(other.revisions)) {
-        union = List.copyOf(sorted);
-      }
+    if (other.isEmpty() || equals(other)) {
+      return this;
     }
-    return other.watermark <= watermark && union.size() == revisions.size()
-        ? this
-        : new Covers(Math.max(watermark, other.watermark), union);
+    long mergedWatermark = Math.max(watermark, other.watermark);
+    int epochCount = Math.max(pendingEpochCount, other.pendingEpochCount);
+    Covers merged =
+        new Covers(
+            mergedWatermark,
+            isEpochClosed(epochCount - 1, mergedWatermark) ? 0 : epochCount,
+            Math.max(purgedGeneration, other.purgedGeneration),
+            mergeExactCovers(exactCovers, other.exactCovers, mergedWatermark),
+            other.legacyRevisions.isEmpty()
+                ? legacyRevisions
+                : Stream.concat(legacyRevisions.stream(), other.legacyRevisions.stream())
+                    .sorted()
+                    .distinct()
+                    .toList());
+    return merged.equals(this) ? this : merged;
   }
 
+  private static List<ExactCover> mergeExactCovers(
+      List<ExactCover> first, List<ExactCover> second, long watermark) {
+    List<ExactCover> sorted = new ArrayList<>(first);
+    sorted.addAll(second);
+    sorted.removeIf(cover -> isEpochClosed(cover.epoch(), watermark));
+    sorted.sort(ExactCover.ORDER);
+    List<ExactCover> distinct = new ArrayList<>(sorted.size());
+    for (ExactCover cover : sorted) {
+      if (distinct.isEmpty() || ExactCover.ORDER.compare(distinct.getLast(), cover) != 0) {
+        distinct.add(cover);
+      } else if (cover.includesKind(distinct.getLast().kind())) {
+        distinct.set(distinct.size() - 1, cover);
+      }
+    }
+    return List.copyOf(distinct);
+  }
+
+  private static boolean isEpochClosed(int epoch, long watermark) {
+    return toPosition(epoch, Integer.MAX_VALUE) <= watermark;
+  }
+
+  /** Returns equivalent covers that hold no revision id, for files that leave the cluster. */
+  public Covers hashLegacyRevisions() {
+    if (legacyRevisions.isEmpty()) {
+      return this;
+    }
+    List<ExactCover> hashed = new ArrayList<>();
+    for (Revision revision : legacyRevisions) {
+      hashed.add(
+          ExactCover.create(
+              ExactCover.LEGACY_KEY, revision, ExactCover.UNKNOWN_EPOCH, Kind.LEGACY));
+    }
+    return new Covers(watermark, pendingEpochCount, purgedGeneration, exactCovers, List.of())
+        .merge(createExact(hashed));
+  }
+
+  /**
+   * Returns a value that the first phase of a purge changes and its second phase does not. It is
+   * for comparison only, and must never be stored.
+   */
+  Covers toPhaseIndependentForm() {
+    if (pendingEpochCount == 0 && exactCovers.isEmpty()) {
+      return this;
+    }
+    List<ExactCover> subtrees = new ArrayList<>();
+    for (ExactCover cover : exactCovers) {
+      if (cover.kind() == Kind.NAMED) {
+        subtrees.add(cover.withKind(Kind.SUBTREE));
+      }
+    }
+    return closePendingEpochs().merge(createExact(subtrees));
+  }
+
+  Covers closePendingEpochs() {
+    return pendingEpochCount == 0 ? this : merge(createClosed(pendingEpochCount - 1, 0));
+  }
+
+  /** Data files hold digests, so the covers of formats 1 and 2 must keep their result. */
   long mixInto(long hash) {
     long result = Hashing.mix(hash, watermark);
-    for (Revision revision : revisions) {
+    for (Revision revision : legacyRevisions) {
       result = Hashing.mix(result, revision);
+    }
+    if (pendingEpochCount != 0 || purgedGeneration != 0) {
+      result = Hashing.mix(result, toPosition(pendingEpochCount, purgedGeneration));
+    }
+    for (ExactCover cover : exactCovers) {
+      result = Hashing.mix(result, cover.keyedHash());
+      result = Hashing.mix(result, CoversCodec.packEpochAndKind(cover));
     }
     return result;
   }

@@ -142,7 +142,7 @@ public record Document(
   }
 
   long computeRemovalDigest(@Nullable Revision tombstone) {
-    long hash = covers.isEmpty() ? 0 : covers.mixInto(key.low());
+    long hash = covers.isEmpty() ? 0 : covers.toPhaseIndependentForm().mixInto(key.low());
     return tombstone != null ? Hashing.mix(hash, tombstone) : hash;
   }
 
@@ -153,7 +153,7 @@ public record Document(
    * leaf of a document with covers, always counts.
    */
   public boolean requiresErasureOf(Document previous) {
-    if (!covers.revisions().isEmpty()) {
+    if (covers.getExactCount() > 0) {
       for (Leaf leaf : previous.leaves) {
         if (leaf.version() <= stemVersion && findLeaf(leaf.revision()) == null) {
           return true;
@@ -163,6 +163,18 @@ public record Document(
     return !covers.equals(previous.covers)
         || (leaves.isEmpty() && !covers.isEmpty() && !previous.leaves.isEmpty())
         || Chunks.isChunkDocumentId(previous.id);
+  }
+
+  /**
+   * Returns whether this state is {@code previous}, which has no leaves, with its epochs closed.
+   */
+  public boolean isSecondPhaseOf(Document previous) {
+    return leaves.isEmpty()
+        && previous.leaves.isEmpty()
+        && version == previous.version
+        && stemVersion == previous.stemVersion
+        && previous.covers.pendingEpochCount() != 0
+        && covers.equals(previous.covers.closePendingEpochs());
   }
 
   /** Adds {@code newCovers} and removes the leaves that they cover. Needs full history. */
@@ -194,7 +206,8 @@ public record Document(
       Leaf stored = findLeaf(leaf.revision());
       long storedVersion = stored != null ? stored.version() : version;
       boolean isSuperseded =
-          stored == null && (covers.covers(leaf) || findDescendant(leaf.revision()) != null);
+          stored == null
+              && (covers.covers(other.id, leaf) || findDescendant(leaf.revision()) != null);
       if (storedVersion > leaf.version() && !isSuperseded) {
         return false;
       }

@@ -54,16 +54,17 @@ public final class DocumentCodec {
     return readList(buffer, DocumentCodec::readRevision);
   }
 
+  /** Writes one of the forms of {@link CoversCodec}. */
   public static void writeCovers(ByteBuf buffer, Covers covers) {
-    writeVarLong(buffer, covers.watermark() >>> 32);
-    writeVarLong(buffer, covers.watermark() & 0xFFFF_FFFFL);
-    writeRevisions(buffer, covers.revisions());
+    CoversCodec.writeCovers(buffer, covers);
   }
 
   public static Covers readCovers(ByteBuf buffer) {
-    long watermark = Covers.toPosition(readVarInt(buffer), readVarInt(buffer));
-    List<Revision> revisions = readRevisions(buffer);
-    return watermark == 0 && revisions.isEmpty() ? Covers.NONE : new Covers(watermark, revisions);
+    return CoversCodec.readCovers(buffer);
+  }
+
+  public static void skipCovers(ByteBuf buffer) {
+    CoversCodec.skipCovers(buffer);
   }
 
   public static void writeContent(ByteBuf buffer, Content content) {

@@ -17,11 +17,12 @@ final class DocumentMerger {
 
   static Document merge(Document first, Document second) {
     Covers covers = first.covers().merge(second.covers());
+    byte[] id = first.leaves().isEmpty() ? second.id() : first.id();
     List<Leaf> candidates = new ArrayList<>();
     for (Leaf leaf : first.leaves()) {
       Leaf twin = second.findLeaf(leaf.revision());
       if (twin == null) {
-        addUnlessStemmed(leaf, second, covers, candidates);
+        addUnlessStemmed(id, leaf, second, covers, candidates);
       } else {
         Leaf preferred = INSTANCE_ORDER.compare(leaf, twin) >= 0 ? leaf : twin;
         candidates.add(preferred.withVersion(Math.max(leaf.version(), twin.version())));
@@ -29,7 +30,7 @@ final class DocumentMerger {
     }
     for (Leaf leaf : second.leaves()) {
       if (first.findLeaf(leaf.revision()) == null) {
-        addUnlessStemmed(leaf, first, covers, candidates);
+        addUnlessStemmed(id, leaf, first, covers, candidates);
       }
     }
     List<Leaf> leaves = new ArrayList<>();
@@ -40,7 +41,7 @@ final class DocumentMerger {
     }
     return removeCovered(
         first.key(),
-        first.leaves().isEmpty() ? second.id() : first.id(),
+        id,
         leaves,
         covers,
         Math.max(first.version(), second.version()),
@@ -58,21 +59,27 @@ final class DocumentMerger {
       Covers covers,
       long version,
       long stemVersion) {
-    Covers extended = covers;
+    Covers extended = covers.getExactCount() > 0 ? coverAncestors(id, leaves, covers) : covers;
+    leaves.removeIf(leaf -> extended.covers(id, leaf));
+    return Document.create(key, id, leaves, extended, version, stemVersion);
+  }
+
+  private static Covers coverAncestors(byte[] id, List<Leaf> leaves, Covers covers) {
+    List<ExactCover> derivedCovers = new ArrayList<>();
+    AncestorCollector ancestors = new AncestorCollector(id, covers, derivedCovers);
     for (Leaf leaf : leaves) {
-      if (leaf.getPosition() > covers.watermark() && covers.covers(leaf)) {
-        extended = extended.merge(Covers.createExact(leaf.getPath(Integer.MAX_VALUE)));
+      if (leaf.getPosition() > covers.watermark() && covers.covers(id, leaf)) {
+        ancestors.addPath(leaf, 0);
       }
     }
-    leaves.removeIf(extended::covers);
-    return Document.create(key, id, leaves, extended, version, stemVersion);
+    return covers.merge(Covers.createExact(derivedCovers));
   }
 
   /** Adds {@code leaf}, which {@code other} lacks as a leaf, unless {@code other} stemmed it. */
   private static void addUnlessStemmed(
-      Leaf leaf, Document other, Covers covers, List<Leaf> candidates) {
+      byte[] id, Leaf leaf, Document other, Covers covers, List<Leaf> candidates) {
     if (leaf.version() > other.stemVersion()
-        || covers.covers(leaf)
+        || covers.covers(id, leaf)
         || other.leaves().stream().anyMatch(otherLeaf -> isStrictAncestor(otherLeaf, leaf))) {
       candidates.add(leaf.withVersion(Math.max(leaf.version(), other.version())));
     }

@@ -1,9 +1,6 @@
 package io.purgedb.model;
 
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Decides what a client's edit does to a document. */
@@ -24,31 +21,13 @@ public final class EditRules {
     return edit instanceof Edit.Replicate || edit instanceof Edit.Purge;
   }
 
-  /** Returns whether {@link #evaluate} needs an archive that {@code document} has not loaded. */
-  public static boolean needsMoreHistory(Document document, Edit.Purge purge) {
-    return !document.hasFullHistory() && !namesOnlyLeaf(document, purge);
-  }
-
-  private static boolean namesOnlyLeaf(Document document, Edit.Purge purge) {
-    return document.leaves().size() == 1
-        && purge.revisions().size() == 1
-        && document.findLeaf(purge.revisions().getFirst()) != null;
-  }
-
   public static Verdict evaluate(Document document, Edit edit, int revsLimit) {
     return switch (edit) {
       case Edit.Update update ->
           evaluateUpdate(document, update, document.isLocal() ? LOCAL_REVS_LIMIT : revsLimit);
       case Edit.Replicate replicate -> evaluateReplicate(document, replicate, revsLimit);
-      case Edit.Purge purge -> evaluatePurge(document, purge, computeCovers(document, purge));
-      case Edit.PurgeAll purge -> {
-        int epoch =
-            purge.epoch() == Edit.PurgeAll.CURRENT_EPOCH
-                ? document.covers().getRootEpoch()
-                : purge.epoch();
-        long watermark = Covers.toPosition(epoch, Integer.MAX_VALUE);
-        yield evaluatePurge(document, purge, new Covers(watermark, List.of()));
-      }
+      case Edit.Purge purge -> PurgeRules.evaluatePurge(document, purge);
+      case Edit.PurgeAll purge -> PurgeRules.evaluatePurgeAll(document, purge);
     };
   }
 
@@ -71,7 +50,7 @@ public final class EditRules {
         if (parent == null && distance < maxDistance) {
           base = leaf.getAncestor(distance + 1);
         }
-        Revision revision = computeRevision(document, leaf.epoch(), base, update.content());
+        Revision revision = computeRevision(document, leaf.epoch(), base, update);
         if (leaf.getAncestor(distance).equals(revision)
             && (parent != null
                 || ((distance == 0 || !leaf.isDeleted())
@@ -91,8 +70,8 @@ public final class EditRules {
     }
     int epoch = parent != null ? parent.epoch() : document.covers().getRootEpoch();
     Revision parentRevision = parent != null ? parent.revision() : null;
-    Revision revision = computeRevision(document, epoch, parentRevision, update.content());
-    if (document.covers().covers(epoch, revision)) {
+    Revision revision = computeRevision(document, epoch, parentRevision, update);
+    if (document.covers().covers(update.id(), epoch, revision)) {
       return createPurgedRefusal();
     }
     if (document.findLeaf(revision) != null) {
@@ -105,13 +84,20 @@ public final class EditRules {
   }
 
   private static Revision computeRevision(
-      Document document, int epoch, @Nullable Revision parent, Content content) {
+      Document document, int epoch, @Nullable Revision parent, Edit.Update update) {
+    if (parent != null) {
+      return Revision.compute(document.key(), epoch, parent, update.content(), 0);
+    }
+    // A local document is not replicated, and clients see its generation as a write count.
+    int generation = Document.isLocalId(update.id()) ? 1 : document.covers().getRootGeneration();
     int counter = 0;
-    Revision revision;
+    Revision root;
     do {
-      revision = Revision.compute(document.key(), epoch, parent, content, counter++);
-    } while (parent == null && document.covers().coversExactly(revision));
-    return revision;
+      root =
+          Revision.compute(document.key(), epoch, null, update.content(), counter++)
+              .withGeneration(generation);
+    } while (document.covers().coversExactly(update.id(), root));
+    return root;
   }
 
   private static Verdict evaluateReplicate(Document document, Edit.Replicate edit, int revsLimit) {
@@ -127,14 +113,23 @@ public final class EditRules {
       return new Verdict.Unchanged(new EditResult(List.of(path.getFirst()), List.of()));
     }
     int epoch = attachedLeaf != null ? attachedLeaf.epoch() : 0;
-    if ((attachedLeaf == null && covers.watermark() != 0)
+    boolean hasPurgedBase =
+        attachedLeaf != null
+            ? isPurgedByName(covers, edit.id(), path.get(newCount))
+            : covers.getRootEpoch() != 0;
+    if (hasPurgedBase
         || path.subList(0, newCount).stream()
-            .anyMatch(revision -> covers.covers(epoch, revision))) {
+            .anyMatch(revision -> covers.covers(edit.id(), epoch, revision))) {
       return createPurgedRefusal();
     }
     List<Revision> newPath = path.subList(0, Math.min(newCount + 1, path.size()));
     return admitLeaf(
         document, new Mutation.AddLeaf(edit.id(), newPath, epoch, edit.content(), revsLimit));
+  }
+
+  private static boolean isPurgedByName(Covers covers, byte[] id, Revision revision) {
+    ExactCover cover = covers.findExactCover(id, revision);
+    return cover != null && cover.includesKind(ExactCover.Kind.NAMED);
   }
 
   private static Verdict admitLeaf(Document document, Mutation.AddLeaf mutation) {
@@ -154,42 +149,6 @@ public final class EditRules {
     }
     return new Verdict.Admitted(
         mutation, new EditResult(List.of(mutation.path().getFirst()), List.of()));
-  }
-
-  private static Covers computeCovers(Document document, Edit.Purge purge) {
-    if (namesOnlyLeaf(document, purge)) {
-      return new Covers(document.leaves().getFirst().getPosition(), List.of());
-    }
-    Set<Revision> named = new HashSet<>(purge.revisions());
-    boolean namesEveryLeaf =
-        document.leaves().stream().allMatch(leaf -> named.contains(leaf.revision()));
-    long watermark =
-        namesEveryLeaf
-            ? document.leaves().stream().mapToLong(Leaf::getPosition).max().orElse(0)
-            : 0;
-    Set<Revision> exact = new HashSet<>();
-    for (Revision revision : named) {
-      Leaf descendant = document.findDescendant(revision);
-      if (descendant == null) {
-        exact.add(revision);
-      } else if (!namesEveryLeaf) {
-        List<Revision> path = descendant.getPath(Integer.MAX_VALUE);
-        exact.addAll(path.subList(path.indexOf(revision), path.size()));
-      }
-    }
-    return new Covers(watermark, Covers.createExact(exact).revisions());
-  }
-
-  private static Verdict evaluatePurge(Document document, Edit purge, Covers covers) {
-    List<Revision> purged = new ArrayList<>();
-    List<Revision> remaining = new ArrayList<>();
-    for (Leaf leaf : document.leaves()) {
-      (covers.covers(leaf) ? purged : remaining).add(leaf.revision());
-    }
-    EditResult result = new EditResult(purged, remaining);
-    return document.covers().merge(covers).equals(document.covers())
-        ? new Verdict.Unchanged(result)
-        : new Verdict.Admitted(new Mutation.AddCovers(purge.id(), covers), result);
   }
 
   private static Verdict createPurgedRefusal() {

@@ -6,7 +6,7 @@ import java.util.List;
 /**
  * A leaf of a revision tree with its content and the path of its ancestors.
  *
- * @param epoch inherited from the parent; a new root takes the epoch after the id's watermark
+ * @param epoch inherited from the parent; a new root takes {@link Covers#getRootEpoch}
  * @param version the document version at which the leaf joined the tree; see {@link Document}
  * @param recentHashes two words for each recent ancestor, parent first
  * @param archive the ancestors before those of {@code recentHashes}

@@ -18,7 +18,7 @@ public sealed interface Mutation {
   record AddCovers(byte[] id, Covers covers) implements Mutation {
     @Override
     public boolean needsFullHistory(Document document) {
-      return !covers.revisions().isEmpty();
+      return covers.getExactCount() > 0 || document.covers().getExactCount() > 0;
     }
 
     @Override

@@ -19,6 +19,10 @@ public record Revision(int generation, long hashHigh, long hashLow)
     int separatorIndex = text.indexOf('-');
     try {
       int generation = Integer.parseInt(text, 0, Math.max(separatorIndex, 0), 10);
+      // Integer.parseInt also accepts a sign, leading zeros and the digits of other scripts.
+      if (!text.startsWith(generation + "-")) {
+        throw createFormatError();
+      }
       return parse(generation, text.substring(separatorIndex + 1));
     } catch (NumberFormatException exception) {
       throw createFormatError();
@@ -57,6 +61,10 @@ public record Revision(int generation, long hashHigh, long hashLow)
     sha256.update(content.body());
     ByteBuffer hash = ByteBuffer.wrap(sha256.digest(content.attachments()));
     return new Revision(Math.addExact(base.generation, 1), hash.getLong(), hash.getLong());
+  }
+
+  Revision withGeneration(int newGeneration) {
+    return new Revision(newGeneration, hashHigh, hashLow);
   }
 
   public String formatHash() {

@@ -39,7 +39,7 @@ public final class PurgeLogEvaluator implements ShardEvaluator<Integer, List<Pur
             records ->
                 records.stream()
                     .filter(next -> !HiddenIds.isHidden(next.id()))
-                    .map(next -> new PurgeInfo(next.id(), next.state().covers().revisions()))
+                    .map(next -> new PurgeInfo(next.id(), next.state().covers().legacyRevisions()))
                     .toList());
   }
 

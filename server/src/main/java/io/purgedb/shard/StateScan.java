@@ -3,6 +3,7 @@ package io.purgedb.shard;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.buffer.ByteBuf;
+import io.purgedb.model.Covers;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentCodec;
 import io.purgedb.model.Encoding;
@@ -160,11 +161,10 @@ public final class StateScan implements ShardEvaluator<StateScan.Request, StateS
    */
   private static Document createRegistryEntry(Document document) {
     Document entry = document.toRegistryEntry();
-    long stemVersion = document.stemVersion();
-    return document.leaves().isEmpty() || entry.covers().revisions().isEmpty()
-        ? entry
-        : new Document(
-            entry.key(), entry.id(), List.of(), entry.covers(), stemVersion, stemVersion);
+    Covers covers = entry.covers().hashLegacyRevisions();
+    long stemVersion = covers.getExactCount() > 0 ? document.stemVersion() : entry.stemVersion();
+    long version = Math.max(entry.version(), stemVersion);
+    return new Document(entry.key(), entry.id(), List.of(), covers, version, stemVersion);
   }
 
   private static boolean isCandidate(ShardStore copy, int ordinal, Scope scope) {
@@ -193,7 +193,7 @@ public final class StateScan implements ShardEvaluator<StateScan.Request, StateS
   }
 
   private static long estimateSizeBytes(Document document) {
-    long revisionCount = document.covers().revisions().size();
+    long revisionCount = document.covers().getExactCount();
     for (Leaf leaf : document.leaves()) {
       revisionCount += leaf.getAncestorCount();
     }

@@ -94,9 +94,10 @@ public interface ShardStore {
    *
    * @param previous the current state; anything else throws {@link IllegalStateException}
    * @param next differs from {@code previous}; an unloaded archive must be one of {@code previous}
-   * @param id the document id for the purge record, or no bytes if it is unknown
+   * @param id the document id for the purge record, or no bytes if it is unknown. Null omits the
+   *     record, and requires {@link Document#isSecondPhaseOf}
    */
-  void put(Document previous, Document next, byte[] id);
+  void put(Document previous, Document next, byte @Nullable [] id);
 
   /** Completes when the current state of {@code key} is durable; usually it already is. */
   CompletableFuture<Void> awaitSync(DocumentKey key);

@@ -44,6 +44,14 @@ final class Documents {
   }
 
   static Document applyEdit(Document document, Edit edit, int revsLimit) {
+    Document next = applyMutation(document, edit, revsLimit);
+    return edit instanceof Edit.Purge purge
+        ? next.applyCovers(PurgeRules.computeSecondPhase(next, purge))
+        : next;
+  }
+
+  /** Applies only the first phase of a purge. */
+  static Document applyMutation(Document document, Edit edit, int revsLimit) {
     return ((Verdict.Admitted) EditRules.evaluate(document, edit, revsLimit))
         .mutation()
         .applyTo(document);

@@ -77,7 +77,7 @@ class EditRulesTest {
   void purgeOfEveryLeafLeavesOnlyAWatermark() {
     assertThat(purged.leaves()).isEmpty();
     assertThat(purged.id()).isEmpty();
-    assertThat(purged.covers().revisions()).isEmpty();
+    assertThat(purged.covers().getExactCount()).isZero();
     assertThat(purged.merge(created).leaves()).isEmpty();
   }
 
@@ -96,7 +96,8 @@ class EditRulesTest {
   @Test
   void removingARevisionThatTheQuorumLackedCoversItsAncestors() {
     Document merged = applyEdits(ABSENT, createPurge(tip)).merge(updated);
-    assertThat(merged.covers().revisions()).containsExactly(root, tip);
+    assertThat(List.of(root, tip)).allMatch(each -> merged.covers().coversExactly(ID, each));
+    assertThat(merged.covers().getExactCount()).isEqualTo(2);
     assertThat(merged.merge(created).leaves()).isEmpty();
   }
 
@@ -181,7 +182,7 @@ class EditRulesTest {
     assertThatThrownBy(() -> Revision.parse(text)).isInstanceOf(DatabaseException.class);
   }
 
-  private static void assertRefused(Document document, Edit edit, int expectedStatus) {
+  static void assertRefused(Document document, Edit edit, int expectedStatus) {
     assertThat(EditRules.evaluate(document, edit, REVS_LIMIT))
         .isInstanceOfSatisfying(
             Verdict.Refused.class,

@@ -86,7 +86,7 @@ final class ThreeCopyModel {
         boolean isAccountedFor =
             obsoleteRevisions.contains(saved)
                 || retained.contains(saved)
-                || merged.covers().covers(epochs.get(saved), saved);
+                || merged.covers().covers(ID, epochs.get(saved), saved);
         assertThat(isAccountedFor).as("%s is retained or covered", saved).isTrue();
       }
     }
@@ -123,6 +123,9 @@ final class ThreeCopyModel {
       holders.add(source);
     }
     if (holders.size() >= 2) {
+      if (edit instanceof Edit.Purge purge) {
+        sendSecondPhase(source, mutation.applyTo(state), purge);
+      }
       for (Revision revision : admitted.result().revisions()) {
         if (mutation instanceof Mutation.AddLeaf) {
           markSaved(revision);
@@ -130,6 +133,15 @@ final class ThreeCopyModel {
           addPath(revision, obsoleteRevisions);
         }
       }
+    }
+  }
+
+  private void sendSecondPhase(int source, Document confirmed, Edit.Purge purge) {
+    Document entry =
+        confirmed.applyCovers(PurgeRules.computeSecondPhase(confirmed, purge)).toRegistryEntry();
+    for (int offset = 0; offset < 3; offset++) {
+      int target = (source + offset) % 3;
+      sendMessage(source, target, () -> setState(target, copies[target].merge(entry)));
     }
   }
 

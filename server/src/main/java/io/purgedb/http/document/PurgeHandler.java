@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -24,6 +25,10 @@ final class PurgeHandler implements Handler {
 
   private static final String VALUE_ERROR = "Each value must be an array of revisions, or \"*\".";
 
+  /** CouchDB's consistency options, which weaken nothing here. */
+  private static final Set<String> IGNORED_PARAMETERS =
+      Set.of("w", "r", "batch", "stale", "update");
+
   private final DocumentService documents;
 
   PurgeHandler(DocumentService documents) {
@@ -33,10 +38,21 @@ final class PurgeHandler implements Handler {
   @Override
   public CompletableFuture<Response> handle(Request request) {
     request.requireJsonContentType();
+    checkParameters(request);
     List<Edit> edits = parseEdits(new JsonScanner(request.getBody()));
     EditBatch.reserveWindow(request, edits);
     return EditBatch.run(documents, request.getDatabase(), edits)
         .thenApply(outcomes -> createResponse(edits, requireAllSaved(outcomes)));
+  }
+
+  /** Ignoring a parameter such as {@code dry_run} or {@code rev} would purge more than intended. */
+  private static void checkParameters(Request request) {
+    Set<String> unknownNames = new TreeSet<>(request.getParameters().getNames());
+    unknownNames.removeAll(IGNORED_PARAMETERS);
+    if (!unknownNames.isEmpty()) {
+      throw DatabaseException.createBadRequest(
+          "_purge does not support the query parameters " + unknownNames + ". Nothing was purged.");
+    }
   }
 
   private static List<Edit> parseEdits(JsonScanner scanner) {

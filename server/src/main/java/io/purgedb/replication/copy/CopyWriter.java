@@ -150,6 +150,10 @@ public final class CopyWriter {
    * disk.
    */
   public void putEdit(ShardCopy copy, Document synced, Document next, byte[] id) {
+    if (next.version() == synced.version() && next.covers().equals(synced.covers())) {
+      // The proposal of a repeated purge only confirms the state.
+      return;
+    }
     put(copy, synced, next, id);
     if (!synced.leaves().isEmpty()) {
       DocumentKey key = synced.key();
@@ -161,8 +165,7 @@ public final class CopyWriter {
 
   /** Replaces {@code previous}, the current state, by {@code next}, whose chunks the copy holds. */
   private void put(ShardCopy copy, Document previous, Document next, byte[] id) {
-    long tag = computeTag(copy, previous.computeDigest());
-    formerDigests[getSlot(tag)] = tag;
+    recordFormerState(copy, previous);
     // Chunks go first, so that an eraser that has passed the purge record has erased them too.
     copy.chunks.handleOwnerChange(previous, next, clock);
     copy.store.put(previous, next, id.length > 0 ? id : previous.id());
@@ -214,10 +217,35 @@ public final class CopyWriter {
             });
   }
 
+  /**
+   * As {@link #merge}, for the second phase of a purge whose first phase matched every copy. No
+   * reader can have seen a leaf since the purge record of the first phase, so it appends no other.
+   */
+  public CompletableFuture<Document> mergeUnanimousPurge(
+      ShardCopy copy, Document entry, byte[] id) {
+    return copy.store
+        .load(entry.key(), false)
+        .thenCompose(
+            previous -> {
+              if (!entry.isSecondPhaseOf(previous)) {
+                return merge(copy, entry, id);
+              }
+              checkActive(copy);
+              recordFormerState(copy, previous);
+              copy.store.put(previous, entry, null);
+              return CompletableFuture.completedFuture(previous);
+            });
+  }
+
   public static void checkActive(ShardCopy copy) {
     if (!copy.isActive()) {
       throw Refusals.createCopyUnavailable("The copy left service during a write.");
     }
+  }
+
+  private void recordFormerState(ShardCopy copy, Document previous) {
+    long tag = computeTag(copy, previous.computeDigest());
+    formerDigests[getSlot(tag)] = tag;
   }
 
   private void checkSpace() {

@@ -64,8 +64,8 @@ public final class Refusals {
   }
 
   /**
-   * Refuses to promise that leaves remain after a purge. An earlier attempt may have found only the
-   * named leaves and left a watermark on one copy, which would remove other leaves when it spreads.
+   * Refuses to promise that leaves remain after a purge. An earlier attempt may have left its
+   * second phase on one copy, which removes the leaves that appeared since then when it spreads.
    */
   public static DatabaseException createUnresolvedPurge() {
     return DatabaseException.createUnavailable(

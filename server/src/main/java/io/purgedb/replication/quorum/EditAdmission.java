@@ -1,5 +1,6 @@
 package io.purgedb.replication.quorum;
 
+import io.purgedb.model.Covers;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
@@ -8,6 +9,7 @@ import io.purgedb.model.EditResult;
 import io.purgedb.model.EditRules;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.Mutation;
+import io.purgedb.model.PurgeRules;
 import io.purgedb.model.Revision;
 import io.purgedb.model.Verdict;
 import io.purgedb.replication.copy.CopyWriter;
@@ -16,7 +18,10 @@ import io.purgedb.replication.copy.QuorumContext;
 import io.purgedb.replication.copy.Refusals;
 import io.purgedb.replication.copy.ReplicaSet;
 import io.purgedb.replication.copy.ShardCopy;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  * <p>An edit that the local state admits becomes a {@link Proposal}, which a peer accepts only if
  * its state is equal. Every other verdict, and every failed proposal, is decided on the result of a
  * quorum read. So each verdict rests on the state of two copies, and nothing is stored before it.
+ *
+ * <p>The proposal of a purge by revision is its first phase. Only a saved proposal starts the
+ * second: after a read repair, the two holders of the result may also hold other leaves.
  */
 public final class EditAdmission {
   /** What the admissions of one worker share. */
@@ -43,10 +51,13 @@ public final class EditAdmission {
                       .call(
                           link.nodeId,
                           QuorumProtocol.MERGE,
-                          new QuorumProtocol.MergeRequest(link.copy.getShard(), document, id),
+                          new QuorumProtocol.MergeRequest(
+                              link.copy.getShard(), document, id, false),
                           QuorumProtocol.TIMEOUT_NANOS));
     }
   }
+
+  private record Attempt(Verdict.Admitted verdict, Proposal proposal) {}
 
   private final Services services;
   private final QuorumContext context;
@@ -56,12 +67,9 @@ public final class EditAdmission {
   private final long startNanos;
   private final CompletableFuture<EditProtocol.Response> response = new CompletableFuture<>();
   private boolean mayBeStored;
-  private boolean mayHaveStoredWatermark;
 
-  /** The latest proposed verdict whose mutation a copy may have stored. */
-  private Verdict.@Nullable Admitted unresolved;
-
-  private @Nullable Proposal unresolvedProposal;
+  /** The failed proposals whose mutation a copy may have stored, oldest first. */
+  private final List<Attempt> unresolvedAttempts = new ArrayList<>(0);
 
   public EditAdmission(
       Services services, ReplicaSet replicaSet, ShardCopy copy, EditProtocol.Request request) {
@@ -75,7 +83,7 @@ public final class EditAdmission {
   }
 
   public CompletableFuture<EditProtocol.Response> start() {
-    loadAndEvaluate(request.edit() instanceof Edit.Replicate);
+    loadAndEvaluate(EditRules.needsFullHistory(request.edit()));
     return response;
   }
 
@@ -95,9 +103,6 @@ public final class EditAdmission {
       fail(
           Refusals.createCopyUnavailable(
               "The copy of shard " + request.shard() + " left service."));
-    } else if (request.edit() instanceof Edit.Purge purge
-        && EditRules.needsMoreHistory(document, purge)) {
-      restart();
     } else if (!isAssumptionValid(document)
         || !(evaluate(document) instanceof Verdict.Admitted admitted)) {
       readQuorum(null);
@@ -120,7 +125,14 @@ public final class EditAdmission {
     if (fetch != null) {
       context.handleOutcome(fetch, _ -> restart(), this::fail);
     } else if (services.locks().tryLock(request.key(), this::restart)) {
-      Proposal proposal = new Proposal(services, replicaSet, copy, document, admitted.mutation());
+      Mutation mutation = admitted.mutation();
+      if (request.edit() instanceof Edit.Purge purge && copy.getVote().isSoleCopy()) {
+        // A sole copy is its own quorum, so it stores both phases in one commit.
+        mutation =
+            new Mutation.AddCovers(
+                purge.id(), PurgeRules.computeSecondPhase(mutation.applyTo(document), purge));
+      }
+      Proposal proposal = new Proposal(services, replicaSet, copy, document, mutation);
       proposal.start(outcome -> handleOutcome(admitted, proposal, outcome));
     }
   }
@@ -128,15 +140,13 @@ public final class EditAdmission {
   private void handleOutcome(
       Verdict.Admitted admitted, Proposal proposal, Proposal.Outcome outcome) {
     switch (outcome) {
+      case Proposal.Saved _ when request.edit() instanceof Edit.Purge purge ->
+          runSecondPhase(purge, proposal, admitted.result());
       case Proposal.Saved _ -> succeed(admitted.result());
       case Proposal.Failed(DatabaseException cause, boolean isStoredSomewhere) -> {
         if (isStoredSomewhere) {
           mayBeStored = true;
-          unresolved = admitted;
-          unresolvedProposal = proposal;
-          mayHaveStoredWatermark |=
-              admitted.mutation() instanceof Mutation.AddCovers addCovers
-                  && addCovers.covers().watermark() != 0;
+          unresolvedAttempts.add(new Attempt(admitted, proposal));
         }
         if (Refusals.isDiskFull(cause)) {
           fail(cause);
@@ -145,6 +155,26 @@ public final class EditAdmission {
         }
       }
     }
+  }
+
+  /** Once started, it is saved or fails with an unknown outcome, and is never evaluated again. */
+  private void runSecondPhase(Edit.Purge purge, Proposal firstPhase, EditResult result) {
+    Document confirmed = firstPhase.getNextState();
+    Covers covers = PurgeRules.computeSecondPhase(confirmed, purge);
+    if (covers.equals(confirmed.covers())) {
+      succeed(result);
+      return;
+    }
+    mayBeStored = true;
+    Document entry = confirmed.applyCovers(covers).toRegistryEntry();
+    context.handleOutcome(
+        ReadRepair.storeOnQuorum(
+            context,
+            replicaSet,
+            new QuorumProtocol.MergeRequest(
+                request.shard(), entry, purge.id(), firstPhase.isUnanimous())),
+        _ -> succeed(result),
+        this::fail);
   }
 
   /** {@code proposalFailure} is null if the local state did not admit the edit. */
@@ -203,22 +233,17 @@ public final class EditAdmission {
 
   /** Returns the result of an earlier attempt that the quorum's {@code document} reflects. */
   private @Nullable EditResult findStoredResult(Document document) {
-    if (unresolved != null
-        && unresolved.mutation() instanceof Mutation.AddCovers addCovers
-        && document.covers().merge(addCovers.covers()).equals(document.covers())) {
+    if (request.edit() instanceof Edit.PurgeAll purge
+        && !unresolvedAttempts.isEmpty()
+        && unresolvedAttempts.getLast().verdict().mutation() instanceof Mutation.AddCovers addCovers
+        && document.covers().watermark() >= addCovers.covers().watermark()) {
       // The proposal may rest on a stale state, and the covers may be those of an earlier purge.
       List<Revision> remaining = document.leaves().stream().map(Leaf::revision).toList();
       boolean needsCurrentEpoch =
-          request.edit() instanceof Edit.PurgeAll purge
-              && purge.epoch() == Edit.PurgeAll.CURRENT_EPOCH
+          purge.epoch() == Edit.PurgeAll.CURRENT_EPOCH
               && (!remaining.isEmpty()
-                  || document.covers().watermark() != addCovers.covers().watermark());
-      // Only a peer's match shows that the proposal's leaves were current and that it removed them.
-      List<Revision> purged =
-          unresolvedProposal != null && unresolvedProposal.hasMatch()
-              ? unresolved.result().revisions()
-              : List.of();
-      return needsCurrentEpoch ? null : new EditResult(purged, remaining);
+                  || document.covers().getRootEpoch() != addCovers.covers().getRootEpoch());
+      return needsCurrentEpoch ? null : new EditResult(List.of(), remaining);
     }
     Revision revision =
         request.edit() instanceof Edit.Update update
@@ -241,11 +266,21 @@ public final class EditAdmission {
   }
 
   private void succeed(EditResult result) {
-    if (mayHaveStoredWatermark && !result.remaining().isEmpty()) {
-      fail(Refusals.createUnresolvedPurge());
-    } else {
-      response.complete(new EditProtocol.Saved(result));
+    response.complete(
+        new EditProtocol.Saved(
+            unresolvedAttempts.isEmpty() ? result : addEarlierPurgedLeaves(result)));
+  }
+
+  /** Only a peer's match shows that a proposal's leaves were current and that it removed them. */
+  private EditResult addEarlierPurgedLeaves(EditResult result) {
+    Set<Revision> revisions = new LinkedHashSet<>(result.revisions());
+    for (Attempt attempt : unresolvedAttempts) {
+      if (attempt.verdict().mutation() instanceof Mutation.AddCovers
+          && attempt.proposal().hasMatch()) {
+        revisions.addAll(attempt.verdict().result().revisions());
+      }
     }
+    return new EditResult(List.copyOf(revisions), result.remaining());
   }
 
   /** A 4xx status or a definite refusal promises that nothing was stored. */

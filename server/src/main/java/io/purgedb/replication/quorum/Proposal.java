@@ -49,10 +49,13 @@ final class Proposal implements HedgeTimer.Operation {
   /** One bit for each copy index whose final response, or local sync, is outstanding. */
   private int pendingCopies;
 
+  /** One bit for each peer that has applied the mutation. */
+  private int matchingCopies;
+
+  private @Nullable Document nextState;
   private int diskFullCount;
   private boolean isLocked = true;
   private boolean mayBeStored;
-  private boolean hasMatch;
   private boolean hasMismatch;
   private boolean isFinished;
 
@@ -105,7 +108,20 @@ final class Proposal implements HedgeTimer.Operation {
 
   /** Returns whether a peer has applied the mutation, even after the outcome was reported. */
   boolean hasMatch() {
-    return hasMatch;
+    return matchingCopies != 0;
+  }
+
+  /** Returns whether every peer has applied the mutation. */
+  boolean isUnanimous() {
+    return Integer.bitCount(matchingCopies) == replicaSet.getCopyCount() - 1;
+  }
+
+  /** Returns the state of each copy immediately after it applied the mutation. */
+  Document getNextState() {
+    if (nextState == null) {
+      nextState = mutation.applyTo(previous);
+    }
+    return nextState;
   }
 
   @Override
@@ -155,7 +171,7 @@ final class Proposal implements HedgeTimer.Operation {
   private void receiveMatch(StoreResponse response) {
     mayBeStored = true;
     if (localVote.formsQuorumWith(response.vote())) {
-      hasMatch = true;
+      matchingCopies |= 1 << response.vote().copyIndex();
       if (isLocked) {
         applyLocally();
       }
@@ -167,7 +183,7 @@ final class Proposal implements HedgeTimer.Operation {
     if (!copy.isServing() || copy.getIncarnation().number() != localVote.getIncarnation()) {
       return;
     }
-    Document next = mutation.applyTo(previous);
+    Document next = getNextState();
     long currentDigest = copy.store.getDigest(key);
     if (currentDigest == previousDigest
         && copy.chunks.findMissingIds(previous, mutation).isEmpty()) {

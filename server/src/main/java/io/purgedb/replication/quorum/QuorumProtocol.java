@@ -40,7 +40,13 @@ public final class QuorumProtocol {
   /** Asks a copy to apply {@code mutation} if its state has {@code expectedDigest}. */
   record ProposeRequest(ShardId shard, DocumentKey key, long expectedDigest, Mutation mutation) {}
 
-  record MergeRequest(ShardId shard, Document document, byte[] id) {}
+  /**
+   * Asks a copy to merge {@code document}.
+   *
+   * @param isUnanimousPurge whether it is the second phase of a purge whose first phase matched the
+   *     state of every copy
+   */
+  record MergeRequest(ShardId shard, Document document, byte[] id, boolean isUnanimousPurge) {}
 
   /** An interim response means "applied", and a final one with {@code isStored} "synced". */
   record StoreResponse(Vote vote, boolean isStale, boolean isStored) {}
@@ -116,10 +122,14 @@ public final class QuorumProtocol {
                 writeShard(buffer, request.shard());
                 writeKeyedDocument(buffer, request.document());
                 Encoding.writeBytes(buffer, request.id());
+                buffer.writeBoolean(request.isUnanimousPurge());
               },
               buffer ->
                   new MergeRequest(
-                      readShard(buffer), readKeyedDocument(buffer), Encoding.readBytes(buffer))),
+                      readShard(buffer),
+                      readKeyedDocument(buffer),
+                      Encoding.readBytes(buffer),
+                      buffer.readBoolean())),
           STORE_RESPONSE);
 
   private QuorumProtocol() {}

@@ -113,14 +113,16 @@ public final class QuorumReplica {
   private CompletableFuture<StoreResponse> serveMergeRequest(MergeRequest request) {
     ShardCopy copy = copies.getServingCopy(request.shard());
     Document incoming = request.document();
-    return writer
-        .merge(copy, incoming, request.id())
-        .thenCompose(
-            previous ->
-                respondAfterSync(
-                    copy,
-                    incoming.key(),
-                    createResponse(copy, copy.isServing() && previous.canAcknowledge(incoming))));
+    CompletableFuture<Document> merge =
+        request.isUnanimousPurge()
+            ? writer.mergeUnanimousPurge(copy, incoming, request.id())
+            : writer.merge(copy, incoming, request.id());
+    return merge.thenCompose(
+        previous ->
+            respondAfterSync(
+                copy,
+                incoming.key(),
+                createResponse(copy, copy.isServing() && previous.canAcknowledge(incoming))));
   }
 
   private static StoreResponse createResponse(ShardCopy copy, boolean isStored) {

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt to merge the states of two copies and to make the result durable on two. A failed
@@ -40,6 +41,9 @@ final class ReadRepair implements HedgeTimer.Operation {
   private boolean isMerged;
   private boolean isAbandoned;
 
+  /** The request that each attempt sends, or null if it reads the state from two copies. */
+  private @Nullable MergeRequest givenRequest;
+
   ReadRepair(
       QuorumContext context,
       ReplicaSet replicaSet,
@@ -56,6 +60,23 @@ final class ReadRepair implements HedgeTimer.Operation {
     this.pendingCounts = new int[replicaSet.getCopyCount()];
   }
 
+  /** Completes once two copies have merged and synced the state of {@code request}. */
+  static CompletableFuture<Document> storeOnQuorum(
+      QuorumContext context, ReplicaSet replicaSet, MergeRequest request) {
+    CompletableFuture<Document> result = new CompletableFuture<>();
+    ReadRepair repair =
+        new ReadRepair(
+            context,
+            replicaSet,
+            request.document().key(),
+            request.id(),
+            context.loop().getNanos(),
+            result);
+    repair.givenRequest = request;
+    repair.start();
+    return result;
+  }
+
   void start() {
     if (!replicaSet.hasResponsiveQuorum()) {
       // One copy's state completes nothing, and the requests of all coordinators would overload it.
@@ -63,8 +84,12 @@ final class ReadRepair implements HedgeTimer.Operation {
       retryIfStalled();
       return;
     }
-    ReadRequest request = new ReadRequest(replicaSet.getShard(), key, Detail.FULL_HISTORY, false);
-    callCopies(QuorumProtocol.READ, request, this::receiveState);
+    if (givenRequest != null) {
+      storeMerged(givenRequest, List.of());
+    } else {
+      ReadRequest request = new ReadRequest(replicaSet.getShard(), key, Detail.FULL_HISTORY, false);
+      callCopies(QuorumProtocol.READ, request, this::receiveState);
+    }
     context.hedgeTimer().watch(this, context.loop().getNanos());
   }
 
@@ -87,15 +112,17 @@ final class ReadRepair implements HedgeTimer.Operation {
     for (ReadResponse other : responses) {
       if (!isMerged && other.vote().formsQuorumWith(response.vote())) {
         isMerged = true;
+        Document merged = state.merge(Objects.requireNonNull(other.document()));
         storeMerged(
-            state.merge(Objects.requireNonNull(other.document())), List.of(response, other));
+            new MergeRequest(replicaSet.getShard(), merged, id, false), List.of(response, other));
         return;
       }
     }
     responses.add(response);
   }
 
-  private void storeMerged(Document merged, List<ReadResponse> sources) {
+  private void storeMerged(MergeRequest request, List<ReadResponse> sources) {
+    Document merged = request.document();
     for (ReadResponse source : sources) {
       if (source.digest() == merged.computeDigest()) {
         addHolder(source.vote(), merged);
@@ -104,7 +131,7 @@ final class ReadRepair implements HedgeTimer.Operation {
     if (!result.isDone()) {
       callCopies(
           QuorumProtocol.MERGE,
-          new MergeRequest(replicaSet.getShard(), merged, id),
+          request,
           response -> {
             if (response.isStored()) {
               addHolder(response.vote(), merged);
@@ -177,6 +204,7 @@ final class ReadRepair implements HedgeTimer.Operation {
     if (!isFinished()) {
       isAbandoned = true;
       ReadRepair next = new ReadRepair(context, replicaSet, key, id, startNanos, result);
+      next.givenRequest = givenRequest;
       context.retryPolicy().retry(replicaSet, startNanos, lastError, result, next::start);
     }
   }

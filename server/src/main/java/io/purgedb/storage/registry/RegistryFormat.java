@@ -47,7 +47,6 @@ public final class RegistryFormat {
   static final int PAGE_MASK = (1 << 25) - 1;
 
   private static final int KEY_BYTES = 16;
-  private static final int WATERMARK_NUMBER_COUNT = 2;
   private static final int VERSION_NUMBER_COUNT = 2;
   private static final String SUFFIX = ".registry";
   private static final byte[] NO_ID = {};
@@ -109,14 +108,8 @@ public final class RegistryFormat {
           && content.getLong(offset + Long.BYTES) == key.low()) {
         matchOffset = offset;
       }
-      int coversOffset = offset + KEY_BYTES;
-      offset = skipNumbers(bytes, coversOffset, WATERMARK_NUMBER_COUNT);
-      if (bytes[offset++] != 0) {
-        // The list of revisions is not empty.
-        DocumentCodec.readCovers(content.readerIndex(coversOffset));
-        offset = content.readerIndex();
-      }
-      offset = skipNumbers(bytes, offset, VERSION_NUMBER_COUNT);
+      DocumentCodec.skipCovers(content.readerIndex(offset + KEY_BYTES));
+      offset = skipNumbers(bytes, content.readerIndex(), VERSION_NUMBER_COUNT);
     }
     return matchOffset < 0 ? null : readState(content.readerIndex(matchOffset));
   }

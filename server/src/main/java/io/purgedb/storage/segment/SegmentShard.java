@@ -135,7 +135,7 @@ final class SegmentShard implements ShardStore {
   }
 
   @Override
-  public void put(Document previous, Document next, byte[] id) {
+  public void put(Document previous, Document next, byte @Nullable [] id) {
     if (isDropped) {
       throw createDroppedFailure();
     }
@@ -149,7 +149,7 @@ final class SegmentShard implements ShardStore {
       store.stateRecords.appendColdKeyCount(state);
     }
     long previousPosition = ordinal < 0 ? LogRecord.NO_POSITION : keys.getPosition(ordinal);
-    if (next.requiresErasureOf(previous)) {
+    if (id != null && next.requiresErasureOf(previous)) {
       state.purgeSequence = Math.max(state.purgeSequence, state.baseSequence) + 1;
       DataRecords.appendPurge(log, state, id, next.toRegistryEntry(), previousPosition);
       previousPosition = LogRecord.NO_POSITION;

@@ -222,6 +222,31 @@ final class DocumentRoutesTest {
   }
 
   @Test
+  void refusesAnAmbiguousPurgeBeforeItsFirstEffect() throws IOException {
+    for (String query : List.of("dry_run=true", "rev=1-a", "w=2&selector=x")) {
+      assertThat(send("POST", "/db/_purge?" + query, "{'a':'*'}").getError())
+          .as(query)
+          .isEqualTo("400 bad_request");
+    }
+    for (String member :
+        List.of(
+            "'b':['+1-<a>']",
+            "'b':['01-<a>']",
+            "'b':['\u0661-<a>']",
+            "'b':['1-<a> ']",
+            "'b':' *'",
+            "'\\u0061':[]",
+            "'\\ud800':'*'",
+            "'':'*'")) {
+      assertThat(send("POST", "/db/_purge", "{'a':'*'," + member + "}").status())
+          .as(member)
+          .isEqualTo(400);
+    }
+    assertThat(service.documents).isEmpty();
+    assertThat(send("POST", "/db/_purge?w=1", "{'a':'*'}").status()).isEqualTo(201);
+  }
+
+  @Test
   void limitsIdsPerPurge() throws IOException {
     String members =
         IntStream.range(0, PurgeHandler.MAX_ID_COUNT)

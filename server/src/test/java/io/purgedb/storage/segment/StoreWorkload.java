@@ -181,6 +181,6 @@ final class StoreWorkload {
                     leaf.version() <= next.stemVersion() && next.findLeaf(leaf.revision()) == null);
     return !next.covers().equals(previous.covers())
         || (next.leaves().isEmpty() && !previous.leaves().isEmpty())
-        || (dropsStemmedLeaf && !next.covers().revisions().isEmpty());
+        || (dropsStemmedLeaf && next.covers().getExactCount() > 0);
   }
 }

@@ -19,6 +19,7 @@ public final class Checkers {
             new SavedWriteIsSyncedTwice(cluster),
             new RefusedWriteIsNotStored(),
             new PurgedRevisionIsNotReturned(),
+            new PurgedTreeIsNotReturned(),
             new AncestorOfPurgedLeafIsNotReturned(),
             new SupersededRevisionIsNotReturned(),
             new SavedWriteIsRetained(),

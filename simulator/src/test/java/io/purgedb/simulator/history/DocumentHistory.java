@@ -124,11 +124,15 @@ public final class DocumentHistory {
     if (!(purge.edit instanceof Edit.Purge named)) {
       return startedBeforePurgeEnded;
     }
-    boolean overlaps = startedBeforePurgeEnded && revision.savedTime > purge.startTime;
+    // The first phase was not on two copies while a quorum read still returned a named revision.
+    long firstPhaseTime = purge.startTime;
+    for (Revision name : named.revisions()) {
+      firstPhaseTime = Math.max(firstPhaseTime, revisions.get(name).lastReadTime);
+    }
+    boolean overlaps = startedBeforePurgeEnded && revision.savedTime > firstPhaseTime;
     for (Revision name : named.revisions()) {
       KnownRevision target = revisions.get(name);
-      if (target.descendsFrom(revision)
-          || (overlaps && revision.getPosition() <= target.getPosition())) {
+      if (target.descendsFrom(revision) || (overlaps && revision.epoch <= target.epoch)) {
         return true;
       }
     }
@@ -146,13 +150,12 @@ public final class DocumentHistory {
   /** A create yields a root in some epoch, or a child of some tombstone. */
   private KnownRevision matchCreate(EditRequest create, Revision revision) {
     Content content = ((Edit.Update) create.edit).content();
-    if (revision.generation() == 1) {
-      // The retries of one purge of "*" may each start an epoch.
-      for (int epoch = 0; epoch <= 8 * purges.size(); epoch++) {
-        for (int counter = 0; counter < MAX_REHASH_COUNT; counter++) {
-          if (computeRevision(key, epoch, null, content, counter).equals(revision)) {
-            return new KnownRevision(revision, null, epoch, content, create);
-          }
+    // The retries of one purge of "*" may each start an epoch.
+    for (int epoch = 0; epoch <= 8 * purges.size(); epoch++) {
+      for (int counter = 0; counter < MAX_REHASH_COUNT; counter++) {
+        Revision root = computeRevision(key, epoch, null, content, counter);
+        if (root.hashHigh() == revision.hashHigh() && root.hashLow() == revision.hashLow()) {
+          return new KnownRevision(revision, null, epoch, content, create);
         }
       }
     }

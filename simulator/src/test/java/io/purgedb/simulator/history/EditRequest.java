@@ -1,6 +1,7 @@
 package io.purgedb.simulator.history;
 
 import io.purgedb.model.Edit;
+import io.purgedb.model.EditResult;
 
 /** One client edit and its outcome. */
 public final class EditRequest {
@@ -18,6 +19,9 @@ public final class EditRequest {
 
   /** The revision that a write stores; null for a purge and for a create. */
   public KnownRevision revision;
+
+  /** Null unless the edit was saved. */
+  public EditResult result;
 
   public Outcome outcome = Outcome.PENDING;
   public int status;

@@ -56,6 +56,7 @@ public final class History {
 
   public void recordResult(EditRequest request, EditResult result) {
     finishEdit(request, Outcome.SAVED, 201);
+    request.result = result;
     DocumentHistory document = request.document;
     List<KnownRevision> revisions =
         result.revisions().stream().map(revision -> getRevision(document, revision)).toList();
@@ -82,7 +83,10 @@ public final class History {
   public void recordRead(Observation observation) {
     recordObservation(observation);
     long now = advanceTime();
-    observation.leaves().forEach(leaf -> observation.document().markSaved(leaf, now));
+    for (KnownRevision leaf : observation.leaves()) {
+      observation.document().markSaved(leaf, now);
+      leaf.lastReadTime = Math.max(leaf.lastReadTime, observation.startTime());
+    }
   }
 
   public void recordObservation(Observation observation) {

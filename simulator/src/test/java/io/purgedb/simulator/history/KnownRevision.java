@@ -23,6 +23,9 @@ public final class KnownRevision {
   /** When a write of it was saved, or a document read returned it. */
   public long savedTime = History.NEVER;
 
+  /** The start of the latest document read that returned it, or 0. */
+  public long lastReadTime;
+
   /** When a descendant was saved. */
   public long supersededTime = History.NEVER;
 
@@ -55,10 +58,6 @@ public final class KnownRevision {
    */
   public boolean isExternal() {
     return request.edit instanceof Edit.Replicate;
-  }
-
-  public long getPosition() {
-    return (long) epoch << 32 | revision.generation();
   }
 
   /** Returns this revision and all its ancestors, newest first. */

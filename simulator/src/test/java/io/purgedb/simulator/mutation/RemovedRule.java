@@ -12,11 +12,7 @@ public enum RemovedRule {
           "completedFuture(null)")),
   ANCESTOR_COVERS(
       "ConcurrentEditTest#purgeOfARevisionThatTheQuorumLacksCoversItsAncestors",
-      new Patch("model/DocumentMerger", "leaf.getPath(Integer.MAX_VALUE)", "leaf.getPath(1)"),
-      new Patch(
-          "model/EditRules",
-          "exact.addAll(path.subList(path.indexOf(revision), path.size()))",
-          "exact.add(revision)")),
+      new Patch("model/AncestorCollector", "distance <= leaf.getAncestorCount()", "distance < 0")),
   REGISTRY_CHECK(
       "LaggingCopyTest#delayedResponseDoesNotRestoreAPurgedRevision",
       new Patch(
@@ -77,9 +73,23 @@ public enum RemovedRule {
   ASSUMED_COVERS(
       "ConcurrentEditTest#lateCreateDoesNotRestoreAPurgedDocument",
       new Patch("replication/quorum/EditAdmission", "return !hasAssumption", "return true")),
+  SECOND_PHASE(
+      "TwoPhasePurgeTest#purgeOfEveryLeafCoversUnsavedEditsOnACutOffCopy",
+      new Patch("replication/quorum/EditAdmission", "covers.equals(confirmed.covers())", "true")),
+  EXACT_FIRST_PHASE(
+      "TwoPhasePurgeTest#unsavedPurgeSparesLaterConflicts",
+      new Patch("model/PurgeRules", "Covers.createPending(", "Covers.createClosed(")),
+  REMAINING_LEAF_CHECK(
+      "TwoPhasePurgeTest#repeatedPurgeRechecksTheLeavesOnTwoCopies",
+      new Patch("model/PurgeRules", "leaf.epoch() < epochCount", "false")),
+  ROOT_EPOCH_BETWEEN_PHASES(
+      "TwoPhasePurgeTest#documentCreatedBetweenThePhasesSurvivesTheSecond",
+      new Patch("model/Covers", "pendingEpochCount, watermark == 0 ?", "0, watermark == 0 ?")),
+  SUBTREE_COVER(
+      "TwoPhasePurgeTest#purgeOfOneLeafCoversItsUnsavedChild",
+      new Patch("model/Covers", "cover.kind() == Kind.SUBTREE", "false")),
   UNRESOLVED_WATERMARK(
-      "ConcurrentEditTest#purgePromisesNoRemainingLeafWhileItsWatermarkMayStillArrive",
-      new Patch("replication/quorum/EditAdmission", "mayHaveStoredWatermark &&", "false &&"),
+      "TwoPhasePurgeTest#purgePromisesNoRemainingLeafWhileItsWatermarkMayStillArrive",
       new Patch("coordinator/document/EditForwarding", "edit instanceof Edit.Purge", "false")),
   DAMAGE_DURING_QUERY(
       "DiskFaultTest#changeFeedSkipsNoWriteWhenItsCopyFindsDamageDuringTheQuery",

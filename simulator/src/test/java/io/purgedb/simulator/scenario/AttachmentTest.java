@@ -138,7 +138,16 @@ class AttachmentTest {
     cluster.network.heal();
     cluster.network.isolate(third.id);
     first.start();
-    saveEdit(second, new Edit.Purge(ID, List.of(parent)));
+    // The purge ends after its first phase: the second would cover the update.
+    scheduler.runFor(Duration.ofSeconds(5));
+    cluster.network.blockOneWay(second.id, first.id);
+    Edit purge = new Edit.Purge(ID, List.of(parent));
+    first.call(() -> first.getDocuments().edit(cluster.getDatabase(), purge));
+    scheduler.runUntil(() -> getDigest(second) != digest);
+    first.crashProcess();
+    cluster.network.heal();
+    cluster.network.isolate(third.id);
+    first.start();
     assertErased(List.of(first, second), List.of("kept"));
 
     cluster.network.heal();

@@ -25,7 +25,7 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
-/** Purge checkpoints, their expiry, and reseed. */
+/** Purge checkpoints, their expiry, and reseed. With a copy cut off, a purge logs both phases. */
 class CheckpointTest {
   private static final String THIRD_CONSUMER = "peer/2";
 
@@ -35,7 +35,7 @@ class CheckpointTest {
     scenario.network.isolate(scenario.third.id);
     scenario.savePurges(scenario.first, 10);
     scenario.runForSeconds(10);
-    assertThat(getPurgeLog(scenario.first).getRecordCount(0)).isEqualTo(10);
+    assertThat(getPurgeLog(scenario.first).getRecordCount(0)).isEqualTo(2 * 10);
     scenario.assertConvergesTo();
     assertThat(getPurgeLog(scenario.first).getRecordCount(0)).isZero();
   }
@@ -172,7 +172,7 @@ class CheckpointTest {
       }
       retainedCounts.add(getPurgeLog(scenario.first).getRecordCount(0));
     }
-    assertThat(retainedCounts.subList(0, 3)).containsExactly(121L, 241L, 361L);
+    assertThat(retainedCounts.subList(0, 3)).containsExactly(2 * 121L, 2 * 241L, 2 * 361L);
     assertThat(retainedCounts.subList(4, 8)).containsOnly(0L);
     assertThat(getPurgeLog(scenario.second).findCheckpoint(THIRD_CONSUMER).isExpired()).isTrue();
     scenario.network.heal();

@@ -3,6 +3,7 @@ package io.purgedb.simulator.scenario;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.purgedb.coordinator.document.WriteRouting;
 import io.purgedb.model.Edit;
 import io.purgedb.model.Revision;
 import io.purgedb.replication.copy.CopyStatus;
@@ -58,6 +59,20 @@ final class Scenario implements HistoryListener {
     awaitEqualCopies();
   }
 
+  /** Returns a scenario in which each coordinator forwards edits to the first copy. */
+  static Scenario createWithForwarding(long seed) {
+    return new Scenario(
+        seed,
+        random ->
+            new ClusterConfig(
+                3,
+                1,
+                1,
+                4,
+                WriteRouting.FIRST_COPY,
+                ClusterConfig.createSingleShard(random).worker()));
+  }
+
   @Override
   public void onObservation(Observation observation) {
     lastLeaves = observation.leaves();
@@ -71,7 +86,8 @@ final class Scenario implements HistoryListener {
   /** Returns a {@code new_edits=false} write of a new child of {@code parent}, or of a new root. */
   Edit createBranch(KnownRevision parent) {
     List<Revision> path = new ArrayList<>(parent == null ? List.of() : getPath(parent));
-    path.addFirst(new Revision(path.size() + 1, 0, simulation.history.advanceTime()));
+    int generation = parent == null ? 1 : parent.revision.generation() + 1;
+    path.addFirst(new Revision(generation, 0, simulation.history.advanceTime()));
     return new Edit.Replicate(ID.getBytes(UTF_8), path, contents.createContent(false));
   }
 
@@ -97,6 +113,24 @@ final class Scenario implements HistoryListener {
 
   KnownRevision saveUpdate(SimulatedNode node, KnownRevision parent) {
     return saveEdit(node, createUpdate(ID, parent));
+  }
+
+  /** The third copy stores {@code edit}, but its responses are lost. It ends up isolated. */
+  EditRequest storeOnThirdOnly(Edit edit) {
+    awaitEqualCopies();
+    return storeOnOnePeer(edit, third, second);
+  }
+
+  /** Sends {@code edit} to the first copy; only {@code peer} stores it. The third is isolated. */
+  EditRequest storeOnOnePeer(Edit edit, SimulatedNode peer, SimulatedNode otherPeer) {
+    network.isolate(otherPeer.id);
+    network.blockOneWay(peer.id, first.id);
+    EditRequest request = sendEdit(first, edit);
+    assertThat(request.status).isEqualTo(503);
+    assertThat(getCopy(peer).getDigests()).isNotEqualTo(getCopy(first).getDigests());
+    network.heal();
+    network.isolate(third.id);
+    return request;
   }
 
   /** Creates and purges {@code count} other documents. */

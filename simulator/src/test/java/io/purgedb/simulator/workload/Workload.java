@@ -159,7 +159,8 @@ public final class Workload implements HistoryListener {
         return new Edit.Replicate(document.getIdBytes(), path, base.content);
       }
     }
-    path.addFirst(new Revision(path.size() + 1, random.nextLong(), random.nextLong()));
+    int generation = path.isEmpty() ? 1 : path.getFirst().generation() + 1;
+    path.addFirst(new Revision(generation, random.nextLong(), random.nextLong()));
     Content content = contents.createContent(false);
     return new Edit.Replicate(document.getIdBytes(), path, content);
   }

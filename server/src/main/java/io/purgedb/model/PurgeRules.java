@@ -1,0 +1,150 @@
+package io.purgedb.model;
+
+import io.purgedb.model.ExactCover.Kind;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Decides which covers a purge adds.
+ *
+ * <p>A purge by revision has two phases. The first covers the named revisions and their ancestors,
+ * so it removes no other write if it reaches one copy only and spreads much later. Once two copies
+ * have synced the same resulting state, no other leaf was saved before it, and the second phase
+ * covers the unsaved edits that a third copy may hold.
+ */
+public final class PurgeRules {
+  private PurgeRules() {}
+
+  /**
+   * Returns the verdict on the first phase. It is admitted, although it may add no cover, whenever
+   * the second phase is outstanding: its proposal rechecks the leaves on two copies.
+   */
+  static Verdict evaluatePurge(Document document, Edit.Purge purge) {
+    Covers covers = computeExactCovers(document, purge);
+    EditResult result = computeResult(document, covers);
+    if (result.remaining().isEmpty()) {
+      covers = covers.merge(computeNextRoot(document.covers().merge(covers)));
+    }
+    boolean isComplete =
+        includesCovers(document, covers)
+            && includesCovers(document, computeSecondPhase(document, purge));
+    return createVerdict(purge, covers, result, isComplete);
+  }
+
+  static Verdict evaluatePurgeAll(Document document, Edit.PurgeAll purge) {
+    int epoch =
+        purge.epoch() == Edit.PurgeAll.CURRENT_EPOCH
+            ? document.covers().getRootEpoch()
+            : purge.epoch();
+    int generation = computePurgedGeneration(document.covers(), epoch);
+    for (Leaf leaf : document.leaves()) {
+      if (leaf.epoch() <= epoch) {
+        generation = Math.max(generation, leaf.revision().generation());
+      }
+    }
+    Covers covers = Covers.createClosed(epoch, generation);
+    boolean isComplete = covers.watermark() <= document.covers().watermark();
+    return createVerdict(purge, covers, computeResult(document, covers), isComplete);
+  }
+
+  /**
+   * Returns the covers of {@code confirmed} after the second phase of {@code purge}.
+   *
+   * @param confirmed the state after the first phase, with full history. The result may be stored
+   *     only after two copies have synced exactly this state
+   */
+  public static Covers computeSecondPhase(Document confirmed, Edit.Purge purge) {
+    int epochCount = confirmed.covers().pendingEpochCount();
+    boolean hasRemainingLeaf =
+        confirmed.leaves().stream().anyMatch(leaf -> leaf.epoch() < epochCount);
+    Covers covers = hasRemainingLeaf ? confirmed.covers() : confirmed.covers().closePendingEpochs();
+    List<ExactCover> subtrees = new ArrayList<>();
+    for (Revision revision : purge.revisions()) {
+      ExactCover cover = covers.findExactCover(purge.id(), revision);
+      if (cover != null && !mayHaveDescendant(confirmed, revision)) {
+        subtrees.add(cover.withKind(Kind.SUBTREE));
+      }
+    }
+    return covers.merge(Covers.createExact(subtrees));
+  }
+
+  /** A leaf whose history does not reach the generation of {@code revision} may descend from it. */
+  private static boolean mayHaveDescendant(Document document, Revision revision) {
+    return document.leaves().stream()
+        .anyMatch(
+            leaf ->
+                leaf.contains(revision)
+                    || leaf.revision().generation() - leaf.getAncestorCount()
+                        > revision.generation());
+  }
+
+  private static Covers computeExactCovers(Document document, Edit.Purge purge) {
+    byte[] id = purge.id();
+    List<ExactCover> exactCovers = new ArrayList<>();
+    AncestorCollector ancestors = new AncestorCollector(id, document.covers(), exactCovers);
+    for (Revision revision : purge.revisions()) {
+      Leaf descendant = document.findDescendant(revision);
+      ExactCover stored = document.covers().findExactCover(id, revision);
+      if (descendant != null) {
+        exactCovers.add(ExactCover.create(id, revision, descendant.epoch(), Kind.NAMED));
+        ancestors.addPath(
+            descendant, descendant.revision().generation() - revision.generation() + 1);
+      } else if (stored != null) {
+        exactCovers.add(stored.withKind(Kind.NAMED));
+      } else if (!isBelowEveryRoot(document, revision) || Document.isLocalId(id)) {
+        exactCovers.add(ExactCover.create(id, revision, ExactCover.UNKNOWN_EPOCH, Kind.NAMED));
+      }
+    }
+    return Covers.createExact(exactCovers);
+  }
+
+  /** Returns whether no open epoch can hold {@code revision}, as when a purge is repeated. */
+  private static boolean isBelowEveryRoot(Document document, Revision revision) {
+    return document.leaves().isEmpty()
+        && document.covers().isClosed()
+        && revision.generation() < document.covers().getRootGeneration();
+  }
+
+  /** Returns the covers that start a new tree after the trees that {@code covers} removes. */
+  private static Covers computeNextRoot(Covers covers) {
+    int lastEpoch = -1;
+    for (ExactCover cover : covers.exactCovers()) {
+      if (cover.hasKnownEpoch()) {
+        lastEpoch = Math.max(lastEpoch, cover.epoch());
+      }
+    }
+    return lastEpoch < 0
+        ? Covers.NONE
+        : Covers.createPending(lastEpoch, computePurgedGeneration(covers, lastEpoch));
+  }
+
+  private static int computePurgedGeneration(Covers covers, int lastEpoch) {
+    int generation = covers.getHighestGeneration();
+    for (ExactCover cover : covers.exactCovers()) {
+      if (cover.epoch() <= lastEpoch) {
+        generation = Math.max(generation, cover.keyedHash().generation());
+      }
+    }
+    return generation;
+  }
+
+  private static EditResult computeResult(Document document, Covers covers) {
+    List<Revision> purged = new ArrayList<>();
+    List<Revision> remaining = new ArrayList<>();
+    for (Leaf leaf : document.leaves()) {
+      (covers.covers(document.id(), leaf) ? purged : remaining).add(leaf.revision());
+    }
+    return new EditResult(purged, remaining);
+  }
+
+  private static boolean includesCovers(Document document, Covers covers) {
+    return document.covers().merge(covers).equals(document.covers());
+  }
+
+  private static Verdict createVerdict(
+      Edit purge, Covers covers, EditResult result, boolean isComplete) {
+    return isComplete
+        ? new Verdict.Unchanged(result)
+        : new Verdict.Admitted(new Mutation.AddCovers(purge.id(), covers), result);
+  }
+}

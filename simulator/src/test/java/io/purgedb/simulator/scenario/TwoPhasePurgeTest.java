@@ -1,0 +1,211 @@
+package io.purgedb.simulator.scenario;
+
+import static io.purgedb.simulator.scenario.Scenario.ID;
+import static io.purgedb.simulator.scenario.Scenario.createPurge;
+import static io.purgedb.simulator.scenario.Scenario.getCopy;
+import static io.purgedb.simulator.scenario.Scenario.getPurgeLog;
+import static io.purgedb.simulator.scenario.Scenario.hasMarker;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.purgedb.model.Covers;
+import io.purgedb.model.DocumentKey;
+import io.purgedb.model.Edit;
+import io.purgedb.simulator.cluster.SimulatedNode;
+import io.purgedb.simulator.history.EditRequest;
+import io.purgedb.simulator.history.KnownRevision;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Faults before, between and during the two phases of a purge by revision. */
+class TwoPhasePurgeTest {
+  /** The method id of the call that stores the second phase. */
+  private static final int MERGE_METHOD_ID = 2;
+
+  private static final int METHOD_OFFSET = 1 + Long.BYTES;
+
+  @SeededTest
+  void purgeOfEveryLeafCoversUnsavedEditsOnACutOffCopy(long seed) {
+    Scenario scenario = new Scenario(seed);
+    for (boolean isChild : List.of(true, false)) {
+      KnownRevision root = scenario.saveUpdate(scenario.first, null);
+      KnownRevision leaf = scenario.saveUpdate(scenario.first, root);
+      Edit edit = isChild ? scenario.createUpdate(ID, leaf) : scenario.createBranch(root);
+      KnownRevision unsaved = scenario.storeOnThirdOnly(edit).revision;
+
+      scenario.saveEdit(scenario.first, createPurge(leaf));
+
+      scenario.assertConvergesTo();
+      scenario.runForSeconds(10);
+      assertThat(hasMarker(scenario.third, unsaved)).isFalse();
+    }
+  }
+
+  @SeededTest
+  void purgeOfOneLeafCoversItsUnsavedChild(long seed) {
+    Scenario scenario = new Scenario(seed);
+    KnownRevision leaf = scenario.saveUpdate(scenario.first, null);
+    KnownRevision conflict = scenario.saveEdit(scenario.first, scenario.createBranch(null));
+    KnownRevision unsaved = scenario.storeOnThirdOnly(scenario.createUpdate(ID, leaf)).revision;
+
+    scenario.saveEdit(scenario.first, createPurge(leaf));
+
+    scenario.assertConvergesTo(conflict);
+    scenario.runForSeconds(10);
+    assertThat(hasMarker(scenario.third, unsaved)).isFalse();
+  }
+
+  @SeededTest
+  void secondPhaseSurvivesAPowerLossRightAfterTheResponse(long seed) {
+    Scenario scenario = new Scenario(seed);
+    KnownRevision leaf = scenario.saveUpdate(scenario.first, null);
+    scenario.storeOnThirdOnly(scenario.createUpdate(ID, leaf));
+
+    scenario.saveEdit(scenario.first, createPurge(leaf));
+    scenario.first.eraseDisk();
+    scenario.second.cutPower();
+    scenario.startNode(scenario.first);
+    scenario.startNode(scenario.second);
+
+    scenario.assertConvergesTo();
+  }
+
+  @SeededTest
+  void unsavedPurgeSparesALaterUpdateOfTheNamedLeaf(long seed) {
+    Scenario scenario = new Scenario(seed);
+    KnownRevision parent = scenario.saveUpdate(scenario.first, null);
+    scenario.storeOnThirdOnly(createPurge(parent));
+
+    scenario.assertConvergesTo(scenario.saveUpdate(scenario.first, parent));
+  }
+
+  @SeededTest
+  void unsavedPurgeSparesLaterConflicts(long seed) {
+    Scenario scenario = new Scenario(seed);
+    KnownRevision root = scenario.saveUpdate(scenario.first, null);
+    scenario.storeOnThirdOnly(createPurge(scenario.saveUpdate(scenario.first, root)));
+
+    scenario.assertConvergesTo(
+        scenario.saveEdit(scenario.first, scenario.createBranch(root)),
+        scenario.saveEdit(scenario.first, scenario.createBranch(null)));
+  }
+
+  @SeededTest
+  void unsavedPurgeSparesADocumentThatIsCreatedAfterTheRetry(long seed) {
+    Scenario scenario = new Scenario(seed);
+    KnownRevision purged =
+        scenario.saveUpdate(scenario.first, scenario.saveUpdate(scenario.first, null));
+    scenario.storeOnThirdOnly(createPurge(purged));
+    scenario.saveEdit(scenario.first, createPurge(purged));
+
+    scenario.assertConvergesTo(scenario.saveUpdate(scenario.first, null));
+    assertThat(loadCovers(scenario, scenario.third).getExactCount()).isZero();
+  }
+
+  @SeededTest
+  void repeatedPurgeCompletesTheSecondPhase(long seed) {
+    Scenario scenario = new Scenario(seed);
+    KnownRevision root = scenario.saveUpdate(scenario.first, null);
+    KnownRevision leaf = scenario.saveUpdate(scenario.first, root);
+    scenario.storeOnThirdOnly(scenario.createBranch(root));
+    scenario.runForSeconds(3);
+    scenario.storeOnOnePeer(createPurge(leaf), scenario.second, scenario.third);
+    scenario.runForSeconds(3);
+    assertThat(loadCovers(scenario, scenario.first).pendingEpochCount()).isEqualTo(1);
+
+    scenario.saveEdit(scenario.first, createPurge(leaf));
+
+    scenario.assertConvergesTo();
+  }
+
+  @SeededTest
+  void repeatedPurgeRechecksTheLeavesOnTwoCopies(long seed) {
+    Scenario scenario = new Scenario(seed);
+    SimulatedNode stale = scenario.third;
+    KnownRevision parent = scenario.saveUpdate(scenario.first, null);
+    scenario.storeOnThirdOnly(createPurge(parent));
+    KnownRevision child = scenario.saveUpdate(scenario.first, parent);
+
+    // The stale copy holds the first phase and no leaf when it evaluates the repeated purge.
+    scenario.network.holdMessagesUnless((sourceId, _, _) -> sourceId != stale.id);
+    scenario.network.heal();
+    CompletableFuture<EditRequest> response = scenario.client.sendEdit(stale, createPurge(parent));
+    scenario.scheduler.runFor(Duration.ofMillis(1));
+    scenario.network.releaseHeldMessages();
+    scenario.scheduler.await(response);
+    scenario.assertConvergesTo(child);
+
+    assertThat(scenario.sendEdit(stale, createPurge(parent)).result.remaining())
+        .containsExactly(child.revision);
+    scenario.assertConvergesTo(child);
+  }
+
+  @SeededTest
+  void documentCreatedBetweenThePhasesSurvivesTheSecond(long seed) {
+    Scenario scenario = new Scenario(seed);
+    KnownRevision purged = scenario.saveUpdate(scenario.first, null);
+    scenario.storeOnThirdOnly(createPurge(purged));
+    scenario.assertConvergesTo();
+
+    assertThat(scenario.sendEdit(scenario.first, scenario.createBranch(null)).status)
+        .isEqualTo(403);
+    KnownRevision created = scenario.saveUpdate(scenario.first, null);
+    scenario.saveEdit(scenario.second, createPurge(purged));
+
+    scenario.assertConvergesTo(created);
+    assertThat(created.revision.generation()).isEqualTo(2);
+    assertThat(loadCovers(scenario, scenario.first).pendingEpochCount()).isZero();
+  }
+
+  @SeededTest
+  void purgePromisesNoRemainingLeafWhileItsWatermarkMayStillArrive(long seed) {
+    Scenario scenario = Scenario.createWithForwarding(seed);
+    SimulatedNode first = scenario.first;
+    KnownRevision parent = scenario.saveUpdate(first, null);
+    KnownRevision child = scenario.storeOnThirdOnly(scenario.createUpdate(ID, parent)).revision;
+    scenario.runForSeconds(10);
+
+    // Only the first copy stores the second phase. The other two then agree on the unsaved child.
+    scenario.network.holdMessagesUnless((_, _, message) -> !isMergeRequest(message));
+    CompletableFuture<EditRequest> purge =
+        scenario.client.sendEdit(scenario.second, createPurge(parent));
+    while (loadCovers(scenario, first).watermark() == 0) {
+      assertThat(purge).isNotDone();
+      scenario.scheduler.runFor(Duration.ofNanos(20_000));
+    }
+    scenario.network.heal();
+    scenario.network.isolate(first.id);
+    scenario.network.releaseHeldMessages();
+
+    assertThat(scenario.scheduler.await(purge).status).isEqualTo(503);
+    assertThat(scenario.readLeaves(scenario.second)).containsExactly(child);
+    scenario.assertConvergesTo();
+  }
+
+  @SeededTest
+  void secondPhaseIsLoggedOnlyIfACopyMissedTheFirst(long seed) {
+    Scenario scenario = new Scenario(seed);
+    scenario.runForSeconds(2);
+    // The first record of an incarnation raises the sequence to its base.
+    scenario.savePurges(scenario.first, 1);
+    int purgeCount = 20;
+    long startSequence = getPurgeLog(scenario.first).getSequence();
+    scenario.savePurges(scenario.first, purgeCount);
+    long healthySequence = getPurgeLog(scenario.first).getSequence();
+    scenario.network.isolate(scenario.third.id);
+    scenario.savePurges(scenario.first, purgeCount);
+
+    assertThat(healthySequence - startSequence).isLessThan(2L * purgeCount);
+    assertThat(getPurgeLog(scenario.first).getSequence() - healthySequence)
+        .isEqualTo(2L * purgeCount);
+  }
+
+  private static boolean isMergeRequest(byte[] message) {
+    return Scenario.isRequest(message) && message[METHOD_OFFSET] == MERGE_METHOD_ID;
+  }
+
+  private static Covers loadCovers(Scenario scenario, SimulatedNode node) {
+    DocumentKey key = scenario.simulation.history.getDocument(ID).key;
+    return scenario.scheduler.await(getCopy(node).store().load(key, false)).covers();
+  }
+}
