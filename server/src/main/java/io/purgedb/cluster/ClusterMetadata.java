@@ -69,6 +69,11 @@ public record ClusterMetadata(
     return nodes.keySet().stream().filter(nodeId -> !hasDeparted(nodeId)).toList();
   }
 
+  ClusterMetadata withVersion(long newVersion) {
+    return new ClusterMetadata(
+        newVersion, clusterId, voterEpoch, nodes, removedNodeIds, databases, properties);
+  }
+
   boolean hasVoterMajority(Predicate<Integer> isIncluded) {
     return Placement.isMajority(getVoterIds(), isIncluded);
   }

@@ -1,11 +1,10 @@
 package io.purgedb.cluster;
 
 import io.purgedb.cluster.MetadataCommand.SetClusterProperty;
+import io.purgedb.cluster.raft.Codecs;
 import io.purgedb.cluster.raft.StateFile;
-import io.purgedb.model.Encoding;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.io.FileSystem;
-import io.purgedb.transport.Codec;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -35,20 +34,6 @@ final class LostDisks {
   private static final Logger LOGGER = LoggerFactory.getLogger(LostDisks.class);
   private static final String PROPERTY_PREFIX = "_disk_generation/";
   private static final long CHECK_PERIOD_NANOS = Duration.ofMillis(200).toNanos();
-  private static final Codec<Map<Integer, Long>> CODEC =
-      new Codec<>(
-          (buffer, generations) ->
-              Encoding.writeList(
-                  buffer,
-                  generations.entrySet(),
-                  (_, entry) -> buffer.writeInt(entry.getKey()).writeLong(entry.getValue())),
-          buffer -> {
-            Map<Integer, Long> generations = new TreeMap<>();
-            for (int count = Encoding.readVarInt(buffer); count > 0; count--) {
-              generations.put(buffer.readInt(), buffer.readLong());
-            }
-            return generations;
-          });
 
   private final EventLoop loop;
   private final int localNodeId;
@@ -60,7 +45,7 @@ final class LostDisks {
       throws IOException {
     this.loop = loop;
     this.localNodeId = localNodeId;
-    file = new StateFile<>(loop, fileSystem, directory, "lost-disks", CODEC);
+    file = new StateFile<>(loop, fileSystem, directory, "lost-disks", Codecs.LONGS_BY_NODE_ID);
     try {
       Map<Integer, Long> stored = file.read();
       pendingGenerations = stored != null ? stored : Map.of();

@@ -4,6 +4,7 @@ import io.purgedb.cluster.raft.StateFile;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.io.FileSystem;
+import io.purgedb.runtime.io.Marker;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -17,6 +18,9 @@ import org.slf4j.LoggerFactory;
 /**
  * The newest committed state that a node has seen, stored in the {@link StateFile} {@code cache}.
  * Only {@link #getCurrent} and {@link #addListener} may be called from other threads.
+ *
+ * <p>The marker holds the newest version that the node has published, and whether that includes the
+ * time before the last reboot. The cache is <em>proven</em> if so, and if it has that version.
  */
 final class MetadataCache {
   private static final Logger LOGGER = LoggerFactory.getLogger(MetadataCache.class);
@@ -24,7 +28,12 @@ final class MetadataCache {
   /** A node with a full disk must still learn of a deleted database, which frees space. */
   private static final long WRITE_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
 
+  // The voter uses the fields 0 and 1 of the same marker.
+  private static final int VERSION_FIELD = 2;
+  private static final int IS_COMPLETE_FIELD = 3;
+
   private final EventLoop loop;
+  private final Marker marker;
   private final StateFile<ClusterMetadata> file;
   private final List<Consumer<ClusterMetadata>> listeners = new CopyOnWriteArrayList<>();
   private final LostDisks lostDisks;
@@ -44,6 +53,7 @@ final class MetadataCache {
       throws IOException {
     this.loop = loop;
     this.lostDisks = lostDisks;
+    marker = fileSystem.openMarker(directory);
     file = new StateFile<>(loop, fileSystem, directory, "cache", MetadataCodec.STATE);
     ClusterMetadata stored = null;
     try {
@@ -63,6 +73,26 @@ final class MetadataCache {
   /** Returns the current version, or -1 while a corrupt file has not been replaced. */
   long getKnownVersion() {
     return wasCorrupt && current.version() == 0 ? -1 : current.version();
+  }
+
+  /** Returns the newest version that this node is known to have published, on any disk. */
+  long getPublishedVersion() {
+    return marker.get(VERSION_FIELD);
+  }
+
+  /** Returns whether the current state includes every state that this node ever confirmed. */
+  boolean isProven() {
+    return marker.get(IS_COMPLETE_FIELD) != 0 && current.version() >= getPublishedVersion();
+  }
+
+  /** Call it once the current state includes the result of a linearizable read. */
+  void markProven() {
+    marker.set(VERSION_FIELD, current.version());
+    marker.set(IS_COMPLETE_FIELD, 1);
+  }
+
+  void invalidateProof() {
+    marker.set(IS_COMPLETE_FIELD, 0);
   }
 
   synchronized void addListener(Consumer<ClusterMetadata> listener) {
@@ -106,6 +136,7 @@ final class MetadataCache {
 
   private synchronized void publishState(ClusterMetadata state) {
     if (state.version() > current.version()) {
+      marker.set(VERSION_FIELD, Math.max(getPublishedVersion(), state.version()));
       current = state;
       listeners.forEach(listener -> listener.accept(state));
     }

@@ -2,7 +2,6 @@ package io.purgedb.cluster;
 
 import io.netty.buffer.ByteBuf;
 import io.purgedb.cluster.raft.Codecs;
-import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
 import io.purgedb.transport.Codec;
@@ -11,8 +10,10 @@ import io.purgedb.transport.Rpc;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
@@ -21,17 +22,43 @@ import java.util.function.IntFunction;
  * Copies committed states between the caches of all nodes, outside Raft. The node that submitted a
  * command pushes the result, and every node polls the voters in turn for what it missed. A node
  * that reaches no majority of the voters polls all other nodes too.
+ *
+ * <p>A node with an old disk or configuration may know none of the current members. So the voters
+ * also poll the other members in turn, and a node polls any caller that has a newer version.
  */
 final class MetadataDistributor {
+  /** {@code newerState} is empty if the caller's state is as new. See {@link MetadataCache}. */
+  record PollResponse(
+      Optional<ClusterMetadata> newerState, long publishedVersion, boolean isProven) {}
+
+  /**
+   * The result of {@link #collectCaches}.
+   *
+   * @param publishedVersion the highest version that a member which answered has ever published
+   */
+  record CacheReport(List<Integer> missingNodeIds, long publishedVersion) {}
+
+  private static final Codec<Optional<ClusterMetadata>> OPTIONAL_STATE =
+      Codecs.createOptional(MetadataCodec.STATE);
+
   private static final Method<ClusterMetadata, Boolean> PUSH =
       new Method<>(66, MetadataCodec.STATE, Codecs.EMPTY);
 
   /** Takes the caller's version: 0 from an empty data directory, and -1 if its cache is corrupt. */
-  private static final Method<Long, Optional<ClusterMetadata>> POLL =
+  private static final Method<Long, PollResponse> POLL =
       new Method<>(
           67,
           new Codec<>(ByteBuf::writeLong, ByteBuf::readLong),
-          Codecs.createOptional(MetadataCodec.STATE));
+          new Codec<>(
+              (buffer, response) -> {
+                OPTIONAL_STATE.writer().accept(buffer, response.newerState());
+                buffer.writeLong(response.publishedVersion()).writeBoolean(response.isProven());
+              },
+              buffer ->
+                  new PollResponse(
+                      OPTIONAL_STATE.reader().apply(buffer),
+                      buffer.readLong(),
+                      buffer.readBoolean())));
 
   private static final long POLL_PERIOD_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long RETRY_DELAY_NANOS = Duration.ofMillis(100).toNanos();
@@ -45,7 +72,10 @@ final class MetadataDistributor {
   private final MetadataCache cache;
   private final LostDisks lostDisks;
   private final SingleFlight<Set<Integer>> broadcasts = new SingleFlight<>(this::pushToAllNodes);
+  private final Map<Integer, Long> publishedVersionsByNodeId = new TreeMap<>();
   private long pollCount;
+  private long nonVoterPollCount;
+  private boolean isPollingCaller;
   private boolean hasPollSucceeded;
 
   MetadataDistributor(EventLoop loop, Rpc rpc, MetadataCache cache, LostDisks lostDisks) {
@@ -67,6 +97,8 @@ final class MetadataDistributor {
           ClusterMetadata current = cache.getCurrent();
           if (!current.hasVoterMajority(rpc::isResponsive)) {
             pollNodes(current.nodes().keySet());
+          } else {
+            pollNonVoter(current);
           }
         });
     return firstPolls;
@@ -77,12 +109,8 @@ final class MetadataDistributor {
     return broadcasts.requestRun();
   }
 
-  /**
-   * Gives the voters the newest state that any member has cached. Never fails.
-   *
-   * @return the members outside {@code lostNodeIds} that did not answer, if that failed
-   */
-  CompletableFuture<List<Integer>> collectCaches(Set<Integer> lostNodeIds) {
+  /** Gives the voters the newest state that any member has cached. Never fails. */
+  CompletableFuture<CacheReport> collectCaches(Set<Integer> lostNodeIds) {
     List<Integer> polledIds =
         cache.getCurrent().nodes().keySet().stream()
             .filter(nodeId -> !lostNodeIds.contains(nodeId) && rpc.isResponsive(nodeId))
@@ -95,8 +123,15 @@ final class MetadataDistributor {
                   newest.listRemainingNodeIds().stream()
                       .filter(id -> !lostNodeIds.contains(id) && !answeredIds.contains(id))
                       .toList();
+              long publishedVersion =
+                  newest.listRemainingNodeIds().stream()
+                      .filter(id -> answeredIds.contains(id) && !LostDisks.isDeclared(newest, id))
+                      .mapToLong(id -> publishedVersionsByNodeId.getOrDefault(id, 0L))
+                      .max()
+                      .orElse(0);
               if (!missingIds.isEmpty()) {
-                return CompletableFuture.completedFuture(missingIds);
+                return CompletableFuture.completedFuture(
+                    new CacheReport(missingIds, publishedVersion));
               }
               // A voter whose disk is declared lost cannot lead.
               List<Integer> voterIds =
@@ -104,13 +139,12 @@ final class MetadataDistributor {
                       .filter(id -> answeredIds.contains(id) && !LostDisks.isDeclared(newest, id))
                       .toList();
               return callNodes(voterIds, voterId -> pushState(voterId, newest))
-                  .thenApply(ids -> voterIds.stream().filter(id -> !ids.contains(id)).toList());
+                  .thenApply(
+                      ids ->
+                          new CacheReport(
+                              voterIds.stream().filter(id -> !ids.contains(id)).toList(),
+                              publishedVersion));
             });
-  }
-
-  /** See {@link MetadataService#readFromQuorum}. */
-  CompletableFuture<ClusterMetadata> readFromQuorum(DatabaseInfo database) {
-    return new QuorumPoll(database).start();
   }
 
   /** Sends {@code state} to one node, once. */
@@ -118,101 +152,24 @@ final class MetadataDistributor {
     return rpc.call(nodeId, PUSH, state, POLL_PERIOD_NANOS);
   }
 
-  /** Polls the voters, and then the holders of a database's copies if no majority answers soon. */
-  private final class QuorumPoll {
-    private final DatabaseInfo database;
-    private final Set<Integer> polledIds = new TreeSet<>();
-    private final Set<Integer> finishedIds = new TreeSet<>();
-    private final Set<Integer> answeredIds = new TreeSet<>();
-    private final CompletableFuture<ClusterMetadata> result = new CompletableFuture<>();
-
-    private boolean includesHolders;
-
-    QuorumPoll(DatabaseInfo database) {
-      this.database = database;
-    }
-
-    CompletableFuture<ClusterMetadata> start() {
-      includesHolders = !cache.getCurrent().hasVoterMajority(rpc::isResponsive);
-      loop.schedule(
-          RETRY_DELAY_NANOS,
-          () -> {
-            includesHolders = true;
-            evaluateAnswers();
-          });
-      evaluateAnswers();
-      return result;
-    }
-
-    /** An answer may change the voters and the placement, so each uses the current state. */
-    private void evaluateAnswers() {
-      if (result.isDone()) {
-        return;
-      }
-      ClusterMetadata current = cache.getCurrent();
-      DatabaseInfo latest = current.databases().getOrDefault(database.name(), database);
-      if (current.hasVoterMajority(answeredIds::contains)
-          || (includesHolders && hasHolderQuorum(latest))) {
-        result.complete(current);
-        return;
-      }
-      Set<Integer> nodeIds = new TreeSet<>(current.getVoterIds());
-      if (includesHolders) {
-        latest.placement().forEach(nodeIds::addAll);
-      }
-      nodeIds.removeAll(polledIds);
-      polledIds.addAll(nodeIds);
-
-      nodeIds.forEach(this::pollMember);
-      if (finishedIds.size() == polledIds.size() && includesHolders) {
-        result.completeExceptionally(
-            DatabaseException.createUnavailable(
-                "The rights cannot be confirmed: this node reaches no majority of the metadata"
-                    + " voters, and no quorum of any shard."));
-      }
-    }
-
-    /**
-     * A majority of each shard confirms a revocation, so the majority of one shard includes a node
-     * that has it. That suffices once no other holder is expected to answer, and keeps the shards
-     * with a quorum in service.
-     */
-    private boolean hasHolderQuorum(DatabaseInfo latest) {
-      return latest.hasMajorityOfEachShard(answeredIds::contains)
-          || (latest.hasMajorityOfAnyShard(answeredIds::contains)
-              && latest.placement().stream()
-                  .flatMap(List::stream)
-                  .allMatch(
-                      id ->
-                          finishedIds.contains(id)
-                              || (polledIds.contains(id) && !rpc.isResponsive(id))));
-    }
-
-    private void pollMember(int nodeId) {
-      pollNode(nodeId, CALL_TIMEOUT_NANOS)
-          .whenCompleteAsync(
-              (_, failure) -> {
-                finishedIds.add(nodeId);
-                if (failure == null) {
-                  answeredIds.add(nodeId);
-                }
-                evaluateAnswers();
-              },
-              loop);
-    }
-  }
-
-  private CompletableFuture<Optional<ClusterMetadata>> servePoll(int nodeId, long knownVersion) {
+  private CompletableFuture<PollResponse> servePoll(int nodeId, long knownVersion) {
     if (knownVersion == 0) {
       lostDisks.removeDeclaration(nodeId);
     }
     ClusterMetadata current = cache.getCurrent();
+    if (knownVersion > current.version() && !isPollingCaller) {
+      isPollingCaller = true;
+      pollNode(nodeId, POLL_PERIOD_NANOS).whenComplete((_, _) -> isPollingCaller = false);
+    }
     // A lost directory may hold any version, from a history that the cluster has abandoned.
     boolean mayBeLost =
         LostDisks.isDeclared(current, nodeId)
             || (LostDisks.getGeneration(current, nodeId) > 0 && knownVersion > current.version());
     return CompletableFuture.completedFuture(
-        Optional.of(current).filter(state -> state.version() > knownVersion || mayBeLost));
+        new PollResponse(
+            Optional.of(current).filter(state -> state.version() > knownVersion || mayBeLost),
+            cache.getPublishedVersion(),
+            cache.isProven()));
   }
 
   private CompletableFuture<ClusterMetadata> acceptState(int sourceNodeId, ClusterMetadata state) {
@@ -236,14 +193,33 @@ final class MetadataDistributor {
     loop.schedule(isStarting ? RETRY_DELAY_NANOS : POLL_PERIOD_NANOS, this::pollVoter);
   }
 
+  private void pollNonVoter(ClusterMetadata current) {
+    List<Integer> voterIds = current.getVoterIds();
+    List<Integer> nodeIds =
+        current.listRemainingNodeIds().stream().filter(id -> !voterIds.contains(id)).toList();
+    int voterIndex = voterIds.indexOf(rpc.getLocalNodeId());
+    if (voterIndex >= 0 && !nodeIds.isEmpty()) {
+      int offset = voterIndex * nodeIds.size() / voterIds.size();
+      pollNode(
+          nodeIds.get(Math.floorMod(offset + nonVoterPollCount++, nodeIds.size())),
+          POLL_PERIOD_NANOS);
+    }
+  }
+
   /** Returns the nodes that answered, once the cache is at least as new as theirs. */
   private CompletableFuture<Set<Integer>> pollNodes(Collection<Integer> nodeIds) {
     return callNodes(nodeIds, nodeId -> pollNode(nodeId, POLL_PERIOD_NANOS));
   }
 
-  private CompletableFuture<ClusterMetadata> pollNode(int nodeId, long timeoutNanos) {
+  /** Completes once the cache is at least as new as that of {@code nodeId}. */
+  CompletableFuture<PollResponse> pollNode(int nodeId, long timeoutNanos) {
     return rpc.call(nodeId, POLL, cache.getKnownVersion(), timeoutNanos)
-        .thenCompose(state -> acceptState(nodeId, state.orElseGet(cache::getCurrent)));
+        .thenCompose(
+            response -> {
+              publishedVersionsByNodeId.put(nodeId, response.publishedVersion());
+              return acceptState(nodeId, response.newerState().orElseGet(cache::getCurrent))
+                  .thenApply(_ -> response);
+            });
   }
 
   /** Returns the nodes whose call succeeded, once all calls have finished. */

@@ -2,6 +2,7 @@ package io.purgedb.cluster;
 
 import io.purgedb.model.DatabaseException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -45,10 +46,10 @@ public interface MetadataService {
   CompletableFuture<ClusterMetadata> readLatest();
 
   /**
-   * Makes {@link #getCurrent} as new as the caches of a majority of the voters, or else of a
-   * majority of a shard's nodes and of all other responsive holders. Needs no Raft leader. A change
-   * of the security object or a deletion of {@code database} is not acknowledged until one {@link
-   * #ACCESS_LEASE} after the start of any such read that misses it. Fails with a 503 {@link
+   * Like {@link #readLatest}, but without a Raft leader makes {@link #getCurrent} as new as the
+   * proven caches of a majority of a shard's nodes, and those of all other responsive holders. A
+   * change of the security object or a deletion of {@code database} is not acknowledged until one
+   * {@link #ACCESS_LEASE} after the start of any such read that misses it. Fails with a 503 {@link
    * DatabaseException}.
    */
   CompletableFuture<ClusterMetadata> readFromQuorum(DatabaseInfo database);
@@ -62,6 +63,20 @@ public interface MetadataService {
   CompletableFuture<ClusterMetadata> submit(MetadataCommand command);
 
   VoterState getVoterState();
+
+  /** Returns why this node's voter waits for lost metadata, if it does. */
+  default Optional<String> findLossReason() {
+    return Optional.empty();
+  }
+
+  /**
+   * Lets the group continue from the newest remaining state. Call it on one node.
+   *
+   * @return whether the group was waiting for lost metadata
+   */
+  default CompletableFuture<Boolean> acceptLoss() {
+    return CompletableFuture.completedFuture(false);
+  }
 
   /**
    * Fences the data directory of {@code nodeId} durably, and lets this node's voter finish its

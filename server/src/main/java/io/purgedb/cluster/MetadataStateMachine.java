@@ -153,7 +153,16 @@ final class MetadataStateMachine implements ReplicatedState {
   }
 
   @Override
-  public boolean hasEvidenceOfCommit() {
+  public long computeVersion(byte @Nullable [] snapshot, List<byte[]> operations) {
+    MetadataStateMachine replay = new MetadataStateMachine(initialState, cachedState, () -> {});
+    if (snapshot != null) {
+      replay.installSnapshot(snapshot);
+    }
+    operations.forEach(replay::apply);
+    return replay.state.version();
+  }
+
+  private boolean hasEvidenceOfCommit() {
     return cachedState.get().version() > initialState.voterEpoch();
   }
 
@@ -181,11 +190,7 @@ final class MetadataStateMachine implements ReplicatedState {
     if (replay.state.version() > 0 && !replay.state.clusterId().equals(cached.clusterId())) {
       return null;
     }
-    ClusterMetadata restored = MetadataRules.incrementVersion(cached);
-    while (restored.version() <= replay.state.version()) {
-      restored = MetadataRules.incrementVersion(restored);
-    }
-    return restored;
+    return cached.withVersion(Math.max(cached.version(), replay.state.version()) + 1);
   }
 
   private static boolean hasEqualContent(ClusterMetadata first, ClusterMetadata second) {

@@ -32,7 +32,12 @@ public final class RaftMetadataService implements MetadataService {
   private record Reply(Outcome outcome, ClusterMetadata state) {}
 
   /** This node's part in the Raft group of one voter epoch. */
-  private record Group(long epoch, MetadataStateMachine stateMachine, RaftVoter voter) {}
+  private record Group(
+      ClusterMetadata initialState, MetadataStateMachine stateMachine, RaftVoter voter) {
+    long getEpoch() {
+      return initialState.voterEpoch();
+    }
+  }
 
   private static final Method<KnownState, Optional<ClusterMetadata>> READ =
       new Method<>(
@@ -59,12 +64,15 @@ public final class RaftMetadataService implements MetadataService {
   private static final int CLUSTER_ID_BYTES = 16;
 
   private final EventLoop loop;
+  private final Rpc rpc;
   private final int localNodeId;
   private final RandomGenerator secureRandom;
   private final LostDisks lostDisks;
   private final MetadataCache cache;
   private final MetadataDistributor distributor;
   private final LeaderClient leader;
+  private final MetadataLossGuard lossGuard;
+
   private final VoterHost voterHost;
   private final VoterReplacement voterReplacement;
   private final SingleFlight<Optional<ClusterMetadata>> readAttempts =
@@ -101,6 +109,7 @@ public final class RaftMetadataService implements MetadataService {
             Placement.assignVoters(members),
             secureRandom);
     loop.execute(service.voterReplacement::scheduleCheck);
+    loop.execute(service::proveCache);
     service.addListener(_ -> loop.execute(service::followVoterEpoch));
     loop.execute(() -> service.lostDisks.scheduleCommits(service));
     loop.execute(
@@ -117,6 +126,7 @@ public final class RaftMetadataService implements MetadataService {
       RandomGenerator secureRandom)
       throws IOException {
     this.loop = loop;
+    this.rpc = rpc;
     this.localNodeId = rpc.getLocalNodeId();
     this.secureRandom = secureRandom;
     rpc.disableRoundTripProbes();
@@ -128,9 +138,9 @@ public final class RaftMetadataService implements MetadataService {
     voterReplacement = new VoterReplacement(loop, rpc.getLocalNodeId(), this, distributor);
     ClusterMetadata cached = cache.getCurrent();
     String clusterId = HexFormat.of().formatHex(createRandomBytes(CLUSTER_ID_BYTES));
-    group =
-        startGroup(
-            cached.voterEpoch() > 0 ? cached : MetadataRules.createEmpty(1, clusterId, nodes));
+    ClusterMetadata newClusterState = MetadataRules.createEmpty(1, clusterId, nodes);
+    lossGuard = new MetadataLossGuard(rpc, cache, distributor, newClusterState, this::attemptRead);
+    group = startGroup(cached.voterEpoch() > 0 ? cached : newClusterState);
     rpc.register(READ, this::serveRead);
     rpc.register(PROPOSE, this::serveProposal);
   }
@@ -161,12 +171,16 @@ public final class RaftMetadataService implements MetadataService {
   @Override
   public CompletableFuture<ClusterMetadata> readFromQuorum(DatabaseInfo database) {
     return runOnLoop(
-        readPermits, () -> distributor.readFromQuorum(database).thenApply(this::checkMembership));
+        readPermits,
+        () ->
+            new LeaseRead(loop, rpc, this, distributor, database)
+                .start()
+                .thenApply(this::checkMembership));
   }
 
   /** A revocation waits only for the members, so other nodes get no lease. */
   private ClusterMetadata checkMembership(ClusterMetadata state) {
-    if (!state.nodes().containsKey(localNodeId) || state.hasDeparted(localNodeId)) {
+    if (!state.nodes().containsKey(localNodeId) || listFencedNodeIds().contains(localNodeId)) {
       throw DatabaseException.createUnavailable("Node " + localNodeId + " is not a member.");
     }
     return state;
@@ -202,17 +216,50 @@ public final class RaftMetadataService implements MetadataService {
     return nodeIds;
   }
 
+  @Override
+  public Optional<String> findLossReason() {
+    return lossGuard.findLossReason();
+  }
+
+  @Override
+  public CompletableFuture<Boolean> acceptLoss() {
+    return CompletableFuture.completedFuture(lossGuard)
+        .thenComposeAsync(MetadataLossGuard::acceptLoss, loop)
+        .thenCompose(
+            isAccepted ->
+                isAccepted
+                    ? readLatest()
+                        .thenComposeAsync(_ -> distributor.broadcastState(), loop)
+                        .thenApply(_ -> true)
+                    : CompletableFuture.completedFuture(false));
+  }
+
+  private void proveCache() {
+    if (!cache.isProven()) {
+      readFromLeader()
+          .whenComplete((_, _) -> loop.schedule(ACCESS_LEASE.toNanos(), this::proveCache));
+    }
+  }
+
   private final class VoterMembership implements Membership {
     @Override
-    public CompletableFuture<List<Integer>> collectCaches(Set<Integer> lostNodeIds) {
-      return distributor
-          .collectCaches(lostNodeIds)
-          .thenCompose(
-              missingIds ->
-                  missingIds.isEmpty()
-                      ? CompletableFuture.completedFuture(missingIds)
-                      // A leader that serves a read has every committed state.
-                      : attemptRead().handle((_, error) -> error == null ? List.of() : missingIds));
+    public CompletableFuture<Optional<String>> collectCaches(
+        Set<Integer> lostNodeIds, long logVersion) {
+      return lossGuard.collectCaches(lostNodeIds, logVersion);
+    }
+
+    @Override
+    public boolean hasAbandonedHistory() {
+      return lossGuard.hasAbandonedHistory();
+    }
+
+    @Override
+    public void restartVoter(long epoch) {
+      cache.invalidateProof();
+      if (epoch == group.getEpoch()) {
+        replaceGroup(group.initialState());
+      }
+      proveCache();
     }
 
     @Override
@@ -247,7 +294,12 @@ public final class RaftMetadataService implements MetadataService {
   private CompletableFuture<ClusterMetadata> readFromLeader() {
     return leader
         .retryUntilTimeout(readAttempts::requestRun)
-        .thenCompose(state -> cache.advanceTo(state.orElseGet(this::getCurrent)));
+        .thenCompose(state -> cache.advanceTo(state.orElseGet(this::getCurrent)))
+        .thenApply(
+            state -> {
+              cache.markProven();
+              return state;
+            });
   }
 
   private CompletableFuture<Optional<ClusterMetadata>> attemptRead() {
@@ -313,24 +365,29 @@ public final class RaftMetadataService implements MetadataService {
     MetadataStateMachine stateMachine =
         new MetadataStateMachine(initialState, this::getCurrent, this::publishAppliedState);
     return new Group(
-        epoch, stateMachine, voterHost.startEpoch(epoch, getCurrent().getVoterIds(), stateMachine));
+        initialState,
+        stateMachine,
+        voterHost.startEpoch(epoch, getCurrent().getVoterIds(), stateMachine));
+  }
+
+  private void replaceGroup(ClusterMetadata initialState) {
+    try {
+      group = startGroup(initialState);
+    } catch (IOException failure) {
+      loop.halt(failure);
+    }
   }
 
   private void followVoterEpoch() {
     ClusterMetadata current = getCurrent();
-    if (current.voterEpoch() > group.epoch()) {
+    if (current.voterEpoch() > group.getEpoch()) {
       if (group.stateMachine().hasEpochEnded()) {
         distributor.broadcastState();
       }
-      try {
-        group = startGroup(current);
-      } catch (IOException failure) {
-        loop.halt(failure);
-        return;
-      }
+      replaceGroup(current);
     }
-    if (cleanedEpoch < group.epoch() && current.version() > group.epoch()) {
-      cleanedEpoch = group.epoch();
+    if (cleanedEpoch < group.getEpoch() && current.version() > group.getEpoch()) {
+      cleanedEpoch = group.getEpoch();
       voterHost.deleteEarlierFiles();
     }
   }

@@ -189,6 +189,9 @@ public final class Node implements AutoCloseable {
                         new SecureRandom())));
     metadata.addListener(
         (ClusterMetadata state) -> {
+          if (state.version() > 0) {
+            transport.getClusterFence().setClusterId(state.clusterId());
+          }
           // node.yaml takes precedence, so that an operator can change a member's address.
           Map<Integer, InetSocketAddress> addresses = collectAddresses(state.nodes().values());
           addresses.putAll(collectAddresses(members));

@@ -39,6 +39,8 @@ final class StaleCacheTest {
     for (int voterId = 0; voterId < 3; voterId++) {
       assertThat(group.scheduler.await(group.services[voterId].declareLost(5))).isTrue();
     }
+    assertUnavailable(() -> group.createDatabase(0, "refused"));
+    assertThat(group.scheduler.await(group.services[0].acceptLoss())).isTrue();
 
     assertThat(group.createDatabase(0, "third").databases()).containsOnlyKeys("first", "third");
   }
@@ -144,6 +146,8 @@ final class StaleCacheTest {
     DatabaseInfo database =
         group.submit(0, new MetadataCommand.CreateDatabase("second", 1)).databases().get("second");
     assertThat(database.placement().getFirst()).containsExactlyInAnyOrder(3, 4, 5);
+    // A cache is proven by the first linearizable read of its node.
+    IntStream.of(3, 4, 5).forEach(group::readLatest);
     return database;
   }
 

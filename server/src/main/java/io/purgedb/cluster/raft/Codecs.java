@@ -3,8 +3,11 @@ package io.purgedb.cluster.raft;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.purgedb.model.Encoding;
 import io.purgedb.transport.Codec;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +16,22 @@ import org.jspecify.annotations.Nullable;
 public final class Codecs {
   /** The body of a message that needs none; its value has no meaning. */
   public static final Codec<Boolean> EMPTY = new Codec<>((_, _) -> {}, _ -> true);
+
+  /** A list of node ids (4 bytes), each with its value (8). */
+  public static final Codec<Map<Integer, Long>> LONGS_BY_NODE_ID =
+      new Codec<>(
+          (buffer, values) ->
+              Encoding.writeList(
+                  buffer,
+                  values.entrySet(),
+                  (_, entry) -> buffer.writeInt(entry.getKey()).writeLong(entry.getValue())),
+          buffer -> {
+            Map<Integer, Long> values = new TreeMap<>();
+            for (int count = Encoding.readVarInt(buffer); count > 0; count--) {
+              values.put(buffer.readInt(), buffer.readLong());
+            }
+            return values;
+          });
 
   private Codecs() {}
 

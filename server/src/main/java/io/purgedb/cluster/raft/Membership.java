@@ -1,6 +1,6 @@
 package io.purgedb.cluster.raft;
 
-import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -9,9 +9,16 @@ public interface Membership {
   /**
    * Makes sure that the next leader knows every committed state that a node has cached.
    *
-   * @return the nodes outside {@code lostNodeIds} that must answer first; never a failure
+   * @param logVersion the version that the most advanced log leads to, or 0 if all are empty
+   * @return why the recovery must wait, if it must; never a failure
    */
-  CompletableFuture<List<Integer>> collectCaches(Set<Integer> lostNodeIds);
+  CompletableFuture<Optional<String>> collectCaches(Set<Integer> lostNodeIds, long logVersion);
+
+  /** Returns whether an operator gave up committed states that a returning disk may hold. */
+  boolean hasAbandonedHistory();
+
+  /** Replaces the stopped voter of {@code epoch}, whose data directory is superseded. */
+  void restartVoter(long epoch);
 
   /** Returns whether the group has committed that the disk of {@code nodeId} is lost. */
   boolean isDiskLost(int nodeId);

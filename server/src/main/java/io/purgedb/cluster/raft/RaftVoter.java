@@ -24,6 +24,9 @@ import org.slf4j.LoggerFactory;
 /**
  * One node's part in a Raft group. On a node that is no voter, it only refuses calls. A voter whose
  * disk is not provably current takes no part in Raft until its {@link VoterRecovery} completes.
+ *
+ * <p>A marker cannot know that its node has since run on another machine. So the messages of a
+ * superseded incarnation are dropped, and their sender recovers.
  */
 public final class RaftVoter {
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftVoter.class);
@@ -62,6 +65,7 @@ public final class RaftVoter {
   /** Leaves the group for good. */
   void stop() {
     isStopped = true;
+    isVoting = false;
     if (node != null) {
       node.terminate();
       node = null;
@@ -75,17 +79,7 @@ public final class RaftVoter {
     } else if (isVoter()) {
       recovery =
           new VoterRecovery(
-              loop,
-              rpc,
-              epoch,
-              () -> isStopped,
-              store.getImage(),
-              state::hasEvidenceOfCommit,
-              membership,
-              image -> {
-                store.adoptImage(image);
-                store.runWhenDurable(this::startNode);
-              });
+              loop, rpc, epoch, () -> isStopped, store, state, membership, this::startNode);
       recovery.fetchImages();
     }
   }
@@ -193,10 +187,11 @@ public final class RaftVoter {
             store.runWhenDurable(
                 () ->
                     rpc.call(
-                        Endpoint.getNodeId(target),
-                        VoterHost.DELIVER,
-                        new VoterHost.Envelope(epoch, corrected),
-                        DELIVER_TIMEOUT_NANOS));
+                            Endpoint.getNodeId(target),
+                            VoterHost.DELIVER,
+                            new VoterHost.Envelope(epoch, store.getIncarnation(), corrected),
+                            DELIVER_TIMEOUT_NANOS)
+                        .thenAcceptAsync(RaftVoter.this::recoverIfSuperseded, loop));
           }
 
           @Override
@@ -209,16 +204,34 @@ public final class RaftVoter {
     isVoting = true;
   }
 
-  CompletableFuture<RaftImage> revealImage() {
-    return revealWhenDurable(store.getImage());
+  private void recoverIfSuperseded(long newestIncarnation) {
+    if (!isStopped && newestIncarnation > store.getIncarnation()) {
+      LOGGER.warn("Recovering because this node has since voted from another data directory");
+      stop();
+      store.invalidateProof();
+      store.runWhenDurable(() -> membership.restartVoter(epoch));
+    }
   }
 
-  CompletableFuture<Boolean> receiveMessage(RaftMessage message) {
-    if (node != null && !store.isBacklogged()) {
-      guard.deliver(node, message);
+  CompletableFuture<VoterHost.ImageResponse> revealImage(int callerId, long incarnation) {
+    if (isStopped || store.isBacklogged()) {
+      throw createUnavailableError();
+    }
+    store.recordIncarnation(callerId, incarnation);
+    return revealWhenDurable(
+        new VoterHost.ImageResponse(store.getImage(), store.getKnownIncarnations()));
+  }
+
+  CompletableFuture<Long> receiveMessage(int senderId, VoterHost.Envelope envelope) {
+    if (node == null || store.isBacklogged()) {
+      return CompletableFuture.completedFuture(0L);
+    }
+    long newestIncarnation = store.recordIncarnation(senderId, envelope.incarnation());
+    if (envelope.incarnation() == newestIncarnation) {
+      guard.deliver(node, envelope.message());
       padLogIfNeeded();
     }
-    return CompletableFuture.completedFuture(true);
+    return CompletableFuture.completedFuture(newestIncarnation);
   }
 
   private static DatabaseException createUnavailableError() {

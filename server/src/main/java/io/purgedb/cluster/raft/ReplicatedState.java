@@ -1,6 +1,7 @@
 package io.purgedb.cluster.raft;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The deterministic state machine of a Raft group. */
 public interface ReplicatedState {
@@ -27,6 +28,6 @@ public interface ReplicatedState {
    */
   byte[] createNewTermOperation(List<byte[]> unappliedOperations);
 
-  /** Returns whether the node has evidence, outside the Raft log, of a committed operation. */
-  boolean hasEvidenceOfCommit();
+  /** Returns the version that a log leads to, without changing the state. */
+  long computeVersion(byte @Nullable [] snapshot, List<byte[]> operations);
 }

@@ -11,6 +11,7 @@ import io.purgedb.transport.Rpc;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -19,21 +20,43 @@ import org.jspecify.annotations.Nullable;
  * group with fixed voters and its own file. Messages name their epoch, and others are refused.
  */
 public final class VoterHost {
-  record Envelope(long epoch, RaftMessage message) {}
+  record Envelope(long epoch, long incarnation, RaftMessage message) {}
 
-  static final Method<Envelope, Boolean> DELIVER =
+  /** The receiver records the caller's {@code incarnation} durably before it responds. */
+  record ImageRequest(long epoch, long incarnation) {}
+
+  record ImageResponse(RaftImage image, Map<Integer, Long> knownIncarnations) {}
+
+  /** Returns the sender's newest known incarnation. */
+  static final Method<Envelope, Long> DELIVER =
       new Method<>(
           64,
           new Codec<>(
               (buffer, envelope) ->
                   RaftMessageCodec.writeMessage(
-                      buffer.writeLong(envelope.epoch()), envelope.message()),
-              buffer -> new Envelope(buffer.readLong(), RaftMessageCodec.readMessage(buffer))),
-          Codecs.EMPTY);
+                      buffer.writeLong(envelope.epoch()).writeLong(envelope.incarnation()),
+                      envelope.message()),
+              buffer ->
+                  new Envelope(
+                      buffer.readLong(), buffer.readLong(), RaftMessageCodec.readMessage(buffer))),
+          new Codec<>(ByteBuf::writeLong, ByteBuf::readLong));
 
-  /** Takes an epoch. */
-  static final Method<Long, RaftImage> FETCH_IMAGE =
-      new Method<>(65, new Codec<>(ByteBuf::writeLong, ByteBuf::readLong), RaftImage.CODEC);
+  static final Method<ImageRequest, ImageResponse> FETCH_IMAGE =
+      new Method<>(
+          65,
+          new Codec<>(
+              (buffer, request) ->
+                  buffer.writeLong(request.epoch()).writeLong(request.incarnation()),
+              buffer -> new ImageRequest(buffer.readLong(), buffer.readLong())),
+          new Codec<>(
+              (buffer, response) -> {
+                RaftImage.CODEC.writer().accept(buffer, response.image());
+                Codecs.LONGS_BY_NODE_ID.writer().accept(buffer, response.knownIncarnations());
+              },
+              buffer ->
+                  new ImageResponse(
+                      RaftImage.CODEC.reader().apply(buffer),
+                      Codecs.LONGS_BY_NODE_ID.reader().apply(buffer))));
 
   private final EventLoop loop;
   private final Rpc rpc;
@@ -54,9 +77,12 @@ public final class VoterHost {
         DELIVER,
         (nodeId, sent, _) ->
             membership.isDiskLost(nodeId)
-                ? CompletableFuture.completedFuture(true)
-                : getVoter(sent.epoch()).receiveMessage(sent.message()));
-    rpc.register(FETCH_IMAGE, requestedEpoch -> getVoter(requestedEpoch).revealImage());
+                ? CompletableFuture.completedFuture(0L)
+                : getVoter(sent.epoch()).receiveMessage(nodeId, sent));
+    rpc.register(
+        FETCH_IMAGE,
+        (nodeId, request, _) ->
+            getVoter(request.epoch()).revealImage(nodeId, request.incarnation()));
   }
 
   /**
@@ -83,7 +109,7 @@ public final class VoterHost {
     return loop.offload(
         () -> {
           for (Path path : fileSystem.list(directory)) {
-            String name = String.valueOf(path.getFileName()).replace(".tmp", "");
+            String name = String.valueOf(path.getFileName()).replaceFirst("[.].*", "");
             if ((name.equals("raft") && currentEpoch > 0)
                 || (name.startsWith("raft-") && Long.parseLong(name.substring(5)) < currentEpoch)) {
               fileSystem.delete(path);

@@ -1,5 +1,6 @@
 package io.purgedb.cluster.raft;
 
+import io.microraft.model.log.SnapshotChunk;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.transport.Rpc;
 import java.time.Duration;
@@ -11,7 +12,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,6 +25,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The logs may all be older than a node's cache. A group that continued from them would reuse
  * versions, so the recovery also waits for the caches of all members, unless a leader is serving.
+ *
+ * <p>Each voter records the new incarnation before it answers. An incarnation is a counter above 32
+ * random bits, so two copies of a directory never take the same one.
  */
 final class VoterRecovery {
 
@@ -40,44 +43,55 @@ final class VoterRecovery {
   private final Rpc rpc;
   private final long epoch;
   private final BooleanSupplier isCanceled;
-  private final RaftImage localImage;
-  private final BooleanSupplier hasEvidenceOfCommit;
+  private final VoterStore store;
+  private final ReplicatedState state;
   private final Membership membership;
-  private final Consumer<RaftImage> onRecovered;
+  private final Runnable onRecovered;
   private final Map<Integer, RaftImage> images = new TreeMap<>();
   private final Set<Integer> lostVoterIds = new HashSet<>();
   private final Set<Integer> lostNodeIds = new HashSet<>();
   private long lastLogNanos;
+  private long incarnation;
 
   VoterRecovery(
       EventLoop loop,
       Rpc rpc,
       long epoch,
       BooleanSupplier isCanceled,
-      RaftImage localImage,
-      BooleanSupplier hasEvidenceOfCommit,
+      VoterStore store,
+      ReplicatedState state,
       Membership membership,
-      Consumer<RaftImage> onRecovered) {
+      Runnable onRecovered) {
     this.membership = membership;
     this.loop = loop;
     this.rpc = rpc;
     this.epoch = epoch;
     this.isCanceled = isCanceled;
-    this.localImage = localImage;
-    this.hasEvidenceOfCommit = hasEvidenceOfCommit;
+    this.store = store;
+    this.state = state;
     this.onRecovered = onRecovered;
     this.lastLogNanos = loop.getNanos();
   }
 
   /** Asks the voters that have not answered, until the recovery completes. */
   void fetchImages() {
-    images.put(rpc.getLocalNodeId(), localImage);
+    if (isCanceled.getAsBoolean()) {
+      return;
+    }
+    if (incarnation == 0 || getNewestIncarnation() > incarnation) {
+      long counter = (getNewestIncarnation() >>> Integer.SIZE) + 1;
+      incarnation = (counter << Integer.SIZE) | Integer.toUnsignedLong(loop.getRandom().nextInt());
+      store.recordIncarnation(rpc.getLocalNodeId(), incarnation);
+      images.clear();
+    }
+    images.put(rpc.getLocalNodeId(), store.getImage());
+    VoterHost.ImageRequest request = new VoterHost.ImageRequest(epoch, incarnation);
     CompletableFuture<?>[] calls =
         getMissingVoterIds().stream()
             .map(
                 voterId ->
-                    rpc.call(voterId, VoterHost.FETCH_IMAGE, epoch, CALL_TIMEOUT_NANOS)
-                        .thenAccept(image -> images.put(voterId, image)))
+                    rpc.call(voterId, VoterHost.FETCH_IMAGE, request, CALL_TIMEOUT_NANOS)
+                        .thenAccept(response -> addImage(voterId, response)))
             .toArray(CompletableFuture<?>[]::new);
     CompletableFuture.allOf(calls).whenComplete((_, _) -> loop.execute(this::mergeImages));
   }
@@ -97,8 +111,23 @@ final class VoterRecovery {
     return lostNodeIds.add(nodeId);
   }
 
+  private long getNewestIncarnation() {
+    return store.getKnownIncarnations().getOrDefault(rpc.getLocalNodeId(), 0L);
+  }
+
+  private void addImage(int voterId, VoterHost.ImageResponse response) {
+    if (!isCanceled.getAsBoolean()) {
+      images.put(voterId, response.image());
+      response.knownIncarnations().forEach(store::recordIncarnation);
+    }
+  }
+
   private void mergeImages() {
     if (isCanceled.getAsBoolean()) {
+      return;
+    }
+    if (getNewestIncarnation() > incarnation) {
+      fetchImages();
       return;
     }
     List<Integer> missingVoterIds = getMissingVoterIds();
@@ -113,16 +142,20 @@ final class VoterRecovery {
       scheduleRetry("the voters are configured with different member lists");
       return;
     }
+    SnapshotChunk snapshot = best.snapshot();
+    long logVersion =
+        state.computeVersion(
+            snapshot == null ? null : (byte[]) snapshot.getOperation(),
+            best.entries().stream().map(entry -> (byte[]) entry.getOperation()).toList());
     membership
-        .collectCaches(Set.copyOf(lostNodeIds))
+        .collectCaches(Set.copyOf(lostNodeIds), logVersion)
         .thenAcceptAsync(
-            missingNodeIds -> {
-              boolean isFirstStart = best.isLogEmpty() && !hasEvidenceOfCommit.getAsBoolean();
-              if (missingNodeIds.isEmpty() || isFirstStart) {
+            waitReason -> {
+              if (waitReason.isEmpty()) {
                 finishRecovery(best);
               } else {
-                scheduleRetry(
-                    "the nodes " + missingNodeIds + " have not sent their cached metadata");
+
+                scheduleRetry(waitReason.get());
               }
             },
             loop);
@@ -131,8 +164,10 @@ final class VoterRecovery {
   private void finishRecovery(RaftImage best) {
     if (!isCanceled.getAsBoolean()) {
       int term = images.values().stream().mapToInt(RaftImage::term).max().orElseThrow();
-      int gap = lostVoterIds.isEmpty() ? 0 : LOST_VOTER_TERM_GAP;
-      onRecovered.accept(best.withTerm(term + gap, new Endpoint(rpc.getLocalNodeId())));
+      int gap =
+          lostVoterIds.isEmpty() && !membership.hasAbandonedHistory() ? 0 : LOST_VOTER_TERM_GAP;
+      store.adoptImage(best.withTerm(term + gap, new Endpoint(rpc.getLocalNodeId())), incarnation);
+      store.runWhenDurable(onRecovered);
     }
   }
 
@@ -144,7 +179,7 @@ final class VoterRecovery {
 
   private List<Integer> getVoterIds() {
     RaftImage best = getMostAdvancedImage();
-    return (best.isLogEmpty() ? localImage : best).getVoterIds();
+    return (best.isLogEmpty() ? store.getImage() : best).getVoterIds();
   }
 
   private RaftImage getMostAdvancedImage() {

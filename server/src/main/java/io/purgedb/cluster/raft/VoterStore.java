@@ -13,6 +13,8 @@ import io.purgedb.transport.Codec;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,11 +25,13 @@ import org.slf4j.LoggerFactory;
  * <p>MicroRaft expects a flush to block. Here it does not; instead every effect that could reveal
  * the state (a message, an answer, a published version) waits in {@link #runWhenDurable}.
  *
- * <p>The value of the {@link StateFile} is an incarnation (8 bytes), a sequence (8) and the {@link
- * RaftImage}. The marker holds the incarnation and the last durable sequence.
+ * <p>The value of the {@link StateFile} is an incarnation (8 bytes), a sequence (8), the {@link
+ * RaftImage} and, from format 3, the newest known incarnation of each voter. The marker holds the
+ * incarnation and the last durable sequence. The incarnation of an unproven file is 0.
  */
 final class VoterStore implements RaftStore {
-  private record Stored(long incarnation, long sequence, RaftImage image) {}
+  private record Stored(
+      long incarnation, long sequence, RaftImage image, Map<Integer, Long> knownIncarnations) {}
 
   private static final Logger LOGGER = LoggerFactory.getLogger(VoterStore.class);
   private static final int INCARNATION_FIELD = 0;
@@ -37,12 +41,15 @@ final class VoterStore implements RaftStore {
           (buffer, stored) -> {
             buffer.writeLong(stored.incarnation()).writeLong(stored.sequence());
             RaftImage.CODEC.writer().accept(buffer, stored.image());
+            Codecs.LONGS_BY_NODE_ID.writer().accept(buffer, stored.knownIncarnations());
           },
           buffer ->
               new Stored(
-                  buffer.readLong(), buffer.readLong(), RaftImage.CODEC.reader().apply(buffer)));
+                  buffer.readLong(),
+                  buffer.readLong(),
+                  RaftImage.CODEC.reader().apply(buffer),
+                  buffer.isReadable() ? Codecs.LONGS_BY_NODE_ID.reader().apply(buffer) : Map.of()));
 
-  private final EventLoop loop;
   private final StateFile<Stored> file;
   private final Marker marker;
   private final boolean wasProvenAtOpen;
@@ -56,7 +63,7 @@ final class VoterStore implements RaftStore {
       String fileName,
       List<Integer> voterIds)
       throws IOException {
-    this.loop = loop;
+
     file = new StateFile<>(loop, fileSystem, directory, fileName, CODEC);
     marker = fileSystem.openMarker(directory);
     Stored found = null;
@@ -68,13 +75,18 @@ final class VoterStore implements RaftStore {
       }
       LOGGER.error("Recovering from the other voters because {}", exception.getMessage());
     }
-    stored = found != null ? found : new Stored(0, 0, RaftImage.createEmpty(voterIds));
+    RaftImage emptyImage = RaftImage.createEmpty(voterIds);
+    stored = found != null ? found : new Stored(0, 0, emptyImage, Map.of());
     wasProvenAtOpen =
-        found != null
-            && found.incarnation() == marker.get(INCARNATION_FIELD)
-            && found.sequence() >= marker.get(SEQUENCE_FIELD);
+        stored.incarnation() != 0
+            && stored.incarnation() == marker.get(INCARNATION_FIELD)
+            && stored.sequence() >= marker.get(SEQUENCE_FIELD);
     if (wasProvenAtOpen) {
       updateMarker(stored);
+    } else {
+      // Until its first recovery ends, a voter follows corrections of the configured members.
+      boolean isNew = stored.image().term() == 0 && stored.image().votedFor() == null;
+      stored = new Stored(0, 0, isNew ? emptyImage : stored.image(), stored.knownIncarnations());
     }
   }
 
@@ -87,10 +99,33 @@ final class VoterStore implements RaftStore {
     return stored.image();
   }
 
-  /** Replaces the state with the result of a recovery, under a new incarnation. */
-  void adoptImage(RaftImage image) {
-    // Never 0, which is the value of a new marker.
-    writeImage(new Stored(loop.getRandom().nextLong() | 1, 0, image));
+  long getIncarnation() {
+    return stored.incarnation();
+  }
+
+  Map<Integer, Long> getKnownIncarnations() {
+    return stored.knownIncarnations();
+  }
+
+  /** Raises the known incarnation of {@code nodeId} to {@code incarnation}, and returns it. */
+  long recordIncarnation(int nodeId, long incarnation) {
+    long known = stored.knownIncarnations().getOrDefault(nodeId, 0L);
+    if (incarnation > known) {
+      Map<Integer, Long> incarnations = new TreeMap<>(stored.knownIncarnations());
+      incarnations.put(nodeId, incarnation);
+      writeImage(new Stored(stored.incarnation(), stored.sequence() + 1, getImage(), incarnations));
+    }
+    return Math.max(known, incarnation);
+  }
+
+  /** Replaces the state with the result of a recovery. */
+  void adoptImage(RaftImage image, long incarnation) {
+    writeImage(new Stored(incarnation, 0, image, stored.knownIncarnations()));
+  }
+
+  /** Makes the file unproven. */
+  void invalidateProof() {
+    adoptImage(getImage(), 0);
   }
 
   void runWhenDurable(Runnable task) {
@@ -154,7 +189,9 @@ final class VoterStore implements RaftStore {
 
   private void updateImage(RaftImage image) {
     if (!image.equals(getImage())) {
-      writeImage(new Stored(stored.incarnation(), stored.sequence() + 1, image));
+      writeImage(
+          new Stored(
+              stored.incarnation(), stored.sequence() + 1, image, stored.knownIncarnations()));
     }
   }
 

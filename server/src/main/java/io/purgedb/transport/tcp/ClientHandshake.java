@@ -19,6 +19,7 @@ final class ClientHandshake extends Handshake {
   private static final int CONNECT_TIMEOUT_MILLIS = 1500;
 
   private final Peer peer;
+  private final ClusterFence clusterFence;
   private final int peerNodeId;
   private final Greeting greeting;
   private final InetSocketAddress address;
@@ -30,6 +31,7 @@ final class ClientHandshake extends Handshake {
     this.peer = peer;
     this.peerNodeId = peerNodeId;
     this.address = address;
+    clusterFence = network.getTransport().getClusterFence();
     tls = network.getTransport().findTls();
     greeting = Greeting.create(network.getTransport(), network.getChannelIndex());
   }
@@ -73,6 +75,7 @@ final class ClientHandshake extends Handshake {
   @Override
   Greeting handleGreeting(Channel socket, Greeting remote) {
     Greeting.checkEqual("node_id", remote.nodeId(), peerNodeId);
+    clusterFence.admitSocket(socket, remote.clusterHash());
     return greeting;
   }
 

@@ -20,17 +20,24 @@ import javax.crypto.spec.SecretKeySpec;
  * int32     worker count
  * int32     node id of the sender
  * int32     channel index
+ * int64     hash of the cluster id, or 0 if the sender has no metadata yet
  * byte[16]  random challenge
  * </pre>
  */
-record Greeting(int version, int workerCount, int nodeId, int channelIndex, byte[] challenge) {
+record Greeting(
+    int version,
+    int workerCount,
+    int nodeId,
+    int channelIndex,
+    long clusterHash,
+    byte[] challenge) {
   /** Increase it in each release that changes a message. Release 0.1.0 has version 1. */
-  static final int PROTOCOL_VERSION = 2;
+  static final int PROTOCOL_VERSION = 3;
 
   static final int PROOF_BYTES = 32;
 
   private static final int CHALLENGE_BYTES = 16;
-  static final int SIZE_BYTES = 5 * Integer.BYTES + CHALLENGE_BYTES;
+  static final int SIZE_BYTES = 5 * Integer.BYTES + Long.BYTES + CHALLENGE_BYTES;
 
   private static final int MAGIC_NUMBER = 0x50524744;
   private static final String PROOF_ALGORITHM = "HmacSHA256";
@@ -44,6 +51,7 @@ record Greeting(int version, int workerCount, int nodeId, int channelIndex, byte
         transport.getWorkerCount(),
         transport.getNodeId(),
         channelIndex,
+        transport.getClusterFence().getClusterHash(),
         challenge);
   }
 
@@ -57,6 +65,7 @@ record Greeting(int version, int workerCount, int nodeId, int channelIndex, byte
             input.readInt(),
             input.readInt(),
             input.readInt(),
+            input.readLong(),
             new byte[CHALLENGE_BYTES]);
     input.readBytes(greeting.challenge);
     return greeting;
@@ -106,6 +115,7 @@ record Greeting(int version, int workerCount, int nodeId, int channelIndex, byte
         .putInt(workerCount)
         .putInt(nodeId)
         .putInt(channelIndex)
+        .putLong(clusterHash)
         .put(challenge)
         .array();
   }

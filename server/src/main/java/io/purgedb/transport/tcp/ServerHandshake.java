@@ -26,6 +26,7 @@ final class ServerHandshake extends Handshake {
         Greeting.create(
             transport, Math.clamp(remote.channelIndex(), 0, transport.getWorkerCount()));
     socket.writeAndFlush(local.encode());
+    transport.getClusterFence().admitSocket(socket, remote.clusterHash());
     return local;
   }
 

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class TcpTransport {
   private final int nodeId;
   private final String secret;
+  private final ClusterFence clusterFence = new ClusterFence();
   private final @Nullable MutualTls tls;
   private final EpollEventLoop metadataLoop;
 
@@ -50,6 +51,10 @@ public final class TcpTransport {
 
   public Network getWorkerNetwork(int workerIndex) {
     return networks.get(workerIndex);
+  }
+
+  public ClusterFence getClusterFence() {
+    return clusterFence;
   }
 
   public Network getMetadataNetwork() {

@@ -113,7 +113,7 @@ final class RaftMessageGuardTest {
     Path directory = Path.of("/metadata");
     fileSystem.createDirectories(directory);
     store = new VoterStore(loop, fileSystem, directory, "raft", image.getVoterIds());
-    store.adoptImage(image);
+    store.adoptImage(image, 1);
     Transport transport =
         new Transport() {
           @Override
@@ -191,8 +191,8 @@ final class RaftMessageGuardTest {
     }
 
     @Override
-    public boolean hasEvidenceOfCommit() {
-      return false;
+    public long computeVersion(byte[] snapshot, List<byte[]> operations) {
+      return 0;
     }
   }
 }

@@ -160,6 +160,20 @@ class TcpTransportTest {
   }
 
   @Test
+  void separatesNodesWhoseDataBelongsToDifferentClusters() throws Exception {
+    TestNode server = startNode(0);
+    server.transport.getClusterFence().setClusterId("first");
+    TestNode client = startClientOf(server);
+
+    client.transport.getClusterFence().setClusterId("second");
+    assertThat(client.disconnects.take()).isZero();
+    client.send(1, 0, new byte[1]);
+
+    assertThat(client.disconnects.take()).isZero();
+    assertThat(server.messages).isEmpty();
+  }
+
+  @Test
   void losesNothingWhenBothSidesConnectAtOnce() throws Exception {
     TestNode first = startNode(0);
     TestNode second = startNode(1);
@@ -231,8 +245,8 @@ class TcpTransportTest {
 
   @Test
   void refusesTheGreetingOfRelease010() {
-    Greeting local = new Greeting(Greeting.PROTOCOL_VERSION, 2, 0, 0, new byte[16]);
-    assertThatThrownBy(() -> local.checkCompatibility(new Greeting(1, 2, 1, 0, new byte[16])))
+    Greeting local = new Greeting(Greeting.PROTOCOL_VERSION, 2, 0, 0, 0, new byte[16]);
+    assertThatThrownBy(() -> local.checkCompatibility(new Greeting(1, 2, 1, 0, 0, new byte[16])))
         .hasMessageContaining("protocol version is 1");
   }
 

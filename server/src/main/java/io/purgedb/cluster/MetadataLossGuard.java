@@ -1,0 +1,168 @@
+package io.purgedb.cluster;
+
+import io.netty.buffer.ByteBuf;
+import io.purgedb.cluster.raft.Codecs;
+import io.purgedb.cluster.raft.Membership;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.transport.Codec;
+import io.purgedb.transport.Method;
+import io.purgedb.transport.Rpc;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a recovering voter from starting a second history. A marker may prove that a node once
+ * published a version which no log and no cache has, as after failed mounts. The recovery then
+ * waits until a disk returns or an operator accepts the loss. Only {@link #findLossReason} is
+ * thread-safe.
+ */
+final class MetadataLossGuard {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MetadataLossGuard.class);
+  private static final long CALL_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
+
+  /** Returns whether the voter was waiting because of a loss. */
+  private static final Method<Boolean, Boolean> ACCEPT_LOSS =
+      new Method<>(70, Codecs.EMPTY, new Codec<>(ByteBuf::writeBoolean, ByteBuf::readBoolean));
+
+  private final Rpc rpc;
+  private final MetadataCache cache;
+  private final MetadataDistributor distributor;
+  private final ClusterMetadata newClusterState;
+  private final Supplier<CompletableFuture<?>> leaderRead;
+  private volatile @Nullable String lossReason;
+  private @Nullable CompletableFuture<Boolean> acceptance;
+  private boolean hasAbandonedHistory;
+
+  MetadataLossGuard(
+      Rpc rpc,
+      MetadataCache cache,
+      MetadataDistributor distributor,
+      ClusterMetadata newClusterState,
+      Supplier<CompletableFuture<?>> leaderRead) {
+    this.rpc = rpc;
+    this.cache = cache;
+    this.distributor = distributor;
+    this.newClusterState = newClusterState;
+    this.leaderRead = leaderRead;
+    rpc.register(ACCEPT_LOSS, _ -> serveAcceptance());
+  }
+
+  Optional<String> findLossReason() {
+    return Optional.ofNullable(lossReason);
+  }
+
+  boolean hasAbandonedHistory() {
+    return hasAbandonedHistory;
+  }
+
+  /** Asks one voter at a time, so that only one of them creates the next state. */
+  CompletableFuture<Boolean> acceptLoss() {
+    CompletableFuture<Boolean> result = CompletableFuture.completedFuture(false);
+    for (int voterId : cache.getCurrent().getVoterIds()) {
+      result =
+          result.thenCompose(
+              isAccepted ->
+                  isAccepted || !rpc.isResponsive(voterId)
+                      ? CompletableFuture.completedFuture(isAccepted)
+                      : rpc.call(voterId, ACCEPT_LOSS, true, CALL_TIMEOUT_NANOS));
+    }
+    return result;
+  }
+
+  /** See {@link Membership#collectCaches}. */
+  CompletableFuture<Optional<String>> collectCaches(Set<Integer> lostNodeIds, long logVersion) {
+    return distributor
+        .collectCaches(lostNodeIds)
+        .thenCompose(
+            report -> {
+              Optional<String> reason = findWaitReason(report, logVersion);
+              if (reason.isEmpty()) {
+                return CompletableFuture.completedFuture(clearLoss());
+              }
+              // A leader that serves a read has every committed state.
+              return leaderRead
+                  .get()
+                  .handle(
+                      (_, failure) -> {
+                        if (failure == null) {
+                          return clearLoss();
+                        }
+                        if (hasLoss(report, logVersion)) {
+                          lossReason = reason.get();
+                          applyAcceptance(report);
+                        }
+                        return reason;
+                      });
+            });
+  }
+
+  private boolean hasLoss(MetadataDistributor.CacheReport report, long logVersion) {
+    return report.publishedVersion() > Math.max(logVersion, cache.getCurrent().version());
+  }
+
+  private Optional<String> findWaitReason(MetadataDistributor.CacheReport report, long logVersion) {
+    ClusterMetadata cached = cache.getCurrent();
+    if (hasLoss(report, logVersion)) {
+      return Optional.of(
+          ("the cluster once had metadata version %d, but the data directories have only version %d."
+                  + " Start the nodes on their current directories, or run accept-loss, which"
+                  + " undoes the later changes of databases, _security objects and members")
+              .formatted(report.publishedVersion(), Math.max(logVersion, cached.version())));
+    }
+    boolean isFirstStart = logVersion == 0 && cached.version() <= cached.voterEpoch();
+    return report.missingNodeIds().isEmpty() || isFirstStart
+        ? Optional.empty()
+        : Optional.of(
+            "the nodes " + report.missingNodeIds() + " have not sent their cached metadata");
+  }
+
+  private CompletableFuture<Boolean> serveAcceptance() {
+    if (lossReason == null) {
+      return CompletableFuture.completedFuture(false);
+    }
+    if (acceptance == null) {
+      acceptance = new CompletableFuture<>();
+    }
+    return acceptance;
+  }
+
+  /** Skips the lost versions, which were ids of databases. The next leader commits the result. */
+  private void applyAcceptance(MetadataDistributor.CacheReport report) {
+    CompletableFuture<Boolean> pending = acceptance;
+    if (pending == null) {
+      return;
+    }
+    if (!report.missingNodeIds().isEmpty()) {
+      acceptance = null;
+      pending.completeExceptionally(
+          new DatabaseException(
+              409,
+              "conflict",
+              "The nodes %s may have the lost metadata. Start them, or declare them lost."
+                  .formatted(report.missingNodeIds())));
+      return;
+    }
+    LOGGER.warn(
+        "An operator accepted the loss of the metadata through version {}",
+        report.publishedVersion());
+    hasAbandonedHistory = true;
+    ClusterMetadata base = cache.getCurrent().version() > 0 ? cache.getCurrent() : newClusterState;
+    cache.advanceTo(base.withVersion(report.publishedVersion() + 1));
+  }
+
+  private Optional<String> clearLoss() {
+    CompletableFuture<Boolean> pending = acceptance;
+    lossReason = null;
+    acceptance = null;
+    if (pending != null) {
+      pending.complete(hasAbandonedHistory);
+    }
+    return Optional.empty();
+  }
+}

@@ -1,0 +1,51 @@
+package io.purgedb.transport.tcp;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.channel.Channel;
+import io.netty.handler.codec.DecoderException;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Separates nodes that share a secret but whose data directories belong to different clusters.
+ * Their database ids collide, so they would merge each other's documents. Thread-safe.
+ */
+public final class ClusterFence {
+  /** The sockets that were admitted before this node knew its cluster. */
+  private final Map<Channel, Long> remoteHashesBySocket = new ConcurrentHashMap<>();
+
+  private long clusterHash;
+
+  ClusterFence() {}
+
+  /** Sets this node's cluster, and closes the connections to nodes of any other. */
+  public synchronized void setClusterId(String clusterId) {
+    clusterHash = UUID.nameUUIDFromBytes(clusterId.getBytes(UTF_8)).getMostSignificantBits();
+    remoteHashesBySocket.forEach(
+        (socket, remoteHash) -> {
+          if (remoteHash != clusterHash) {
+            socket.close();
+          }
+        });
+    remoteHashesBySocket.clear();
+  }
+
+  synchronized long getClusterHash() {
+    return clusterHash;
+  }
+
+  /** Throws if {@code remoteHash} is that of another cluster. */
+  synchronized void admitSocket(Channel socket, long remoteHash) {
+    if (remoteHash == 0 || remoteHash == clusterHash) {
+      return;
+    }
+    if (clusterHash != 0) {
+      throw new DecoderException(
+          "the peer's data_directory belongs to another cluster than this node's");
+    }
+    remoteHashesBySocket.put(socket, remoteHash);
+    socket.closeFuture().addListener(_ -> remoteHashesBySocket.remove(socket));
+  }
+}
