@@ -1,27 +1,33 @@
 package io.purgedb.cli;
 
 import io.purgedb.coordinator.admin.AcceptedLoss;
-import io.purgedb.node.ConfigException;
 import java.io.IOException;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
 
-/** Returns the damaged copies of a one-node cluster to service. */
+/** Returns the shards that lost saved changes to service. */
 @Command(
     name = "accept-loss",
-    description = "Let the copies of a one-node cluster serve although they lost records.",
+    description = "Let shards serve although they may have lost saved changes.",
     footer = {
       "A document may then be missing or have an earlier revision, and a purge may be undone.",
-      "Repeat the recent purges and erasure orders before clients return."
+      "Without --confirm, the command names the shards, changes nothing and exits with status 1."
     })
 final class AcceptLossCommand extends AdminCommand<AcceptedLoss> {
-  @Option(
-      names = "--confirm",
-      required = true,
-      description = "Confirm that the lost changes will never return.")
+  @Option(names = "--confirm", description = "Confirm that the lost changes will never return.")
   boolean isConfirmed;
+
+  @Option(
+      names = "--database",
+      paramLabel = "NAME",
+      description = "Only the shards of this database.")
+  @Nullable String database;
 
   AcceptLossCommand() {
     super(AcceptedLoss.class);
@@ -29,19 +35,26 @@ final class AcceptLossCommand extends AdminCommand<AcceptedLoss> {
 
   @Override
   JsonNode sendRequest(ApiClient client) throws IOException, InterruptedException {
-    if (!isConfirmed) {
-      throw new ConfigException("--confirm must be true");
-    }
-    return client.sendJson("POST", "/_cluster/accept_loss", Map.of());
+    String filter =
+        database == null ? "" : "&database=" + URLEncoder.encode(database, StandardCharsets.UTF_8);
+    return client.sendJson(
+        "POST", "/_cluster/accept_loss?dry_run=" + !isConfirmed + filter, Map.of());
   }
 
   @Override
   boolean isSuccessful(AcceptedLoss result) {
-    return true;
+    return isConfirmed;
   }
 
   @Override
   void printResult(AcceptedLoss result) {
-    System.out.printf("%d copies returned to service.%n", result.copyCount());
+    System.out.println(
+        Objects.requireNonNullElse(
+            result.warning(), "No shard refuses service because of a loss."));
+    if (isConfirmed) {
+      System.out.printf("%d copies returned to service.%n", result.copyCount());
+    } else {
+      System.out.println("Nothing was changed without --confirm.");
+    }
   }
 }

@@ -14,7 +14,7 @@ import tools.jackson.databind.JsonNode;
     name = "declare-lost",
     description = "Let recovering copies and metadata voters continue without a node.",
     footer = {
-      "A saved change is gone if it was only on that node and on a disk that was also lost.",
+      "It is refused if another copy of one of the node's shards lost data or does not answer.",
       "The node can then rejoin only with an empty data directory."
     })
 final class DeclareLostCommand extends AdminCommand<LossResult> {
@@ -27,6 +27,12 @@ final class DeclareLostCommand extends AdminCommand<LossResult> {
       description = "Confirm that the node's disk will never return.")
   boolean isConfirmed;
 
+  @Option(
+      names = "--accept-loss",
+      description =
+          "Continue although saved writes may be lost and purged documents may come back.")
+  boolean acceptsLoss;
+
   DeclareLostCommand() {
     super(LossResult.class);
   }
@@ -36,7 +42,8 @@ final class DeclareLostCommand extends AdminCommand<LossResult> {
     if (!isConfirmed) {
       throw new ConfigException("--confirm must be true");
     }
-    return client.sendJson("POST", "/_cluster/declare_lost?node=" + nodeId, Map.of());
+    return client.sendJson(
+        "POST", "/_cluster/declare_lost?node=" + nodeId + "&accept_loss=" + acceptsLoss, Map.of());
   }
 
   @Override
@@ -49,6 +56,9 @@ final class DeclareLostCommand extends AdminCommand<LossResult> {
     System.out.printf(
         "%d copies and the metadata voters %s stopped waiting for node %d.%n",
         result.releasedCopyCount(), result.releasedVoters(), nodeId);
+    if (result.warning() != null) {
+      System.out.println(result.warning());
+    }
     printUnreachable(result.unreachableNodes());
   }
 }

@@ -36,7 +36,11 @@ final class DataDirectory implements Closeable {
     FileChannel lockChannel =
         lockDirectory(path, "data_directory " + path + " is in use by another process");
     try {
-      checkIdentity(fileSystem, path, IDENTITY_PREFIX + "node" + nodeId + "-workers" + workerCount);
+      checkIdentity(
+          fileSystem,
+          path,
+          IDENTITY_PREFIX + "node" + nodeId + "-workers" + workerCount,
+          "node_id and cluster.worker_count cannot change: data_directory");
       return new DataDirectory(path.toRealPath(), lockChannel);
     } catch (IOException | RuntimeException failure) {
       lockChannel.close();
@@ -79,14 +83,28 @@ final class DataDirectory implements Closeable {
     lockChannel.close();
   }
 
-  private static void checkIdentity(FileSystem fileSystem, Path path, String expectedName)
+  /**
+   * Throws a {@link ConfigException} if {@code path} belongs to another worker or node, whose
+   * copies this worker would erase. Each worker's directory can be a mount point.
+   */
+  static void checkWorkerDirectory(FileSystem fileSystem, Path path, int nodeId, int workerIndex)
+      throws IOException {
+    fileSystem.createDirectories(path);
+    checkIdentity(
+        fileSystem,
+        path,
+        IDENTITY_PREFIX + "node" + nodeId + "-worker" + workerIndex,
+        "a worker cannot use the files of another: directory");
+  }
+
+  private static void checkIdentity(
+      FileSystem fileSystem, Path path, String expectedName, String messagePrefix)
       throws IOException {
     for (Path entry : fileSystem.list(path)) {
       String name = String.valueOf(entry.getFileName());
       if (name.startsWith(IDENTITY_PREFIX) && !name.equals(expectedName)) {
         throw new ConfigException(
-            "node_id and cluster.worker_count cannot change: data_directory %s has %s, expected %s"
-                .formatted(path, name, expectedName));
+            "%s %s has %s, expected %s".formatted(messagePrefix, path, name, expectedName));
       }
     }
     fileSystem.open(path.resolve(expectedName)).close();

@@ -75,6 +75,8 @@ public final class Worker {
     this.fileSystem = fileSystem;
     this.metadataService = metadataService;
     indexDirectory = directory.resolve("indexes");
+    DataDirectory.checkWorkerDirectory(
+        fileSystem, directory, network.getLocalNodeId(), workerIndex);
     store = SegmentStore.open(loop, fileSystem, directory.resolve("store"), config.store());
     rpc = new Rpc(loop, network);
     indexManager = new IndexManager(loop, fileSystem, indexDirectory, config.index());

@@ -35,6 +35,7 @@ import io.purgedb.replication.sync.ChangeCursors;
 import io.purgedb.replication.sync.CheckpointExpiry;
 import io.purgedb.replication.sync.MoveDriver;
 import io.purgedb.replication.sync.Recovery;
+import io.purgedb.replication.sync.SyncProbe;
 import io.purgedb.replication.sync.SyncSource;
 import io.purgedb.replication.sync.SyncTarget;
 import io.purgedb.runtime.EventLoop;
@@ -44,6 +45,7 @@ import io.purgedb.transport.Rpc;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -71,6 +73,7 @@ public final class Replication implements ChangeCursors {
   private final AntiEntropy antiEntropy;
   private final Recovery recovery;
   private final Barrier barrier;
+  private final SyncProbe syncProbe;
   private final CheckpointExpiry expiry;
   private final EditAdmission.Services admissionServices;
   private Consumer<ClusterMetadata> copiesListener = _ -> {};
@@ -102,6 +105,7 @@ public final class Replication implements ChangeCursors {
     loop.scheduleRepeatedly(
         periodNanos, new MoveDriver(context, store, metadataService, copies, target)::checkMoves);
     barrier = new BarrierService(context, copies, target, antiEntropy);
+    syncProbe = new SyncProbe(context, copies, target, antiEntropy);
     expiry = new CheckpointExpiry(loop, copies, config.expiry());
     ProposalLocks locks = new ProposalLocks(loop);
     admissionServices = new EditAdmission.Services(context, writer, locks);
@@ -134,6 +138,10 @@ public final class Replication implements ChangeCursors {
 
   public RestoreProtocol getRestoreProtocol() {
     return restoreProtocol;
+  }
+
+  public SyncProbe getSyncProbe() {
+    return syncProbe;
   }
 
   public Barrier getBarrier() {
@@ -194,8 +202,8 @@ public final class Replication implements ChangeCursors {
   }
 
   /** See {@link Recovery#acceptLosses}. */
-  public CompletableFuture<Integer> acceptLosses() {
-    int copyCount = recovery.acceptLosses();
+  public CompletableFuture<Integer> acceptLosses(Set<ShardId> shards) {
+    int copyCount = recovery.acceptLosses(shards);
     return store.awaitSync().thenApply(_ -> copyCount);
   }
 

@@ -40,6 +40,16 @@ public interface Store {
    */
   long getContinuityId();
 
+  /**
+   * Returns a nonzero id if the marker proves that this node acknowledged changes for {@code
+   * clusterId} that this directory lacks, or else 0. The id survives restarts, until {@link
+   * #markComplete}.
+   */
+  long getLossProofId(String clusterId);
+
+  /** Records that the store has every copy that {@code clusterId} assigns to it, all recovered. */
+  void markComplete(String clusterId);
+
   /** Returns the bytes of the last {@link #setAttribute} for {@code name}, or null. */
   byte @Nullable [] getAttribute(String name);
 

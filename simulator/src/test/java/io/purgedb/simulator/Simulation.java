@@ -1,6 +1,7 @@
 package io.purgedb.simulator;
 
 import io.purgedb.simulator.check.Checkers;
+import io.purgedb.simulator.check.ReportsMatchTrueState;
 import io.purgedb.simulator.cluster.ClusterConfig;
 import io.purgedb.simulator.cluster.FaultInjector;
 import io.purgedb.simulator.cluster.SimulatedCluster;
@@ -53,6 +54,8 @@ public final class Simulation {
     Simulation simulation = new Simulation(seed, ClusterConfig::createRandom, traceOutput);
     FaultInjector faults = new FaultInjector(simulation.cluster);
     Workload workload = new Workload(simulation.cluster, simulation.history, simulation.client);
+    ReportsMatchTrueState reports = new ReportsMatchTrueState(simulation.cluster);
+    reports.startChecks();
     faults.start();
     workload.start(REQUEST_COUNT);
     simulation.scheduler.runUntil(workload::hasSentAllRequests);
@@ -61,6 +64,7 @@ public final class Simulation {
       throw new InvariantViolation("I1", "after " + REQUEST_TIMEOUT, "a request has no response");
     }
     simulation.checkConvergence();
+    reports.checkFinalState();
     return simulation;
   }
 

@@ -12,12 +12,15 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -62,9 +65,9 @@ public final class AdminService {
                     }));
   }
 
-  /** Returns the report of this node alone. */
+  /** Returns the report of this node alone, without a probe: no copy counts as current. */
   public CompletableFuture<WorkerReport> collectLocalReport() {
-    return callWorkers(workers.getFirst().getLocalNodeId(), AdminWorker.GET_REPORT, true)
+    return callWorkers(workers.getFirst().getLocalNodeId(), AdminWorker.GET_REPORT, false)
         .thenCompose(parts -> runInBackground(() -> parseNodeReport(parts)));
   }
 
@@ -113,40 +116,75 @@ public final class AdminService {
 
   /**
    * Lets the copies and metadata voters that now wait for {@code lostNodeId} continue without it.
-   * Fails with status 409, and changes nothing, if any reachable node gets an answer from it.
+   * Fails with status 409, and changes nothing, if any reachable node gets an answer from it, or if
+   * a saved change may be on no other disk and {@code acceptsLoss} is false.
    */
-  public CompletableFuture<LossResult> declareLost(int lostNodeId) {
+  public CompletableFuture<LossResult> declareLost(int lostNodeId, boolean acceptsLoss) {
     checkMember(lostNodeId);
     if (lostNodeId == workers.getFirst().getLocalNodeId()) {
       throw createNotLostError(lostNodeId);
     }
-    List<Integer> survivorIds = listNodesExcept(lostNodeId);
-    return callNodes(survivorIds, AdminWorker.PROBE_NODE, lostNodeId)
-        .thenCompose(
-            probes -> {
-              if (probes.streamAll().anyMatch(isReached -> isReached)) {
-                throw createNotLostError(lostNodeId);
-              }
-              return callNodes(probes.byNode().keySet(), AdminWorker.DECLARE_LOST, lostNodeId);
-            })
-        .thenApply(
-            answers ->
-                new LossResult(
-                    answers.streamAll().mapToInt(AdminWorker.Release::copyCount).sum(),
-                    answers.byNode().entrySet().stream()
-                        .filter(
-                            node ->
-                                node.getValue().stream()
-                                    .anyMatch(AdminWorker.Release::isVoterReleased))
-                        .map(Map.Entry::getKey)
-                        .toList(),
-                    survivorIds.stream().filter(id -> !answers.byNode().containsKey(id)).toList()));
+    Set<Integer> lostNodeIds = new TreeSet<>(metadata.listFencedNodeIds());
+    lostNodeIds.add(lostNodeId);
+    CompletableFuture<List<ShardLoss>> assessment =
+        collectReport(
+            report ->
+                ShardLoss.listLosses(
+                    report, lostNodeIds, shard -> shard.nodeIds().contains(lostNodeId)));
+    return assessment.thenCompose(
+        losses ->
+            callNodes(listNodesExcept(lostNodeId), AdminWorker.PROBE_NODE, lostNodeId)
+                .thenCompose(
+                    probes -> {
+                      if (probes.streamAll().anyMatch(isReached -> isReached)) {
+                        throw createNotLostError(lostNodeId);
+                      }
+                      if (!losses.isEmpty() && !acceptsLoss) {
+                        throw new DatabaseException(
+                            409,
+                            "conflict",
+                            "Node "
+                                + lostNodeId
+                                + " may hold the only instance of a saved change, and was not declared lost."
+                                + " Start the missing nodes on their latest data directories, or accept the following with"
+                                + " --accept-loss (`accept_loss=true`). "
+                                + ShardLoss.formatWarning(losses));
+                      }
+                      return sendDeclaration(lostNodeId, probes.byNode().keySet(), losses);
+                    }));
   }
 
-  /** Lets the local copies that lost records and have no peer serve what they still hold. */
-  public CompletableFuture<AcceptedLoss> acceptLoss() {
-    return callWorkers(workers.getFirst().getLocalNodeId(), AdminWorker.ACCEPT_LOSS, true)
-        .thenApply(counts -> new AcceptedLoss(counts.stream().mapToInt(Integer::intValue).sum()));
+  /**
+   * Lets the shards that refuse service after a loss serve what their copies still hold. Fails with
+   * status 409, and changes nothing, if the state of one of their copies is unknown.
+   *
+   * @param database limits the shards, unless null
+   */
+  public CompletableFuture<AcceptedLoss> acceptLoss(@Nullable String database, boolean isDryRun) {
+    checkDatabase(database);
+    Set<Integer> lostNodeIds = metadata.listFencedNodeIds();
+    Predicate<ClusterReport.Shard> isSelected =
+        shard ->
+            (database == null || database.equals(shard.database()))
+                && shard.copies().stream().anyMatch(CopyReport::hasUnacceptedLoss);
+    return collectReport(report -> ShardLoss.listLosses(report, lostNodeIds, isSelected))
+        .thenCompose(
+            losses -> {
+              List<ShardLoss> ambiguous =
+                  losses.stream().filter(loss -> !loss.unknownNodes().isEmpty()).toList();
+              if (!ambiguous.isEmpty()) {
+                throw new DatabaseException(
+                    409,
+                    "conflict",
+                    "No loss was accepted, because a copy did not answer in "
+                        + ShardLoss.formatShards(ambiguous)
+                        + ". Start its node, or declare it lost.");
+              }
+              return sendAcceptance(isDryRun ? List.of() : losses)
+                  .thenApply(
+                      copyCount ->
+                          new AcceptedLoss(copyCount, losses, ShardLoss.formatWarning(losses)));
+            });
   }
 
   /**
@@ -169,6 +207,52 @@ public final class AdminService {
             VERIFY_TIMEOUT_NANOS);
   }
 
+  private CompletableFuture<LossResult> sendDeclaration(
+      int lostNodeId, Set<Integer> reachableIds, List<ShardLoss> losses) {
+    return callNodes(reachableIds, AdminWorker.DECLARE_LOST, lostNodeId)
+        .thenCompose(answers -> sendAcceptance(losses).thenApply(_ -> answers))
+        .thenApply(
+            answers ->
+                new LossResult(
+                    answers.streamAll().mapToInt(AdminWorker.Release::copyCount).sum(),
+                    answers.byNode().entrySet().stream()
+                        .filter(
+                            node ->
+                                node.getValue().stream()
+                                    .anyMatch(AdminWorker.Release::isVoterReleased))
+                        .map(Map.Entry::getKey)
+                        .toList(),
+                    listNodesExcept(lostNodeId).stream()
+                        .filter(id -> !answers.byNode().containsKey(id))
+                        .toList(),
+                    ShardLoss.formatWarning(losses)));
+  }
+
+  /** Completes with the number of copies whose loss is now accepted. */
+  private CompletableFuture<Integer> sendAcceptance(List<ShardLoss> losses) {
+    Map<Integer, Set<ShardId>> shardsByNode = new TreeMap<>();
+    for (ShardLoss loss : losses) {
+      DatabaseInfo database = metadata.getCurrent().databases().get(loss.database());
+      if (database != null) {
+        for (int nodeId : loss.lostNodes()) {
+          shardsByNode
+              .computeIfAbsent(nodeId, _ -> new TreeSet<>())
+              .add(new ShardId(database.id(), loss.shard()));
+        }
+      }
+    }
+    shardsByNode.keySet().removeAll(metadata.listFencedNodeIds());
+    List<CompletableFuture<List<Integer>>> calls = new ArrayList<>();
+    shardsByNode.forEach(
+        (nodeId, shards) ->
+            calls.add(
+                callWorkers(
+                    nodeId, AdminWorker.ACCEPT_LOSS, new AdminWorker.LossAcceptance(shards))));
+    return Futures.collectAll(calls)
+        .thenApply(
+            counts -> counts.stream().flatMap(List::stream).mapToInt(Integer::intValue).sum());
+  }
+
   private static WorkerReport parseNodeReport(List<byte[]> workerReports) {
     return WorkerReport.combine(
         workerReports.stream()
@@ -188,7 +272,10 @@ public final class AdminService {
   private void checkFilter(CheckpointFilter filter) {
     checkMember(filter.node());
     checkMember(filter.consumerNode());
-    String database = filter.database();
+    checkDatabase(filter.database());
+  }
+
+  private void checkDatabase(@Nullable String database) {
     if (database != null && !metadata.getCurrent().databases().containsKey(database)) {
       throw DatabaseException.createDatabaseNotFound();
     }

@@ -4,12 +4,15 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Encoding;
+import io.purgedb.model.ShardId;
 import io.purgedb.runtime.Futures;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
 import io.purgedb.transport.Rpc;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -21,7 +24,12 @@ public final class AdminWorker {
   /** The copies that stopped waiting for a lost node, and whether a metadata voter did. */
   record Release(int copyCount, boolean isVoterReleased) {}
 
-  /** Answers with the JSON of a {@link WorkerReport}, which is too large to convert on a loop. */
+  record LossAcceptance(Set<ShardId> shards) {}
+
+  /**
+   * Answers with the JSON of a {@link WorkerReport}, which is too large to convert on a loop. The
+   * request tells whether to run a {@link SyncProbe} first.
+   */
   static final Method<Boolean, byte[]> GET_REPORT =
       new Method<>(
           64,
@@ -37,8 +45,8 @@ public final class AdminWorker {
 
   static final Method<Integer, Release> DECLARE_LOST =
       AdminJson.createMethod(67, Integer.class, Release.class);
-  static final Method<Boolean, Integer> ACCEPT_LOSS =
-      AdminJson.createMethod(79, Boolean.class, Integer.class);
+  static final Method<LossAcceptance, Integer> ACCEPT_LOSS =
+      AdminJson.createMethod(79, LossAcceptance.class, Integer.class);
   static final Method<Boolean, Boolean> PING =
       AdminJson.createMethod(68, Boolean.class, Boolean.class);
 
@@ -55,9 +63,14 @@ public final class AdminWorker {
     Rpc rpc = parts.rpc();
     rpc.register(
         GET_REPORT,
-        _ ->
-            monitor
-                .createReport()
+        probesCopies ->
+            (probesCopies
+                    ? parts
+                        .replication()
+                        .getSyncProbe()
+                        .probeCopies()
+                        .thenCompose(monitor::createReport)
+                    : monitor.createReport(Map.of()))
                 .thenCompose(
                     report ->
                         parts.loop().offload(() -> AdminJson.MAPPER.writeValueAsBytes(report))));
@@ -67,7 +80,7 @@ public final class AdminWorker {
         PROBE_NODE,
         nodeId -> rpc.call(nodeId, PING, true, PROBE_TIMEOUT_NANOS).exceptionally(_ -> false));
     rpc.register(DECLARE_LOST, this::declareLost);
-    rpc.register(ACCEPT_LOSS, _ -> acceptLoss());
+    rpc.register(ACCEPT_LOSS, this::acceptLoss);
     CopyVerification.registerMethods(parts);
   }
 
@@ -115,9 +128,9 @@ public final class AdminWorker {
     return Futures.collectAll(syncs).thenApply(_ -> result);
   }
 
-  private CompletableFuture<Integer> acceptLoss() {
-    LOGGER.warn("An operator accepted the loss of records");
-    return parts.replication().acceptLosses();
+  private CompletableFuture<Integer> acceptLoss(LossAcceptance acceptance) {
+    LOGGER.warn("An operator accepted the loss of saved changes of shards {}", acceptance.shards());
+    return parts.replication().acceptLosses(acceptance.shards());
   }
 
   private CompletableFuture<Release> declareLost(int nodeId) {

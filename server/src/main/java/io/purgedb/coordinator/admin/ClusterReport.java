@@ -21,6 +21,24 @@ public record ClusterReport(ClusterMetadata metadata, SortedMap<Integer, WorkerR
       return nodeIds.size() / 2 + 1;
     }
 
+    /**
+     * Returns the current copies that sync from all their peers, apart from {@code
+     * excludedNodeIds}. A copy that is catching up votes, but would need a repair for most
+     * requests.
+     */
+    List<CopyReport> listSyncedCopies(Collection<Integer> excludedNodeIds) {
+      List<Integer> includedIds =
+          nodeIds.stream().filter(id -> !excludedNodeIds.contains(id)).toList();
+      return copies.stream()
+          .filter(copy -> includedIds.contains(copy.node()))
+          .filter(copy -> copy.state() == CopyStatus.State.SERVING && copy.isCurrent())
+          .filter(
+              copy ->
+                  includedIds.stream()
+                      .allMatch(id -> id == copy.node() || copy.connectedNodes().contains(id)))
+          .toList();
+    }
+
     boolean hasQuorum() {
       return copies.stream()
               .filter(

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The state of the cluster as one node sees it.
  *
- * @param isConverged whether every node answered, every copy serves, none moves, and every index is
- *     ready
+ * @param isConverged whether every node answered, every copy serves, holds all saved changes and
+ *     syncs from both peers, none moves, and every index is ready
  * @param copies the copies on reachable nodes
  */
 public record ClusterStatus(
@@ -102,15 +102,14 @@ public record ClusterStatus(
     }
     List<Database> databases = new ArrayList<>();
     List<CopyReport> copies = new ArrayList<>();
-    report
-        .groupShards()
-        .forEach(
-            (name, shards) -> {
-              databases.add(
-                  describeDatabase(
-                      Objects.requireNonNull(report.metadata().databases().get(name)), shards));
-              shards.forEach(shard -> copies.addAll(shard.copies()));
-            });
+    Map<String, List<ClusterReport.Shard>> shardsByDatabase = report.groupShards();
+    shardsByDatabase.forEach(
+        (name, shards) -> {
+          databases.add(
+              describeDatabase(
+                  Objects.requireNonNull(report.metadata().databases().get(name)), shards));
+          shards.forEach(shard -> copies.addAll(shard.copies()));
+        });
     Convergence convergence =
         Convergence.combine(
             report.nodes().values().stream().map(WorkerReport::convergence).toList());
@@ -120,6 +119,10 @@ public record ClusterStatus(
             && convergence.elapsedSeconds() == null
             && databases.stream().allMatch(each -> each.moveCount() == 0)
             && databases.stream().allMatch(each -> each.copies().keySet().equals(Set.of("serving")))
+            && shardsByDatabase.values().stream()
+                .flatMap(List::stream)
+                .allMatch(
+                    shard -> shard.listSyncedCopies(List.of()).size() == shard.nodeIds().size())
             && copies.stream().allMatch(CopyReport::hasReadyIndexes),
         report.hasMetadataMajority(List.of()),
         report.getUnreachableNodeIds(),

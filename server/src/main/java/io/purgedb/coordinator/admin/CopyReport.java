@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
  * A snapshot of one shard copy.
  *
  * @param reason why the copy is not serving, or null
+ * @param hasLostState see {@link CopyStatus}, also for {@code hasUnacceptedLoss}
+ * @param isCurrent whether it holds every change that was saved before the request
+ * @param connectedNodes the peers whose changes it could pull and store after the request
  * @param pendingCount an upper bound of the peers' changes and purges that it has yet to check
  * @param registryCount the number of keys with purge covers
  * @param purgeLogCount the number of retained purge records
@@ -19,6 +22,10 @@ public record CopyReport(
     int node,
     CopyStatus.State state,
     @Nullable String reason,
+    boolean hasLostState,
+    boolean hasUnacceptedLoss,
+    boolean isCurrent,
+    List<Integer> connectedNodes,
     long pendingCount,
     long documentCount,
     long registryCount,

@@ -49,7 +49,10 @@ record LocalCopy(DatabaseInfo database, ShardStore store, CopyStatus status) {
       case RECOVERING ->
           status.hasUnacceptedLoss()
               ? CopyStatus.LOSS_REASON
-              : "its disk is not provably current; " + awaited;
+              : (status.hasLostState()
+                      ? "it lost saved changes; "
+                      : "its disk is not provably current; ")
+                  + awaited;
     };
   }
 }

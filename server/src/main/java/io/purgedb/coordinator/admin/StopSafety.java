@@ -1,9 +1,9 @@
 package io.purgedb.coordinator.admin;
 
-import io.purgedb.replication.copy.CopyStatus;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 
 /** Whether some nodes can stop together while all requests through the others still succeed. */
 public record StopSafety(boolean isSafe, List<String> reasons, List<Integer> unreachableNodes) {
@@ -25,26 +25,32 @@ public record StopSafety(boolean isSafe, List<String> reasons, List<Integer> unr
             (database, shards) -> {
               List<Integer> withoutQuorum = new ArrayList<>();
               List<Integer> withoutIndex = new ArrayList<>();
+              List<Integer> withoutSpace = new ArrayList<>();
               for (ClusterReport.Shard shard : shards) {
                 if (Collections.disjoint(shard.nodeIds(), stoppedNodeIds)) {
                   continue;
                 }
-                // A copy that is catching up votes, but would need a repair for most requests.
-                List<CopyReport> remaining =
-                    shard.copies().stream()
-                        .filter(copy -> !stoppedNodeIds.contains(copy.node()))
-                        .filter(copy -> copy.state() == CopyStatus.State.SERVING)
-                        .toList();
+                List<CopyReport> remaining = shard.listSyncedCopies(stoppedNodeIds);
                 if (remaining.size() < shard.getQuorumSize()) {
                   withoutQuorum.add(shard.index());
                 } else if (remaining.stream().noneMatch(CopyReport::hasReadyIndexes)) {
                   withoutIndex.add(shard.index());
+                } else if (countWritableCopies(report, remaining) < shard.getQuorumSize()
+                    && countWritableCopies(report, shard.copies()) >= shard.getQuorumSize()) {
+                  withoutSpace.add(shard.index());
                 }
               }
               addReason(reasons, database, withoutQuorum, "quorum of serving copies");
               addReason(reasons, database, withoutIndex, "copy with ready indexes");
+              addReason(reasons, database, withoutSpace, "quorum of copies with free disk space");
             });
     return new StopSafety(reasons.isEmpty(), reasons, report.getUnreachableNodeIds());
+  }
+
+  private static long countWritableCopies(ClusterReport report, List<CopyReport> copies) {
+    return copies.stream()
+        .filter(copy -> Objects.requireNonNull(report.nodes().get(copy.node())).acceptsWrites())
+        .count();
   }
 
   private static void addReason(

@@ -4,6 +4,7 @@ import io.purgedb.coordinator.admin.WorkerReport.Task;
 import io.purgedb.index.feed.IndexStatus;
 import io.purgedb.model.ShardId;
 import io.purgedb.replication.copy.CopyStatus;
+import io.purgedb.replication.sync.SyncProbe;
 import io.purgedb.storage.PurgeCheckpoint;
 import io.purgedb.storage.PurgeLog;
 import io.purgedb.storage.ShardStore;
@@ -46,7 +47,7 @@ final class WorkerMonitor {
   }
 
   /** Describes a few copies between two polls for I/O, so that a report does not delay reads. */
-  CompletableFuture<WorkerReport> createReport() {
+  CompletableFuture<WorkerReport> createReport(Map<ShardId, SyncProbe.Result> probeResults) {
     List<LocalCopy> sampled = takeSample();
     List<CopyReport> copies = new ArrayList<>();
     List<CheckpointReport> checkpoints = new ArrayList<>();
@@ -58,17 +59,22 @@ final class WorkerMonitor {
       steps =
           steps
               .thenCompose(_ -> parts.loop().delay(1))
-              .thenRun(() -> describeCopies(step, copies, checkpoints));
+              .thenRun(() -> describeCopies(step, probeResults, copies, checkpoints));
     }
     return steps.thenApply(_ -> completeReport(copies, checkpoints));
   }
 
   private void describeCopies(
-      List<LocalCopy> sampled, List<CopyReport> copies, List<CheckpointReport> checkpoints) {
+      List<LocalCopy> sampled,
+      Map<ShardId, SyncProbe.Result> probeResults,
+      List<CopyReport> copies,
+      List<CheckpointReport> checkpoints) {
     for (LocalCopy copy : sampled) {
       // The copy may have been dropped since the sample.
       if (copy.store().equals(parts.store().findShard(copy.status().shard()))) {
-        copies.add(describeCopy(copy));
+        copies.add(
+            describeCopy(
+                copy, probeResults.getOrDefault(copy.status().shard(), SyncProbe.Result.UNKNOWN)));
         checkpoints.addAll(describeCheckpoints(copy));
       }
     }
@@ -116,7 +122,7 @@ final class WorkerMonitor {
     return reports;
   }
 
-  private CopyReport describeCopy(LocalCopy copy) {
+  private CopyReport describeCopy(LocalCopy copy, SyncProbe.Result probeResult) {
     ShardStore.Statistics statistics = copy.store().getStatistics();
     PurgeLog log = copy.store().getPurgeLog();
     return new CopyReport(
@@ -125,6 +131,10 @@ final class WorkerMonitor {
         parts.rpc().getLocalNodeId(),
         copy.status().state(),
         copy.findReason(),
+        copy.status().hasLostState(),
+        copy.status().hasUnacceptedLoss(),
+        probeResult.isCurrent(),
+        probeResult.connectedNodeIds(),
         copy.status().pendingCount(),
         statistics.documentCount(),
         statistics.registryCount(),

@@ -290,6 +290,9 @@ public final class PurgeFeed {
     private final Set<String> ids = new LinkedHashSet<>();
     private boolean hasMore;
 
+    /** A shard with a purge whose id can only be on a copy that did not answer, or -1. */
+    private int blockedShard = -1;
+
     BatchRead(DatabaseInfo database, FeedCursor start, int maxCount) {
       this.database = database;
       this.start = start;
@@ -304,11 +307,14 @@ public final class PurgeFeed {
 
     private CompletableFuture<Batch> runRound(List<Integer> shards, int roundIndex) {
       if (shards.isEmpty()) {
+        if (blockedShard >= 0 && !hasMore && ids.isEmpty()) {
+          throw createUnavailableError(blockedShard);
+        }
         return completedFuture(
             new Batch(
                 List.copyOf(ids),
                 new FeedCursor(start.registration(), ends).formatText(),
-                hasMore));
+                hasMore || blockedShard >= 0));
       }
       List<Position> positions = new ArrayList<>();
       for (int shard : shards) {
@@ -359,6 +365,9 @@ public final class PurgeFeed {
       hasMore |=
           !page.isAtHead()
               || (next.requiredCopies() != 0 && next.requiredCopies() != cursor.requiredCopies());
+      if (next.requiredCopies() != 0) {
+        blockedShard = shard;
+      }
       return true;
     }
 

@@ -2,6 +2,7 @@ package io.purgedb.http.admin;
 
 import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.coordinator.admin.AcceptedLoss;
 import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.coordinator.admin.AdminService;
 import io.purgedb.coordinator.admin.CheckpointFilter;
@@ -45,7 +46,7 @@ public final class AdminRoutes {
     addRoute(routes, HttpMethod.POST, "/_cluster/checkpoints/expire", this::expireCheckpoints);
     addRoute(routes, HttpMethod.GET, "/_cluster/safe_to_stop", this::assessStop);
     addRoute(routes, HttpMethod.POST, "/_cluster/declare_lost", this::declareLost);
-    addRoute(routes, HttpMethod.POST, "/_cluster/accept_loss", _ -> service.acceptLoss());
+    addRoute(routes, HttpMethod.POST, "/_cluster/accept_loss", this::acceptLoss);
     addRoute(routes, HttpMethod.POST, "/{db}/_verify", this::verifyCopy);
     addRoute(
         routes,
@@ -98,14 +99,12 @@ public final class AdminRoutes {
   }
 
   private CompletableFuture<ExpiryResult> expireCheckpoints(Request request) {
-    // A misspelled filter must not widen the selection.
-    if (!FILTER_NAMES.containsAll(request.getParameters().getNames())) {
-      throw DatabaseException.createBadRequest("The only parameters are " + FILTER_NAMES + ".");
-    }
+    checkParameterNames(request, FILTER_NAMES);
     return service.expireCheckpoints(parseFilter(request.getParameters()));
   }
 
   private CompletableFuture<StopSafety> assessStop(Request request) {
+    checkParameterNames(request, List.of("nodes"));
     String nodes = request.getParameters().findString("nodes");
     if (nodes == null || nodes.length() > 4096 || !nodes.matches("[0-9]{1,9}(,[0-9]{1,9})*+")) {
       throw Parameters.createError("nodes", "node ids, separated by commas");
@@ -114,7 +113,26 @@ public final class AdminRoutes {
   }
 
   private CompletableFuture<LossResult> declareLost(Request request) {
-    return service.declareLost(getInteger(request.getParameters(), "node", Integer.MAX_VALUE));
+    checkParameterNames(request, List.of("node", "accept_loss"));
+    Parameters parameters = request.getParameters();
+    return service.declareLost(
+        getInteger(parameters, "node", Integer.MAX_VALUE),
+        parameters.getBoolean("accept_loss", false));
+  }
+
+  private CompletableFuture<AcceptedLoss> acceptLoss(Request request) {
+    checkParameterNames(request, List.of("database", "dry_run"));
+    Parameters parameters = request.getParameters();
+    return service.acceptLoss(
+        parameters.findString("database"), parameters.getBoolean("dry_run", false));
+  }
+
+  /** A misspelled or repeated parameter must not change the scope of a request. */
+  private static void checkParameterNames(Request request, List<String> names) {
+    request.requireUniqueParameters();
+    if (!names.containsAll(request.getParameters().getNames())) {
+      throw DatabaseException.createBadRequest("The only parameters are " + names + ".");
+    }
   }
 
   private CompletableFuture<VerifyResult> verifyCopy(Request request) {

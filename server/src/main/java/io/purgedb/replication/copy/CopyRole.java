@@ -120,6 +120,11 @@ public final class CopyRole {
     return assignment.kind() == Kind.HOLDER && !(hasSource && sourceLink.isSyncRequired);
   }
 
+  /** Returns whether {@code link} leads to an outgoing copy whose last changes are outstanding. */
+  public boolean awaitsHandover(PeerLink link) {
+    return getKind() == Kind.HOLDER && link.equals(sourceLink) && link.isSyncRequired;
+  }
+
   /** Returns the link through which {@code nodeId} may pull, or null. */
   public @Nullable PeerLink findPullingLink(int nodeId, int copyIndex, int generation) {
     if (generation != getGeneration()) {
@@ -165,6 +170,9 @@ public final class CopyRole {
     }
     if (previous.kind() == Kind.INCOMING && next.kind() == Kind.HOLDER) {
       copy.startRecovery();
+    }
+    if (isTarget && next.isSourceLost() && awaitsHandover(sourceLink) && copy.isRecovering()) {
+      copy.recordLoss();
     }
     if (previous.kind() != next.kind() || copy.store.getAttribute(ATTRIBUTE) == null) {
       saveState();

@@ -8,7 +8,9 @@ import java.util.List;
  *
  * @param awaitedNodeIds the peers that the copy must sync from before it serves
  * @param pendingCount an upper bound of the peers' changes and purges that it has yet to check
- * @param hasUnacceptedLoss the copy lost records, has no peer, and waits for an operator
+ * @param hasLostState the copy provably lost saved state, and has not recovered since
+ * @param hasUnacceptedLoss the copy lost state that its peers cannot restore, and waits for an
+ *     operator
  */
 public record CopyStatus(
     ShardId shard,
@@ -16,10 +18,12 @@ public record CopyStatus(
     State state,
     List<Integer> awaitedNodeIds,
     long pendingCount,
+    boolean hasLostState,
     boolean hasUnacceptedLoss) {
   /** Why a copy with {@link #hasUnacceptedLoss} refuses service. */
   public static final String LOSS_REASON =
-      "lost records and has no peer; restore a backup or run accept-loss";
+      "lost saved changes that no other copy is known to hold; start the nodes on their latest data"
+          + " directories, restore a backup or run accept-loss";
 
   /** See {@link ShardCopy} for the transitions. */
   public enum State {

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 public final class LocalCopies {
   private static final String ATTRIBUTE = "placement";
   private static final long UNKNOWN_HORIZON = Long.MAX_VALUE;
+  private static final long PEER_GRACE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final EventLoop loop;
   private final Rpc rpc;
@@ -42,6 +44,7 @@ public final class LocalCopies {
   private Map<ShardId, ShardCopy> copies = new LinkedHashMap<>();
   private Map<ShardId, ReplicaSet> replicaSets = new HashMap<>();
   private List<Integer> lostNodeIds = List.of();
+  private @Nullable String clusterId;
   private long continuityId;
   private long horizon = UNKNOWN_HORIZON;
   private long appliedVersion;
@@ -111,7 +114,19 @@ public final class LocalCopies {
         .filter(replicaSet -> !replicaSet.hasReachableQuorum())
         .findFirst()
         .map(replicaSet -> "Shard " + replicaSet.getShard() + " has no reachable quorum.")
-        .or(this::findUnconfirmedCopyReason);
+        .or(this::findUnconfirmedCopyReason)
+        .or(this::findNoServingPeerReason);
+  }
+
+  /** The grace period covers the peers of a new database, which create their copies later. */
+  private Optional<String> findNoServingPeerReason() {
+    return copies.values().stream()
+        .filter(copy -> copy.isServing() && !copy.links.isEmpty())
+        .filter(copy -> loop.getNanos() - copy.lastServingPeerNanos > PEER_GRACE_PERIOD_NANOS)
+        .filter(
+            copy -> copy.links.stream().noneMatch(link -> link.isPeerServing || link.isReseeding()))
+        .findFirst()
+        .map(copy -> "No peer of shard " + copy.getShard() + " is serving.");
   }
 
   private Optional<String> findUnconfirmedCopyReason() {
@@ -150,6 +165,8 @@ public final class LocalCopies {
     if (metadata.version() < appliedVersion) {
       return false;
     }
+    clusterId = metadata.clusterId();
+    long lossProofId = store.getLossProofId(clusterId);
     lostNodeIds =
         metadata.nodes().values().stream()
             .filter(node -> node.state() == NodeInfo.State.LOST)
@@ -167,7 +184,7 @@ public final class LocalCopies {
         ShardCopy copy = null;
         CopyRole.Assignment assignment = findAssignment(database, shardIndex);
         if (assignment != null) {
-          copy = openCopy(database, shard, assignment);
+          copy = openCopy(database, shard, assignment, lossProofId);
           nextCopies.put(shard, copy);
         }
         ShardCopy heldCopy = nodeIds.contains(rpc.getLocalNodeId()) ? copy : null;
@@ -186,6 +203,17 @@ public final class LocalCopies {
     horizon = Math.max(horizon, appliedVersion);
     save();
     return true;
+  }
+
+  /** Calls {@link Store#markComplete} if the placement is current and no holder is recovering. */
+  public void markStoreIfComplete() {
+    if (clusterId != null
+        && hasReachedHorizon()
+        && copies.values().stream()
+            .noneMatch(
+                copy -> copy.isRecovering() && copy.role.getKind() == CopyRole.Kind.HOLDER)) {
+      store.markComplete(clusterId);
+    }
   }
 
   /** Erases the copy. The next {@link #applyMetadata} creates an empty one if it is assigned. */
@@ -222,7 +250,8 @@ public final class LocalCopies {
         move != null && lostNodeIds.contains(move.sourceNodeId()));
   }
 
-  private ShardCopy openCopy(DatabaseInfo database, ShardId shard, CopyRole.Assignment assignment) {
+  private ShardCopy openCopy(
+      DatabaseInfo database, ShardId shard, CopyRole.Assignment assignment, long lossProofId) {
     List<Integer> nodeIds = database.placement().get(shard.index());
     ShardStore stored = store.findShard(shard);
     if (stored != null && !CopyRole.isReusable(stored, assignment)) {
@@ -243,6 +272,7 @@ public final class LocalCopies {
               assignment.copyIndex(),
               nodeIds.size(),
               isFresh,
+              lossProofId,
               loop.getNanos());
     }
     copy.revsLimit = database.revsLimit();

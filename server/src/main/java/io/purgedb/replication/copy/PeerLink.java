@@ -86,6 +86,12 @@ public final class PeerLink {
   /** The start ticket of the latest complete round with a serving peer; see {@code SyncTarget}. */
   public long barrierTicket;
 
+  /** The start ticket of the latest round that the peer answered. */
+  public long responseTicket;
+
+  /** The start ticket of the latest round that failed. */
+  public long failureTicket;
+
   /** The ticket of the latest catch-up step. */
   public long lastStepTicket;
 
@@ -141,10 +147,16 @@ public final class PeerLink {
         copy.getCopyIndex(),
         copy.role.getGeneration(),
         copy.getIncarnation(),
+        incarnation,
         updateCursor,
         purgeCursor,
         durablePurgeCursor,
         registryCursor);
+  }
+
+  /** Returns how far the peer is known to have come. All of that was durable on the peer. */
+  public CopyProgress getObservedProgress() {
+    return new CopyProgress(incarnation, updateCursor, purgeCursor);
   }
 
   /** Records a newer incarnation of the peer, and clamps the cursors to the history in common. */

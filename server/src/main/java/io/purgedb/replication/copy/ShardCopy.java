@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>{@code RECOVERING}: the disk is not provably current. The copy takes a new incarnation and
- *       completes a round with both peers. Until then it is only a source for other copies.
+ *       completes a round with both peers. Until then it is only a source for other copies. See
+ *       also {@link LossGuard}.
  *   <li>{@code RESEEDING}: both peers expired its checkpoint, or one did and the other has yet to
  *       answer. It refuses service until it has merged their registries and completed both rounds.
  *   <li>{@code CATCHING_UP}: it lacks many changes. It votes, but coordinators prefer its peers.
@@ -44,6 +45,7 @@ public final class ShardCopy {
   public final List<PeerLink> links = new ArrayList<>();
   public final CopyRole role;
   public final ChunkTable chunks;
+  public final LossGuard lossGuard;
 
   /** The synced state of each key whose only unsynced change is one edit. */
   public final Map<DocumentKey, Document> syncedStates = new HashMap<>();
@@ -57,6 +59,12 @@ public final class ShardCopy {
   /** When a round with any peer last left nothing to pull. */
   public long lastCompleteRoundNanos;
 
+  /** When a serving peer last answered a pull. */
+  public long lastServingPeerNanos;
+
+  /** Whether a peer lost state or its node was declared lost, at the last incarnation request. */
+  public boolean hasLostPeer;
+
   private final int copyIndex;
   private long continuityId;
   private long integrityId;
@@ -68,16 +76,25 @@ public final class ShardCopy {
   private List<Long> lineage = new ArrayList<>();
 
   private Vote vote = new Vote(0, new int[0]);
+  private boolean isIncarnationSynced = true;
   private boolean isStale;
   private boolean isDirty;
   private boolean isClosed;
 
   /**
    * @param isFresh whether this copy has provably never voted, so that an empty store is current
+   * @param lossProofId see {@link io.purgedb.storage.Store#getLossProofId}
    */
-  ShardCopy(ShardStore store, int copyIndex, int copyCount, boolean isFresh, long nowNanos) {
+  ShardCopy(
+      ShardStore store,
+      int copyIndex,
+      int copyCount,
+      boolean isFresh,
+      long lossProofId,
+      long nowNanos) {
     this.store = store;
     this.copyIndex = copyIndex;
+    lastServingPeerNanos = nowNanos;
     lastCompleteRoundNanos = nowNanos - GAP_NANOS;
     for (int offset = 1; offset < copyCount; offset++) {
       links.add(new PeerLink(this, (copyIndex + offset) % copyCount, nowNanos));
@@ -86,6 +103,14 @@ public final class ShardCopy {
     role = new CopyRole(this, copyIndex, nowNanos);
     chunks = new ChunkTable(store, nowNanos);
     byte[] saved = store.getAttribute(ATTRIBUTE);
+    // No peer can show that a sole copy vanished with the records that its store lost.
+    lossGuard =
+        new LossGuard(
+            store,
+            links.isEmpty() && !isFresh ? 0 : store.getLossId(),
+            saved != null
+                ? Unpooled.wrappedBuffer(saved).getLong(Long.BYTES)
+                : store.getIntegrityId());
     if (saved != null) {
       read(Unpooled.wrappedBuffer(saved));
       links.forEach(link -> link.isCheckpointStateUnknown = true);
@@ -97,13 +122,10 @@ public final class ShardCopy {
       integrityId = store.getIntegrityId();
       startIncarnation(Incarnation.FIRST.number());
     }
-    if (links.isEmpty()) {
-      LossGuard.initialize(
-          store,
-          isFresh ? store.getLossId() : 0,
-          saved != null ? integrityId : store.getIntegrityId());
-    }
+
+    lossGuard.checkLossProof(lossProofId, isFresh);
     if (continuityId != store.getContinuityId() || (saved == null && !isFresh)) {
+
       startRecovery();
     }
     updateVote();
@@ -132,7 +154,20 @@ public final class ShardCopy {
 
   /** See {@link LossGuard}. Such a copy takes no incarnation, so it stays inactive. */
   public boolean hasUnacceptedLoss() {
-    return links.isEmpty() && needsIncarnation && LossGuard.hasUnacceptedLoss(store);
+    return (links.isEmpty() || hasLostPeer) && needsIncarnation && requiresIntactPeers();
+  }
+
+  /** Returns whether the copy may recover only from two peers that lost nothing. */
+  public boolean requiresIntactPeers() {
+    return lossGuard.hasUnacceptedLoss() && role.getKind() == CopyRole.Kind.HOLDER;
+  }
+
+  /**
+   * Returns whether the copy may start a round. Its incarnation must be durable first, because a
+   * peer that knows a later one than the disk proves a loss.
+   */
+  public boolean canPull() {
+    return isActive() && isIncarnationSynced;
   }
 
   /** Returns whether the copy may store changes and take part in anti-entropy. */
@@ -199,11 +234,54 @@ public final class ShardCopy {
       }
     }
     return new CopyStatus(
-        getShard(), copyIndex, state, awaitedNodeIds, pendingCount, hasUnacceptedLoss());
+        getShard(),
+        copyIndex,
+        state,
+        awaitedNodeIds,
+        pendingCount,
+        lossGuard.hasLostState(),
+        hasUnacceptedLoss());
+  }
+
+  /**
+   * Records a loss if a peer has seen this copy at {@code observed}, which its disk never reached.
+   */
+  public void checkObservedProgress(CopyProgress observed) {
+    CopyProgress stored =
+        new CopyProgress(
+            lineage.isEmpty() ? 0 : getHighestOwnIncarnation(),
+            store.getUpdateSequence(),
+            store.getPurgeLog().getSequence());
+    if (observed.isAheadOf(stored) && role.getKind() == CopyRole.Kind.HOLDER) {
+      recordLoss();
+      requireIncarnation();
+    }
+  }
+
+  /**
+   * Records that the copy, or its predecessor in a move, lost saved state, unless that is known.
+   */
+  public void recordLoss() {
+    if (!lossGuard.hasLostState()) {
+      lossGuard.recordLoss();
+      requireIncarnation();
+    }
+  }
+
+  /** Restarts the recovery, unless the copy has yet to take an incarnation. */
+  public void requireIncarnation() {
+    if (!needsIncarnation) {
+      startRecovery();
+    }
+  }
+
+  boolean isRecovering() {
+    return isRecovering;
   }
 
   /** Takes the copy out of service because its store may have lost acknowledged changes. */
   public void startRecovery() {
+    lossGuard.checkStoreIds();
     boolean hasLostRecords = integrityId != store.getIntegrityId();
     continuityId = store.getContinuityId();
     integrityId = store.getIntegrityId();
@@ -237,9 +315,12 @@ public final class ShardCopy {
     store.startIncarnation(number);
     lineage.removeIf(earlier -> earlier > Sequences.getIncarnation(store.getUpdateSequence()));
     lineage.add((long) number);
+    hasLostPeer = false;
+    isIncarnationSynced = false;
     needsIncarnation = false;
     updateVote();
     finishSync();
+    store.awaitSync().thenRun(() -> isIncarnationSynced = incarnation.number() == number);
   }
 
   /** Returns the highest incarnation that this disk shows any trace of. */
@@ -348,6 +429,9 @@ public final class ShardCopy {
   private void finishSync() {
     isRecovering &=
         needsIncarnation || role.getPulledLinks().stream().anyMatch(link -> link.isSyncRequired);
+    if (!isRecovering) {
+      lossGuard.recordRecovery();
+    }
     save();
   }
 

@@ -30,6 +30,7 @@ public final class SyncProtocol {
    * One target's position in one source's logs.
    *
    * @param generation that of the target's placement; a source with another one is unavailable
+   * @param sourceIncarnation the latest that the target knows, to which the cursors belong
    * @param checkpoint the purge sequence through which the target has durably applied the log
    * @param registryCursor see {@link PeerLink#registryCursor}
    */
@@ -38,6 +39,7 @@ public final class SyncProtocol {
       int copyIndex,
       int generation,
       Incarnation incarnation,
+      int sourceIncarnation,
       long updateCursor,
       long purgeCursor,
       long checkpoint,
@@ -69,6 +71,7 @@ public final class SyncProtocol {
       Incarnation incarnation,
       boolean isServing,
       boolean isCatchingUp,
+      boolean hasLostState,
       List<PurgeRecord> purges,
       long[] changes,
       long cursor,
@@ -83,6 +86,15 @@ public final class SyncProtocol {
   public record FetchRequest(ShardId shard, List<Document> registryEntries, boolean isCatchUp) {}
 
   public record IncarnationRequest(ShardId shard, int copyIndex, int generation) {}
+
+  /**
+   * A peer's answer to a recovering copy.
+   *
+   * @param observed what the peer has seen of that copy
+   * @param isActive whether the peer has an incarnation; until then it may not know of its own loss
+   */
+  public record IncarnationResponse(
+      CopyProgress observed, boolean isActive, boolean hasLostState) {}
 
   public static final Unavailable UNAVAILABLE = new Unavailable();
 
@@ -123,7 +135,7 @@ public final class SyncProtocol {
           new Codec<>(SyncProtocol::writeDocuments, SyncProtocol::readDocuments));
 
   /** Returns the latest incarnation that the peer knows of the asking copy. */
-  public static final Method<IncarnationRequest, Integer> GET_INCARNATION =
+  public static final Method<IncarnationRequest, IncarnationResponse> GET_INCARNATION =
       new Method<>(
           6,
           new Codec<>(
@@ -133,7 +145,14 @@ public final class SyncProtocol {
               },
               buffer ->
                   new IncarnationRequest(readShard(buffer), buffer.readByte(), readVarInt(buffer))),
-          new Codec<>(ByteBuf::writeInt, ByteBuf::readInt));
+          new Codec<>(
+              (buffer, response) -> {
+                CopyProgress.write(buffer, response.observed());
+                buffer.writeBoolean(response.isActive()).writeBoolean(response.hasLostState());
+              },
+              buffer ->
+                  new IncarnationResponse(
+                      CopyProgress.read(buffer), buffer.readBoolean(), buffer.readBoolean())));
 
   private SyncProtocol() {}
 
@@ -141,6 +160,7 @@ public final class SyncProtocol {
     writeShard(buffer, position.shard());
     writeVarLong(buffer.writeByte(position.copyIndex()), position.generation());
     Incarnation.write(buffer, position.incarnation());
+    writeVarLong(buffer, position.sourceIncarnation());
     buffer.writeLong(position.updateCursor()).writeLong(position.purgeCursor());
     buffer.writeLong(position.checkpoint()).writeLong(position.registryCursor());
   }
@@ -151,6 +171,7 @@ public final class SyncProtocol {
         buffer.readByte(),
         readVarInt(buffer),
         Incarnation.read(buffer),
+        readVarInt(buffer),
         buffer.readLong(),
         buffer.readLong(),
         buffer.readLong(),
@@ -165,7 +186,10 @@ public final class SyncProtocol {
       case Page page -> {
         Incarnation.write(buffer.writeByte(PAGE_TAG), page.incarnation());
         writeList(
-            buffer.writeBoolean(page.isServing()).writeBoolean(page.isCatchingUp()),
+            buffer
+                .writeBoolean(page.isServing())
+                .writeBoolean(page.isCatchingUp())
+                .writeBoolean(page.hasLostState()),
             page.purges(),
             SyncProtocol::writePurge);
         Encoding.writeLongs(buffer, page.changes());
@@ -183,6 +207,7 @@ public final class SyncProtocol {
       case PAGE_TAG ->
           new Page(
               Incarnation.read(buffer),
+              buffer.readBoolean(),
               buffer.readBoolean(),
               buffer.readBoolean(),
               readList(buffer, SyncProtocol::readPurge),

@@ -111,7 +111,7 @@ public final class AntiEntropy {
     for (PeerLink link : copy.role.getPulledLinks()) {
       if (link.needsCatchUp()
           && !link.isRoundInFlight
-          && copy.isActive()
+          && copy.canPull()
           && context.rpc().isResponsive(link.nodeId)
           && loop.getNanos() - link.retryAtNanos >= 0
           && (chosen == null || link.lastStepTicket < chosen.lastStepTicket)) {

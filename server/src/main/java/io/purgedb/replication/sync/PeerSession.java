@@ -82,7 +82,7 @@ final class PeerSession {
       boolean isDue =
           coversAllLinks || link.isAwaited || (roundCount + index) % ROTATION_ROUND_COUNT == 0;
       link.isAwaited = false;
-      if (isDue && link.copy.isActive() && !link.isRoundInFlight && !link.needsCatchUp()) {
+      if (isDue && link.copy.canPull() && !link.isRoundInFlight && !link.needsCatchUp()) {
         roundLinks.add(link);
       }
     }

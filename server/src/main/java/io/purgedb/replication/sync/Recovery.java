@@ -1,8 +1,9 @@
 package io.purgedb.replication.sync;
 
+import io.purgedb.model.ShardId;
 import io.purgedb.replication.copy.CopyRole;
+import io.purgedb.replication.copy.CopyStatus;
 import io.purgedb.replication.copy.LocalCopies;
-import io.purgedb.replication.copy.LossGuard;
 import io.purgedb.replication.copy.PeerLink;
 import io.purgedb.replication.copy.QuorumContext;
 import io.purgedb.replication.copy.ShardCopy;
@@ -14,13 +15,21 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The first step of a recovery: a copy takes an incarnation above any that its peers know. Its
  * anti-entropy rounds then make each peer record that incarnation before the peer takes a snapshot.
+ *
+ * <p>The peers' answers also show whether the copy or a peer lost saved state. If both did, a saved
+ * change may be on no disk, so the copy takes no incarnation and keeps asking.
  */
 public final class Recovery {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Recovery.class);
+
   private final QuorumContext context;
   private final LocalCopies copies;
   private final AntiEntropy antiEntropy;
@@ -41,8 +50,8 @@ public final class Recovery {
   }
 
   /**
-   * Lets the copies that now wait for {@code nodeId} continue without it. A saved change that only
-   * this node's lost disk and that node held is gone.
+   * Lets the copies that now wait for {@code nodeId} continue without it. One that lost state
+   * itself then waits for {@link #acceptLosses}.
    *
    * @return the number of copies that stopped waiting
    */
@@ -54,11 +63,13 @@ public final class Recovery {
     return releasedCount;
   }
 
-  /** Returns the copies without peers that lost records to service, and counts them. */
-  public int acceptLosses() {
+  /** Lets the copies of {@code shards} that lost state recover from what remains; counts them. */
+  public int acceptLosses(Set<ShardId> shards) {
     List<ShardCopy> damaged =
-        copies.getCopies().stream().filter(ShardCopy::hasUnacceptedLoss).toList();
-    damaged.forEach(copy -> LossGuard.acceptLoss(copy.store));
+        copies.getCopies().stream()
+            .filter(copy -> copy.requiresIntactPeers() && shards.contains(copy.getShard()))
+            .toList();
+    damaged.forEach(copy -> copy.lossGuard.acceptLoss());
     requestIncarnations();
     return damaged.size();
   }
@@ -73,13 +84,19 @@ public final class Recovery {
               || copy.links.stream().anyMatch(link -> !lostNodeIds.contains(link.nodeId)))) {
         releaseLinks(copy, lostNodeIds);
       }
-      if (copy.needsIncarnation() && !copy.hasUnacceptedLoss() && askingCopies.add(copy)) {
+      if (copy.needsIncarnation() && askingCopies.add(copy)) {
         requestIncarnation(copy);
       }
     }
+    copies.markStoreIfComplete();
   }
 
   private static int releaseLinks(ShardCopy copy, List<Integer> nodeIds) {
+    if (copy.requiresIntactPeers()
+        && copy.links.stream()
+            .anyMatch(link -> link.isSyncRequired && nodeIds.contains(link.nodeId))) {
+      copy.requireIncarnation();
+    }
     int releasedCount = 0;
     for (PeerLink link : copy.role.getPulledLinks()) {
       if (nodeIds.contains(link.nodeId) && link.isSyncRequired) {
@@ -94,7 +111,7 @@ public final class Recovery {
     SyncProtocol.IncarnationRequest request =
         new SyncProtocol.IncarnationRequest(
             copy.getShard(), copy.getCopyIndex(), copy.role.getGeneration());
-    List<CompletableFuture<Integer>> responses = new ArrayList<>();
+    List<CompletableFuture<SyncProtocol.IncarnationResponse>> responses = new ArrayList<>();
     for (PeerLink link : copy.links) {
       if (link.isSyncRequired) {
         responses.add(
@@ -109,18 +126,49 @@ public final class Recovery {
     }
     context.handleOutcome(
         Futures.collectAll(responses),
-        knownNumbers -> {
-          askingCopies.remove(copy);
-          if (copy.needsIncarnation()
-              && !copy.hasUnacceptedLoss()
-              && copy.role.getGeneration() == request.generation()) {
-            startIncarnation(copy, knownNumbers.stream().reduce(0, Math::max));
-            if (askingCopies.isEmpty()) {
-              antiEntropy.requestRounds();
-            }
-          }
-        },
-        _ -> askingCopies.remove(copy));
+        _ -> handleResponses(copy, request.generation(), responses),
+        _ -> handleResponses(copy, request.generation(), responses));
+  }
+
+  /** One peer's evidence of a loss is recorded even if the call to the other failed. */
+  private void handleResponses(
+      ShardCopy copy,
+      int generation,
+      List<CompletableFuture<SyncProtocol.IncarnationResponse>> calls) {
+    askingCopies.remove(copy);
+    if (!copy.needsIncarnation() || copy.role.getGeneration() != generation) {
+      return;
+    }
+    List<SyncProtocol.IncarnationResponse> responses =
+        calls.stream()
+            .filter(call -> call.state() == Future.State.SUCCESS)
+            .map(CompletableFuture::resultNow)
+            .toList();
+    boolean wasRefusing = copy.hasUnacceptedLoss();
+    responses.forEach(response -> copy.checkObservedProgress(response.observed()));
+    copy.hasLostPeer =
+        copy.links.stream().anyMatch(link -> !link.isSyncRequired)
+            || responses.stream().anyMatch(SyncProtocol.IncarnationResponse::hasLostState);
+    // A peer may find its own loss before it takes an incarnation, but not before a handover ends.
+    boolean awaitsPeers =
+        copy.requiresIntactPeers()
+            && copy.role.isMember()
+            && !responses.stream().allMatch(SyncProtocol.IncarnationResponse::isActive);
+    if (copy.hasUnacceptedLoss()) {
+      if (!wasRefusing) {
+        LOGGER.error("The copy of shard {} {}", copy.getShard(), CopyStatus.LOSS_REASON);
+      }
+    } else if (responses.size() == calls.size() && !awaitsPeers) {
+      startIncarnation(
+          copy,
+          responses.stream()
+              .mapToInt(response -> response.observed().incarnation())
+              .max()
+              .orElse(0));
+      if (askingCopies.isEmpty()) {
+        copy.store.awaitSync().thenRunAsync(antiEntropy::requestRounds, context.loop());
+      }
+    }
   }
 
   private void startIncarnation(ShardCopy copy, int highestKnown) {

@@ -6,6 +6,7 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.replication.copy.ChunkTable;
+import io.purgedb.replication.copy.CopyProgress;
 import io.purgedb.replication.copy.CopyWriter;
 import io.purgedb.replication.copy.Incarnation;
 import io.purgedb.replication.copy.LocalCopies;
@@ -73,7 +74,8 @@ public final class SyncSource {
     return isCatchUp ? budget.acquire().thenCompose(_ -> handler.get()) : handler.get();
   }
 
-  private CompletableFuture<Integer> getIncarnation(IncarnationRequest request) {
+  private CompletableFuture<SyncProtocol.IncarnationResponse> getIncarnation(
+      IncarnationRequest request) {
     ShardCopy copy = copies.findCopy(request.shard());
     PeerLink link =
         copy != null && copy.role.isMember() && copy.role.getGeneration() == request.generation()
@@ -82,8 +84,18 @@ public final class SyncSource {
     if (link == null) {
       throw copies.createRefusal(request.shard());
     }
+    // The end of this copy's recovery counts only once it is durable.
+    boolean hadLostState = link.copy.lossGuard.hasLostState();
     // Once the placement is durable, the former holder of the position cannot raise this number.
-    return link.copy.store.awaitSync().thenApply(_ -> link.incarnation);
+    return link.copy
+        .store
+        .awaitSync()
+        .thenApply(
+            _ ->
+                new SyncProtocol.IncarnationResponse(
+                    link.getObservedProgress(),
+                    link.copy.isActive(),
+                    hadLostState || link.copy.lossGuard.hasLostState()));
   }
 
   private CompletableFuture<List<PullResult>> pull(int targetNodeId, PullRequest request) {
@@ -94,7 +106,14 @@ public final class SyncSource {
           copy != null && copy.isActive()
               ? copy.role.findPullingLink(targetNodeId, position.copyIndex(), position.generation())
               : null;
-      if (link == null || position.incarnation().number() < link.incarnation) {
+      if (link != null && link.copy.links.contains(link)) {
+        link.copy.checkObservedProgress(
+            new CopyProgress(
+                position.sourceIncarnation(), position.updateCursor(), position.purgeCursor()));
+      }
+      if (link == null
+          || !link.copy.isActive()
+          || position.incarnation().number() < link.incarnation) {
 
         results.add(completedFuture(SyncProtocol.UNAVAILABLE));
       } else {
@@ -187,6 +206,7 @@ public final class SyncSource {
         copy.getIncarnation(),
         copy.isServing(),
         copy.isCatchingUp(),
+        copy.lossGuard.hasLostState(),
         purges,
         changes,
         scan.cursor(),
@@ -216,6 +236,7 @@ public final class SyncSource {
                               incarnation,
                               false,
                               false,
+                              link.copy.lossGuard.hasLostState(),
                               loaded.stream()
                                   .map(state -> new PurgeRecord(0, NO_ID, state.toRegistryEntry()))
                                   .toList(),

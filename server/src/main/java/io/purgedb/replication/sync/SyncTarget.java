@@ -8,6 +8,7 @@ import io.purgedb.replication.copy.CopyWriter;
 import io.purgedb.replication.copy.Incarnation;
 import io.purgedb.replication.copy.PeerLink;
 import io.purgedb.replication.copy.QuorumContext;
+import io.purgedb.replication.copy.Refusals;
 import io.purgedb.replication.copy.ShardCopy;
 import io.purgedb.replication.copy.SyncProtocol;
 import io.purgedb.replication.copy.SyncProtocol.FetchRequest;
@@ -131,6 +132,15 @@ public final class SyncTarget {
           finishLink(link);
         }
         case Page page -> {
+          link.responseTicket = ticket;
+          if (page.isServing()) {
+            link.copy.lastServingPeerNanos = context.loop().getNanos();
+          }
+          if (link.resetCount == resetCount
+              && link.copy.role.awaitsHandover(link)
+              && (page.hasLostState() || page.incarnation().number() < link.incarnation)) {
+            link.copy.recordLoss();
+          }
           if (isCurrent(link, resetCount, page.incarnation())) {
             link.isCheckpointStateUnknown = false;
             link.isExpiryUnconfirmed = false;
@@ -219,11 +229,7 @@ public final class SyncTarget {
         int appliedPurgeCount,
         List<DocumentKey> missingKeys) {
       if (!isCatchUp && missingKeys.size() > getMaxRegularFetchCount()) {
-        link.isLagging = true;
-        link.isBehind = true;
-        link.pendingCount =
-            page.pendingCount() + page.changes().length / SyncProtocol.WORDS_PER_CHANGE;
-        finishLink(link);
+        deferToCatchUp(link, page);
         return;
       }
       context.handleOutcome(
@@ -234,7 +240,23 @@ public final class SyncTarget {
             }
             finishLink(link);
           },
-          _ -> failLink(link));
+          error -> {
+            if (Refusals.isDiskFull(error)) {
+              recordFailure(link);
+              deferToCatchUp(link, page);
+            } else {
+              failLink(link);
+            }
+          });
+    }
+
+    /** Ends the round without the changes of {@code page}. */
+    private void deferToCatchUp(PeerLink link, Page page) {
+      link.isLagging = true;
+      link.isBehind = true;
+      link.pendingCount =
+          page.pendingCount() + page.changes().length / SyncProtocol.WORDS_PER_CHANGE;
+      finishLink(link);
     }
 
     private int getMaxRegularFetchCount() {
@@ -303,8 +325,13 @@ public final class SyncTarget {
 
     private void failLink(PeerLink link) {
       link.markUnreachable(context.loop().getNanos());
-      link.retryAtNanos = context.loop().getNanos() + RETRY_DELAY_NANOS;
+      recordFailure(link);
       finishLink(link);
+    }
+
+    private void recordFailure(PeerLink link) {
+      link.failureTicket = ticket;
+      link.retryAtNanos = context.loop().getNanos() + RETRY_DELAY_NANOS;
     }
 
     private void finishLink(PeerLink link) {

@@ -40,6 +40,7 @@ public final class SegmentStore implements Store {
   final Snapshotter snapshotter;
   final RegistryMaintenance registries;
   private final Eraser eraser;
+  private final SyncMarker marker;
   private final Path directory;
   private final StoreConfig config;
   private final Map<ShardId, SegmentShard> shards = new HashMap<>();
@@ -53,9 +54,11 @@ public final class SegmentStore implements Store {
       Path directory,
       StoreConfig config,
       Log log,
+      SyncMarker marker,
       Recovery recovery) {
     this.loop = loop;
     this.log = log;
+    this.marker = marker;
     this.directory = directory;
     this.config = config;
     this.state = recovery.state;
@@ -83,10 +86,11 @@ public final class SegmentStore implements Store {
     if (!isCurrent) {
       // It stays invalid until the new continuity id is committed, so that the old one never
       // returns.
-      marker.invalidate();
+      marker.invalidateForLog(recovery.state.continuityId, recovery.endPosition);
     }
     Log log = new Log(loop, files, marker, config, recovery.endPosition);
-    SegmentStore store = new SegmentStore(loop, fileSystem, directory, config, log, recovery);
+    SegmentStore store =
+        new SegmentStore(loop, fileSystem, directory, config, log, marker, recovery);
     store.restoreShards();
     store.registries.openFiles();
     if (!isCurrent) {
@@ -148,6 +152,16 @@ public final class SegmentStore implements Store {
   @Override
   public long getContinuityId() {
     return state.continuityId;
+  }
+
+  @Override
+  public long getLossProofId(String clusterId) {
+    return marker.getPreservedProofId(clusterId);
+  }
+
+  @Override
+  public void markComplete(String clusterId) {
+    marker.markComplete(clusterId);
   }
 
   @Override

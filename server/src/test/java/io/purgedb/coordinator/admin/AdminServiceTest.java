@@ -94,10 +94,10 @@ class AdminServiceTest {
   @Test
   void refusesToDeclareANodeLostThatAnotherNodeReaches() {
     cluster.network.block(0, 2);
-    assertThat(cluster.awaitFailure(admin.declareLost(2)).getStatus()).isEqualTo(409);
+    assertThat(cluster.awaitFailure(admin.declareLost(2, false)).getStatus()).isEqualTo(409);
     cluster.network.isolate(2);
-    assertThat(cluster.await(admin.declareLost(2)))
-        .isEqualTo(new LossResult(0, List.of(), List.of()));
+    assertThat(cluster.await(admin.declareLost(2, false)))
+        .isEqualTo(new LossResult(0, List.of(), List.of(), null));
   }
 
   @Test

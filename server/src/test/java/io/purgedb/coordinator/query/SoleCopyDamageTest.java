@@ -85,14 +85,16 @@ class SoleCopyDamageTest {
     disk.losePower();
     restartNode();
     assertThat(cluster.await(read(ID)).leaves()).hasSize(1);
-    assertThat(cluster.await(cluster.createAdminService(0).acceptLoss()).copyCount()).isZero();
+    assertThat(cluster.await(cluster.createAdminService(0).acceptLoss(null, false)).copyCount())
+        .isZero();
   }
 
   private void checkRefusalUntilAccepted() {
     checkRefusal();
     restartNode();
     checkRefusal();
-    assertThat(cluster.await(cluster.createAdminService(0).acceptLoss()).copyCount()).isPositive();
+    assertThat(cluster.await(cluster.createAdminService(0).acceptLoss(null, false)).copyCount())
+        .isPositive();
     assertThat(cluster.await(read("other")).leaves()).hasSize(1);
     cluster.scheduler.runFor(Duration.ofSeconds(5));
     restartNode();

@@ -28,6 +28,7 @@ public final class Checkers {
             new LiveCheckpointPinsRecords(),
             new OnePeerStaysLive(),
             new UnprovenCopyAwaitsBothPeers(cluster),
+            new ShardRefusesAfterTwoLosses(cluster),
             new CopiesAndIndexesConverge(cluster, history),
             new PurgedBytesAreErased(cluster, history),
             new MovedCopyIsErased(cluster, history),

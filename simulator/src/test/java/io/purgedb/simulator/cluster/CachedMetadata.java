@@ -37,6 +37,10 @@ public final class CachedMetadata implements MetadataService {
     current = state;
   }
 
+  void withdrawDeclaration(int nodeId) {
+    declaredNodeIds.remove(nodeId);
+  }
+
   void removeListeners() {
     listeners.clear();
   }

@@ -17,8 +17,8 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 
 /**
- * Injects random faults. The seed also selects which kinds occur and how often. Synced data is lost
- * on at most one node at a time, which is the limit of the promises.
+ * Injects random faults. The seed also selects which kinds occur and how often. See {@link
+ * DamageLimit} for the loss of synced data.
  */
 public final class FaultInjector {
   private final SimulatedCluster cluster;
@@ -27,13 +27,9 @@ public final class FaultInjector {
   private final List<Consumer<SimulatedNode>> faults = new ArrayList<>();
   private final Map<SimulatedNode, List<SimulatedFileSystem.Snapshot>> snapshots = new HashMap<>();
   private final long meanGapNanos;
+  private final DamageLimit damageLimit = new DamageLimit();
   private final TopologyFaults topologyFaults;
-
-  /** The node that lost synced data most recently, or null. */
-  private SimulatedNode damagedNode;
-
-  /** A flipped bit may stay undetected, so afterwards no other node may lose data. */
-  private boolean hasLatentDamage;
+  private final OperatorFaults operatorFaults;
 
   private boolean isStopped;
 
@@ -41,7 +37,8 @@ public final class FaultInjector {
     this.cluster = cluster;
     network = cluster.network;
     random = cluster.scheduler.createRandom();
-    topologyFaults = new TopologyFaults(cluster, this::tryDamage);
+    topologyFaults = new TopologyFaults(cluster, damageLimit::tryDamage);
+    operatorFaults = new OperatorFaults(cluster, damageLimit);
     meanGapNanos = Duration.ofMillis(150L << random.nextInt(4)).toNanos();
     List<Consumer<SimulatedNode>> kinds =
         List.of(
@@ -55,6 +52,11 @@ public final class FaultInjector {
             this::cutPowerOfAllNodes,
             this::restoreOldDisk,
             this::replaceDisk,
+            operatorFaults::unmountDirectories,
+            node -> operatorFaults.startOnCopiedDirectories(node, this::scheduleAfterOutage),
+            operatorFaults::swapDirectories,
+            operatorFaults::returnToFormerMachine,
+            operatorFaults::declareRunningNodeLost,
             this::flipBit,
             this::fillDisk,
             this::failFileOperation,
@@ -78,7 +80,7 @@ public final class FaultInjector {
     topologyFaults.start();
   }
 
-  /** Ends all faults and restarts the nodes that are down. */
+  /** Ends all faults and restarts the nodes that are down. It may run the scheduler. */
   public void stop() {
     isStopped = true;
     topologyFaults.stop();
@@ -86,12 +88,17 @@ public final class FaultInjector {
     network.heal();
     restoreNetworkQuality();
     for (SimulatedNode node : cluster.nodes) {
-      node.setCrashListener(() -> cluster.scheduler.schedule(0, () -> restartNode(node)));
+      // A node that refuses its directory would otherwise restart without end at one instant.
+      node.setCrashListener(
+          () ->
+              cluster.scheduler.schedule(
+                  node.hasUnmountedDirectory() ? meanGapNanos : 0, () -> restartNode(node)));
       node.disk.cancelFaults();
       node.getProcess().resume();
       node.getProcess().setMaxOffloadDelay(Duration.ofMillis(2));
       restartNode(node);
     }
+    cluster.scheduler.runUntil(() -> !operatorFaults.hasUncorrectedMistake());
   }
 
   private void scheduleNextFault() {
@@ -99,7 +106,7 @@ public final class FaultInjector {
         random.nextLong(2 * meanGapNanos),
         () -> {
           SimulatedNode node = pickElement(cluster.nodes);
-          if (node.isRunning()) {
+          if (node.isRunning() && !operatorFaults.dependsOnMarkers()) {
             pickElement(faults).accept(node);
           }
           scheduleNextFault();
@@ -177,19 +184,19 @@ public final class FaultInjector {
 
   private void restoreOldDisk(SimulatedNode node) {
     List<SimulatedFileSystem.Snapshot> nodeSnapshots = snapshots.get(node);
-    if (random.nextBoolean() && tryDamage(node)) {
+    if (random.nextBoolean() && damageLimit.tryDamage(node)) {
       recordFault(Event.OLD_DISK, node);
       crashNode(node);
       node.restoreDisk(pickElement(nodeSnapshots));
       topologyFaults.rollBackMetadata(node);
-    } else {
+    } else if (!node.hasUnmountedDirectory()) {
       cluster.trace("snapshot", node);
       nodeSnapshots.add(node.disk.createSnapshot());
     }
   }
 
   private void replaceDisk(SimulatedNode node) {
-    if (tryDamage(node)) {
+    if (damageLimit.tryDamage(node)) {
       recordFault(Event.EMPTY_DISK, node);
       crashNode(node);
       node.eraseDisk();
@@ -211,7 +218,7 @@ public final class FaultInjector {
     while (usedLength > 0 && content[usedLength - 1] == 0) {
       usedLength--;
     }
-    if (usedLength > 0 && tryDamage(node)) {
+    if (usedLength > 0 && damageLimit.tryDamage(node)) {
       flipBitAt(node, path, random.nextInt(usedLength));
     }
   }
@@ -219,7 +226,7 @@ public final class FaultInjector {
   /** Most of a small registry file is padding, so this damages the start of a page. */
   private void flipRegistryBit(SimulatedNode node, Path path) {
     int pageCount = node.disk.readAllBytes(path).length / RegistryFormat.PAGE_BYTES;
-    if (pageCount > 1 && tryDamage(node)) {
+    if (pageCount > 1 && damageLimit.tryDamage(node)) {
       int page = random.nextBoolean() ? 1 : random.nextInt(pageCount);
       flipBitAt(node, path, page * RegistryFormat.PAGE_BYTES + random.nextInt(16));
     }
@@ -227,18 +234,8 @@ public final class FaultInjector {
 
   private void flipBitAt(SimulatedNode node, Path path, int offset) {
     recordFault(Event.BIT_FLIP, node, path, offset);
-    hasLatentDamage = true;
+    damageLimit.recordLatentDamage();
     node.disk.flipBit(path, offset);
-  }
-
-  private boolean tryDamage(SimulatedNode node) {
-    if (damagedNode != null && damagedNode != node) {
-      if (hasLatentDamage || !damagedNode.hasRecovered()) {
-        return false;
-      }
-    }
-    damagedNode = node;
-    return true;
   }
 
   private void fillDisk(SimulatedNode node) {

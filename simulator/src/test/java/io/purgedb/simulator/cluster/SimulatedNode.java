@@ -1,13 +1,16 @@
 package io.purgedb.simulator.cluster;
 
 import io.purgedb.cluster.ClusterMetadata;
+import io.purgedb.coordinator.admin.AdminService;
 import io.purgedb.coordinator.attachment.AttachmentService;
 import io.purgedb.coordinator.document.DocumentCoordinator;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.coordinator.query.QueryService;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.node.ConfigException;
 import io.purgedb.node.Worker;
 import io.purgedb.replication.copy.CopyStatus;
+import io.purgedb.runtime.io.Marker;
 import io.purgedb.simulator.cluster.Coverage.Event;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.testing.SimulatedEventLoop;
@@ -19,7 +22,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** One machine: its disk, and the process that runs the production workers on it. */
 public final class SimulatedNode {
@@ -40,6 +45,11 @@ public final class SimulatedNode {
   private int unprovenDiskCount;
   private CompletableFuture<?> registryRead = CompletableFuture.completedFuture(null);
   private boolean isDeclaredLost;
+  private boolean hasReplacedDisk;
+  private AdminService admin;
+
+  /** The node's latest directory while it runs on another one, or null. */
+  private SimulatedFileSystem.Snapshot unmountedDirectory;
 
   SimulatedNode(SimulatedCluster cluster, int id) {
     this.cluster = cluster;
@@ -87,11 +97,87 @@ public final class SimulatedNode {
   public void restoreDisk(SimulatedFileSystem.Snapshot snapshot) {
     process.crash();
     disk.restore(snapshot);
+    hasReplacedDisk = true;
   }
 
   public void eraseDisk() {
     restoreDisk(emptyDisk);
     unprovenDiskCount++;
+  }
+
+  /** Like {@link #restoreDisk}, but keeps the current directory for {@link #remountDirectory}. */
+  public void mountOtherDirectory(SimulatedFileSystem.Snapshot other) {
+    process.crash();
+    unmountedDirectory = disk.createSnapshot();
+    restoreDisk(other);
+  }
+
+  /** Leaves the node with an empty mount point. */
+  public void unmountDirectory() {
+    mountOtherDirectory(emptyDisk);
+  }
+
+  public void remountDirectory() {
+    restoreDisk(unmountedDirectory);
+    discardUnmountedDirectory();
+  }
+
+  public void discardUnmountedDirectory() {
+    unmountedDirectory = null;
+  }
+
+  public boolean hasUnmountedDirectory() {
+    return unmountedDirectory != null;
+  }
+
+  /**
+   * Crashes the node, and copies its directory to a machine without markers.
+   *
+   * @return an action that moves the node back, to markers that prove the former directory current
+   */
+  public Runnable moveToOtherMachine() {
+    process.crash();
+    SimulatedFileSystem.Snapshot formerDirectory = disk.createSnapshot();
+    List<Runnable> steps = new ArrayList<>(List.of(() -> restoreDisk(formerDirectory)));
+    for (int index = 0; index < cluster.config.workerCount(); index++) {
+      Path directory = Path.of("/data/worker" + index, "store");
+      for (int field : IntStream.range(0, Marker.FIELD_COUNT).toArray()) {
+        long value = disk.openMarker(directory).get(field);
+        disk.openMarker(directory).set(field, 0);
+        steps.add(() -> disk.openMarker(directory).set(field, value));
+      }
+    }
+    return () -> steps.forEach(Runnable::run);
+  }
+
+  /** Returns whether a fault has ever removed or damaged synced data of this node. */
+  public boolean mayHaveLostData() {
+    return hasReplacedDisk || disk.hasFlippedBit();
+  }
+
+  /** Ends a declaration as an operator does, with an empty directory. */
+  public void rejoinWithEmptyDisk() {
+    eraseDisk();
+    isDeclaredLost = false;
+    cluster.nodes.forEach(node -> node.metadata.withdrawDeclaration(id));
+  }
+
+  /** Runs an operator's request on this node. */
+  public <T> CompletableFuture<T> callAdmin(Function<AdminService, CompletableFuture<T>> request) {
+    return call(
+        () -> {
+          if (admin == null) {
+            admin =
+                new AdminService(workers.stream().map(Worker::getAdminWorker).toList(), metadata);
+          }
+          return CompletableFuture.completedFuture(admin).thenCompose(request);
+        });
+  }
+
+  /** Returns whether {@code /_up} answers 200. */
+  public boolean isUp() {
+    return queries != null
+        && workers.stream().allMatch(worker -> worker.findUnavailabilityReason().isEmpty());
   }
 
   /** Tells all running nodes that this one will not return. */
@@ -243,17 +329,19 @@ public final class SimulatedNode {
     metadata.removeListeners();
     workers.clear();
     queries = null;
+    admin = null;
     List<CompletableFuture<?>> calls = List.copyOf(pendingCalls);
     pendingCalls.clear();
     calls.forEach(call -> call.completeExceptionally(createCrashError()));
     crashListener.run();
   }
 
-  /** An injected I/O error may stop a node. Any other cause is a defect. */
+  /** An injected I/O error or a wrong directory may stop a node. Any other cause is a defect. */
   private void handleHalt(Throwable failure) {
     cluster.trace("halt", this, failure);
     for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
-      if (cause instanceof SimulatedFileSystem.InjectedIoException) {
+      if (cause instanceof SimulatedFileSystem.InjectedIoException
+          || (cause instanceof ConfigException && hasUnmountedDirectory())) {
         return;
       }
     }

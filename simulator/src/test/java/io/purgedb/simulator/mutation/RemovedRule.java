@@ -55,6 +55,15 @@ public enum RemovedRule {
           "true"),
       new Patch(
           "replication/copy/Vote", "other.incarnations[copyIndex] <= getIncarnation()", "true")),
+  REFUSAL_AFTER_TWO_LOSSES(
+      "OperatorMistakeTest#twoUnmountedDirectoriesRefuseServiceUntilOneIsRemounted",
+      new Patch("replication/copy/ShardCopy", "links.isEmpty() || hasLostPeer", "links.isEmpty()")),
+  MARKER_EVIDENCE(
+      "OperatorMistakeTest#formerDirectoriesOfAllNodesRefuseServiceUntilTheLatestReturn",
+      new Patch("replication/copy/LossGuard", "proofId != 0", "false")),
+  PEER_EVIDENCE(
+      "OperatorMistakeTest#formerMachineRecoversAlthoughItsMarkerIsCurrent",
+      new Patch("replication/copy/ShardCopy", "observed.isAheadOf(stored)", "false")),
   MOVE_HANDOVER(
       "MoveTest#targetWaitsForTheLastWriteOfTheOutgoingCopy",
       new Patch("replication/copy/CopyRole", "!(hasSource && sourceLink.isSyncRequired)", "true")),

@@ -147,11 +147,14 @@ class MoveTest {
             .metadata
             .submit(new ChangeNodes(added, List.of(scenario.first.id, scenario.third.id), true))
             .join();
+    acceptLossOfTwoNodes();
     scenario.scheduler.runUntil(() -> getMove() == null);
     scenario.network.isolate(otherTarget.id);
     KnownRevision revision = scenario.saveUpdate(scenario.second, null);
     // After the restore, the target is the only holder of the saved write.
     target.crashProcess();
+    // Without its marker, the copy cannot tell that it lost state.
+    scenario.second.cutPower();
     scenario.second.restoreDisk(oldDisk);
     scenario.second.metadata.rollBack(stateBeforeCutOver);
     scenario.runForSeconds(10);
@@ -185,6 +188,7 @@ class MoveTest {
         .submit(new ChangeNodes(added, List.of(scenario.first.id, scenario.third.id), true))
         .join();
     scenario.startNode(scenario.second);
+    acceptLossOfTwoNodes();
     scenario.scheduler.runUntil(() -> getMove() == null);
     assertThat(scenario.readLeaves(target)).containsExactly(revision);
   }
@@ -341,5 +345,13 @@ class MoveTest {
 
   private Move getMove() {
     return scenario.simulation.cluster.getDatabase().moves().get(0);
+  }
+
+  private void acceptLossOfTwoNodes() {
+    SimulatedCluster cluster = scenario.simulation.cluster;
+    scenario.scheduler.runUntil(
+        () -> cluster.getCopies().stream().anyMatch(copy -> copy.status().hasUnacceptedLoss()));
+    assertThat(scenario.tryRead(scenario.second)).isFalse();
+    scenario.scheduler.await(scenario.second.callAdmin(admin -> admin.acceptLoss(null, false)));
   }
 }

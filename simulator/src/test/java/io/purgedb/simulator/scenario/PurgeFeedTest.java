@@ -138,6 +138,19 @@ class PurgeFeedTest {
   }
 
   @SeededTest
+  void feedReportsNoHeadWhileTheOnlyHolderOfAnIdIsDown(long seed) {
+    startCluster(seed, 1);
+    purgeWithIdOnOneCopy(2, "qzonly");
+    fixture.getNode(2).crashProcess();
+
+    assertThatThrownBy(() -> consumeFeed(0)).hasFieldOrPropertyWithValue("status", 503);
+
+    fixture.restartNode(2);
+    consumeFeed(0);
+    assertThat(deliveredIds).containsOnly("qzonly");
+  }
+
+  @SeededTest
   void feedContinuesAfterADiskLossIfOneCopyHasEveryId(long seed) {
     startCluster(seed, 1);
     List<Integer> nodeIds = fixture.getDatabase().placement().getFirst();

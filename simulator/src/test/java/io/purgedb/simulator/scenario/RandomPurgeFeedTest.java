@@ -99,6 +99,7 @@ class RandomPurgeFeedTest {
       registerConsumer();
       return;
     }
+    Set<String> expectedIds = Set.copyOf(savedIds);
     Throwable failure =
         callFeed(
             feed ->
@@ -107,6 +108,9 @@ class RandomPurgeFeedTest {
                         batch -> {
                           deliveredIds.addAll(batch.ids());
                           cursor = batch.cursor();
+                          if (!batch.hasMore()) {
+                            assertThat(deliveredIds).containsAll(expectedIds);
+                          }
                         }));
     if (failure == null) {
       callFeed(

@@ -1,0 +1,274 @@
+package io.purgedb.simulator.scenario;
+
+import static io.purgedb.simulator.scenario.Scenario.createPurge;
+import static io.purgedb.simulator.scenario.Scenario.getCopy;
+import static io.purgedb.simulator.scenario.Scenario.getState;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.purgedb.coordinator.admin.AcceptedLoss;
+import io.purgedb.coordinator.admin.AdminService;
+import io.purgedb.coordinator.admin.ClusterStatus;
+import io.purgedb.coordinator.admin.CopyReport;
+import io.purgedb.coordinator.admin.ShardLoss;
+import io.purgedb.coordinator.admin.StopSafety;
+import io.purgedb.replication.copy.CopyStatus;
+import io.purgedb.simulator.cluster.SimulatedNode;
+import io.purgedb.simulator.history.KnownRevision;
+import io.purgedb.testing.SimulatedFileSystem;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Wrong data directories and declarations, and what the reports say about them. */
+class OperatorMistakeTest {
+  private Scenario scenario;
+
+  @SeededTest
+  void twoUnmountedDirectoriesRefuseServiceUntilOneIsRemounted(long seed) {
+    purgeWithoutThirdNode(seed);
+    restartNodes(SimulatedNode::unmountDirectory, scenario.first, scenario.second);
+    assertRefusal();
+    restartNodes(SimulatedNode::crashProcess, scenario.first, scenario.second);
+    assertRefusal();
+
+    restartNodes(SimulatedNode::remountDirectory, scenario.first);
+    scenario.assertConvergesTo();
+  }
+
+  @SeededTest
+  void peerProvesTheLossOfTwoDirectoriesAfterAReboot(long seed) {
+    purgeWithoutThirdNode(seed);
+    restartNodes(
+        node -> {
+          node.cutPower();
+          node.unmountDirectory();
+        },
+        scenario.first,
+        scenario.second);
+    assertRefusal();
+
+    restartNodes(SimulatedNode::remountDirectory, scenario.first, scenario.second);
+    scenario.assertConvergesTo();
+  }
+
+  @SeededTest
+  void peerProvesTheRollbackOfTwoDirectoriesAfterAReboot(long seed) {
+    scenario = new Scenario(seed);
+    scenario.runForSeconds(1);
+    Map<SimulatedNode, SimulatedFileSystem.Snapshot> snapshots = createSnapshots();
+    KnownRevision revision = scenario.saveUpdate(scenario.first, null);
+    scenario.runForSeconds(1);
+    restartNodes(
+        node -> {
+          node.cutPower();
+          node.mountOtherDirectory(snapshots.get(node));
+        },
+        scenario.first,
+        scenario.second);
+    assertRefusal();
+
+    restartNodes(SimulatedNode::remountDirectory, scenario.second);
+    scenario.assertConvergesTo(revision);
+  }
+
+  @SeededTest
+  void formerDirectoriesOfAllNodesRefuseServiceUntilTheLatestReturn(long seed) {
+    scenario = new Scenario(seed);
+    SimulatedNode[] nodes = {scenario.first, scenario.second, scenario.third};
+    KnownRevision revision = scenario.saveUpdate(scenario.first, null);
+    Map<SimulatedNode, SimulatedFileSystem.Snapshot> snapshots = createSnapshots();
+    restartNodes(SimulatedNode::cutPower, nodes);
+    scenario.awaitEqualCopies();
+    scenario.saveEdit(scenario.first, createPurge(revision));
+    scenario.runForSeconds(1);
+
+    restartNodes(node -> node.mountOtherDirectory(snapshots.get(node)), nodes);
+    assertRefusal();
+    restartNodes(SimulatedNode::cutPower, nodes);
+    assertRefusal();
+
+    restartNodes(SimulatedNode::remountDirectory, nodes);
+    scenario.assertConvergesTo();
+  }
+
+  @SeededTest
+  void formerMachineRecoversAlthoughItsMarkerIsCurrent(long seed) {
+    scenario = new Scenario(seed);
+    KnownRevision revision = scenario.saveUpdate(scenario.second, null);
+    scenario.runForSeconds(1);
+    Runnable moveBack = scenario.second.moveToOtherMachine();
+    scenario.startNode(scenario.second);
+    scenario.awaitEqualCopies();
+    scenario.saveEdit(scenario.first, createPurge(revision));
+
+    restartNodes(_ -> moveBack.run(), scenario.second);
+    scenario.assertConvergesTo();
+    assertThat(requestStatus().isConverged()).isTrue();
+  }
+
+  @SeededTest
+  void acceptLossNamesTheShardsAndNeedsAnAnswerFromEveryCopy(long seed) {
+    scenario = new Scenario(seed);
+    KnownRevision revision = scenario.saveUpdate(scenario.first, null);
+    scenario.runForSeconds(2);
+    restartNodes(SimulatedNode::eraseDisk, scenario.first, scenario.second);
+    assertRefusal();
+
+    AcceptedLoss preview = callAdmin(admin -> admin.acceptLoss(null, true));
+    List<Integer> lostIds = Stream.of(scenario.first.id, scenario.second.id).sorted().toList();
+    assertThat(preview.shards()).containsExactly(new ShardLoss("records", 0, lostIds, List.of()));
+    assertThat(preview.warning()).contains("records/0", "a purged document may come back");
+    scenario.third.crashProcess();
+    assertThatThrownBy(() -> callAdmin(admin -> admin.acceptLoss(null, false)))
+        .hasMessageContaining("unknown on nodes [" + scenario.third.id + "]");
+    scenario.startNode(scenario.third);
+    assertRefusal();
+
+    assertThat(callAdmin(admin -> admin.acceptLoss("records", false)).copyCount()).isEqualTo(2);
+    restartNodes(SimulatedNode::cutPower, scenario.first, scenario.second);
+    scenario.assertConvergesTo(revision);
+
+    restartNodes(SimulatedNode::eraseDisk, scenario.first, scenario.third);
+    assertRefusal();
+  }
+
+  @SeededTest
+  void declareLostIsRefusedIfASurvivorLostItsDisk(long seed) {
+    scenario = new Scenario(seed);
+    KnownRevision revision = scenario.saveUpdate(scenario.first, null);
+    scenario.runForSeconds(2);
+    scenario.second.crashProcess();
+    restartNodes(
+        node -> {
+          node.cutPower();
+          node.eraseDisk();
+        },
+        scenario.first);
+    scenario.runForSeconds(5);
+    int lostId = scenario.second.id;
+
+    assertThatThrownBy(() -> callAdmin(admin -> admin.declareLost(lostId, false)))
+        .hasMessageContainingAll("records/0", "a purged document may come back", "--accept-loss");
+    assertThat(scenario.third.metadata.listFencedNodeIds()).isEmpty();
+
+    assertThat(callAdmin(admin -> admin.declareLost(lostId, true)).warning()).contains("records/0");
+    scenario.scheduler.runUntil(() -> getCopy(scenario.first).isServing());
+    assertThat(scenario.readLeaves(scenario.third)).containsExactly(revision);
+  }
+
+  @SeededTest
+  void declareLostIsRefusedWhileAnotherCopyDoesNotAnswer(long seed) {
+    scenario = new Scenario(seed);
+    scenario.second.crashProcess();
+    scenario.third.crashProcess();
+
+    assertThatThrownBy(() -> callAdmin(admin -> admin.declareLost(scenario.second.id, false)))
+        .hasMessageContaining("unknown on nodes [" + scenario.third.id + "]");
+  }
+
+  @SeededTest
+  void unfinishedRecoveryStopsWhenItsOnlySourceIsDeclaredLost(long seed) {
+    scenario = new Scenario(seed);
+    scenario.runForSeconds(1);
+    scenario.third.crashProcess();
+    KnownRevision revision = scenario.saveUpdate(scenario.first, null);
+    scenario.network.holdMessagesContaining(KnownRevision.getMarker(revision.content));
+    restartNodes(SimulatedNode::eraseDisk, scenario.first);
+    scenario.startNode(scenario.third);
+    scenario.scheduler.runUntil(
+        () -> getCopy(scenario.first).status().awaitedNodeIds().size() == 1);
+
+    scenario.second.crashProcess();
+    scenario.second.declareLost();
+    scenario.runForSeconds(10);
+
+    assertThat(scenario.tryRead(scenario.third)).isFalse();
+    assertThat(getCopy(scenario.first).status().hasUnacceptedLoss()).isTrue();
+  }
+
+  @SeededTest
+  void fullDiskIsNeitherConvergedNorPartOfAQuorumForAStop(long seed) {
+    scenario = new Scenario(seed);
+    scenario.runForSeconds(5);
+    assertThat(assessStop(scenario.third).isSafe()).isTrue();
+    scenario.second.disk.setCapacityBytes(scenario.second.disk.getUsedBytes());
+    scenario.runForSeconds(2);
+    assertThat(assessStop(scenario.third).reasons())
+        .singleElement()
+        .asString()
+        .contains("free disk space");
+
+    KnownRevision revision = scenario.saveUpdate(scenario.first, null);
+    assertThat(requestStatus().isConverged()).isFalse();
+    assertThat(assessStop(scenario.third).isSafe()).isFalse();
+    assertThat(getState(scenario.second)).isEqualTo(CopyStatus.State.CATCHING_UP);
+    assertThat(assessStop(scenario.second).isSafe()).isTrue();
+
+    scenario.second.disk.cancelFaults();
+    scenario.assertConvergesTo(revision);
+    assertThat(requestStatus().isConverged()).isTrue();
+  }
+
+  @SeededTest
+  void stopIsUnsafeWhileTheRemainingCopiesCannotReachEachOther(long seed) {
+    scenario = new Scenario(seed);
+    scenario.runForSeconds(5);
+    scenario.network.block(scenario.second.id, scenario.third.id);
+
+    assertThat(assessStop(scenario.first).isSafe()).isFalse();
+    assertThat(assessStop(scenario.second).isSafe()).isTrue();
+    assertThat(requestStatus().isConverged()).isFalse();
+  }
+
+  /** Leaves the third node isolated, with a document that the others have purged. */
+  private void purgeWithoutThirdNode(long seed) {
+    scenario = new Scenario(seed);
+    KnownRevision revision = scenario.saveUpdate(scenario.first, null);
+    scenario.runForSeconds(2);
+    scenario.network.isolate(scenario.third.id);
+    scenario.saveEdit(scenario.first, createPurge(revision));
+  }
+
+  private void restartNodes(Consumer<SimulatedNode> fault, SimulatedNode... nodes) {
+    Stream.of(nodes).forEach(fault);
+    Stream.of(nodes).forEach(scenario::startNode);
+  }
+
+  private Map<SimulatedNode, SimulatedFileSystem.Snapshot> createSnapshots() {
+    return scenario.simulation.cluster.nodes.stream()
+        .collect(Collectors.toMap(node -> node, node -> node.disk.createSnapshot()));
+  }
+
+  private void assertRefusal() {
+    scenario.network.heal();
+    scenario.runForSeconds(8);
+    for (SimulatedNode node : scenario.simulation.cluster.nodes) {
+      assertThat(scenario.tryRead(node)).as("a read through %s succeeds", node).isFalse();
+      assertThat(node.isUp()).as("%s is up", node).isFalse();
+    }
+    ClusterStatus status = requestStatus();
+    assertThat(status.isConverged()).isFalse();
+    assertThat(status.databases().getFirst().shardsWithoutQuorum()).containsExactly(0);
+    assertThat(status.copies())
+        .filteredOn(CopyReport::hasUnacceptedLoss)
+        .hasSizeGreaterThan(1)
+        .allMatch(copy -> copy.reason().contains("accept-loss"));
+  }
+
+  private ClusterStatus requestStatus() {
+    return callAdmin(admin -> admin.collectReport(ClusterStatus::create));
+  }
+
+  private StopSafety assessStop(SimulatedNode node) {
+    return callAdmin(admin -> admin.assessStop(List.of(node.id)));
+  }
+
+  private <T> T callAdmin(Function<AdminService, CompletableFuture<T>> request) {
+    return scenario.scheduler.await(scenario.first.callAdmin(request));
+  }
+}
