@@ -49,6 +49,7 @@ final class RestoreCommand implements Callable<Integer> {
       description = "The time of --registry. It confirms that nothing was purged later.")
   @Nullable String confirmedTime;
 
+  private final RegistryObserver observer = new RegistryObserver();
   private boolean isAborted;
 
   @Override
@@ -102,7 +103,22 @@ final class RestoreCommand implements Callable<Integer> {
       }
       System.out.printf(
           "Restored %s from %d entries of %s.%n", targetName, entryCount, header.time());
+      if (!replacesSurvivor) {
+        resumeOrders(client, targetName);
+      }
       return 0;
+    }
+  }
+
+  private void resumeOrders(ApiClient client, String targetName)
+      throws IOException, InterruptedException {
+    for (String orderId : observer.listUnfinishedOrderIds()) {
+      String resumePath =
+          "/" + ApiClient.encodeComponent(targetName) + "/_backup/resume/" + orderId;
+      Retries.callWithRetries(() -> client.sendBytes("PUT", resumePath, new byte[0]));
+      System.out.printf(
+          "Erasure order %s was unfinished in %s. Submit it again if its receipt becomes failed.%n",
+          orderId, registryPath);
     }
   }
 
@@ -141,7 +157,7 @@ final class RestoreCommand implements Callable<Integer> {
       BackupFile.Reader secondPass,
       BackupFile.@Nullable Reader registry)
       throws IOException, InterruptedException {
-    RegistryObserver observer = new RegistryObserver();
+
     if (registry != null) {
       staging.loadRegistry(registry, observer);
     }

@@ -59,7 +59,11 @@ final class OrderValidationTest {
       sendRequest("POST", "_erasures", "{'reference':'r','selector':" + selector + "}", 400);
     }
     for (String operand : List.of("{'$eq':{}}", "{'$eq':null}", "{'$regex':'^$'}", "[]")) {
-      sendRequest("POST", "_erasures?dry_run=true", "{'selector':{'a':" + operand + "}}", 200);
+      sendRequest(
+          "POST",
+          "_erasures?dry_run=true",
+          "{'leaves_only':true,'selector':{'a':" + operand + "}}",
+          200);
     }
     assertThat(listReferences("")).isEmpty();
   }

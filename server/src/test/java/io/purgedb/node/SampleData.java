@@ -160,7 +160,8 @@ record SampleData(LocalCluster cluster, String database) {
     for (int index = 0; index < COLD_KEY_COUNT; index++) {
       storeLeaf("cold" + index, "ba", 201);
     }
-    submitOrder("{'selector':{'_id':{'$gte':'cold'}},'reference':'case 18'}", "erased");
+    submitOrder(
+        "{'selector':{'_id':{'$gte':'cold'}},'leaves_only':true,'reference':'case 18'}", "erased");
     for (int nodeId = 0; nodeId < 3; nodeId++) {
       while (listStoreFileNames(nodeId).stream().noneMatch(name -> name.endsWith(".registry"))) {
         Thread.sleep(20);

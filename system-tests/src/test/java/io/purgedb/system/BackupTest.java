@@ -181,6 +181,76 @@ class BackupTest {
   }
 
   @Test
+  void selectorOrderAndItsReceiptSurviveEveryRestoreOfAnOlderBackup() throws IOException {
+    Map<String, String> record = Map.of("patient", "ERASED-PATIENT");
+    String revision = sendRequest("PUT", "visit", record, 201).path("rev").asString();
+    sendRequest("PUT", "retained", Map.of("patient", "other"), 201);
+    sendRequest("PUT", "_local/replication", Map.of("session_id", "s1", "history", List.of()), 201);
+    node.runCommand(0, "backup", name, backup);
+    sendRequest("DELETE", "visit?rev=" + revision, null, 200);
+    String receiptPath = submitOrder(record);
+    JsonNode receipt = waitForReceipt(receiptPath, "erased");
+    Object deviceEdit =
+        Map.of(
+            "patient",
+            "ERASED-PATIENT",
+            "_revisions",
+            Map.of("start", 2, "ids", List.of(REVISION_HASH, revision.substring(2))));
+    sendRequest("PUT", "visit?new_edits=false", deviceEdit, 403);
+    String registry = backup + ".registry";
+    String time = parseTime(node.runCommand(0, "export-registry", name, registry));
+    assertThat(Files.readString(Path.of(registry), StandardCharsets.ISO_8859_1))
+        .doesNotContain("ERASED-PATIENT", "patient", "visit");
+    assertThat(node.runCommand(1, "restore", backup, "--replace", "--confirm-registry-time", time))
+        .contains("needs --registry");
+
+    node.runCommand(0, "restore", backup, "--replace");
+    sendRequest("GET", "visit", null, 404);
+    deleteDatabase();
+    node.runCommand(0, "restore", backup, "--registry", registry, "--confirm-registry-time", time);
+
+    sendRequest("GET", "visit", null, 404);
+    sendRequest("GET", "retained", null, 200);
+    sendRequest("GET", "_local/replication", null, 404);
+    sendRequest("PUT", "visit?new_edits=false", deviceEdit, 403);
+    assertThat(sendRequest("GET", receiptPath, null, 200)).isEqualTo(receipt);
+    waitUntilErased(List.of("ERASED-PATIENT"));
+  }
+
+  @Test
+  void selectorOrdersDuringARestoreApplyToTheLoadedBackup() throws Exception {
+    List<?> documents =
+        IntStream.range(0, 200)
+            .mapToObj(index -> Map.of("_id", "v" + index, "patient", index))
+            .toList();
+    JsonNode rows = sendRequest("POST", "_bulk_docs", Map.of("docs", documents), 201);
+    node.runCommand(0, "backup", name, backup);
+    List<?> corrections =
+        rows.valueStream()
+            .map(row -> Map.of("_id", row.get("id"), "_rev", row.get("rev")))
+            .toList();
+    sendRequest("POST", "_bulk_docs", Map.of("docs", corrections), 201);
+
+    CompletableFuture<String> restore =
+        CompletableFuture.supplyAsync(() -> node.runCommand(0, "restore", backup, "--replace"));
+    Polling.waitUntil(
+        "the start of the restore",
+        () -> node.sendUntilDefinite("GET", "/_restores", null).expectStatus(200),
+        restores -> restores.has(name) || restore.isDone());
+    List<String> receiptPaths = new ArrayList<>();
+    do {
+      receiptPaths.add(submitOrder(Map.of("patient", receiptPaths.size())));
+    } while (!restore.isDone() && receiptPaths.size() < documents.size() - 1);
+    restore.get();
+
+    for (int index = 0; index < receiptPaths.size(); index++) {
+      waitForReceipt(receiptPaths.get(index), "erased");
+      sendRequest("GET", "v" + index, null, 404);
+    }
+    sendRequest("GET", "v199", null, 200);
+  }
+
+  @Test
   void damagedOrForeignFilesCreateNoDatabase() throws IOException {
     database.createDocuments(node, "d", 10);
     String time = parseTime(node.runCommand(0, "backup", name, backup));
@@ -368,6 +438,22 @@ class BackupTest {
       assertThat(response.statusCode()).isEqualTo(200);
       return response.body();
     }
+  }
+
+  /** Returns the path of the receipt. */
+  private String submitOrder(Object selector) {
+    return "_erasures/"
+        + sendRequest(
+                "POST", "_erasures", Map.of("selector", selector, "reference", "case 18"), 202)
+            .path("id")
+            .asString();
+  }
+
+  private JsonNode waitForReceipt(String path, String expectedState) {
+    return Polling.waitUntil(
+        "the state " + expectedState,
+        () -> sendRequest("GET", path, null, 200),
+        receipt -> receipt.path("state").asString().equals(expectedState));
   }
 
   private void deleteDatabase() {

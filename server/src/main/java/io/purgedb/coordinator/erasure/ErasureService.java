@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.coordinator.query.QueryService;
+import io.purgedb.coordinator.suppression.SuppressionEntries;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.selector.NfcTrees;
@@ -90,7 +91,10 @@ public final class ErasureService {
       DatabaseInfo database, Scope scope, String reference) {
     OrderRecords records = openRecords(database);
     return CompletableFuture.supplyAsync(this::allocateOrderId, loop)
-        .thenCompose(orderId -> planOrder(records, orderId, scope, reference))
+        .thenCompose(
+            orderId ->
+                checkSuppression(database, scope)
+                    .thenCompose(_ -> planOrder(records, orderId, scope, reference)))
         .thenCompose(records::createOrder)
         .thenApplyAsync(
             receipt -> {
@@ -121,7 +125,11 @@ public final class ErasureService {
                         listUnknownIds(candidates));
                   });
       case SelectorScope selection ->
-          MatchCounter.countMatches(finder, selection.selector(), Long.MAX_VALUE, () -> false)
+          checkSuppression(database, scope)
+              .thenCompose(
+                  _ ->
+                      MatchCounter.countMatches(
+                          finder, selection.selector(), Long.MAX_VALUE, () -> false))
               .thenApply(
                   counter ->
                       new DryRun(
@@ -154,6 +162,24 @@ public final class ErasureService {
         ? records.listReceipts(beforeId, limit)
         : records.findReceipts(
             beforeId, NfcTrees.normalizeText(reference), limit, new ArrayList<>());
+  }
+
+  /** Runs a restored order, which the search for orders to resume may not find. */
+  public CompletableFuture<Void> resumeOrder(DatabaseInfo database, String orderId) {
+    return readReceipt(database, orderId)
+        .thenRunAsync(
+            () -> {
+              scheduler.checkCapacity();
+              scheduler.startOrder(openRecords(database), orderId);
+            },
+            loop);
+  }
+
+  /** Fails with status 400 if {@code scope} needs a suppression entry that cannot be stored. */
+  private CompletableFuture<?> checkSuppression(DatabaseInfo database, Scope scope) {
+    return scope instanceof SelectorScope selection && !selection.isLeavesOnly()
+        ? new SuppressionEntries(loop, documents, database).checkSelector(selection.selector())
+        : CompletableFuture.completedFuture(null);
   }
 
   private OrderRecords openRecords(DatabaseInfo database) {

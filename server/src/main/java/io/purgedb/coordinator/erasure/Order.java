@@ -1,6 +1,7 @@
 package io.purgedb.coordinator.erasure;
 
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,10 @@ record Order(
     @Nullable Boolean isCountPending) {
   long resolveMatchLimit() {
     return maxMatchCount != null ? maxMatchCount : Long.MAX_VALUE;
+  }
+
+  boolean needsSuppressionEntry() {
+    return Objects.equals(receipt.leavesOnly(), false);
   }
 
   Order withFinishedCount() {

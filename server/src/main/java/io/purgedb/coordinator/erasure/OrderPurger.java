@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.coordinator.changes.ChangeFeed;
 import io.purgedb.coordinator.document.DocumentService;
+import io.purgedb.coordinator.suppression.SuppressionEntries;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.selector.Selector;
@@ -25,19 +26,21 @@ final class OrderPurger {
   private final EventLoop loop;
   private final OrderRecords records;
   private final TargetFinder finder;
+  private final SuppressionEntries suppression;
   private final String orderId;
 
   OrderPurger(EventLoop loop, OrderRecords records, String orderId) {
     this.loop = loop;
     this.records = records;
     this.finder = new TargetFinder(records.database(), records.queries());
+    this.suppression = new SuppressionEntries(loop, records.documents(), records.database());
     this.orderId = orderId;
   }
 
   /** Returns the receipt once it is past the state running. {@code receipt} is its stored state. */
   CompletableFuture<Receipt> purgeTargets(Receipt receipt) {
-    return records
-        .readOrder(orderId)
+    CompletableFuture<OrderRecords.StoredOrder> orderRead = records.readOrder(orderId);
+    return orderRead
         .thenCompose(
             stored -> {
               Order order = stored.order();
@@ -50,7 +53,27 @@ final class OrderPurger {
               return Objects.equals(order.isCountPending(), true)
                   ? countMatches(stored, selector)
                   : startPurging(stored, selector);
-            });
+            })
+        .exceptionallyCompose(
+            failure ->
+                DatabaseException.hasStatus(failure, 404) && orderRead.isCompletedExceptionally()
+                    ? markOrderLost()
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  /**
+   * A running receipt lacks its order only after a restore, because a registry export omits orders.
+   */
+  private CompletableFuture<Receipt> markOrderLost() {
+    String error =
+        "The database was restored from a file that was written before the order was saved. Submit the order again.";
+    return records.updateReceipt(
+        orderId,
+        Receipt.State.RUNNING,
+        receipt ->
+            receipt
+                .withSavedState(Receipt.formatTime(loop), error)
+                .withCounts(receipt.targetCount(), receipt.matchedCount(), receipt.purgedCount()));
   }
 
   private CompletableFuture<Receipt> countMatches(
@@ -70,7 +93,12 @@ final class OrderPurger {
   /** Runs a selector order whose count is within its bound. No earlier step has an effect. */
   private CompletableFuture<Receipt> startPurging(
       OrderRecords.StoredOrder stored, Selector selector) {
-    return purgeBatch(stored.order(), 0)
+    CompletableFuture<?> entry =
+        stored.order().needsSuppressionEntry()
+            ? suppression.saveEntry(selector)
+            : completedFuture(null);
+    return entry
+        .thenCompose(_ -> purgeBatch(stored.order(), 0))
         .thenCompose(_ -> finder.openScan(selector, stored.order().since()))
         .thenCompose(scan -> continueScan(stored, scan, selector));
   }
@@ -78,7 +106,11 @@ final class OrderPurger {
   private CompletableFuture<Receipt> continueScan(
       OrderRecords.StoredOrder stored, ChangeFeed scan, Selector selector) {
     if (scan.isFinished()) {
-      return finishScan(stored, null);
+      CompletableFuture<?> entry =
+          stored.order().needsSuppressionEntry()
+              ? suppression.renewEntry(selector)
+              : completedFuture(null);
+      return entry.thenCompose(_ -> finishScan(stored, null));
     }
     long matchLimit = stored.order().resolveMatchLimit();
     return continueUnlessTooCostly(

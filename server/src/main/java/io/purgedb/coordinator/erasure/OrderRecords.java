@@ -15,6 +15,7 @@ import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
 import io.purgedb.model.HiddenIds;
 import io.purgedb.model.Leaf;
+import io.purgedb.model.RegistryRecords;
 import io.purgedb.model.Revision;
 import io.purgedb.runtime.Futures;
 import io.purgedb.selector.NfcTrees;
@@ -44,7 +45,7 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
   record StoredOrder(Order order, Revision revision) {}
 
   private static final String OPEN_PREFIX = "erasure/open/";
-  private static final String RECEIPT_PREFIX = "erasure/receipt/";
+
   private static final int RECEIPT_PAGE_SIZE = 1000;
   private static final Revision FIRST_REVISION = new Revision(1, 0, 1);
 
@@ -85,7 +86,13 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
 
   /** Purges the ids and the selector of a saved order, which stays open. */
   CompletableFuture<?> purgeOrder(String orderId) {
+    // A restore may combine a purged marker with a receipt that was read before it became final.
     return createDocument(createMarkerId(orderId), Map.of())
+        .exceptionally(
+            failure -> {
+              DatabaseException.requireStatus(failure, 403);
+              return null;
+            })
         .thenCompose(_ -> purgeDocument(createOrderId(orderId)));
   }
 
@@ -235,6 +242,6 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
   }
 
   private static byte[] createReceiptId(String orderId) {
-    return HiddenIds.createId(RECEIPT_PREFIX + orderId);
+    return HiddenIds.createId(RegistryRecords.RECEIPT_PREFIX + orderId);
   }
 }

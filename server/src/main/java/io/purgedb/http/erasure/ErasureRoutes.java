@@ -33,6 +33,15 @@ public final class ErasureRoutes {
   public void addTo(RouteTable routes) {
     routes.add(HttpMethod.POST, "/{db}/_erasures", Access.DATABASE_ADMIN, this::postOrder);
     routes.add(HttpMethod.GET, "/{db}/_erasures", Access.DATABASE_ADMIN, this::listReceipts);
+    // Part of the private protocol of the restore command.
+    routes.add(
+        HttpMethod.PUT,
+        "/{db}/_backup/resume/{id}",
+        Access.SERVER_ADMIN,
+        request ->
+            erasures
+                .resumeOrder(request.getDatabase(), request.getSegments().getLast())
+                .thenApply(_ -> Response.createOk(202)));
     routes.add(
         HttpMethod.GET,
         "/{db}/_erasures/{id}",

@@ -1,0 +1,137 @@
+package io.purgedb.simulator.scenario;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.purgedb.coordinator.attachment.AttachmentService;
+import io.purgedb.coordinator.document.DocumentCoordinator;
+import io.purgedb.coordinator.erasure.ErasureService;
+import io.purgedb.coordinator.erasure.Receipt;
+import io.purgedb.coordinator.query.QueryService;
+import io.purgedb.coordinator.suppression.SuppressionGuard;
+import io.purgedb.model.Content;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Document;
+import io.purgedb.model.Edit;
+import io.purgedb.model.Revision;
+import io.purgedb.node.Worker;
+import io.purgedb.selector.Selector;
+import io.purgedb.simulator.check.ErasedContentDoesNotReturn;
+import io.purgedb.simulator.cluster.SimulatedCluster;
+import io.purgedb.simulator.cluster.SimulatedNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+
+/** Blocking requests through random nodes, which may crash. Every read is checked against I18. */
+final class SuppressionFixture {
+  final SimulatedCluster cluster;
+  final RandomGenerator random;
+
+  private final ErasedContentDoesNotReturn checker = new ErasedContentDoesNotReturn();
+  private final IdentityHashMap<QueryService, ErasureService> erasureServices =
+      new IdentityHashMap<>();
+
+  SuppressionFixture(SimulatedCluster cluster) {
+    this.cluster = cluster;
+    random = cluster.scheduler.createRandom();
+  }
+
+  static Content createContent(String body) {
+    return new Content(false, body.getBytes(UTF_8), new byte[0]);
+  }
+
+  DocumentCoordinator createCoordinator(SimulatedNode node) {
+    return new DocumentCoordinator(
+        node.getWorkers().stream().map(Worker::getReplication).toList(), cluster.config.routing());
+  }
+
+  /** Returns a {@code new_edits=false} write of a new child of {@code ancestors}. */
+  Edit.Replicate createExternalEdit(String id, Content content, Revision... ancestors) {
+    List<Revision> path = new ArrayList<>(List.of(ancestors));
+    int generation = path.isEmpty() ? 1 : path.getFirst().generation() + 1;
+    path.addFirst(new Revision(generation, random.nextLong(), random.nextLong()));
+    return new Edit.Replicate(id.getBytes(UTF_8), path, content);
+  }
+
+  /** Sends an external revision, and returns it once it is saved, or null after status 403. */
+  Revision pushRevision(String id, Content content, Revision... ancestors) {
+    Edit.Replicate edit = createExternalEdit(id, content, ancestors);
+    try {
+      callAnyNode(
+          node -> {
+            DocumentCoordinator coordinator = createCoordinator(node);
+            SuppressionGuard guard =
+                new SuppressionGuard(node.getWorkers().getFirst().getLoop(), coordinator);
+            return new AttachmentService(guard, coordinator, new AttachmentService.Sizes(16, 128))
+                .edit(cluster.getDatabase(), edit);
+          });
+    } catch (DatabaseException refusal) {
+      assertThat(refusal.getStatus()).as(refusal.getReason()).isEqualTo(403);
+      return null;
+    }
+    List.of(ancestors).forEach(checker::recordSuperseded);
+    return edit.path().getFirst();
+  }
+
+  Document readDocument(String id) {
+    Document document =
+        callAnyNode(
+            node -> node.getDocuments().read(cluster.getDatabase(), id.getBytes(UTF_8), true));
+    checker.checkDocument(document);
+    return document;
+  }
+
+  /** Returns once an order with {@code selectorJson} is saved. */
+  void saveOrder(String selectorJson) {
+    Selector selector = Selector.parseExact(selectorJson.getBytes(UTF_8));
+    ErasedContentDoesNotReturn.Order order = checker.startOrder(selector);
+    ErasureService.Scope scope = new ErasureService.SelectorScope(selector);
+    Receipt receipt =
+        callAnyNode(node -> getErasures(node).submitOrder(cluster.getDatabase(), scope, "case 18"));
+    String orderId = receipt.id();
+    for (int pollCount = 0; receipt.state() == Receipt.State.RUNNING; pollCount++) {
+      assertThat(pollCount).as("polls of the running order").isLessThan(6000);
+      cluster.scheduler.runFor(Duration.ofMillis(100));
+      receipt = callAnyNode(node -> getErasures(node).readReceipt(cluster.getDatabase(), orderId));
+    }
+    assertThat(receipt.error()).isNull();
+    checker.recordSaved(order);
+  }
+
+  /** Repeats {@code request} after a 5xx status, and throws any other failure. */
+  <T> T callAnyNode(Function<SimulatedNode, CompletableFuture<T>> request) {
+    for (int attemptCount = 0; attemptCount < 3000; attemptCount++) {
+      SimulatedNode node = cluster.nodes.get(random.nextInt(cluster.nodes.size()));
+      if (node.getQueries() != null && cluster.metadata.getCurrent().nodes().containsKey(node.id)) {
+        CompletableFuture<T> result = node.call(() -> request.apply(node));
+        cluster.scheduler.runUntil(result::isDone);
+        if (!result.isCompletedExceptionally()) {
+          return result.resultNow();
+        }
+        if (!(result.exceptionNow() instanceof DatabaseException error)) {
+          throw new AssertionError(result.exceptionNow());
+        }
+        if (error.getStatus() < 500) {
+          throw error;
+        }
+      }
+      cluster.scheduler.runFor(Duration.ofMillis(100));
+    }
+    throw new AssertionError("no node answers");
+  }
+
+  ErasureService getErasures(SimulatedNode node) {
+    return erasureServices.computeIfAbsent(
+        node.getQueries(),
+        queries ->
+            new ErasureService(
+                node.getWorkers().stream().map(Worker::getErasureWorker).toList(),
+                node.getDocuments(),
+                queries));
+  }
+}

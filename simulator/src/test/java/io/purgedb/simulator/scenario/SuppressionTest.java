@@ -1,0 +1,264 @@
+package io.purgedb.simulator.scenario;
+
+import static io.purgedb.simulator.scenario.SuppressionFixture.createContent;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.MetadataCommand;
+import io.purgedb.coordinator.backup.BackupService;
+import io.purgedb.coordinator.document.DocumentService;
+import io.purgedb.coordinator.document.DocumentServiceDecorator;
+import io.purgedb.coordinator.erasure.Receipt;
+import io.purgedb.coordinator.suppression.SuppressionGuard;
+import io.purgedb.model.Attachment;
+import io.purgedb.model.Content;
+import io.purgedb.model.Document;
+import io.purgedb.model.Edit;
+import io.purgedb.model.EditResult;
+import io.purgedb.model.HiddenIds;
+import io.purgedb.model.Leaf;
+import io.purgedb.model.RegistryRecords;
+import io.purgedb.model.Revision;
+import io.purgedb.node.Worker;
+import io.purgedb.shard.StateScan;
+import io.purgedb.simulator.cluster.ClusterConfig;
+import io.purgedb.simulator.cluster.SimulatedCluster;
+import io.purgedb.simulator.cluster.SimulatedNode;
+import io.purgedb.testing.Scheduler;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Content that was superseded before a selector order does not return. */
+class SuppressionTest {
+  private static final String ID = "visit";
+  private static final String SELECTOR = "{\"qzfield\":\"qzvalue\"}";
+  private static final Content MATCHING = createContent(SELECTOR);
+  private static final Content CORRECTED = createContent("{}");
+
+  private SuppressionFixture fixture;
+  private SimulatedCluster cluster;
+
+  @SeededTest
+  void editOfARevisionThatWasSupersededBeforeTheOrderIsRefused(long seed) {
+    Revision old = startWithSupersededMatch(seed);
+    fixture.saveOrder(SELECTOR);
+
+    Revision branch = fixture.pushRevision(ID, MATCHING, old);
+
+    assertThat(fixture.readDocument(ID).leaves()).hasSize(1);
+    assertThat(branch).isNull();
+    assertThat(fixture.pushRevision(ID, MATCHING, new Revision(2, 0, 7), old)).isNull();
+    assertThat(fixture.pushRevision(ID, MATCHING)).as("a revision without history").isNull();
+    assertThat(fixture.pushRevision(ID, CORRECTED, old)).isNotNull();
+  }
+
+  @SeededTest
+  void writesAfterTheOrderAreStoredAndDoNotAdmitOlderBranches(long seed) {
+    Revision old = startWithSupersededMatch(seed);
+    fixture.saveOrder(SELECTOR);
+
+    Revision leaf = fixture.readDocument(ID).getWinner().revision();
+    assertThat(fixture.pushRevision(ID, MATCHING, leaf)).as("an edit of a leaf").isNotNull();
+    assertThat(fixture.pushRevision(ID, MATCHING, leaf)).as("its conflict").isNotNull();
+    assertThat(fixture.pushRevision("new", MATCHING)).as("a new document").isNotNull();
+    assertThat(fixture.pushRevision("new", MATCHING)).as("its conflict").isNotNull();
+    assertThat(fixture.pushRevision(ID, MATCHING, old)).isNull();
+  }
+
+  @SeededTest
+  void refusedRevisionStoresNoAttachmentChunk(long seed) {
+    Revision old = startWithSupersededMatch(seed);
+    fixture.saveOrder(SELECTOR);
+    Attachment.Inline data = new Attachment.Inline("qzscan ".repeat(100).getBytes(UTF_8));
+    Attachment scan = new Attachment("scan", "a/b", 0, "", false, -1, data);
+
+    assertThat(fixture.pushRevision(ID, MATCHING.withAttachments(List.of(scan)), old)).isNull();
+
+    assertThat(cluster.nodes).noneMatch(node -> node.disk.containsText("qzscan"));
+  }
+
+  @SeededTest
+  void branchThatPassedItsTestBeforeTheOrderIsPurgedAfterItsWrite(long seed) {
+    Revision old = startWithSupersededMatch(seed);
+    Revision leaf = fixture.readDocument(ID).getWinner().revision();
+    SimulatedNode node = cluster.nodes.getFirst();
+    CompletableFuture<Void> orderSaved = new CompletableFuture<>();
+    DocumentService delayed =
+        new DocumentServiceDecorator(node.getDocuments()) {
+          @Override
+          public CompletableFuture<EditResult> edit(DatabaseInfo database, Edit edit) {
+            return orderSaved.thenCompose(_ -> documents.edit(database, edit));
+          }
+        };
+    Edit edit = fixture.createExternalEdit(ID, MATCHING, old);
+    SuppressionGuard guard = new SuppressionGuard(node.getWorkers().getFirst().getLoop(), delayed);
+    CompletableFuture<EditResult> push = node.call(() -> guard.edit(cluster.getDatabase(), edit));
+    cluster.scheduler.runUntil(() -> orderSaved.getNumberOfDependents() > 0);
+
+    fixture.saveOrder(SELECTOR);
+    node.execute(() -> orderSaved.complete(null));
+    cluster.scheduler.await(push);
+
+    assertThat(fixture.readDocument(ID).leaves()).map(Leaf::revision).containsExactly(leaf);
+  }
+
+  @SeededTest
+  void restorePurgesTheMatchesOfAnOlderBackup(long seed) {
+    startCluster(seed);
+    Revision old = fixture.pushRevision(ID, MATCHING);
+    fixture.pushRevision("retained", createContent("{\"qzfield\":\"other\"}"));
+    int backupNumber = callBackups(backups -> backups.allocateBackupNumber(cluster.getDatabase()));
+    List<Document> backup = scanStates(StateScan.Scope.ALL);
+    fixture.pushRevision(ID, Content.TOMBSTONE, old);
+    fixture.saveOrder(SELECTOR);
+
+    replaceDatabase(backupNumber, backup);
+
+    assertThat(fixture.readDocument(ID).leaves()).isEmpty();
+    assertThat(fixture.readDocument("retained").leaves()).hasSize(1);
+    assertThat(fixture.pushRevision(ID, MATCHING, old)).isNull();
+  }
+
+  @SeededTest
+  void restoreKeepsTheMatchesOfANewerBackupUntilTheOrderIsRepeated(long seed) {
+    startCluster(seed);
+    fixture.saveOrder(SELECTOR);
+    Revision revision = fixture.pushRevision(ID, MATCHING);
+    int backupNumber = callBackups(backups -> backups.allocateBackupNumber(cluster.getDatabase()));
+    List<Document> backup = scanStates(StateScan.Scope.ALL);
+
+    replaceDatabase(backupNumber, backup);
+    assertThat(fixture.readDocument(ID).leaves()).hasSize(1);
+
+    fixture.pushRevision(ID, CORRECTED, revision);
+    fixture.saveOrder(SELECTOR);
+    replaceDatabase(backupNumber, backup);
+    assertThat(fixture.readDocument(ID).leaves()).isEmpty();
+  }
+
+  @SeededTest
+  void documentWhoseTombstoneARestoreDiscardedStaysErased(long seed) {
+    startCluster(seed);
+    fixture.saveOrder("{\"qzfield\":\"earlier\"}");
+    int backupNumber = callBackups(backups -> backups.allocateBackupNumber(cluster.getDatabase()));
+    List<Document> backup = scanStates(StateScan.Scope.ALL);
+    Revision old = fixture.pushRevision(ID, MATCHING);
+    fixture.pushRevision(ID, Content.TOMBSTONE, old);
+    fixture.saveOrder(SELECTOR);
+    replaceDatabase(backupNumber, backup);
+    fixture.saveOrder("{\"qzfield\":\"later\"}");
+
+    fixture.pushRevision(ID, MATCHING, old);
+
+    assertThat(fixture.readDocument(ID).leaves()).isEmpty();
+    for (String value : List.of("earlier", "later")) {
+      assertThat(fixture.pushRevision(value, createContent("{\"qzfield\":\"" + value + "\"}")))
+          .isNotNull();
+    }
+  }
+
+  @SeededTest
+  void restoredReceiptWithoutItsOrderFails(long seed) {
+    startCluster(seed);
+    String orderId = "0".repeat(28);
+    String receipt =
+        """
+   {"id":"%s", "reference":"case 18", "kind":"ids", "state":"running", "created_at":"",
+    "target_count":2, "matched_count":2, "purged_count":1, "shards":[0], "owed":[]}"""
+            .formatted(orderId);
+    Edit creation =
+        new Edit.Update(
+            HiddenIds.createId(RegistryRecords.RECEIPT_PREFIX + orderId),
+            null,
+            createContent(receipt));
+    fixture.callAnyNode(node -> node.getDocuments().edit(cluster.getDatabase(), creation));
+    replaceDatabase(0, List.of());
+
+    fixture.callAnyNode(
+        node -> fixture.getErasures(node).resumeOrder(cluster.getDatabase(), orderId));
+    cluster.scheduler.runFor(Duration.ofSeconds(60));
+
+    Receipt restored =
+        fixture.callAnyNode(
+            node -> fixture.getErasures(node).readReceipt(cluster.getDatabase(), orderId));
+    assertThat(restored.state()).isEqualTo(Receipt.State.FAILED);
+    assertThat(restored.purgedCount()).isOne();
+    assertThat(restored.error()).contains("Submit the order again");
+  }
+
+  @SeededTest
+  void selectorWithARangeIsRefusedBeforeAnyPurge(long seed) {
+    startCluster(seed);
+    fixture.pushRevision(ID, MATCHING);
+
+    assertThatThrownBy(() -> fixture.saveOrder("{\"qzfield\":{\"$gt\":\"a\"}}"))
+        .hasMessageContainingAll("a range", "leaves_only");
+
+    cluster.scheduler.runFor(Duration.ofSeconds(10));
+    assertThat(fixture.readDocument(ID).leaves()).hasSize(1);
+  }
+
+  private void startCluster(long seed) {
+    Scheduler scheduler = new Scheduler(seed);
+    cluster =
+        new SimulatedCluster(
+            scheduler, ClusterConfig.createSingleShard(scheduler.createRandom()), null);
+    scheduler.runUntil(() -> cluster.findDivergence() == null);
+    fixture = new SuppressionFixture(cluster);
+  }
+
+  /** Returns a matching revision that was deleted or corrected. */
+  private Revision startWithSupersededMatch(long seed) {
+    startCluster(seed);
+    Revision old = fixture.pushRevision(ID, MATCHING);
+    fixture.pushRevision(ID, seed % 2 == 0 ? Content.TOMBSTONE : CORRECTED, old);
+    return old;
+  }
+
+  private List<Document> scanStates(StateScan.Scope scope) {
+    List<Document> states = new ArrayList<>();
+    StateScan.Cursor cursor = StateScan.Cursor.START;
+    while (!cursor.isFinished()) {
+      StateScan.Request request = new StateScan.Request(scope, cursor);
+      StateScan.Page page =
+          fixture.callAnyNode(
+              node -> node.getQueries().readStates(cluster.getDatabase(), 0, request));
+      states.addAll(page.documents());
+      cursor = page.cursor();
+    }
+    return states;
+  }
+
+  private void replaceDatabase(int backupNumber, List<Document> backup) {
+    DatabaseInfo survivor = cluster.getDatabase();
+    MetadataCommand begin =
+        new MetadataCommand.BeginRestore(
+            survivor.name(), 1, survivor.hashKey(), survivor.revsLimit(), Map.of(), true);
+    DatabaseInfo staging =
+        cluster.metadata.submit(begin).join().databases().get("_restore/" + survivor.name());
+    cluster.scheduler.runFor(Duration.ofSeconds(1));
+    List<Document> registry = scanStates(StateScan.Scope.REGISTRY);
+    callBackups(backups -> backups.storeDocuments(staging, registry));
+    callBackups(backups -> backups.restoreDocuments(staging, backupNumber, backup));
+    callBackups(backups -> backups.freezeSurvivor(staging));
+    callBackups(backups -> backups.recordHistoryGap(staging, backupNumber));
+    callBackups(backups -> backups.finishRestore(staging));
+    cluster.scheduler.runFor(Duration.ofSeconds(1));
+  }
+
+  private <T> T callBackups(Function<BackupService, CompletableFuture<T>> request) {
+    return fixture.callAnyNode(
+        node ->
+            request.apply(
+                new BackupService(
+                    node.getWorkers().stream().map(Worker::getReplication).toList(),
+                    fixture.createCoordinator(node),
+                    cluster.metadata)));
+  }
+}
