@@ -12,7 +12,7 @@ import io.purgedb.node.NodeConfig.Member;
 import io.purgedb.node.NodeConfigFile;
 import io.purgedb.node.SecurityConfig;
 import io.purgedb.node.Tuning;
-import io.purgedb.runtime.io.FileHandle;
+import io.purgedb.runtime.io.AtomicFile;
 import io.purgedb.runtime.io.FileSystem;
 import io.purgedb.runtime.linux.LinuxFileSystem;
 import java.io.IOException;
@@ -202,14 +202,8 @@ final class DevDirectory {
   /** Replaces {@code file} atomically with one that only its owner can read. */
   static void writeFile(Path file, String content) throws IOException {
     FileSystem fileSystem = new LinuxFileSystem();
-    Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
     fileSystem.createDirectories(file.resolveSibling(""));
-    try (FileHandle handle = fileSystem.open(temporaryFile)) {
-      handle.truncate(0);
-      handle.write(ByteBuffer.wrap(content.getBytes(UTF_8)), 0);
-      handle.sync();
-    }
-    fileSystem.rename(temporaryFile, file);
-    fileSystem.syncDirectory(file.resolveSibling(""));
+    AtomicFile.createUnlinking(fileSystem, file.toAbsolutePath(), ".tmp")
+        .replaceContent(ByteBuffer.wrap(content.getBytes(UTF_8)));
   }
 }

@@ -1,38 +1,38 @@
 package io.purgedb.cli;
 
+import io.purgedb.runtime.io.AtomicFile;
+import io.purgedb.runtime.io.FileHandle;
+import io.purgedb.runtime.linux.LinuxFileSystem;
 import java.io.BufferedOutputStream;
+import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
-import java.util.Objects;
+import java.util.UUID;
 
 /** A file that only its owner can read, and that gets its name only once it is complete. */
 final class OutputFile implements AutoCloseable {
   private static final int BUFFER_BYTES = 1 << 16;
 
-  private final Path path;
-  private final Path temporaryPath;
-  private final FileChannel channel;
+  private final AtomicFile file;
+  private final FileHandle temporaryFile;
   private final OutputStream stream;
 
   OutputFile(Path path, boolean overwrites) throws IOException {
-    this.path = path.toAbsolutePath();
     if (Files.exists(path) && !Files.isRegularFile(path, LinkOption.NOFOLLOW_LINKS)) {
       throw new IOException(path + " is not a regular file");
     }
     if (Files.exists(path) && !overwrites) {
       throw new IOException(path + " exists; use --overwrite to replace it");
     }
-    temporaryPath = Files.createTempFile(getDirectory(), path.getFileName() + ".", ".partial");
-    temporaryPath.toFile().deleteOnExit();
-    channel = FileChannel.open(temporaryPath, StandardOpenOption.WRITE);
-    stream = new BufferedOutputStream(Channels.newOutputStream(channel), BUFFER_BYTES);
+    String suffix = "." + UUID.randomUUID() + ".partial";
+    file = AtomicFile.createUnlinking(new LinuxFileSystem(), path.toAbsolutePath(), suffix);
+    temporaryFile = file.openTemporary();
+    new File(path + suffix).deleteOnExit();
+    stream = new BufferedOutputStream(new TemporaryFileStream(), BUFFER_BYTES);
   }
 
   OutputStream getStream() {
@@ -41,20 +41,27 @@ final class OutputFile implements AutoCloseable {
 
   void commitFile() throws IOException {
     stream.flush();
-    channel.force(true);
-    Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
-    try (FileChannel directory = FileChannel.open(getDirectory())) {
-      directory.force(true);
-    }
+    file.commitTemporary(temporaryFile);
   }
 
   @Override
   public void close() throws IOException {
-    channel.close();
-    Files.deleteIfExists(temporaryPath);
+    temporaryFile.close();
+    file.discardTemporary();
   }
 
-  private Path getDirectory() {
-    return Objects.requireNonNull(path.getParent());
+  private final class TemporaryFileStream extends OutputStream {
+    private long sizeBytes;
+
+    @Override
+    public void write(int value) throws IOException {
+      write(new byte[] {(byte) value});
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) throws IOException {
+      temporaryFile.write(ByteBuffer.wrap(bytes, offset, length), sizeBytes);
+      sizeBytes += length;
+    }
   }
 }

@@ -5,6 +5,7 @@ import io.purgedb.node.Node;
 import io.purgedb.node.NodeConfig;
 import io.purgedb.node.NodeConfigFile;
 import io.purgedb.node.WarmUpMonitor;
+import io.purgedb.runtime.linux.CoreDumps;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -29,6 +30,7 @@ final class ServerCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
+    CoreDumps.disableDumps();
     NodeConfig config = NodeConfigFile.read(configFile);
     HeapSizer.start(config.cluster().workerCount());
     WarmUpMonitor warmUp = new WarmUpMonitor();

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /**
  * The validated settings of {@code node.yaml}, described in {@code docs/configuration.md}. Each
@@ -29,6 +30,10 @@ public record NodeConfig(
   public static final String LOOPBACK_HOST = "127.0.0.1";
 
   private static final int MIN_SECRET_LENGTH = 32;
+
+  /** The placeholders of the documentation, and variables that no shell or template expanded. */
+  private static final Pattern PLACEHOLDER_SECRET =
+      Pattern.compile("<.*>|\\$[({].*[)}]|\\{\\{.*}}|.*openssl rand.*", Pattern.DOTALL);
 
   public NodeConfig {
     if (cluster.nodes().stream().noneMatch(member -> member.id() == nodeId)) {
@@ -78,6 +83,10 @@ public record NodeConfig(
   /** The members, and how this node communicates with them. */
   public record Cluster(String secret, int workerCount, Listen listen, List<Member> nodes) {
     public Cluster {
+      if (PLACEHOLDER_SECRET.matcher(secret.strip()).matches()) {
+        throw new ConfigException(
+            "secret is a placeholder, expected the output of 'openssl rand -hex 32'");
+      }
       if (secret.length() < MIN_SECRET_LENGTH) {
         throw new ConfigException(
             "secret has "

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NodeConfigFileTest {
   private static final String YAML =
@@ -111,6 +112,21 @@ class NodeConfigFileTest {
     assertThatThrownBy(() -> readConfig(YAML + line))
         .isInstanceOf(ConfigException.class)
         .hasMessageContaining("node.yaml: " + expectedMessage);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "<output of openssl rand -hex 32>",
+        "<openssl rand -hex 32>",
+        "the output of openssl rand -hex 32",
+        "${PURGEDB_PRODUCTION_CLUSTER_SECRET}",
+        "{{ purgedb_production_cluster_secret }}"
+      })
+  void refusesPlaceholderAsSecret(String secret) {
+    assertThatThrownBy(
+            () -> readConfig(YAML.replace("0123456789abcdef".repeat(2), "'" + secret + "'")))
+        .hasMessageContaining("cluster.secret is a placeholder");
   }
 
   @ParameterizedTest

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
@@ -13,6 +14,12 @@ final class FileInode implements Inode {
   private static final int SECTOR_SIZE_BYTES = 512;
 
   private final TreeMap<Integer, byte[]> durableSectors = new TreeMap<>();
+
+  /** The durable content of the sectors that a failed sync left clean in the page cache. */
+  private final TreeMap<Integer, byte[]> unwrittenSectors = new TreeMap<>();
+
+  /** The offsets of the bytes that were written since their last sync. */
+  private final BitSet unsyncedOffsets = new BitSet();
 
   /** A whole number of sectors. Bytes beyond {@code sizeBytes} are zero. */
   private byte[] content = new byte[0];
@@ -37,6 +44,7 @@ final class FileInode implements Inode {
   void write(ByteBuffer source, int offset, int lengthBytes) {
     if (lengthBytes > 0) {
       prepareChange(offset, offset + lengthBytes);
+      unsyncedOffsets.set(offset, offset + lengthBytes);
       source.get(content, offset, lengthBytes);
       sizeBytes = Math.max(sizeBytes, offset + lengthBytes);
     }
@@ -51,15 +59,62 @@ final class FileInode implements Inode {
 
   void sync() {
     durableSectors.clear();
+    unsyncedOffsets.clear();
     durableSizeBytes = sizeBytes;
   }
 
   /** Makes the sectors of a range durable, and the size if the range extends the file. */
   void syncRange(int startOffset, int endOffset) {
-    durableSectors
-        .subMap(startOffset / SECTOR_SIZE_BYTES, Math.ceilDiv(endOffset, SECTOR_SIZE_BYTES))
-        .clear();
+    getUnsyncedSectors(startOffset, endOffset).clear();
+    unsyncedOffsets.clear(startOffset, endOffset);
     durableSizeBytes = Math.max(durableSizeBytes, endOffset);
+  }
+
+  /** Marks the sectors of a range as clean, although about half of them were not written. */
+  void failSync(RandomGenerator random, int startOffset, int endOffset) {
+    getUnsyncedSectors(startOffset, endOffset)
+        .forEach(
+            (sector, bytes) -> {
+              if (random.nextBoolean()) {
+                unwrittenSectors.put(sector, bytes);
+              }
+            });
+    syncRange(startOffset, endOffset);
+  }
+
+  /** Replaces the clean sectors by their durable content. */
+  void dropCleanSectors() {
+    copySectors(unwrittenSectors, content);
+    unwrittenSectors.clear();
+  }
+
+  /**
+   * Durably fills one random block that has an unsynced byte with zeros or random bytes.
+   *
+   * @return false if there is no such block
+   */
+  boolean tearBlock(RandomGenerator random, int blockBytes) {
+    int[] blocks =
+        unsyncedOffsets.stream()
+            .filter(offset -> offset < sizeBytes)
+            .map(offset -> offset / blockBytes)
+            .distinct()
+            .toArray();
+    if (blocks.length == 0) {
+      return false;
+    }
+    int startOffset = blocks[random.nextInt(blocks.length)] * blockBytes;
+    boolean isZeroed = random.nextBoolean();
+    for (int offset = startOffset;
+        offset < Math.min(sizeBytes, startOffset + blockBytes);
+        offset++) {
+      content[offset] = isZeroed ? 0 : (byte) random.nextInt();
+      byte[] durableSector = durableSectors.get(offset / SECTOR_SIZE_BYTES);
+      if (durableSector != null) {
+        durableSector[offset % SECTOR_SIZE_BYTES] = content[offset];
+      }
+    }
+    return true;
   }
 
   void flipBit(int offset, int bitIndex) {
@@ -68,6 +123,7 @@ final class FileInode implements Inode {
 
   /** Keeps each unsynced sector, and the unsynced size, with probability {@code keepRate}. */
   void losePower(RandomGenerator random, double keepRate) {
+    dropCleanSectors();
     for (Map.Entry<Integer, byte[]> sector : durableSectors.entrySet()) {
       if (random.nextDouble() >= keepRate) {
         int offset = sector.getKey() * SECTOR_SIZE_BYTES;
@@ -89,10 +145,10 @@ final class FileInode implements Inode {
 
   /** Like {@link #contains}, for the content as of the last sync. */
   boolean containsSynced(String pattern) {
-    byte[] synced = durableSectors.isEmpty() ? content : content.clone();
-    durableSectors.forEach(
-        (sector, bytes) ->
-            System.arraycopy(bytes, 0, synced, sector * SECTOR_SIZE_BYTES, bytes.length));
+    byte[] synced =
+        durableSectors.isEmpty() && unwrittenSectors.isEmpty() ? content : content.clone();
+    copySectors(durableSectors, synced);
+    copySectors(unwrittenSectors, synced);
     return new String(synced, 0, durableSizeBytes, ISO_8859_1).contains(pattern);
   }
 
@@ -105,6 +161,17 @@ final class FileInode implements Inode {
     return copy;
   }
 
+  private Map<Integer, byte[]> getUnsyncedSectors(int startOffset, int endOffset) {
+    return durableSectors.subMap(
+        startOffset / SECTOR_SIZE_BYTES, Math.ceilDiv(endOffset, SECTOR_SIZE_BYTES));
+  }
+
+  private static void copySectors(Map<Integer, byte[]> sectors, byte[] target) {
+    sectors.forEach(
+        (sector, bytes) ->
+            System.arraycopy(bytes, 0, target, sector * SECTOR_SIZE_BYTES, bytes.length));
+  }
+
   /** Grows the content to {@code endOffset} and saves the durable sectors of the range. */
   private void prepareChange(int startOffset, int endOffset) {
     int endSector = Math.ceilDiv(endOffset, SECTOR_SIZE_BYTES);
@@ -113,6 +180,7 @@ final class FileInode implements Inode {
     }
     for (int sector = startOffset / SECTOR_SIZE_BYTES; sector < endSector; sector++) {
       int offset = sector * SECTOR_SIZE_BYTES;
+      durableSectors.computeIfAbsent(sector, unwrittenSectors::remove);
       durableSectors.computeIfAbsent(
           sector, _ -> Arrays.copyOfRange(content, offset, offset + SECTOR_SIZE_BYTES));
     }

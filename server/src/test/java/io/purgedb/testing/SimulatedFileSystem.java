@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
@@ -71,6 +72,8 @@ public final class SimulatedFileSystem implements FileSystem {
   private long errorOperationNumber = -1;
   private Runnable onCrash;
   private Runnable syncListener = () -> {};
+  private Consumer<FileInode> releaseListener = _ -> {};
+  private String overwriteLimitation;
   private boolean hasFlippedBit;
   private boolean isCrashed;
   private int processGeneration;
@@ -105,6 +108,15 @@ public final class SimulatedFileSystem implements FileSystem {
   }
 
   /**
+   * Like {@link #losePower()} on a device without atomic writes: in each file with unsynced bytes,
+   * one block of {@code blockBytes} that holds some is destroyed, together with its synced bytes.
+   */
+  public void losePowerWithTornBlocks(int blockBytes) {
+    tree.forEachFile((_, file) -> hasFlippedBit |= file.tearBlock(random, blockBytes));
+    losePower();
+  }
+
+  /**
    * Runs {@code action}, typically {@code process::crash}, instead of the {@code count}-th mutating
    * operation from now (1 is the next). That operation and all later ones throw {@link
    * SimulatedCrashError} until {@link #crashProcess} or {@link #losePower}.
@@ -114,7 +126,11 @@ public final class SimulatedFileSystem implements FileSystem {
     onCrash = action;
   }
 
-  /** Makes the {@code count}-th mutating operation from now throw an {@link IOException}. */
+  /**
+   * Makes the {@code count}-th mutating operation from now throw an {@link IOException}. As on
+   * Linux, the sectors that a failed sync did not write stay readable until a power loss or {@link
+   * FileHandle#syncAndDropCache}, and later syncs succeed without writing them.
+   */
   public void failAtOperation(long count) {
     errorOperationNumber = operationCount + count;
   }
@@ -204,7 +220,7 @@ public final class SimulatedFileSystem implements FileSystem {
     hasFlippedBit = true;
   }
 
-  /** Returns whether {@link #flipBit} was ever called. */
+  /** Returns whether {@link #flipBit} was ever called, or a block was torn. */
   public boolean hasFlippedBit() {
     return hasFlippedBit;
   }
@@ -212,6 +228,28 @@ public final class SimulatedFileSystem implements FileSystem {
   /** Runs {@code listener} after each successful {@link FileHandle#sync}. */
   public void setSyncListener(Runnable listener) {
     syncListener = listener;
+  }
+
+  /**
+   * Runs {@code listener} whenever a file is unlinked while its durable content has {@code text}.
+   */
+  public void setUnerasedReleaseListener(String text, Runnable listener) {
+    releaseListener =
+        file -> {
+          if (file.containsSynced(text)) {
+            listener.run();
+          }
+        };
+  }
+
+  /** Sets the result of {@link #findOverwriteLimitation}. */
+  public void setOverwriteLimitation(String limitation) {
+    overwriteLimitation = limitation;
+  }
+
+  @Override
+  public String findOverwriteLimitation(Path directory) {
+    return overwriteLimitation;
   }
 
   @Override
@@ -251,6 +289,7 @@ public final class SimulatedFileSystem implements FileSystem {
   @Override
   public void rename(Path source, Path target) throws IOException {
     beginMutation();
+    reportRelease(target);
     tree.rename(source, target);
   }
 
@@ -262,6 +301,7 @@ public final class SimulatedFileSystem implements FileSystem {
       throw new DirectoryNotEmptyException(path.toString());
     }
     if (inode != null) {
+      reportRelease(path);
       tree.setEntry(path, null);
     }
   }
@@ -292,6 +332,12 @@ public final class SimulatedFileSystem implements FileSystem {
           }
         });
     return paths;
+  }
+
+  private void reportRelease(Path path) {
+    if (tree.find(path) instanceof FileInode file) {
+      releaseListener.accept(file);
+    }
   }
 
   private void checkAlive() {
@@ -365,7 +411,7 @@ public final class SimulatedFileSystem implements FileSystem {
       }
       long endOffset = offset + source.remaining();
       write(source, offset);
-      beginMutation();
+      beginSync((int) offset, (int) endOffset);
       file.syncRange((int) offset, (int) endOffset);
       syncListener.run();
     }
@@ -373,9 +419,15 @@ public final class SimulatedFileSystem implements FileSystem {
     @Override
     public void sync() throws IOException {
       checkOpen();
-      beginMutation();
+      beginSync(0, file.getSize());
       file.sync();
       syncListener.run();
+    }
+
+    @Override
+    public void syncAndDropCache() throws IOException {
+      sync();
+      file.dropCleanSectors();
     }
 
     @Override
@@ -397,6 +449,15 @@ public final class SimulatedFileSystem implements FileSystem {
         openHandleCount--;
       }
       isClosed = true;
+    }
+
+    private void beginSync(int startOffset, int endOffset) throws IOException {
+      try {
+        beginMutation();
+      } catch (InjectedIoException failure) {
+        file.failSync(random, startOffset, endOffset);
+        throw failure;
+      }
     }
 
     private boolean isInFile(ByteBuffer target, long offset) {

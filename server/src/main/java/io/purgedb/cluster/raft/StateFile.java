@@ -3,6 +3,7 @@ package io.purgedb.cluster.raft;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.purgedb.runtime.EventLoop;
+import io.purgedb.runtime.io.AtomicFile;
 import io.purgedb.runtime.io.FileHandle;
 import io.purgedb.runtime.io.FileSystem;
 import io.purgedb.transport.Codec;
@@ -44,9 +45,8 @@ public final class StateFile<T> {
 
   private final EventLoop loop;
   private final FileSystem fileSystem;
-  private final Path directory;
   private final Path path;
-  private final Path temporaryPath;
+  private final AtomicFile atomicFile;
   private final Codec<T> codec;
   private final Queue<Waiter> waiters = new ArrayDeque<>();
   private @Nullable T newestValue;
@@ -58,19 +58,16 @@ public final class StateFile<T> {
       EventLoop loop, FileSystem fileSystem, Path directory, String name, Codec<T> codec) {
     this.loop = loop;
     this.fileSystem = fileSystem;
-    this.directory = directory;
     this.path = directory.resolve(name);
-    this.temporaryPath = directory.resolve(name + ".tmp");
+    this.atomicFile = AtomicFile.createErasing(fileSystem, path);
     this.codec = codec;
   }
 
   /** Returns the stored value, which is durable, or null if the file is absent. Blocks. */
   public @Nullable T read() throws IOException {
-    if (!fileSystem.exists(path)) {
+    if (!atomicFile.recoverFile()) {
       return null;
     }
-    // The previous process may have died between the rename and the sync of the directory.
-    fileSystem.syncDirectory(directory);
     ByteBuf content;
     try (FileHandle file = fileSystem.open(path)) {
       byte[] bytes = new byte[Math.toIntExact(file.getSize())];
@@ -146,14 +143,7 @@ public final class StateFile<T> {
     ByteBuf content = Unpooled.buffer().writeInt(0).writeInt(FORMAT_VERSION);
     codec.writer().accept(content, value);
     content.setInt(0, computeChecksum(content));
-    // A new file, because the pages of one whose sync failed are in an unknown state.
-    fileSystem.delete(temporaryPath);
-    try (FileHandle file = fileSystem.open(temporaryPath)) {
-      file.write(content.nioBuffer(), 0);
-      file.sync();
-    }
-    fileSystem.rename(temporaryPath, path);
-    fileSystem.syncDirectory(directory);
+    atomicFile.replaceContent(content.nioBuffer());
     return true;
   }
 

@@ -4,6 +4,7 @@ import io.microraft.model.message.RaftMessage;
 import io.netty.buffer.ByteBuf;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
+import io.purgedb.runtime.io.FileEraser;
 import io.purgedb.runtime.io.FileSystem;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
@@ -112,7 +113,7 @@ public final class VoterHost {
             String name = String.valueOf(path.getFileName()).replaceFirst("[.].*", "");
             if ((name.equals("raft") && currentEpoch > 0)
                 || (name.startsWith("raft-") && Long.parseLong(name.substring(5)) < currentEpoch)) {
-              fileSystem.delete(path);
+              FileEraser.eraseFile(fileSystem, path);
             }
           }
           return true;

@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.model.DatabaseException;
 import java.net.InetAddress;
-import java.security.MessageDigest;
 import java.util.Base64;
 import java.util.Map;
 import java.util.Optional;
@@ -19,8 +18,8 @@ import tools.jackson.databind.node.ObjectNode;
  * and name, and concurrent requests share that hash.
  *
  * <p>Clients may share a source, so a cached password must not let one of them test guesses without
- * waiting in the {@link HashQueue}. Each cache therefore holds only the latest password: a wrong
- * one replaces it for that name and source, and on its own connection.
+ * waiting in the {@link HashQueue}. Each cache therefore holds only the digest of the latest
+ * password: a wrong one replaces it for that name and source, and on its own connection.
  */
 public final class Authenticator {
   private static final int MAX_VERIFICATION_COUNT = 65_536;
@@ -39,10 +38,9 @@ public final class Authenticator {
   private record Source(InetAddress address, String forwardedFor, String name) {}
 
   private record Verification(
-      String password, PasswordHash hash, CompletableFuture<Boolean> isMatch) {
-    boolean hasInput(String otherPassword, PasswordHash otherHash) {
-      return hash.equals(otherHash)
-          && MessageDigest.isEqual(password.getBytes(UTF_8), otherPassword.getBytes(UTF_8));
+      CredentialDigest passwordDigest, PasswordHash hash, CompletableFuture<Boolean> isMatch) {
+    boolean hasSameInput(Verification other) {
+      return hash.equals(other.hash) && passwordDigest.equals(other.passwordDigest);
     }
   }
 
@@ -81,7 +79,7 @@ public final class Authenticator {
       Client client, String forwardedFor, String header) {
     Client.Login login = client.login;
     if (login == null
-        || !login.header().equals(header)
+        || !login.headerDigest().equals(CredentialDigest.compute(header))
         || !login.forwardedFor().equals(forwardedFor)) {
       return logIn(client, forwardedFor, header);
     }
@@ -160,7 +158,8 @@ public final class Authenticator {
         .thenCompose(_ -> verifyCredentials(client.address, lastHop, header))
         .thenApply(
             account -> {
-              client.login = new Client.Login(forwardedFor, header, account);
+              client.login =
+                  new Client.Login(forwardedFor, CredentialDigest.compute(header), account);
               return new Caller(account, false, false);
             });
   }
@@ -187,10 +186,10 @@ public final class Authenticator {
   private CompletableFuture<Boolean> matchPassword(
       Source source, Optional<Account> account, String password) {
     PasswordHash hash = account.orElse(admin).passwordHash();
-    Verification created = new Verification(password, hash, new CompletableFuture<>());
+    Verification created =
+        new Verification(CredentialDigest.compute(password), hash, new CompletableFuture<>());
     Verification latest =
-        verifications.merge(
-            source, created, (old, _) -> old.hasInput(password, hash) ? old : created);
+        verifications.merge(source, created, (old, _) -> old.hasSameInput(created) ? old : created);
     if (!latest.equals(created)) {
       return latest.isMatch();
     }

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /** One HTTP connection, with the credentials that were last verified on it. Thread-safe. */
 public final class Client {
   /** A successful Basic authentication. */
-  record Login(String forwardedFor, String header, Account account) {}
+  record Login(String forwardedFor, CredentialDigest headerDigest, Account account) {}
 
   final InetAddress address;
   volatile @Nullable Login login;

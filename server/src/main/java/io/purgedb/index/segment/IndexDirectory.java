@@ -4,6 +4,8 @@ import io.purgedb.index.postings.ByteBuilder;
 import io.purgedb.index.segment.IndexConsumer.Commit;
 import io.purgedb.index.segment.IndexConsumer.Origin;
 import io.purgedb.index.segment.IndexConsumer.Position;
+import io.purgedb.runtime.io.AtomicFile;
+import io.purgedb.runtime.io.FileEraser;
 import io.purgedb.runtime.io.FileHandle;
 import io.purgedb.runtime.io.FileSystem;
 import java.io.IOException;
@@ -33,12 +35,7 @@ record IndexDirectory(FileSystem fileSystem, Path path) {
   private static final int MIN_MANIFEST_BYTES = 16;
   private static final int MAX_MANIFEST_BYTES = 4 << 20;
 
-  /** Freeing a large file at once holds up every sync on a file system that discards blocks. */
-  private static final int RELEASE_STEP_BYTES = 16 << 20;
-
-  private static final int ERASE_CHUNK_BYTES = 256 << 10;
   private static final String SEGMENT_SUFFIX = ".segment";
-  private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(ERASE_CHUNK_BYTES);
 
   Path getSegmentPath(long number) {
     return path.resolve(number + SEGMENT_SUFFIX);
@@ -108,25 +105,24 @@ record IndexDirectory(FileSystem fileSystem, Path path) {
             });
     manifest.segmentPaths().forEach(segment -> content.appendLong(getSegmentNumber(segment)));
     content.appendChecksum(0);
-    Path temporaryPath = path.resolve("manifest.new");
-    try (FileHandle file = createFile(temporaryPath)) {
-      file.write(ByteBuffer.wrap(content.bytes, 0, content.size), 0);
-      file.truncate(content.size);
-      file.sync();
-    }
+    createDirectoryIfAbsent();
     if (hasNewSegments) {
       fileSystem.syncDirectory(path);
     }
-    fileSystem.rename(temporaryPath, getManifestPath());
-    fileSystem.syncDirectory(path);
+    AtomicFile.createUnlinking(fileSystem, getManifestPath(), ".new")
+        .replaceContent(ByteBuffer.wrap(content.bytes, 0, content.size));
   }
 
   /** Opens a file, creating the directory first: an index without data has none. */
   FileHandle createFile(Path file) throws IOException {
+    createDirectoryIfAbsent();
+    return fileSystem.open(file);
+  }
+
+  private void createDirectoryIfAbsent() throws IOException {
     if (!fileSystem.exists(path)) {
       fileSystem.createDirectories(path);
     }
-    return fileSystem.open(file);
   }
 
   /** Opens a finished segment for queries. */
@@ -140,23 +136,7 @@ record IndexDirectory(FileSystem fileSystem, Path path) {
 
   /** Overwrites a file durably and deletes it, if it exists. */
   void eraseFile(Path filePath) throws IOException {
-    if (fileSystem.exists(filePath)) {
-      try (FileHandle file = fileSystem.open(filePath)) {
-        long sizeBytes = file.getSize();
-        for (long offset = 0; offset < sizeBytes; offset += ERASE_CHUNK_BYTES) {
-          file.write(ZEROS.slice(0, (int) Math.min(ERASE_CHUNK_BYTES, sizeBytes - offset)), offset);
-          if ((offset + ERASE_CHUNK_BYTES) % SegmentWriter.SYNC_INTERVAL_BYTES == 0) {
-            file.sync();
-          }
-        }
-        file.sync();
-        for (long end = sizeBytes - RELEASE_STEP_BYTES; end > 0; end -= RELEASE_STEP_BYTES) {
-          file.truncate(end);
-          file.sync();
-        }
-      }
-      fileSystem.delete(filePath);
-    }
+    FileEraser.eraseFile(fileSystem, filePath);
   }
 
   /** Erases every file and the directory. The manifest goes first, so no remainder is opened. */

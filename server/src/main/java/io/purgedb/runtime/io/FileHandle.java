@@ -32,6 +32,13 @@ public interface FileHandle extends Closeable {
   /** Makes the content and size durable (fdatasync). Blocks. */
   void sync() throws IOException;
 
+  /**
+   * Syncs the file and drops it from the page cache, so that reads return what the device holds.
+   * After a failed sync, Linux keeps the unwritten pages as clean ones, and later syncs succeed
+   * without writing them. Call it before the first {@link #tryReadCached}. Blocks.
+   */
+  void syncAndDropCache() throws IOException;
+
   long getSize() throws IOException;
 
   void truncate(long sizeBytes) throws IOException;

@@ -3,6 +3,7 @@ package io.purgedb.runtime.io;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Blocking, thread-safe file operations. On an event loop, call them through {@link
@@ -40,6 +41,12 @@ public interface FileSystem {
 
   /** Returns the free bytes of the file system that holds {@code directory}. */
   long getFreeBytes(Path directory) throws IOException;
+
+  /**
+   * Returns why overwriting a file in {@code directory} leaves its old content on the device, or
+   * null if no such reason is known.
+   */
+  @Nullable String findOverwriteLimitation(Path directory) throws IOException;
 
   /**
    * Opens this node's marker for {@code directory}, creating it with zeros if it is absent. Only

@@ -38,6 +38,9 @@ final class Libc {
   private static final int MAP_SHARED = 1;
   private static final long MAP_FAILED = -1;
   private static final int MADV_RANDOM = 1;
+  private static final int POSIX_FADV_DONTNEED = 4;
+  private static final int PR_SET_DUMPABLE = 4;
+  private static final long FS_IOC_GETFLAGS = 0x80086601L;
   private static final int RUSAGE_THREAD = 1;
   private static final int RUSAGE_FIELD_COUNT = 18;
   private static final int RUSAGE_MAJOR_FAULTS_INDEX = 9;
@@ -77,6 +80,21 @@ final class Libc {
       linkWithErrno("ftruncate", JAVA_INT, JAVA_INT, JAVA_LONG);
   private static final MethodHandle MKDIR = linkWithErrno("mkdir", JAVA_INT, ADDRESS, JAVA_INT);
   private static final MethodHandle RENAME = linkWithErrno("rename", JAVA_INT, ADDRESS, ADDRESS);
+  private static final MethodHandle POSIX_FADVISE =
+      linkFunction(
+          "posix_fadvise",
+          FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
+  private static final MethodHandle PRCTL =
+      linkFunction(
+          "prctl",
+          FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG),
+          CAPTURE_ERRNO,
+          Linker.Option.firstVariadicArg(1));
+  private static final MethodHandle IOCTL =
+      linkFunction(
+          "ioctl",
+          FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS),
+          Linker.Option.firstVariadicArg(2));
   private static final MethodHandle PREADV2 =
       linkFunction(
           "preadv2",
@@ -136,6 +154,35 @@ final class Libc {
 
   static void fdatasync(int descriptor, Path path) throws IOException {
     callChecked("fdatasync", path, state -> (int) FDATASYNC.invokeExact(state, descriptor));
+  }
+
+  /** Drops the pages of a file from the page cache, except dirty and mapped ones. */
+  static void dropCleanPages(int descriptor, Path path) throws IOException {
+    int errno =
+        (int)
+            callOnce(_ -> (int) POSIX_FADVISE.invokeExact(descriptor, 0L, 0L, POSIX_FADV_DONTNEED));
+    if (errno != 0) {
+      throw new FileSystemException(
+          path.toString(), null, "posix_fadvise failed: " + describeErrno(errno));
+    }
+  }
+
+  static void clearDumpableFlag() throws IOException {
+    if (callOnce(state -> (int) PRCTL.invokeExact(state, PR_SET_DUMPABLE, 0L)) < 0) {
+      throw new IOException("prctl(PR_SET_DUMPABLE, 0) failed: " + describeErrno(getErrno()));
+    }
+  }
+
+  /** Returns the attributes that {@code lsattr} shows, or 0 if the file system has none. */
+  static int getInodeFlags(Path path) throws IOException {
+    int descriptor = open(path, O_RDONLY);
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment flags = arena.allocate(JAVA_LONG);
+      callOnce(_ -> (int) IOCTL.invokeExact(descriptor, FS_IOC_GETFLAGS, flags));
+      return flags.get(JAVA_INT, 0);
+    } finally {
+      close(descriptor, path);
+    }
   }
 
   static long pread(int descriptor, MemorySegment target, long offset, Path path)

@@ -90,6 +90,12 @@ sealed class LinuxFileHandle implements FileHandle permits MappedFileHandle {
   }
 
   @Override
+  public void syncAndDropCache() throws IOException {
+    sync();
+    Libc.dropCleanPages(getOpenDescriptor(), path);
+  }
+
+  @Override
   public long getSize() throws IOException {
     return Libc.getSize(getOpenDescriptor(), path);
   }

@@ -105,6 +105,11 @@ public final class LinuxFileSystem implements FileSystem {
   }
 
   @Override
+  public @Nullable String findOverwriteLimitation(Path directory) throws IOException {
+    return OverwriteSupport.findLimitation(directory);
+  }
+
+  @Override
   public Marker openMarker(Path directory) throws IOException {
     if (dataDirectory == null || markerDirectory == null) {
       throw new IllegalStateException("no markerDirectory is set for " + directory);

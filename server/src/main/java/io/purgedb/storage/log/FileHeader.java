@@ -23,8 +23,11 @@ public record FileHeader(long salt, long startPosition, long durablePosition) {
 
   private static final int MAGIC = 0x50474442;
 
-  /** Version 2 adds registry files and their state records, so it reads version 1 unchanged. */
-  private static final int FORMAT_VERSION = 2;
+  /**
+   * Each version only adds encodings, so it reads the earlier ones unchanged. Version 2 adds
+   * registry files and their state records. Version 3 adds padded commit records and cover fields.
+   */
+  private static final int FORMAT_VERSION = 3;
 
   private static final int MIN_FORMAT_VERSION = 1;
 

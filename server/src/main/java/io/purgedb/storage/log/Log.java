@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Appends records, commits them in atomic batches, and reads them back. A batch closes between two
- * tasks of the event loop, and only one is being written at a time.
+ * tasks of the event loop, and only one is being written at a time. Each batch ends at a block
+ * boundary, so a torn write of the next one cannot damage it.
  */
 public final class Log {
   private static final int MAX_CACHED_READ_BYTES = 128 << 10;
@@ -79,6 +80,7 @@ public final class Log {
   private boolean isCommitPending;
   private boolean isAwaitingSpace;
   private boolean isSealRequested;
+  private boolean isIdleSealScheduled;
   private boolean isFailed;
 
   /** Continues a replayed log at {@code endPosition}, after syncing it. Blocks. */
@@ -329,9 +331,9 @@ public final class Log {
         });
   }
 
-  /** Syncs the records appended so far and closes the files. Later waiters fail. */
+  /** Seals the records appended so far and closes the files. Later waiters fail. */
   public CompletableFuture<Void> close() {
-    return awaitSync(getEndPosition())
+    return awaitSeal(getEndPosition())
         .thenCompose(_ -> files.close())
         .thenRun(
             () -> {
@@ -359,6 +361,7 @@ public final class Log {
   private void closeBatch() {
     ByteBuf metadata = beginMetadata();
     Encoding.writeVarLong(metadata, openBatch.buffer.writerIndex());
+    padToBlockBoundary(metadata);
     append(RecordType.COMMIT, LogRecord.NO_POSITION, metadata, Unpooled.EMPTY_BUFFER);
     Batch batch = openBatch;
     openBatch = closedBatch;
@@ -368,6 +371,20 @@ public final class Log {
     nextCommitNanos = loop.getNanos() + config.commitIntervalNanos();
     isAwaitingSpace = true;
     adjustAllocation();
+  }
+
+  /** Extends the {@code metadata} of the next record, which has no payload, with zeros. */
+  private void padToBlockBoundary(ByteBuf metadata) {
+    while (true) {
+      int paddingBytes =
+          files.computePaddingBytes(
+              getEndPosition() + RecordFormat.computeUnlinkedHeaderBytes(metadata.readableBytes()));
+      if (paddingBytes == 0) {
+        return;
+      }
+      // The last byte is added separately, because the size field may grow by one byte.
+      metadata.writeZero(Math.max(1, paddingBytes - 1));
+    }
   }
 
   /** Keeps segments allocated ahead, and writes the closed batch once they can hold it. */
@@ -412,7 +429,28 @@ public final class Log {
     }
     isCommitPending = false;
     scheduleCommit();
+    scheduleIdleSeal();
     commitListener.run();
+  }
+
+  /**
+   * Gives the last batch of an idle log a successor. Without one and without the marker, replay
+   * could not tell later damage to that batch from a torn write.
+   */
+  private void scheduleIdleSeal() {
+    if (isIdleSealScheduled) {
+      return;
+    }
+    isIdleSealScheduled = true;
+    loop.schedule(
+        config.maintenancePeriodNanos(),
+        () -> {
+          isIdleSealScheduled = false;
+          if (!isCommitPending && closedBatch.recordCount > 1) {
+            isSealRequested = true;
+            scheduleCommit();
+          }
+        });
   }
 
   private static ByteBuf clearBuffer(ByteBuf buffer) {

@@ -79,6 +79,13 @@ public final class RecordFormat {
     }
   }
 
+  /** Returns the size of a record that has neither a payload nor a superseded record. */
+  static int computeUnlinkedHeaderBytes(int metadataBytes) {
+    int sizeFieldBytes =
+        Math.ceilDiv(Integer.SIZE - Integer.numberOfLeadingZeros(metadataBytes | 1), 7);
+    return 1 + sizeFieldBytes + 1 + 1 + metadataBytes + CHECKSUM_BYTES;
+  }
+
   static boolean isTypeCode(byte code) {
     return code >= RecordType.COMMIT.code && code <= RecordType.STATE.code;
   }

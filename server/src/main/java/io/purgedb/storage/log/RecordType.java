@@ -2,7 +2,10 @@ package io.purgedb.storage.log;
 
 /** The kinds of log records. The codes are stored. */
 public enum RecordType {
-  /** Ends a batch. The metadata is the distance to the first record of the batch. */
+  /**
+   * Ends a batch. The metadata is the distance to the first record of the batch, and zeros that
+   * extend the record to a block boundary.
+   */
   COMMIT(0xF8),
   /** The state of a document that has leaves. */
   DOCUMENT(0xF9),

@@ -24,6 +24,12 @@ public final class SegmentFiles {
   private static final int RESERVE_SEGMENT_COUNT = 3;
   private static final int ZEROS_PER_STEP_BYTES = 1 << 20;
 
+  /** The unit in which a file system writes, and which a power loss may leave torn. */
+  private static final int BLOCK_BYTES = 4096;
+
+  /** Scales the blocks down with the segments of tests, which may be smaller than one block. */
+  private static final int MIN_BLOCKS_PER_SEGMENT = 32;
+
   /**
    * A wiped segment is reused while fewer than this many are ready beyond the reserve. They arise
    * only when the log shrinks, so they do not raise the peak of disk use.
@@ -103,6 +109,25 @@ public final class SegmentFiles {
     view = new SegmentView(segments, headerAtOpen.salt());
     largestCapacityBytes = findLargestCapacity(segments);
     freeBytes = fileSystem.getFreeBytes(directory);
+  }
+
+  /** Returns the size of the blocks that no two batches share. */
+  public static int getBlockBytes(StoreConfig config) {
+    return Math.clamp(
+        Integer.lowestOneBit(config.minSegmentBytes()) / MIN_BLOCKS_PER_SEGMENT, 1, BLOCK_BYTES);
+  }
+
+  /**
+   * Makes recovery read from the device wherever a sync may have failed: before the start, and from
+   * {@code syncedPosition}, which the marker names or is 0. In between only the eraser writes, and
+   * it repeats unconfirmed writes, so those segments stay cached. Blocks.
+   */
+  public void dropUnprovenPages(long syncedPosition) throws IOException {
+    for (Segment segment : view.segments) {
+      if (segment.basePosition() < startPosition || segment.getEndPosition() > syncedPosition) {
+        segment.file().syncAndDropCache();
+      }
+    }
   }
 
   /** Returns the current segments. After start-up, blocking calls need {@link #call}. */
@@ -211,7 +236,10 @@ public final class SegmentFiles {
   /** Zeroes what lies outside the recovered log, and makes all files durable. Blocks. */
   void finishRecovery(long endPosition) throws IOException {
     fileSystem.syncDirectory(directory);
-    manifest.write(headerAtOpen);
+    // The manifest proves the replayed end, which no later batch does yet.
+    manifest.write(
+        new FileHeader(
+            view.salt, startPosition, Math.max(endPosition, getDurablePositionAtOpen())));
     SegmentView.Writer writer = view.createWriter();
     writer.clearNonZero(0, startPosition);
     writer.clearNonZero(endPosition, view.getEndPosition());
@@ -241,6 +269,16 @@ public final class SegmentFiles {
   /** Returns the position below which the log can be written. */
   long getAllocatedPosition() {
     return allocatedPosition;
+  }
+
+  /** Returns the distance from {@code position} to the next block boundary of its file, or 0. */
+  int computePaddingBytes(long position) {
+    // The capacities of future segments are multiples of the block size.
+    long fileOffset =
+        position < allocatedPosition
+            ? view.getFileOffset(position)
+            : position - allocatedPosition + FileHeader.SIZE_BYTES;
+    return Math.floorMod(-fileOffset, getBlockBytes(config));
   }
 
   /** Returns whether the disk is full and only the space that compaction needs is left. */

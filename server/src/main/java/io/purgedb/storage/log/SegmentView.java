@@ -107,6 +107,11 @@ public final class SegmentView {
     return segments.isEmpty() ? 0 : segments.getLast().getEndPosition();
   }
 
+  /** Returns the file offset of {@code position} in the segment that holds it. */
+  long getFileOffset(long position) {
+    return segments.get(findIndex(position)).toOffset(position);
+  }
+
   /** Writes and syncs the start of {@code source}, through the direct buffer {@code staging}. */
   void writeDurably(long position, byte[] source, int length, ByteBuffer staging)
       throws IOException {

@@ -2,6 +2,7 @@ package io.purgedb.storage.segment;
 
 import io.netty.buffer.ByteBuf;
 import io.purgedb.model.Encoding;
+import io.purgedb.runtime.io.AtomicFile;
 import io.purgedb.runtime.io.FileHandle;
 import io.purgedb.runtime.io.FileSystem;
 import io.purgedb.storage.ShardStore;
@@ -38,6 +39,7 @@ final class Recovery {
   static Recovery run(
       FileSystem fileSystem, Path directory, SegmentFiles files, long syncedPosition)
       throws IOException {
+    files.dropUnprovenPages(syncedPosition);
     Recovery recovery = readState(fileSystem, directory, files, syncedPosition);
     recovery.hasLoss =
         !recovery.gaps.isEmpty() || recovery.endPosition < files.getDurablePositionAtOpen();
@@ -51,16 +53,16 @@ final class Recovery {
   private static Recovery readState(
       FileSystem fileSystem, Path directory, SegmentFiles files, long syncedPosition)
       throws IOException {
-    fileSystem.delete(directory.resolve(SnapshotFormat.TEMPORARY_NAME));
-    Path snapshotPath = directory.resolve(SnapshotFormat.FILE_NAME);
-    if (fileSystem.exists(snapshotPath)) {
+    AtomicFile snapshot = SnapshotFormat.getFile(fileSystem, directory);
+    Path snapshotPath = snapshot.getPath();
+    if (snapshot.recoverFile()) {
       try (FileHandle file = fileSystem.open(snapshotPath)) {
         Recovery recovery = tryFromSnapshot(file, snapshotPath, files, syncedPosition);
         if (recovery != null) {
           return recovery;
         }
       }
-      fileSystem.delete(snapshotPath);
+      snapshot.eraseFile();
     }
     Recovery recovery = new Recovery();
     recovery.replayLog(files, files.getStartPosition(), syncedPosition);

@@ -2,6 +2,7 @@ package io.purgedb.storage.segment;
 
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.io.DiskFullException;
+import io.purgedb.runtime.io.FileEraser;
 import io.purgedb.runtime.io.FileHandle;
 import io.purgedb.runtime.io.FileSystem;
 import io.purgedb.storage.ReleaseBounds;
@@ -38,8 +39,8 @@ import org.slf4j.LoggerFactory;
  * Flushes, merges, repairs and deletes the registry files of a store, one job at a time.
  *
  * <p>A job makes its file and the directory durable, and then appends one state record that lists
- * the copy's files. Replaced files are deleted once that record is sealed. So after a crash the log
- * lists complete files, and {@link #openFiles} deletes all others. After damage to the log, {@link
+ * the copy's files. Replaced files are erased once that record is sealed. So after a crash the log
+ * lists complete files, and {@link #openFiles} erases all others. After damage to the log, {@link
  * RegistrySalvage} completes the lists first.
  */
 final class RegistryMaintenance {
@@ -93,7 +94,7 @@ final class RegistryMaintenance {
     }
     for (Path path : fileSystem.list(directory)) {
       if (RegistryFormat.isRegistryFile(path) && !listedPaths.contains(path)) {
-        fileSystem.delete(path);
+        FileEraser.eraseFile(fileSystem, path);
       }
     }
   }
@@ -327,7 +328,7 @@ final class RegistryMaintenance {
             file.close();
           }
           for (long fileId : fileIds) {
-            fileSystem.delete(getPath(fileId));
+            FileEraser.eraseFile(fileSystem, getPath(fileId));
           }
           fileSystem.syncDirectory(directory);
         });

@@ -26,6 +26,7 @@ final class RegistrySalvage {
     for (Path path : fileSystem.list(directory)) {
       if (RegistryFormat.isRegistryFile(path)) {
         try (FileHandle file = fileSystem.open(path)) {
+          file.syncAndDropCache();
           RegistryLabel label = RegistryLabel.read(file);
           if (label != null && label.descriptor().entryCount() > 0) {
             labels.add(label);

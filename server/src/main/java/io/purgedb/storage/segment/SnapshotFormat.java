@@ -7,7 +7,9 @@ import static io.purgedb.model.Encoding.writeVarLong;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.purgedb.model.DocumentCodec;
+import io.purgedb.runtime.io.AtomicFile;
 import io.purgedb.runtime.io.FileHandle;
+import io.purgedb.runtime.io.FileSystem;
 import io.purgedb.storage.log.FileHeader;
 import io.purgedb.storage.log.Log;
 import io.purgedb.storage.log.LogRecord;
@@ -16,6 +18,7 @@ import io.purgedb.storage.table.ArchiveTable;
 import io.purgedb.storage.table.KeyTable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.List;
 
 /**
@@ -30,15 +33,16 @@ import java.util.List;
  * </pre>
  */
 final class SnapshotFormat {
-  static final String FILE_NAME = "snapshot";
-  static final String TEMPORARY_NAME = "snapshot.tmp";
-
   private static final int KEYS = 1;
   private static final int PURGES = 2;
   private static final int END = 3;
   private static final int MAX_BLOCK_BYTES = 256 << 20;
 
   private SnapshotFormat() {}
+
+  static AtomicFile getFile(FileSystem fileSystem, Path directory) {
+    return AtomicFile.createErasing(fileSystem, directory.resolve("snapshot"));
+  }
 
   /** Encodes the keys from {@code fromOrdinal} and below {@code toOrdinal}. */
   static ByteBuf encodeKeys(ShardState shard, int fromOrdinal, int toOrdinal) {

@@ -2,6 +2,7 @@ package io.purgedb.storage.segment;
 
 import io.netty.buffer.ByteBuf;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.runtime.io.AtomicFile;
 import io.purgedb.runtime.io.DiskFullException;
 import io.purgedb.runtime.io.FileHandle;
 import io.purgedb.runtime.io.FileSystem;
@@ -35,8 +36,7 @@ final class Snapshotter {
   private final SegmentStore store;
   private final Log log;
   private final SegmentFiles files;
-  private final FileSystem fileSystem;
-  private final Path directory;
+  private final AtomicFile snapshot;
   private final StoreConfig config;
 
   /** The start position of the file on disk, or 0 if there is none. */
@@ -57,8 +57,7 @@ final class Snapshotter {
     this.store = store;
     this.log = store.log;
     this.files = log.getFiles();
-    this.fileSystem = fileSystem;
-    this.directory = directory;
+    this.snapshot = SnapshotFormat.getFile(fileSystem, directory);
     this.config = config;
     this.savedPosition = recovery.snapshotPosition;
     this.attemptedPosition = Math.max(savedPosition, files.getStartPosition());
@@ -95,11 +94,7 @@ final class Snapshotter {
 
   private CompletableFuture<Void> deleteSavedFile() {
     savedPosition = LogRecord.NO_POSITION;
-    return files.run(
-        _ -> {
-          fileSystem.delete(directory.resolve(SnapshotFormat.FILE_NAME));
-          fileSystem.syncDirectory(directory);
-        });
+    return files.run(_ -> snapshot.eraseFile());
   }
 
   /** Returns whether the log holds more than the commits that sealed the last snapshot. */
@@ -128,15 +123,14 @@ final class Snapshotter {
   }
 
   private CompletableFuture<Void> save(long startPosition) {
-    Path temporaryPath = directory.resolve(SnapshotFormat.TEMPORARY_NAME);
     return files
-        .call(_ -> fileSystem.open(temporaryPath))
+        .call(_ -> snapshot.openTemporary())
         .thenCompose(
             file -> {
               Copy copy = new Copy(file);
               copy.writeNextBlock();
               CompletableFuture<Void> result =
-                  copy.completion.thenCompose(_ -> publish(file, temporaryPath, startPosition));
+                  copy.completion.thenCompose(_ -> publish(file, startPosition));
               return result
                   .exceptionally(_ -> null)
                   .thenCompose(_ -> files.run(_ -> file.close()))
@@ -145,14 +139,14 @@ final class Snapshotter {
         .exceptionallyCompose(
             failure ->
                 DatabaseException.unwrap(failure) instanceof DiskFullException
-                    ? files.run(_ -> fileSystem.delete(temporaryPath))
+                    ? files.run(_ -> snapshot.discardTemporary())
                     : CompletableFuture.failedFuture(failure))
         .thenCompose(
             _ -> isObsolete() ? deleteSavedFile() : CompletableFuture.completedFuture(null));
   }
 
   /** Replaces the snapshot once every record that the copy points to is durable. */
-  private CompletableFuture<Void> publish(FileHandle file, Path temporaryPath, long startPosition) {
+  private CompletableFuture<Void> publish(FileHandle file, long startPosition) {
     FileHeader header = new FileHeader(files.getSalt(), startPosition, log.getEndPosition());
     return log.awaitSeal(header.durablePosition())
         .thenCompose(
@@ -160,9 +154,7 @@ final class Snapshotter {
                 files.run(
                     _ -> {
                       header.write(file, 0);
-                      file.sync();
-                      fileSystem.rename(temporaryPath, directory.resolve(SnapshotFormat.FILE_NAME));
-                      fileSystem.syncDirectory(directory);
+                      snapshot.commitTemporary(file);
                     }))
         .thenRun(() -> savedPosition = startPosition);
   }

@@ -41,6 +41,11 @@ class SegmentStoreCrashTest {
   }
 
   @Test
+  void keepsEveryAcknowledgedChangeAcrossIoErrorsAndLaterPowerLosses() {
+    forEachSeed(seed -> runWithIoErrors(createFixture(seed, 1 << (seed % 8))));
+  }
+
+  @Test
   void neverServesWrongDataAndStillErasesAfterBitFlips() {
     forEachSeed(this::runWithBitFlips);
     assertThat(lossCount).isPositive();
@@ -106,6 +111,24 @@ class SegmentStoreCrashTest {
     registryFileCount += fixture.listRegistryFiles().size();
     fixture.restart();
     model.checkContent(fixture);
+  }
+
+  private static void runWithIoErrors(StoreFixture fixture) {
+    StoreWorkload workload = new StoreWorkload(fixture);
+    for (int round = 0; round < 6; round++) {
+      fixture.sync();
+      fixture.process.setHaltHandler(_ -> {});
+      fixture.fileSystem.failAtOperation(workload.random.nextInt(1, 300));
+      workload.run(100);
+      fixture.kill();
+      if (round % 2 == 1) {
+        fixture.fileSystem.losePower();
+      }
+      fixture.open();
+      workload.rollBack();
+      workload.getModel().checkErasure(fixture);
+      workload.getModel().checkContent(fixture);
+    }
   }
 
   /** Crashes, also during recovery, until the store is open. Returns whether power was lost. */
