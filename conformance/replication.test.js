@@ -70,6 +70,28 @@ defineTest('an edit of a re-created document is pushed although its generation w
   assert.equal((await database.fetchJson('GET', '/a'))._rev, rev);
 });
 
+defineTest('a re-created document wins on a device that holds the purged one', async ({ database, device, remote }) => {
+  const ids = ['named', 'erased'];
+  await storeLeaves(database, ids.map((id) => createLeaf(id, 'fa', { secret: true })));
+  await device.replicate.from(remote);
+  await database.fetchJson('POST', '/_purge', { named: [createRevision(2, 'f')], erased: '*' });
+  for (const id of ids) {
+    const created = await database.fetchJson('PUT', `/${id}`, {});
+    await device.sync(remote);
+    assert.deepEqual(await device.get(id), { _id: id, _rev: created.rev });
+    const { rev } = await device.put({ _id: id, _rev: created.rev, edited: true });
+    await device.replicate.to(remote);
+    assert.deepEqual(await database.fetchJson('GET', `/${id}?conflicts=true`), { _id: id, _rev: rev, edited: true });
+  }
+});
+
+defineTest('a new branch from a non-leaf that was purged by name is refused', async ({ database }) => {
+  await storeLeaves(database, [createLeaf('a', 'cba')]);
+  await database.fetchJson('POST', '/_purge', { a: [createRevision(2, 'b')] });
+  const rows = await storeLeaves(database, [createLeaf('a', 'dba'), createLeaf('a', 'ea'), createLeaf('a', 'fcba')]);
+  assert.deepEqual(rows.map((row) => [row.rev, row.error]), [[createRevision(3, 'd'), 'forbidden']]);
+});
+
 defineTest('a pull completes when a purge comes between _changes and _bulk_get', async ({ database, device }) => {
   await storeLeaves(database, [createLeaf('purged', 'a'), createLeaf('retained', 'a')]);
   const purgingRemote = new PouchDB(database.urlWithCredentials, {
