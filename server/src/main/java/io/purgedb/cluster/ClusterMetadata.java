@@ -47,6 +47,14 @@ public record ClusterMetadata(
     return current;
   }
 
+  /**
+   * Returns a decimal number that changes whenever the database is created again or restored, even
+   * in another cluster. A replicator compares it between checkpoints.
+   */
+  public String computeInstanceStartTime(DatabaseInfo database) {
+    return Long.toString((Integer.toUnsignedLong(clusterId.hashCode()) << 20) + database.id());
+  }
+
   public List<NodeInfo> getActiveNodes() {
     return nodes.values().stream().filter(NodeInfo::isActive).toList();
   }

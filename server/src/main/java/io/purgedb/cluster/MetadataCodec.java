@@ -49,6 +49,9 @@ final class MetadataCodec {
   private static final int CONFIRM_ERASURE = 19;
   private static final int BEGIN_RESTORE = 24;
   private static final int FINISH_RESTORE = 25;
+  private static final int BEGIN_DELETION = 32;
+  private static final int RETAIN_REGISTRY = 33;
+  private static final int FINISH_DELETION = 34;
 
   private MetadataCodec() {}
 
@@ -86,6 +89,12 @@ final class MetadataCodec {
       }
       case MetadataCommand.FinishRestore(long databaseId) ->
           buffer.writeByte(FINISH_RESTORE).writeLong(databaseId);
+      case MetadataCommand.BeginDeletion(String name) ->
+          writeString(buffer.writeByte(BEGIN_DELETION), name);
+      case MetadataCommand.RetainRegistry(long databaseId) ->
+          buffer.writeByte(RETAIN_REGISTRY).writeLong(databaseId);
+      case MetadataCommand.FinishDeletion(long databaseId) ->
+          buffer.writeByte(FINISH_DELETION).writeLong(databaseId);
       case DeleteDatabase(String name) -> writeString(buffer.writeByte(DELETE_DATABASE), name);
       case SetRevsLimit(long databaseId, int revsLimit) ->
           buffer.writeByte(SET_REVS_LIMIT).writeLong(databaseId).writeInt(revsLimit);
@@ -135,6 +144,9 @@ final class MetadataCodec {
               Encoding.readStringMap(buffer),
               buffer.readBoolean());
       case FINISH_RESTORE -> new MetadataCommand.FinishRestore(buffer.readLong());
+      case BEGIN_DELETION -> new MetadataCommand.BeginDeletion(readString(buffer));
+      case RETAIN_REGISTRY -> new MetadataCommand.RetainRegistry(buffer.readLong());
+      case FINISH_DELETION -> new MetadataCommand.FinishDeletion(buffer.readLong());
       case DELETE_DATABASE -> new DeleteDatabase(readString(buffer));
       case SET_REVS_LIMIT -> new SetRevsLimit(buffer.readLong(), buffer.readInt());
       case SET_DATABASE_PROPERTY ->

@@ -28,7 +28,16 @@ public sealed interface MetadataCommand {
   /** Gives a staging database its target name, and deletes the survivor that had it. */
   record FinishRestore(long databaseId) implements MetadataCommand {}
 
-  /** Deletes a database. */
+  /** Takes a database out of service; see {@link DeletionRules}. Repeating it changes nothing. */
+  record BeginDeletion(String name) implements MetadataCommand {}
+
+  /** Creates the retained registry of a database that is being deleted, unless it exists. */
+  record RetainRegistry(long databaseId) implements MetadataCommand {}
+
+  /** Drops a database that is being deleted, once its purges are in its retained registry. */
+  record FinishDeletion(long databaseId) implements MetadataCommand {}
+
+  /** Drops a database at once, with its purge registry. */
   record DeleteDatabase(String name) implements MetadataCommand {}
 
   /** Sets {@link DatabaseInfo#revsLimit}. */

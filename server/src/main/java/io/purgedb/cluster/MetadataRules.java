@@ -32,7 +32,7 @@ final class MetadataRules {
   static final int MAX_SHARD_COUNT = 1024;
   static final int MAX_COMMAND_BYTES = 64 << 10;
   static final int MAX_STATE_BYTES = 8 << 20;
-  private static final int DEFAULT_REVS_LIMIT = 1000;
+  static final int DEFAULT_REVS_LIMIT = 1000;
   private static final int MAX_NAME_LENGTH = 238;
 
   /** An index id is the version that created it times this limit, plus its index in the command. */
@@ -69,7 +69,11 @@ final class MetadataRules {
     checkSize(
         "change", Codecs.encode(MetadataCodec::writeCommand, command).length, MAX_COMMAND_BYTES);
     ClusterMetadata next = computeNext(state, command, hashKey);
-    if (!(command instanceof DeleteDatabase || command instanceof AdvanceMoves)) {
+    if (!(command instanceof DeleteDatabase
+        || command instanceof MetadataCommand.BeginDeletion
+        || command instanceof MetadataCommand.RetainRegistry
+        || command instanceof MetadataCommand.FinishDeletion
+        || command instanceof AdvanceMoves)) {
       checkSize("state", Codecs.encode(MetadataCodec::writeState, next).length, MAX_STATE_BYTES);
     }
     return next;
@@ -90,6 +94,12 @@ final class MetadataRules {
         }
         yield removeDatabases(state, replaceEntry(state.databases(), name, null));
       }
+      case MetadataCommand.BeginDeletion(String name) ->
+          createNext(state, DeletionRules.beginDeletion(state, name), state.properties());
+      case MetadataCommand.RetainRegistry(long databaseId) ->
+          putDatabase(state, DeletionRules.getOrCreateRetained(state, databaseId));
+      case MetadataCommand.FinishDeletion(long databaseId) ->
+          finishDeletion(state, getDatabase(state, databaseId));
       case MetadataCommand.BeginRestore begin ->
           putDatabase(state, RestoreRules.createStagingDatabase(state, begin));
       case MetadataCommand.FinishRestore(long databaseId) ->
@@ -132,6 +142,12 @@ final class MetadataRules {
       throw new DatabaseException(
           412, "file_exists", "The database could not be created, the file already exists.");
     }
+    DeletionRules.checkNotDeleting(state, name);
+    DatabaseInfo retained = DeletionRules.findRetained(state, name);
+    if (retained != null) {
+      return createNext(
+          state, DeletionRules.inheritRegistry(state, retained, command), state.properties());
+    }
     return putDatabase(
         state,
         placeDatabase(
@@ -173,6 +189,21 @@ final class MetadataRules {
               + MAX_NAME_LENGTH
               + " characters.");
     }
+  }
+
+  /** The unfinished erasure orders of a retained registry must wait for the dropped files. */
+  private static ClusterMetadata finishDeletion(ClusterMetadata state, DatabaseInfo deleting) {
+    ClusterMetadata next =
+        removeDatabases(state, replaceEntry(state.databases(), deleting.name(), null));
+    if (DeletionRules.findRetained(state, DeletionRules.getFormerName(deleting)) == null) {
+      return next;
+    }
+    Map<String, String> properties =
+        replaceEntry(
+            next.properties(),
+            RestoreRules.TRACKED_PREFIX + deleting.id(),
+            Integer.toString(deleting.getShardCount()));
+    return createNext(next, next.databases(), properties).withVersion(next.version());
   }
 
   private static ClusterMetadata removeDatabases(

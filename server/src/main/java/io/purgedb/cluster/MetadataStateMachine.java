@@ -213,6 +213,7 @@ final class MetadataStateMachine implements ReplicatedState {
       outcomes.put(proposal.id(), Outcome.SUCCESS);
       needsSnapshot |=
           proposal.command() instanceof DeleteDatabase
+              || proposal.command() instanceof MetadataCommand.FinishDeletion
               || proposal.command() instanceof FinishRestore
               || proposal.command() instanceof SetIndexes;
     } catch (DatabaseException exception) {

@@ -9,7 +9,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +25,7 @@ public final class RestoreRules {
   private static final String FROZEN_PROPERTY = "_restore_frozen";
 
   /** With a database id: the cluster property that holds its shard count while it is tracked. */
-  private static final String TRACKED_PREFIX = "_restore_tracked/";
+  static final String TRACKED_PREFIX = "_restore_tracked/";
 
   private static final String STAGING_PREFIX = "_restore/";
 
@@ -53,9 +52,20 @@ public final class RestoreRules {
         .orElseThrow(() -> DatabaseException.createNotFound("Restore " + id + " does not exist."));
   }
 
+  /** Throws status 404 unless a restore into {@code targetName} is unfinished. */
+  public static DatabaseInfo getStagingDatabase(ClusterMetadata state, String targetName) {
+    DatabaseInfo staging = state.databases().get(STAGING_PREFIX + targetName);
+    if (staging == null) {
+      throw DatabaseException.createNotFound("The restore was aborted.");
+    }
+    return staging;
+  }
+
   public static @Nullable DatabaseInfo findSurvivor(ClusterMetadata state, byte[] hashKey) {
     return state.databases().values().stream()
-        .filter(each -> !isStagingName(each.name()) && Arrays.equals(each.hashKey(), hashKey))
+        .filter(
+            each ->
+                !DeletionRules.isHiddenName(each.name()) && Arrays.equals(each.hashKey(), hashKey))
         .findFirst()
         .orElse(null);
   }
@@ -67,9 +77,12 @@ public final class RestoreRules {
     return new MetadataCommand.SetDatabaseProperty(stagingId, FROZEN_PROPERTY, "true");
   }
 
-  /** Returns the ids of the databases that refuse edits: staging ones and frozen survivors. */
+  /**
+   * Returns the ids of the databases that refuse edits: staging ones, frozen survivors, and those
+   * of {@link DeletionRules}.
+   */
   public static Set<Long> findReadOnlyIds(ClusterMetadata state) {
-    Set<Long> ids = new TreeSet<>();
+    Set<Long> ids = DeletionRules.findReadOnlyIds(state);
     for (DatabaseInfo staging : listStagingDatabases(state)) {
       ids.add(staging.id());
       if (staging.properties().containsKey(FROZEN_PROPERTY)) {
@@ -172,6 +185,7 @@ public final class RestoreRules {
     }
     DatabaseInfo survivor = findSurvivor(state, command.hashKey());
     checkTargetName(state, command.name(), survivor);
+    DeletionRules.checkRestore(state, command.name(), command.hashKey());
     if (survivor != null && !command.replacesSurvivor()) {
       throw createConflict(
           "The database `%s` exists. Use --replace to discard its writes since the backup."
@@ -204,7 +218,12 @@ public final class RestoreRules {
     if (getSurvivorId(staging) != 0 && (survivor == null || !isFrozen)) {
       throw createConflict("The database `%s` was deleted, or is not frozen.".formatted(name));
     }
+    DeletionRules.checkRestore(state, name, staging.hashKey());
     SortedMap<String, DatabaseInfo> databases = new TreeMap<>(state.databases());
+    DatabaseInfo absorbed = DeletionRules.findRetained(state, name);
+    if (absorbed != null) {
+      databases.remove(absorbed.name());
+    }
     databases.remove(staging.name());
     databases.put(
         name,

@@ -37,11 +37,16 @@ final class Revocations {
       return CompletableFuture.completedFuture(null);
     }
     // An unconfirmed node may have missed a cut-over, or the removal of a peer that still runs.
-    DatabaseInfo latest = state.databases().getOrDefault(database.name(), database);
+    DatabaseInfo latest =
+        state.databases().values().stream()
+            .filter(each -> each.id() == database.id())
+            .findFirst()
+            .orElse(null);
     if (state.hasVoterMajority(missingIds::contains)
         || !database.hasMajorityOfEachPlacement(confirmedIds::contains)
-        || (latest.id() == database.id()
-            && !latest.hasMajorityOfEachPlacement(confirmedIds::contains))) {
+        || (latest == null
+            ? mayHaveMoved(previous, state)
+            : !latest.hasMajorityOfEachPlacement(confirmedIds::contains))) {
       return CompletableFuture.failedFuture(
           DatabaseException.createUnavailable(
               "The change is committed, but the nodes %s may be in a quorum that has not confirmed it."
@@ -50,9 +55,19 @@ final class Revocations {
     return loop.delay(DELAY_NANOS);
   }
 
+  /** Returns whether a dropped database may have had a placement that neither state shows. */
+  private static boolean mayHaveMoved(ClusterMetadata previous, ClusterMetadata state) {
+    return state.version() > previous.version() + 1
+        && (!previous.isTopologyStable() || !previous.nodes().equals(state.nodes()));
+  }
+
   private static @Nullable DatabaseInfo findAffectedDatabase(
       ClusterMetadata state, MetadataCommand command) {
     return switch (command) {
+      case MetadataCommand.BeginDeletion(String name) ->
+          state.databases().containsKey(name)
+              ? state.databases().get(name)
+              : DeletionRules.findDeleting(state, name);
       case MetadataCommand.DeleteDatabase(String name) when !RestoreRules.isStagingName(name) ->
           state.databases().get(name);
       case MetadataCommand.FinishRestore(long stagingId) ->

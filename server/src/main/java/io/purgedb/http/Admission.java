@@ -5,8 +5,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.DeletionRules;
 import io.purgedb.cluster.MetadataService;
-import io.purgedb.cluster.RestoreRules;
 import io.purgedb.http.auth.AccessLeases;
 import io.purgedb.http.auth.Account;
 import io.purgedb.http.auth.Authenticator;
@@ -148,7 +148,7 @@ public final class Admission {
   }
 
   private static @Nullable DatabaseInfo findServingDatabase(ClusterMetadata state, String name) {
-    return RestoreRules.isStagingName(name) ? null : state.databases().get(name);
+    return DeletionRules.isHiddenName(name) ? null : state.databases().get(name);
   }
 
   private Route authorizeRequest(Route route, Request request) {

@@ -48,6 +48,11 @@ public final class Request {
     this.loop = loop;
   }
 
+  /** Returns the request target as it was sent. */
+  String getTarget() {
+    return head.uri();
+  }
+
   public HttpMethod getMethod() {
     return head.method();
   }

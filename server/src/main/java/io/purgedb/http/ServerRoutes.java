@@ -4,10 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.cluster.ClusterMetadata;
-import io.purgedb.cluster.MetadataCommand;
+import io.purgedb.cluster.DeletionRules;
 import io.purgedb.cluster.MetadataService;
-import io.purgedb.cluster.Placement;
-import io.purgedb.cluster.RestoreRules;
 import io.purgedb.model.DatabaseException;
 import java.util.Comparator;
 import java.util.List;
@@ -16,12 +14,10 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
-/** The routes that describe the server, and those that create, list and delete databases. */
+/** The routes that describe the server and list its databases. */
 public final class ServerRoutes {
   /** The CouchDB release whose API this server follows. Clients select features by it. */
   private static final String COUCHDB_VERSION = "3.3.1";
-
-  private static final int DEFAULT_SHARD_COUNT = 8;
 
   private final MetadataService metadata;
   private final Supplier<CompletableFuture<Optional<String>>> unavailabilityReason;
@@ -41,10 +37,13 @@ public final class ServerRoutes {
         HttpMethod.GET,
         "/_up",
         Access.PUBLIC,
-        _ -> unavailabilityReason.get().thenApply(ServerRoutes::describeHealth));
+        _ ->
+            unavailabilityReason
+                .get()
+                .thenApply(reason -> metadata.findLossReason().or(() -> reason))
+                .thenApply(ServerRoutes::describeHealth));
     routes.add(HttpMethod.GET, "/_all_dbs", Access.SERVER_ADMIN, this::listDatabases);
-    routes.add(HttpMethod.PUT, "/{name}", Access.SERVER_ADMIN, this::createDatabase);
-    routes.add(HttpMethod.DELETE, "/{db}", Access.SERVER_ADMIN, this::deleteDatabase);
+
     routes.add(
         HttpMethod.HEAD, "/{db}", Access.MEMBER, _ -> completedFuture(Response.createOk(200)));
   }
@@ -90,7 +89,7 @@ public final class ServerRoutes {
             cluster -> {
               List<String> names =
                   cluster.databases().keySet().stream()
-                      .filter(name -> !RestoreRules.isStagingName(name))
+                      .filter(name -> !DeletionRules.isHiddenName(name))
                       .filter(name -> startKey == null || order.compare(name, startKey) >= 0)
                       .filter(name -> endKey == null || order.compare(name, endKey) <= maxEndOrder)
                       .sorted(order)
@@ -99,37 +98,5 @@ public final class ServerRoutes {
                       .toList();
               return Response.serializeJson(200, names);
             });
-  }
-
-  private CompletableFuture<Response> createDatabase(Request request) {
-    Parameters parameters = request.getParameters();
-    int shardCount = parameters.getInt("q", DEFAULT_SHARD_COUNT, 1, Integer.MAX_VALUE);
-    if (parameters.getBoolean("partitioned", false)) {
-      throw DatabaseException.createBadRequest("Partitioned databases are not supported.");
-    }
-    String name = request.getSegments().getFirst();
-    return getMetadata()
-        .thenCompose(
-            cluster -> {
-              int copyCount = Placement.getCopyCount(cluster.nodes().size());
-              if (parameters.getInt("n", copyCount, 1, Integer.MAX_VALUE) != copyCount) {
-                throw DatabaseException.createBadRequest(
-                    "`n` must be " + copyCount + " on this cluster.");
-              }
-              return metadata.submit(new MetadataCommand.CreateDatabase(name, shardCount));
-            })
-        .thenApply(_ -> Response.createOk(201));
-  }
-
-  private CompletableFuture<Response> deleteDatabase(Request request) {
-    // A client that deletes a document with an empty id sends this request.
-    if (request.getParameters().findString("rev") != null
-        || request.findHeader("if-match") != null) {
-      throw DatabaseException.createBadRequest(
-          "A database has no revision. To delete a document, add its id to the path.");
-    }
-    return metadata
-        .submit(new MetadataCommand.DeleteDatabase(request.getDatabase().name()))
-        .thenApply(_ -> Response.createOk(200));
   }
 }

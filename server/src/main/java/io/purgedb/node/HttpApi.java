@@ -5,6 +5,7 @@ import io.purgedb.cluster.MetadataService;
 import io.purgedb.coordinator.admin.AdminService;
 import io.purgedb.coordinator.attachment.AttachmentService;
 import io.purgedb.coordinator.backup.BackupService;
+import io.purgedb.coordinator.backup.RegistryRetention;
 import io.purgedb.coordinator.document.DocumentCoordinator;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.coordinator.erasure.ErasureService;
@@ -13,6 +14,7 @@ import io.purgedb.coordinator.query.QueryService;
 import io.purgedb.coordinator.suppression.SuppressionGuard;
 import io.purgedb.http.Admission;
 import io.purgedb.http.AuditLog;
+import io.purgedb.http.DatabaseRoutes;
 import io.purgedb.http.HttpLimits;
 import io.purgedb.http.HttpServer;
 import io.purgedb.http.RouteTable;
@@ -35,6 +37,7 @@ import io.purgedb.http.query.QueryRoutes;
 import io.purgedb.http.security.SecurityRoutes;
 import io.purgedb.http.topology.TopologyRoutes;
 import io.purgedb.metrics.MetricsRoute;
+import io.purgedb.replication.Replication;
 import io.purgedb.runtime.linux.EpollEventLoop;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -85,11 +88,12 @@ final class HttpApi {
         .addTo(routes);
     new PurgeFeedRoutes(new PurgeFeed(workers.stream().map(Worker::getParts).toList()))
         .addTo(routes);
-    new BackupRoutes(
-            new BackupService(
-                workers.stream().map(Worker::getReplication).toList(), coordinator, metadata),
-            queries,
-            metadata)
+    List<Replication> replications = workers.stream().map(Worker::getReplication).toList();
+    BackupService backups = new BackupService(replications, coordinator, metadata);
+    RegistryRetention retention = new RegistryRetention(replications, backups, queries, metadata);
+    new BackupRoutes(backups, retention, queries, metadata).addTo(routes);
+    new DatabaseRoutes(
+            metadata, retention::finishDeletion, retained -> backups.recordHistoryGap(retained, 0))
         .addTo(routes);
     new TopologyRoutes(metadata).addTo(routes);
     AdminService admin =

@@ -48,7 +48,11 @@ public final class StateScan implements ShardEvaluator<StateScan.Request, StateS
       int endOrdinal,
       long coldSequence,
       long endColdSequence) {
-    public static final Cursor START = new Cursor(ShardQuery.ANY_COPY, 0, 0, 1, 0, 0);
+    public static final Cursor START = createStart(ShardQuery.ANY_COPY);
+
+    public static Cursor createStart(int copyIndex) {
+      return new Cursor(copyIndex, 0, 0, 1, 0, 0);
+    }
 
     public boolean isFinished() {
       return nextOrdinal >= endOrdinal && coldSequence >= endColdSequence;
@@ -98,7 +102,7 @@ public final class StateScan implements ShardEvaluator<StateScan.Request, StateS
     ShardStore copy = evaluation.getCopies().getFirst();
     int copyIndex = evaluation.getCopyIndex(copy);
     Cursor start =
-        request.cursor().equals(Cursor.START)
+        request.cursor().equals(Cursor.createStart(request.cursor().copyIndex()))
             ? new Cursor(copyIndex, copy.getContinuityId(), 0, copy.getOrdinalCount(), 0, 0)
             : request.cursor();
     if (start.continuityId() != copy.getContinuityId()

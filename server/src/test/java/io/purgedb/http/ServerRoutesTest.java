@@ -85,6 +85,11 @@ final class ServerRoutesTest {
             metadata,
             () -> CompletableFuture.completedFuture(Optional.ofNullable(unavailabilityReason)))
         .addTo(routes);
+    new DatabaseRoutes(
+            metadata,
+            deleting -> metadata.submit(new MetadataCommand.FinishDeletion(deleting.id())),
+            CompletableFuture::completedFuture)
+        .addTo(routes);
     // No test of this class is admitted to these handlers.
     new DocumentRoutes(null, null, null).addTo(routes);
     new QueryRoutes(null).addTo(routes);

@@ -164,6 +164,10 @@ public final class QueryService {
                         }));
   }
 
+  public String computeInstanceStartTime(DatabaseInfo database) {
+    return metadata.getCurrent().computeInstanceStartTime(database);
+  }
+
   public CompletableFuture<DatabaseSummary> readSummary(DatabaseInfo database) {
     return readShardSummaries(database)
         .thenApply(

@@ -10,6 +10,7 @@ import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.cluster.RestoreRules;
 import io.purgedb.coordinator.backup.BackupService;
+import io.purgedb.coordinator.backup.RegistryRetention;
 import io.purgedb.coordinator.query.QueryService;
 import io.purgedb.http.Access;
 import io.purgedb.http.Request;
@@ -43,11 +44,17 @@ public final class BackupRoutes {
   private static final String BINARY_CONTENT_TYPE = "application/octet-stream";
 
   private final BackupService backups;
+  private final RegistryRetention retention;
   private final QueryService queries;
   private final MetadataService metadata;
 
-  public BackupRoutes(BackupService backups, QueryService queries, MetadataService metadata) {
+  public BackupRoutes(
+      BackupService backups,
+      RegistryRetention retention,
+      QueryService queries,
+      MetadataService metadata) {
     this.backups = backups;
+    this.retention = retention;
     this.queries = queries;
     this.metadata = metadata;
   }
@@ -192,7 +199,11 @@ public final class BackupRoutes {
                       settings,
                       replacesSurvivor));
             })
-        .thenApply(BackupRoutes::describeRestores);
+        .thenCompose(
+            state ->
+                retention
+                    .mergeRetainedRegistries(state, RestoreRules.getStagingDatabase(state, name))
+                    .thenApply(_ -> describeRestores(state)));
   }
 
   private CompletableFuture<Response> findNeededChunks(DatabaseInfo staging, Request request) {

@@ -58,9 +58,15 @@ public final class CompatibilityRoutes {
         HttpMethod.POST,
         "/{db}/_ensure_full_commit",
         Access.MEMBER,
-        _ ->
+        request ->
             completedFuture(
-                Response.serializeJson(201, Map.of("ok", true, "instance_start_time", "0"))));
+                Response.serializeJson(
+                    201,
+                    Map.of(
+                        "ok",
+                        true,
+                        "instance_start_time",
+                        queries.computeInstanceStartTime(request.getDatabase())))));
     routes.add(HttpMethod.GET, "/{db}/_purged_infos", Access.DATABASE_ADMIN, this::listPurgeInfos);
     addLimitRoutes(
         routes,

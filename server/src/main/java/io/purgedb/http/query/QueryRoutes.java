@@ -47,7 +47,7 @@ public final class QueryRoutes {
             (summary, isCompacting) -> renderDatabaseInfo(database, summary, isCompacting));
   }
 
-  private static Response renderDatabaseInfo(
+  private Response renderDatabaseInfo(
       DatabaseInfo database, DatabaseSummary summary, boolean isCompacting) {
     JsonWriter writer = new JsonWriter(2048).beginObject();
     writer.writeName("db_name").writeString(database.name());
@@ -65,7 +65,7 @@ public final class QueryRoutes {
     writer.writeName("n").writeNumber(copyCount);
     writer.writeName("w").writeNumber(quorum).writeName("r").writeNumber(quorum).endObject();
     writer.writeName("props").beginObject().endObject();
-    writer.writeName("instance_start_time").writeString("0");
+    writer.writeName("instance_start_time").writeString(queries.computeInstanceStartTime(database));
     return Response.createJson(200, writer.endObject());
   }
 

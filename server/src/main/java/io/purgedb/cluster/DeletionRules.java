@@ -1,0 +1,169 @@
+package io.purgedb.cluster;
+
+import io.purgedb.model.DatabaseException;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The metadata of a deletion, which keeps the purge registry. No request resolves the hidden names.
+ *
+ * <ol>
+ *   <li>The database is renamed to {@code _deleting/<name>}, and refuses edits.
+ *   <li>If it has purges, they are copied to {@code _deleted/<name>}, the <em>retained
+ *       registry</em>: a new database with the same hash key and shard count.
+ *   <li>{@code _deleting/<name>} is dropped.
+ *   <li>A creation of {@code <name>} renames the retained registry, and a restore absorbs it.
+ * </ol>
+ */
+public final class DeletionRules {
+  private static final String DELETING_PREFIX = "_deleting/";
+  private static final String RETAINED_PREFIX = "_deleted/";
+
+  private DeletionRules() {}
+
+  /** Returns whether {@code name} belongs to a deletion or a restore. */
+  public static boolean isHiddenName(String name) {
+    return name.startsWith(DELETING_PREFIX)
+        || name.startsWith(RETAINED_PREFIX)
+        || RestoreRules.isStagingName(name);
+  }
+
+  public static boolean isDeleting(DatabaseInfo database) {
+    return database.name().startsWith(DELETING_PREFIX);
+  }
+
+  public static @Nullable DatabaseInfo findDeleting(ClusterMetadata state, String name) {
+    return state.databases().get(DELETING_PREFIX + name);
+  }
+
+  public static @Nullable DatabaseInfo findRetained(ClusterMetadata state, String name) {
+    return state.databases().get(RETAINED_PREFIX + name);
+  }
+
+  /** Returns the name that {@code deleting} served under. */
+  public static String getFormerName(DatabaseInfo deleting) {
+    return deleting.name().substring(DELETING_PREFIX.length());
+  }
+
+  /** Returns the retained registries that have {@code hashKey}. */
+  public static List<DatabaseInfo> listRetained(ClusterMetadata state, byte[] hashKey) {
+    return listByKey(state, hashKey).stream()
+        .filter(each -> each.name().startsWith(RETAINED_PREFIX))
+        .toList();
+  }
+
+  /**
+   * Returns the ids of the databases that are being deleted, and of the registries being copied.
+   */
+  public static Set<Long> findReadOnlyIds(ClusterMetadata state) {
+    Set<Long> ids = new TreeSet<>();
+    for (DatabaseInfo database : state.databases().values()) {
+      if (isDeleting(database) || RestoreRules.isStagingName(database.name())) {
+        ids.add(database.id());
+        listRetained(state, database.hashKey()).forEach(retained -> ids.add(retained.id()));
+      }
+    }
+    return ids;
+  }
+
+  static SortedMap<String, DatabaseInfo> beginDeletion(ClusterMetadata state, String name) {
+    if (findDeleting(state, name) != null) {
+      return state.databases();
+    }
+    DatabaseInfo database = state.databases().get(name);
+    if (database == null || isHiddenName(name)) {
+      throw DatabaseException.createDatabaseNotFound();
+    }
+    return renameDatabase(state, database, DELETING_PREFIX + name);
+  }
+
+  static DatabaseInfo getOrCreateRetained(ClusterMetadata state, long deletingId) {
+    DatabaseInfo deleting = MetadataRules.getDatabase(state, deletingId);
+    DatabaseInfo retained = findRetained(state, getFormerName(deleting));
+    return retained != null
+        ? retained
+        : MetadataRules.placeDatabase(
+            state,
+            RETAINED_PREFIX + getFormerName(deleting),
+            deleting.getShardCount(),
+            deleting.hashKey(),
+            MetadataRules.DEFAULT_REVS_LIMIT,
+            deleting.properties());
+  }
+
+  /** Returns the databases after {@code retained} has become the new, empty database. */
+  static SortedMap<String, DatabaseInfo> inheritRegistry(
+      ClusterMetadata state, DatabaseInfo retained, MetadataCommand.CreateDatabase command) {
+    if (command.shardCount() != retained.getShardCount()) {
+      throw createConflict(command.name(), "it needs q=" + retained.getShardCount());
+    }
+    for (DatabaseInfo other : listByKey(state, retained.hashKey())) {
+      if (!other.name().startsWith(RETAINED_PREFIX)) {
+        throw createConflict(command.name(), "its backup was restored as `" + other.name() + "`");
+      }
+    }
+    return renameDatabase(state, retained, command.name());
+  }
+
+  /** Throws status 503 while the deletion of {@code name} is unfinished. */
+  public static void checkNotDeleting(ClusterMetadata state, String name) {
+    if (findDeleting(state, name) != null) {
+      throw DatabaseException.createUnavailable(
+          "The deletion of the database is still copying its purge registry.");
+    }
+  }
+
+  /** Throws unless a backup with {@code hashKey} can keep the purges of a former {@code name}. */
+  static void checkRestore(ClusterMetadata state, String name, byte[] hashKey) {
+    checkNotDeleting(state, name);
+    listByKey(state, hashKey).stream()
+        .filter(DeletionRules::isDeleting)
+        .forEach(deleting -> checkNotDeleting(state, getFormerName(deleting)));
+    DatabaseInfo retained = findRetained(state, name);
+    if (retained != null && !Arrays.equals(retained.hashKey(), hashKey)) {
+      throw createConflict(name, "the backup has another hash key");
+    }
+  }
+
+  private static List<DatabaseInfo> listByKey(ClusterMetadata state, byte[] hashKey) {
+    return state.databases().values().stream()
+        .filter(each -> Arrays.equals(each.hashKey(), hashKey))
+        .toList();
+  }
+
+  /** Also drops the indexes and the properties. */
+  private static SortedMap<String, DatabaseInfo> renameDatabase(
+      ClusterMetadata state, DatabaseInfo database, String name) {
+    SortedMap<String, DatabaseInfo> databases = new TreeMap<>(state.databases());
+    databases.remove(database.name());
+    databases.put(
+        name,
+        new DatabaseInfo(
+            database.id(),
+            name,
+            database.hashKey(),
+            database.placement(),
+            database.generations(),
+            database.moves(),
+            database.revsLimit(),
+            List.of(),
+            Map.of()));
+    return Collections.unmodifiableSortedMap(databases);
+  }
+
+  private static DatabaseException createConflict(String name, String cause) {
+    return new DatabaseException(
+        409,
+        "conflict",
+        ("The purge registry of the deleted database `%s` cannot be inherited: %s. Use another"
+                + " name, or delete it with erase_registry=true, after which purged revisions can return.")
+            .formatted(name, cause));
+  }
+}

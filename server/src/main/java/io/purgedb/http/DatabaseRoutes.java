@@ -1,0 +1,154 @@
+package io.purgedb.http;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.netty.handler.codec.http.HttpMethod;
+import io.purgedb.cluster.ClusterMetadata;
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.DeletionRules;
+import io.purgedb.cluster.MetadataCommand;
+import io.purgedb.cluster.MetadataService;
+import io.purgedb.cluster.Placement;
+import io.purgedb.model.DatabaseException;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The routes that create and delete databases. */
+public final class DatabaseRoutes {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DatabaseRoutes.class);
+  private static final int DEFAULT_SHARD_COUNT = 8;
+  private static final String ERASE_REGISTRY = "erase_registry";
+
+  /** PouchDB adds a trailing slash, and a proxy may add the scheme and authority. */
+  private static final Pattern DELETION_TARGET =
+      Pattern.compile("(\\w+://[^/]+)?/[^/?#]+/?(\\?(" + ERASE_REGISTRY + "=\\w*)?)?");
+
+  /** A deletion that takes longer is answered with 202, and continues. */
+  private static final long DELETION_TIMEOUT_SECONDS = 15;
+
+  private final MetadataService metadata;
+  private final Function<DatabaseInfo, CompletableFuture<?>> deletionFinisher;
+  private final Function<DatabaseInfo, CompletableFuture<?>> registryPreparer;
+
+  /**
+   * Creates the routes.
+   *
+   * @param deletionFinisher performs the steps of {@link DeletionRules} after the first
+   * @param registryPreparer prepares a retained registry for serving as a new database
+   */
+  public DatabaseRoutes(
+      MetadataService metadata,
+      Function<DatabaseInfo, CompletableFuture<?>> deletionFinisher,
+      Function<DatabaseInfo, CompletableFuture<?>> registryPreparer) {
+    this.registryPreparer = registryPreparer;
+    this.metadata = metadata;
+    this.deletionFinisher = deletionFinisher;
+  }
+
+  public void addTo(RouteTable routes) {
+    routes.add(HttpMethod.PUT, "/{name}", Access.SERVER_ADMIN, this::createDatabase);
+    routes.add(HttpMethod.DELETE, "/{name}", Access.SERVER_ADMIN, this::deleteDatabase);
+  }
+
+  private CompletableFuture<Response> createDatabase(Request request) {
+    Parameters parameters = request.getParameters();
+    if (parameters.getBoolean("partitioned", false)) {
+      throw DatabaseException.createBadRequest("Partitioned databases are not supported.");
+    }
+    String name = request.getSegments().getFirst();
+    return metadata
+        .readLatest()
+        .thenCompose(
+            cluster -> {
+              int copyCount = Placement.getCopyCount(cluster.nodes().size());
+              if (parameters.getInt("n", copyCount, 1, Integer.MAX_VALUE) != copyCount) {
+                throw DatabaseException.createBadRequest(
+                    "`n` must be " + copyCount + " on this cluster.");
+              }
+              DeletionRules.checkNotDeleting(cluster, name);
+              DatabaseInfo retained = DeletionRules.findRetained(cluster, name);
+              int defaultCount = retained != null ? retained.getShardCount() : DEFAULT_SHARD_COUNT;
+              int shardCount = parameters.getInt("q", defaultCount, 1, Integer.MAX_VALUE);
+              CompletableFuture<?> preparation =
+                  retained != null ? registryPreparer.apply(retained) : completedFuture(null);
+              return preparation.thenCompose(
+                  _ -> metadata.submit(new MetadataCommand.CreateDatabase(name, shardCount)));
+            })
+        .thenApply(_ -> Response.createOk(201));
+  }
+
+  private CompletableFuture<Response> deleteDatabase(Request request) {
+    checkUnambiguous(request);
+    String name = request.getSegments().getFirst();
+    if (DeletionRules.isHiddenName(name)) {
+      throw DatabaseException.createDatabaseNotFound();
+    }
+    if (request.getParameters().getBoolean(ERASE_REGISTRY, false)) {
+      return metadata.readLatest().thenCompose(state -> eraseDatabase(state, name, false));
+    }
+    return metadata
+        .submit(new MetadataCommand.BeginDeletion(name))
+        .thenCompose(state -> finishDeletion(DeletionRules.findDeleting(state, name)))
+        .thenApply(isFinished -> Response.createOk(isFinished ? 200 : 202));
+  }
+
+  /** A failure may mean that another node has finished the deletion. Otherwise one resumes it. */
+  private CompletableFuture<Boolean> finishDeletion(@Nullable DatabaseInfo deleting) {
+    return deleting == null
+        ? completedFuture(true)
+        : deletionFinisher
+            .apply(deleting)
+            .thenApply(_ -> true)
+            .exceptionallyCompose(
+                _ ->
+                    metadata
+                        .readLatest()
+                        .thenApply(state -> !state.databases().containsKey(deleting.name())))
+            .completeOnTimeout(false, DELETION_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+  }
+
+  /** Drops the database, its unfinished deletion and its retained registry, in that order. */
+  private CompletableFuture<Response> eraseDatabase(
+      ClusterMetadata state, String name, boolean hasDropped) {
+    DatabaseInfo database =
+        Stream.of(
+                state.databases().get(name),
+                DeletionRules.findDeleting(state, name),
+                DeletionRules.findRetained(state, name))
+            .skip(hasDropped ? 1 : 0)
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(null);
+    if (database == null) {
+      if (!hasDropped) {
+        throw DatabaseException.createDatabaseNotFound();
+      }
+      return completedFuture(Response.createOk(200));
+    }
+    LOGGER.warn("The administrator erases the purge registry of database {}", database.id());
+    return metadata
+        .submit(new MetadataCommand.DeleteDatabase(database.name()))
+        .thenCompose(next -> eraseDatabase(next, name, true));
+  }
+
+  /** A client that deletes a document sends these requests if its id or database name is empty. */
+  private static void checkUnambiguous(Request request) {
+    if (request.getParameters().findString("rev") != null
+        || request.findHeader("if-match") != null) {
+      throw DatabaseException.createBadRequest(
+          "A database has no revision. To delete a document, add its id to the path.");
+    }
+    if (request.getBody().length > 0 || !DELETION_TARGET.matcher(request.getTarget()).matches()) {
+      throw DatabaseException.createBadRequest(
+          "The deletion of a database takes no body, no empty path segment, and no parameter but"
+              + " one `erase_registry`. To delete a document, add its id to the path.");
+    }
+  }
+}
