@@ -75,6 +75,15 @@ public interface Store {
   /** Returns whether a rewrite for {@link #compact}, a dropped copy or damage is unfinished. */
   boolean isRewriting();
 
+  /**
+   * Like {@link #isRewriting}, without the rewrites that only {@link #compact} requested in this
+   * process: whether files may hold records of a dropped copy, or records behind damage.
+   */
+  boolean hasUnreachableRecords();
+
+  /** Returns whether the file system is known to leave overwritten bytes on the device. */
+  boolean retainsOverwrittenData();
+
   /** Syncs, saves what speeds up the next start, and closes the files. */
   CompletableFuture<Void> close();
 }

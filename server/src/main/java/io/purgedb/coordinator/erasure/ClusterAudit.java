@@ -13,13 +13,24 @@ import io.purgedb.model.ShardId;
 import io.purgedb.runtime.Futures;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
-/** Asks every node that may hold bytes of a saved order what it owes. Thread-safe. */
-record ClusterAudit(List<WorkerParts> workers, MetadataService metadata) {
+/**
+ * Asks every node that may hold bytes of a saved order what it owes. Thread-safe.
+ *
+ * @param retainingNodeIds the nodes that have reported a file system that keeps overwritten bytes
+ */
+record ClusterAudit(
+    List<WorkerParts> workers, MetadataService metadata, Set<Integer> retainingNodeIds) {
   static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  ClusterAudit(List<WorkerParts> workers, MetadataService metadata) {
+    this(workers, metadata, new ConcurrentSkipListSet<>());
+  }
 
   /**
    * Returns no obligation only if every node was clean under a placement that is still the latest.
@@ -59,11 +70,14 @@ record ClusterAudit(List<WorkerParts> workers, MetadataService metadata) {
   /** Returns the disks that no audit reaches. Call it after {@link #collectObligations}. */
   List<UnerasedDisk> listUnerasedDisks() {
     ClusterMetadata cluster = metadata.getCurrent();
-    return Stream.concat(
+    return Stream.of(
             FormerDisks.listUnerasedNodeIds(cluster).stream()
                 .map(nodeId -> new UnerasedDisk(nodeId, UnerasedDisk.Cause.REMOVED_AS_LOST)),
             FormerDisks.listDeclaredNodeIds(cluster).stream()
-                .map(nodeId -> new UnerasedDisk(nodeId, UnerasedDisk.Cause.DECLARED_LOST)))
+                .map(nodeId -> new UnerasedDisk(nodeId, UnerasedDisk.Cause.DECLARED_LOST)),
+            retainingNodeIds.stream()
+                .map(nodeId -> new UnerasedDisk(nodeId, UnerasedDisk.Cause.OVERWRITE_INEFFECTIVE)))
+        .flatMap(disks -> disks)
         .toList();
   }
 
@@ -100,7 +114,13 @@ record ClusterAudit(List<WorkerParts> workers, MetadataService metadata) {
     return workers
         .get(workerIndex)
         .call(nodeId, ErasureAuditor.AUDIT, request, CALL_TIMEOUT_NANOS)
-        .thenApply(ErasureAuditor.Report::owed)
+        .thenApply(
+            report -> {
+              if (report.retainsOverwrittenData()) {
+                retainingNodeIds.add(nodeId);
+              }
+              return report.owed();
+            })
         .exceptionally(
             _ ->
                 List.of(

@@ -44,7 +44,7 @@ final class ErasureAuditor {
       long generationSum,
       boolean includesSuperseded) {}
 
-  record Report(List<Obligation> owed) {}
+  record Report(List<Obligation> owed, boolean retainsOverwrittenData) {}
 
   /** A copy that has applied the order's purges, through at most {@code purgeSequence}. */
   private record AppliedCopy(ShardStore store, long integrityId, long purgeSequence) {}
@@ -117,7 +117,7 @@ final class ErasureAuditor {
         owed.add(createObligation(Obligation.Task.ERASE_FORMER_COPY, null, shard));
       }
     }
-    return new Report(Obligation.mergeShards(owed));
+    return new Report(Obligation.mergeShards(owed), parts.store().retainsOverwrittenData());
   }
 
   private boolean isValid(Audit audit) {

@@ -7,6 +7,8 @@ public record UnerasedDisk(int node, Cause cause) {
     /** The node left the cluster without a recorded erasure of its copies. */
     REMOVED_AS_LOST,
     /** An operator declared a data directory of the node lost. */
-    DECLARED_LOST
+    DECLARED_LOST,
+    /** The node's file system leaves overwritten bytes on the device. */
+    OVERWRITE_INEFFECTIVE
   }
 }

@@ -77,13 +77,17 @@ final class Compactor {
   }
 
   boolean isRewriting() {
-    return store.state.compactionTarget > wipedPosition;
+    return !hasWiped(store.state.compactionTarget);
+  }
+
+  boolean hasWiped(long position) {
+    return position <= wipedPosition;
   }
 
   /** Completes when no file holds a byte of the log before {@code position}. */
   CompletableFuture<Void> awaitWipe(long position) {
     CompletableFuture<Void> waiter = new CompletableFuture<>();
-    if (position <= wipedPosition) {
+    if (hasWiped(position)) {
       waiter.complete(null);
     } else {
       wipeWaiters.computeIfAbsent(position, _ -> new ArrayList<>()).add(waiter);

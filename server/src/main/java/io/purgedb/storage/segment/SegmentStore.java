@@ -47,6 +47,10 @@ public final class SegmentStore implements Store {
   private Consumer<ShardStore> damageListener = _ -> {};
   private @Nullable CompletableFuture<Void> closure;
   private boolean isClosing;
+  private @Nullable String overwriteLimitation;
+
+  /** The end of the records that the eraser may be unable to reach. */
+  private long unreachablePosition;
 
   private SegmentStore(
       EventLoop loop,
@@ -105,6 +109,12 @@ public final class SegmentStore implements Store {
     if (isCurrent) {
       marker.setSyncedPosition(recovery.endPosition);
     }
+    store.unreachablePosition = store.state.compactionTarget;
+    store.overwriteLimitation = fileSystem.findOverwriteLimitation(directory);
+    if (store.retainsOverwrittenData()) {
+      LOGGER.warn(
+          "Overwriting does not erase data in {}: {}", directory, store.overwriteLimitation);
+    }
     loop.execute(store::start);
     return store;
   }
@@ -141,6 +151,7 @@ public final class SegmentStore implements Store {
     shard.markDropped();
     state.shards.remove(shard.state.handle);
     stateRecords.appendDrop(shard.state.handle);
+    unreachablePosition = log.getEndPosition();
     return CompletableFuture.allOf(registries.deleteFiles(shard), compact());
   }
 
@@ -215,6 +226,16 @@ public final class SegmentStore implements Store {
   }
 
   @Override
+  public boolean hasUnreachableRecords() {
+    return !compactor.hasWiped(unreachablePosition) || !registries.awaitDeletions().isDone();
+  }
+
+  @Override
+  public boolean retainsOverwrittenData() {
+    return overwriteLimitation != null;
+  }
+
+  @Override
   public boolean isCompacting() {
     return compactor.isRunning();
   }
@@ -283,6 +304,7 @@ public final class SegmentStore implements Store {
   void reportDamage(long position) {
     if (position > state.damagedPosition) {
       state.damagedPosition = position;
+      unreachablePosition = Math.max(unreachablePosition, position);
       compactor.raiseTarget(position);
     }
   }

@@ -330,6 +330,18 @@ class ErasureOrderTest {
     assertThat(fixture.findNodesWithMarker(BODY_MARKER)).containsExactly(2);
   }
 
+  @SeededTest
+  void receiptNamesANodeWhoseFileSystemKeepsOverwrittenData(long seed) {
+    startCluster(seed);
+    fixture.getNode(2).crashProcess();
+    fixture.getNode(2).disk.setOverwriteLimitation("btrfs writes changed data to new blocks");
+    fixture.getNode(2).start();
+    fixture.runForSeconds(5);
+    submitOrder(new ErasureService.IdScope(ids));
+    assertThat(waitForState(State.ERASED).unerasedDisks())
+        .containsExactly(new UnerasedDisk(2, UnerasedDisk.Cause.OVERWRITE_INEFFECTIVE));
+  }
+
   private static ErasureService.Scope createBackgroundScope(String selector, long maxMatchCount) {
     return new ErasureService.SelectorScope(
         Selector.parseExact(selector.getBytes(UTF_8)), maxMatchCount, true, Duration.ZERO);
