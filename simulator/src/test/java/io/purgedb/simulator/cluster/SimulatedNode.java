@@ -43,6 +43,9 @@ public final class SimulatedNode {
   private AttachmentService attachments;
   private Runnable crashListener = () -> {};
   private int unprovenDiskCount;
+
+ /** The value of {@link #unprovenDiskCount} at the last return to a former machine. */
+ private int restoredProofCount;
   private CompletableFuture<?> registryRead = CompletableFuture.completedFuture(null);
   private boolean isDeclaredLost;
   private boolean hasReplacedDisk;
@@ -147,7 +150,7 @@ public final class SimulatedNode {
         steps.add(() -> disk.openMarker(directory).set(field, value));
       }
     }
-    return () -> steps.forEach(Runnable::run);
+    steps.add(() -> restoredProofCount = unprovenDiskCount); return () -> steps.forEach(Runnable::run);
   }
 
   /** Returns whether a fault has ever removed or damaged synced data of this node. */
@@ -205,6 +208,9 @@ public final class SimulatedNode {
   public int getUnprovenDiskCount() {
     return unprovenDiskCount;
   }
+
+  /** Returns whether the node has left the machine on which it last lost its proof. */
+  public boolean hasRestoredProof() { return restoredProofCount == unprovenDiskCount; }
 
   public boolean isRunning() {
     return !process.isCrashed();
