@@ -51,7 +51,8 @@ final class UnprovenCopyAwaitsBothPeers implements Checker {
     previousOutages = outages;
     for (SimulatedCopy copy : copies) {
       for (Outage outage : outagesAtLoss.getOrDefault(copy.node(), List.of())) {
-        if (copy.isServing() && !copy.node().hasRestoredProof()
+        if (copy.isServing()
+            && !copy.node().hasRestoredProof()
             && !outage.node().isDeclaredLost()
             && outages.contains(outage)
             && cluster

@@ -44,8 +44,9 @@ public final class SimulatedNode {
   private Runnable crashListener = () -> {};
   private int unprovenDiskCount;
 
- /** The value of {@link #unprovenDiskCount} at the last return to a former machine. */
- private int restoredProofCount;
+  /** The value of {@link #unprovenDiskCount} at the last return to a former machine. */
+  private int restoredProofCount;
+
   private CompletableFuture<?> registryRead = CompletableFuture.completedFuture(null);
   private boolean isDeclaredLost;
   private boolean hasReplacedDisk;
@@ -150,7 +151,8 @@ public final class SimulatedNode {
         steps.add(() -> disk.openMarker(directory).set(field, value));
       }
     }
-    steps.add(() -> restoredProofCount = unprovenDiskCount); return () -> steps.forEach(Runnable::run);
+    steps.add(() -> restoredProofCount = unprovenDiskCount);
+    return () -> steps.forEach(Runnable::run);
   }
 
   /** Returns whether a fault has ever removed or damaged synced data of this node. */
@@ -210,7 +212,9 @@ public final class SimulatedNode {
   }
 
   /** Returns whether the node has left the machine on which it last lost its proof. */
-  public boolean hasRestoredProof() { return restoredProofCount == unprovenDiskCount; }
+  public boolean hasRestoredProof() {
+    return restoredProofCount == unprovenDiskCount;
+  }
 
   public boolean isRunning() {
     return !process.isCrashed();
