@@ -41,6 +41,28 @@ defineTest('an offline device cannot restore a purged revision, its ancestor or 
   assert.equal((await device.replicate.to(remote)).docs_read, 0);
 });
 
+defineTest('documents that cannot be stored are named and do not block a push', async ({ database, device, remote }) => {
+  await device.bulkDocs([{ _id: 'foreign', _rev: '1-abc' }], { new_edits: false });
+  await device.bulkDocs([{ _id: 'large', text: 'x'.repeat(9 << 20) }, { _id: 'truncated', text: '😀'[0] }, { _id: 'valid' }]);
+
+  const push = await device.replicate.to(remote);
+
+  assert.deepEqual(listErrors(push), ['foreign forbidden', 'large forbidden', 'truncated forbidden']);
+  assert.deepEqual(getSortedIds((await database.fetchJson('GET', '/_changes')).results), ['valid']);
+});
+
+defineTest('a device cannot return a record that was deleted before a selector order', async ({ database, device, remote }) => {
+  const { rev } = await database.fetchJson('PUT', '/visit', { patient: 'p1' });
+  await device.replicate.from(remote);
+  await device.put({ _id: 'visit', _rev: rev, patient: 'p1', note: 'offline' });
+  await database.fetchJson('DELETE', `/visit?rev=${rev}`);
+  const { id } = await database.fetchJson('POST', '/_erasures', { selector: { patient: 'p1' }, reference: 'case 18' });
+  while ((await database.fetchJson('GET', `/_erasures/${id}`)).state === 'running');
+
+  assert.deepEqual(listErrors(await device.replicate.to(remote)), ['visit forbidden']);
+  assert.equal((await database.sendRequest('GET', '/visit')).status, 404);
+});
+
 defineTest('a new offline document under a purged id is refused with an error', async ({ database, device, remote }) => {
   await storeLeaves(database, ['named', 'erased', 'scan', 'deleted', 'recreated'].map((id) => createLeaf(id, 'ba')));
   const purged = [createRevision(2, 'b')];

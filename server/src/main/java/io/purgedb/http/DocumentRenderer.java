@@ -39,6 +39,9 @@ public record DocumentRenderer(
    */
   public static DocumentRenderer create(Request request) {
     Parameters parameters = request.getParameters();
+    if (parameters.getBoolean("local_seq", false)) {
+      throw Parameters.createError("local_seq", "false, because each copy has its own sequence");
+    }
     boolean includesMetadata = parameters.getBoolean("meta", false);
     return new DocumentRenderer(
         parameters.getBoolean("revs", false),

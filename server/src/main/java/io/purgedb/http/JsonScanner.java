@@ -47,6 +47,11 @@ public final class JsonScanner {
     return offset;
   }
 
+  /** Returns to an earlier {@link #getOffset}. */
+  public void setOffset(int newOffset) {
+    offset = newOffset;
+  }
+
   /** Returns how many whitespace bytes outside strings have been read. */
   public int getWhitespaceCount() {
     return whitespaceCount;
@@ -116,6 +121,27 @@ public final class JsonScanner {
 
   public void skipValue() {
     skipNestedValue(0);
+  }
+
+  /** Skips a value of any depth. Of its strings and containers, it checks only that they end. */
+  public void skipValueUnchecked() {
+    int first = peekByte();
+    if (first != '"' && first != '{' && first != '[') {
+      skipValue();
+      return;
+    }
+    int depth = 0;
+    boolean isInString = false;
+    do {
+      switch (getByte(offset++)) {
+        case END -> throw createError("unterminated value");
+        case '\\' -> offset++;
+        case '"' -> isInString = !isInString;
+        case '{', '[' -> depth += isInString ? 0 : 1;
+        case '}', ']' -> depth -= isInString ? 0 : 1;
+        default -> {}
+      }
+    } while (isInString || depth > 0);
   }
 
   /** Requires that only whitespace remains. */

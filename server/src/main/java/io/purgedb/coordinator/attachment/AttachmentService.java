@@ -208,7 +208,9 @@ public final class AttachmentService extends DocumentServiceDecorator {
   /** Only leaves have content, so a replicated stub may name that of a conflicting branch. */
   private static boolean isNamedByStub(Edit edit, Attachment stub, Leaf leaf, Attachment stored) {
     if (!(edit instanceof Edit.Replicate replicate)) {
-      return edit instanceof Edit.Update update && leaf.revision().equals(update.parent());
+      return edit instanceof Edit.Update update
+          && leaf.revision().equals(update.parent())
+          && (stub.revisionPosition() == 0 || stub.revisionPosition() == stored.revisionPosition());
     }
     if (!stub.digest().isEmpty() && stub.digest().equals(stored.digest())) {
       return true;

@@ -46,7 +46,7 @@ final class AttachmentParser {
                     new Attachment(
                         next.name(),
                         next.contentType(),
-                        0,
+                        next.location() instanceof Attachment.Stub ? next.revisionPosition() : 0,
                         "",
                         false,
                         next.length(),

@@ -6,21 +6,22 @@ import io.purgedb.http.JsonWriter;
 import io.purgedb.http.Request;
 import io.purgedb.http.Response;
 import io.purgedb.http.RowStream;
+import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.Revision;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import tools.jackson.databind.JsonNode;
 
 /**
  * Serves {@code POST /{db}/_revs_diff}. A purged revision is missing, so that a replicator sends it
  * and receives the refusal. Otherwise a device's new document under a purged id would be skipped
- * with no error.
+ * with no error. The same holds for a revision whose form cannot be stored, such as {@code 1-abc}.
  */
 final class RevsDiffHandler implements Handler {
   private final DocumentService documents;
@@ -32,17 +33,30 @@ final class RevsDiffHandler implements Handler {
   @Override
   public CompletableFuture<Response> handle(Request request) {
     List<byte[]> ids = new ArrayList<>();
-    List<List<Revision>> revisionLists = new ArrayList<>();
+    List<List<String>> revisionLists = new ArrayList<>();
     for (Map.Entry<String, JsonNode> member : request.parseJsonObject().properties()) {
       ids.add(member.getKey().getBytes(StandardCharsets.UTF_8));
-      revisionLists.add(OpenRevisions.parseRevisions(member.getValue(), "Each value"));
+      JsonNode revisions = member.getValue();
+      if (!revisions.isArray()
+          || !revisions.valueStream().allMatch(each -> each.stringValue("").contains("-"))) {
+        throw DatabaseException.createBadRequest("Each value must be an array of revisions.");
+      }
+      revisionLists.add(revisions.valueStream().map(JsonNode::stringValue).distinct().toList());
     }
     return RowStream.createResponse(
         new ReadBatch(
             documents, request.getDatabase(), ids, true, new DiffFormat(ids, revisionLists)));
   }
 
-  private record DiffFormat(List<byte[]> ids, List<List<Revision>> revisionLists)
+  private static Optional<Revision> tryParseRevision(String text) {
+    try {
+      return Optional.of(Revision.parse(text));
+    } catch (DatabaseException unsupportedForm) {
+      return Optional.empty();
+    }
+  }
+
+  private record DiffFormat(List<byte[]> ids, List<List<String>> revisionLists)
       implements ReadBatch.Format {
     @Override
     public void writeHeader(JsonWriter writer) {
@@ -51,15 +65,22 @@ final class RevsDiffHandler implements Handler {
 
     @Override
     public void writeRow(JsonWriter writer, int index, Document document) {
-      List<Revision> missing =
+      List<String> missing =
           revisionLists.get(index).stream()
-              .filter(revision -> document.findDescendant(revision) == null)
+              .filter(text -> tryParseRevision(text).map(document::findDescendant).isEmpty())
               .toList();
       if (missing.isEmpty()) {
         return;
       }
-      writer.writeName(ids.get(index)).beginObject().writeName("missing").writeRevisions(missing);
-      int maxGeneration = Collections.max(missing).generation();
+      writer.writeName(ids.get(index)).beginObject().writeName("missing").beginArray();
+      missing.forEach(writer::writeString);
+      writer.endArray();
+      int maxGeneration =
+          missing.stream()
+              .flatMap(text -> tryParseRevision(text).stream())
+              .mapToInt(Revision::generation)
+              .max()
+              .orElse(0);
       List<Revision> possibleAncestors =
           document.leaves().stream()
               .map(Leaf::revision)

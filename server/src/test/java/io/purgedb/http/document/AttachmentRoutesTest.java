@@ -243,6 +243,16 @@ final class AttachmentRoutesTest implements ChunkService {
   }
 
   @Test
+  void stubMustHaveTheStoredRevisionPosition() throws IOException {
+    String target = "/db/a?rev=" + putText("/db/a/x", TEXT);
+    assertThat(
+            sendJson("PUT", target, "{'_attachments':{'x':{'stub':true,'revpos':7}}}").getError())
+        .isEqualTo("412 missing_stub");
+    assertThat(sendJson("PUT", target, "{'_attachments':{'x':{'stub':true,'revpos':1}}}").status())
+        .isEqualTo(201);
+  }
+
+  @Test
   void replicatedStubNeedsARelatedLeaf() throws IOException {
     String parentHash = putText("/db/a/x", TEXT).substring(2);
     String format =

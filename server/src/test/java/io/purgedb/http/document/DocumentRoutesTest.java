@@ -247,6 +247,57 @@ final class DocumentRoutesTest {
   }
 
   @Test
+  void replicationRefusesEachUnsupportedDocumentInItsOwnRow() throws IOException {
+    List<String> unsupportedMembers =
+        List.of(
+            "'_rev':'1-abc'",
+            "'_rev':'0-1'",
+            "'_rev':'2-<a>','_revisions':{'start':2,'ids':['<a>','x']}",
+            "'_rev':'1-<a>','_unknown':1",
+            "'text':'\\ud83d','_rev':'1-<a>'",
+            "'deep':" + "[".repeat(2000) + "]".repeat(2000) + ",'_rev':'1-<a>'",
+            "'_rev':'1-<a>','text':'" + "x".repeat(DocumentParser.MAX_BODY_BYTES) + "'");
+    for (String members : unsupportedMembers) {
+      service.documents.clear();
+      String documents =
+          "{'docs':[{'_id':'a','_rev':'1-<a>'}, {"
+              + members
+              + ",'_id':'b'},{'_id':'c','_rev':'1-<a>'}]";
+      assertThat(send("POST", "/db/_bulk_docs", documents + "}").status()).isIn(400, 413);
+      assertThat(service.documents).isEmpty();
+
+      Reply reply = send("POST", "/db/_bulk_docs", documents + ",'new_edits':false}");
+
+      assertThat(reply.status()).as(reply.text()).isEqualTo(201);
+      assertThat(reply.text())
+          .startsWith(expand("[{'id':'b',"))
+          .containsOnlyOnce(expand("'error':'forbidden'"));
+      assertThat(service.documents).hasSize(2);
+    }
+    assertReply(
+        send("POST", "/db/_revs_diff", "{'a':['1-<a>','1-abc']}"),
+        200,
+        "{'a':{'missing':['1-abc']}}");
+  }
+
+  @Test
+  void storesHistoryWithARepeatedHash() throws IOException {
+    String history = "'_revisions':{'start':3,'ids':['<a>','<b>','<a>']}";
+    assertReply(
+        send("POST", "/db/_bulk_docs", "{'new_edits':false,'docs':[{'_id':'a'," + history + "}]}"),
+        201,
+        "[]");
+    assertReply(get("/db/a?revs=true"), 200, "{'_id':'a','_rev':'3-<a>'," + history + "}");
+  }
+
+  @Test
+  void refusesLocalSequenceParameter() throws IOException {
+    send("PUT", "/db/a", "{}");
+    assertThat(get("/db/a?local_seq=true").getError()).isEqualTo("400 query_parse_error");
+    assertThat(get("/db/a?local_seq=false").status()).isEqualTo(200);
+  }
+
+  @Test
   void limitsIdsPerPurge() throws IOException {
     String members =
         IntStream.range(0, PurgeHandler.MAX_ID_COUNT)

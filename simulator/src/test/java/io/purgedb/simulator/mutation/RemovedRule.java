@@ -109,15 +109,23 @@ public enum RemovedRule {
   EXPIRY_CONFIRMATION(
       "CheckpointTest#copyToldOfOneExpiryWaitsForItsOtherPeer",
       new Patch("replication/copy/PeerLink", "nowNanos - confirmationDeadlineNanos < 0", "false")),
-  SUPPRESSION_OF_BRANCHES("SuppressionTest#editOfARevisionThatWasSupersededBeforeTheOrderIsRefused",
- new Patch("coordinator/suppression/SuppressionGuard", "return !matches.isEmpty()", "return false")),
-SUPPRESSION_AFTER_WRITE("SuppressionTest#branchThatPassedItsTestBeforeTheOrderIsPurgedAfterItsWrite",
- new Patch("coordinator/suppression/SuppressionGuard", "isErased ?", "false ?")),
-SUPPRESSION_IN_RESTORE("SuppressionTest#restorePurgesTheMatchesOfAnOlderBackup",
- new Patch("coordinator/suppression/RestoreFilter", "backupNumber <= match.lastBackupNumber()", "false")),
-HISTORY_GAP("SuppressionTest#documentWhoseTombstoneARestoreDiscardedStaysErased",
- new Patch("coordinator/suppression/HistoryGap", "!fields.isEmpty()", "false")),
-ERASURE(
+  SUPPRESSION_OF_BRANCHES(
+      "SuppressionTest#editOfARevisionThatWasSupersededBeforeTheOrderIsRefused",
+      new Patch(
+          "coordinator/suppression/SuppressionGuard", "return !matches.isEmpty()", "return false")),
+  SUPPRESSION_AFTER_WRITE(
+      "SuppressionTest#branchThatPassedItsTestBeforeTheOrderIsPurgedAfterItsWrite",
+      new Patch("coordinator/suppression/SuppressionGuard", "isErased ?", "false ?")),
+  SUPPRESSION_IN_RESTORE(
+      "SuppressionTest#restorePurgesTheMatchesOfAnOlderBackup",
+      new Patch(
+          "coordinator/suppression/RestoreFilter",
+          "backupNumber <= match.lastBackupNumber()",
+          "false")),
+  HISTORY_GAP(
+      "SuppressionTest#documentWhoseTombstoneARestoreDiscardedStaysErased",
+      new Patch("coordinator/suppression/HistoryGap", "!fields.isEmpty()", "false")),
+  ERASURE(
       "DiskFaultTest#purgeErasesBodiesTermsAndTheIdFromEveryFile",
       new Patch(
           "storage/segment/ChainEraser",
