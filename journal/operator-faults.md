@@ -22,6 +22,7 @@ Stricter checkers alone did not find the unsaved child: nine random faults with 
 | Faults | Violations |
 |---|---|
 | Two unmounted directories, three former directories | 15 promises: 367 purged revisions, 77 missing saved writes, 19 reads by revoked users; `is_converged` and `is_safe` with two empty copies |
+| Unsaved changes | 3 unsaved children returned, and 4 saved conflicts vanished. A first version reused purged ids, whose conflicts were all refused, and so missed the second case |
 | Copied, swapped and unmounted directories, a stale `node.yaml`, a wrong `declare-lost`, with `--rewrites` | Only `ERASED_CONTENT_IS_SUPPRESSED`, once |
 
 Not covered: a restore after a selector order, and a `node.yaml` all of whose peers were replaced.

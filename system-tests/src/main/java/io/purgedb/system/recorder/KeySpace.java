@@ -97,14 +97,11 @@ final class KeySpace {
     return selectorKey - OLD_KEY_STRIDE;
   }
 
-  /** Returns the newest {@code maxCount} keys behind the window that no other client writes. */
-  List<Integer> listIdleKeys(int maxCount) {
-    return IntStream.iterate(
-            getKeyCount() - WINDOW_SIZE - 1, key -> key >= RACE_KEY_COUNT, key -> key - 1)
-        .filter(key -> (key - RACE_KEY_COUNT) % OLD_KEY_STRIDE >= 2)
-        .limit(maxCount)
-        .boxed()
-        .toList();
+  /** Returns keys that were never written, and moves the window past them. */
+  synchronized List<Integer> takeUnusedKeys(int keyCount) {
+    int firstKey = getKeyCount();
+    writeCount += (WINDOW_SIZE + keyCount) * WRITES_PER_KEY;
+    return IntStream.range(firstKey, firstKey + keyCount).boxed().toList();
   }
 
   /** Selects within the window, just behind it, or among all keys. */

@@ -34,8 +34,7 @@ public final class UnsavedChangeClient {
 
   /** Gives each of a few keys a new document with one leaf. */
   void createDocuments(KeySpace keys) {
-    for (int key : keys.listIdleKeys(KEY_COUNT)) {
-      client.purgeDocument(key, "*");
+    for (int key : keys.takeUnusedKeys(KEY_COUNT)) {
       client.putDocument(key, createBody(key, "root"));
       Exchange read = client.readDocument(key);
       if (read.status() == 200) {

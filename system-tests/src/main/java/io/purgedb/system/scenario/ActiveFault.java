@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.purgedb.system.harness.ClusterOptions;
 import io.purgedb.system.harness.NodeLayout;
 import io.purgedb.system.harness.Polling;
+import io.purgedb.system.harness.Reply;
 import io.purgedb.system.harness.TestCluster;
 import io.purgedb.system.harness.TestNode;
 import io.purgedb.system.history.Exchange.Kind;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 
@@ -197,7 +199,10 @@ final class ActiveFault {
   /** The node starts again on its declared data directory, and then on an empty one. */
   void declareStoppedNodeLost() {
     node.killProcess();
-    fenceNode();
+    recorder.recordChange(
+        Kind.NODE_FENCE,
+        node,
+        () -> peer.runCommand(0, "declare-lost", "" + nodeIndex, "--confirm"));
     // The node listens to clients before it can learn of the declaration.
     cluster.getNetwork().isolateNodes(List.of(nodeIndex));
     node.startProcess();
@@ -210,18 +215,19 @@ final class ActiveFault {
    */
   void declareRunningNodeLost() {
     cluster.getNetwork().blockBothWays(nodeIndex, peerIndex);
-    peer.sendRequest("POST", "/_cluster/declare_lost?node=" + nodeIndex, Map.of())
-        .expectStatus(409);
+    Supplier<Reply> declaration =
+        () -> peer.sendRequest("POST", "/_cluster/declare_lost?node=" + nodeIndex, Map.of());
+    declaration.get().expectStatus(409);
     cluster.getNetwork().isolateNodes(List.of(nodeIndex));
-    fenceNode();
-    replaceDeclaredDirectory();
-  }
-
-  private void fenceNode() {
+    // The refusal may continue until the others detect the isolation.
     recorder.recordChange(
         Kind.NODE_FENCE,
         node,
-        () -> peer.runCommand(0, "declare-lost", "" + nodeIndex, "--confirm"));
+        () ->
+            Polling.waitUntil(
+                    "the declaration of " + node, declaration, reply -> reply.status() != 409)
+                .expectStatus(200));
+    replaceDeclaredDirectory();
   }
 
   private void replaceDeclaredDirectory() {
