@@ -63,6 +63,19 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has been catching up for {{ $value | humanizeDuration }}."
 
+      - alert: PurgeDbOrderUnfinished
+        expr: purgedb_oldest_order_age_seconds > 7200
+        labels: {severity: warning}
+        annotations:
+          summary: "An erasure order on {{ $labels.instance }} is still {{ $labels.state }} after {{ $value | humanizeDuration }}."
+
+      - alert: PurgeDbOrdersQueued
+        expr: purgedb_unfinished_orders{state="running"} > 500
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} erasure orders on {{ $labels.instance }} have yet to purge their documents."
+
       - alert: PurgeDbDiskFull
         expr: purgedb_disk_full == 1
         labels: {severity: critical}

@@ -120,7 +120,11 @@ final class EraseCommand implements Callable<Integer> {
         receiptPaths.add(path + "/" + orderId);
       }
       waitForReceipts(client, receiptPaths)
-          .forEach(receipt -> System.out.println(AdminJson.MAPPER.writeValueAsString(receipt)));
+          .forEach(
+              receipt -> {
+                System.out.writeBytes(Json.serialize(receipt));
+                System.out.println();
+              });
       return 0;
     }
   }
@@ -169,32 +173,45 @@ final class EraseCommand implements Callable<Integer> {
     return previews;
   }
 
-  private List<Receipt> waitForReceipts(ApiClient client, List<String> paths)
+  /** Returns the signed receipts. */
+  private List<JsonNode> waitForReceipts(ApiClient client, List<String> paths)
       throws IOException, InterruptedException {
     Receipt.State finalState = stopsWhenSaved ? Receipt.State.SAVED : Receipt.State.ERASED;
     while (true) {
-      List<Receipt> receipts = new ArrayList<>();
+      List<JsonNode> signedReceipts = new ArrayList<>();
       for (String path : paths) {
-        receipts.add(readReceipt(client, path));
+        signedReceipts.add(readReceipt(client, path));
       }
+      List<Receipt> receipts =
+          signedReceipts.stream()
+              .map(json -> AdminJson.MAPPER.treeToValue(json, Receipt.class))
+              .toList();
       Receipt slowest = Collections.min(receipts, Comparator.comparing(Receipt::state));
       boolean isFinished = slowest.state().compareTo(finalState) >= 0;
       printProgress(formatProgress(receipts, slowest), isFinished);
       if (isFinished) {
-        return receipts;
+        receipts.stream()
+            .flatMap(receipt -> Objects.requireNonNull(receipt.unerasedDisks()).stream())
+            .distinct()
+            .forEach(
+                disk ->
+                    System.err.println(
+                        "A disk of node "
+                            + disk.node()
+                            + " may still hold the documents: "
+                            + AdminJson.formatConstant(disk.cause())));
+        return signedReceipts;
       }
       Thread.sleep(POLL_PERIOD);
     }
   }
 
   /** Retries while the node is unreachable or answers 5xx. */
-  private static Receipt readReceipt(ApiClient client, String path)
+  private static JsonNode readReceipt(ApiClient client, String path)
       throws IOException, InterruptedException {
-    return AdminJson.MAPPER.treeToValue(
-        Retries.callWithRetries(
-            () -> client.getJson(path),
-            failure -> !(failure instanceof ApiException error) || error.getStatus() >= 500),
-        Receipt.class);
+    return Retries.callWithRetries(
+        () -> client.getJson(path),
+        failure -> !(failure instanceof ApiException error) || error.getStatus() >= 500);
   }
 
   private static String formatProgress(List<Receipt> receipts, Receipt slowest) {

@@ -19,6 +19,7 @@ import picocli.CommandLine.ScopeType;
       NodeCommand.class,
       HashPasswordCommand.class,
       EraseCommand.class,
+      VerifyReceiptCommand.class,
       StatusCommand.class,
       CheckpointsCommand.class,
       VerifyCommand.class,

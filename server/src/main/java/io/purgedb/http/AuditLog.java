@@ -25,8 +25,16 @@ public final class AuditLog {
           new Operation("begin_restore", HttpMethod.PUT, "/_restores", List.of("name", "replace")),
           new Operation("finish_restore", HttpMethod.PUT, "/_restores/finish", List.of("id")),
           new Operation("abort_restore", HttpMethod.PUT, "/_restores/abort", List.of("id")),
-          new Operation("declare_lost", HttpMethod.POST, "/_cluster/declare_lost", List.of("node")),
-          new Operation("accept_loss", HttpMethod.POST, "/_cluster/accept_loss", List.of()),
+          new Operation(
+              "declare_lost",
+              HttpMethod.POST,
+              "/_cluster/declare_lost",
+              List.of("node", "accept_loss")),
+          new Operation(
+              "accept_loss",
+              HttpMethod.POST,
+              "/_cluster/accept_loss",
+              List.of("database", "dry_run")),
           new Operation("change_nodes", HttpMethod.POST, "/_cluster/nodes", List.of()),
           new Operation(
               "expire_checkpoints",
@@ -81,7 +89,7 @@ public final class AuditLog {
     return account != null ? account.name() : "";
   }
 
-  private static int getStatus(Throwable failure) {
+  public static int getStatus(Throwable failure) {
     return DatabaseException.unwrap(failure) instanceof DatabaseException error
         ? error.getStatus()
         : 500;

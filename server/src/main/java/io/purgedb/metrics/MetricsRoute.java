@@ -9,22 +9,27 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.purgedb.coordinator.admin.AdminService;
 import io.purgedb.coordinator.admin.WorkerReport;
+import io.purgedb.coordinator.erasure.ErasureService;
+import io.purgedb.coordinator.erasure.OrderBacklog;
 import io.purgedb.http.Access;
 import io.purgedb.http.Response;
 import io.purgedb.http.RouteTable;
 import io.purgedb.runtime.EventLoop;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.List;
 
 /** Serves this node's metrics in Prometheus's text format, at the path that CouchDB uses. */
 public final class MetricsRoute {
   private final PrometheusRegistry registry = new PrometheusRegistry();
   private final AdminService admin;
+  private final ErasureService erasures;
   private final EventLoop loop;
 
   /** Each scrape is rendered on one of the background threads of {@code loop}. */
-  public MetricsRoute(AdminService admin, EventLoop loop) {
+  public MetricsRoute(AdminService admin, ErasureService erasures, EventLoop loop) {
     this.admin = admin;
+    this.erasures = erasures;
     this.loop = loop;
     JvmGarbageCollectorMetrics.builder().register(registry);
     JvmMemoryMetrics.builder().register(registry);
@@ -40,14 +45,21 @@ public final class MetricsRoute {
         _ ->
             admin
                 .collectLocalReport()
-                .thenComposeAsync(report -> loop.offload(() -> renderMetrics(report)), loop));
+                .thenCompose(
+                    report ->
+                        erasures
+                            .summarizeBacklog()
+                            .thenComposeAsync(
+                                backlogs -> loop.offload(() -> renderMetrics(report, backlogs)),
+                                loop)));
     routes.setObserver(new RequestMetrics(registry, routes.getRoutes()));
   }
 
-  private Response renderMetrics(WorkerReport report) throws IOException {
+  private Response renderMetrics(WorkerReport report, List<OrderBacklog> backlogs)
+      throws IOException {
     MetricSnapshots.Builder snapshots = MetricSnapshots.builder();
     registry.scrape().forEach(snapshots::metricSnapshot);
-    NodeGauges.createGauges(report).forEach(snapshots::metricSnapshot);
+    NodeGauges.createGauges(report, backlogs).forEach(snapshots::metricSnapshot);
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     PrometheusTextFormatWriter.create().write(output, snapshots.build());
     return Response.create(200, PrometheusTextFormatWriter.CONTENT_TYPE, output.toByteArray());

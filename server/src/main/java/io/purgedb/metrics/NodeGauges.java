@@ -9,6 +9,7 @@ import io.purgedb.coordinator.admin.CheckpointReport;
 import io.purgedb.coordinator.admin.Convergence;
 import io.purgedb.coordinator.admin.CopyReport;
 import io.purgedb.coordinator.admin.WorkerReport;
+import io.purgedb.coordinator.erasure.OrderBacklog;
 import io.purgedb.index.feed.IndexStatus;
 import io.purgedb.replication.copy.CopyStatus;
 import java.util.ArrayList;
@@ -27,13 +28,31 @@ final class NodeGauges {
 
   private NodeGauges() {}
 
-  static List<GaugeSnapshot> createGauges(WorkerReport report) {
+  static List<GaugeSnapshot> createGauges(WorkerReport report, List<OrderBacklog> backlogs) {
     NodeGauges builder = new NodeGauges();
     builder.addNodeGauges(report);
     builder.addCatchUpGauges(report.convergence());
     builder.addCopyGauges(report.copies());
     builder.addCheckpointGauges(report.checkpoints());
+    builder.addOrderGauges(backlogs);
     return builder.gauges;
+  }
+
+  private void addOrderGauges(List<OrderBacklog> backlogs) {
+    Map<Labels, OrderBacklog> series = new HashMap<>();
+    backlogs.forEach(
+        backlog ->
+            series.put(Labels.of("state", AdminJson.formatConstant(backlog.state())), backlog));
+    addGauge(
+        "unfinished_orders",
+        "Erasure orders that this node coordinates.",
+        series,
+        OrderBacklog::orderCount);
+    addGauge(
+        "oldest_order_age_seconds",
+        "The age of the oldest of those orders.",
+        series,
+        OrderBacklog::oldestAgeSeconds);
   }
 
   private void addNodeGauges(WorkerReport report) {

@@ -32,6 +32,7 @@ import io.purgedb.http.backup.BackupRoutes;
 import io.purgedb.http.document.DocumentRoutes;
 import io.purgedb.http.erasure.ErasureRoutes;
 import io.purgedb.http.erasure.PurgeFeedRoutes;
+import io.purgedb.http.erasure.ReceiptExporter;
 import io.purgedb.http.query.CompatibilityRoutes;
 import io.purgedb.http.query.QueryRoutes;
 import io.purgedb.http.security.SecurityRoutes;
@@ -82,9 +83,10 @@ final class HttpApi {
         .addTo(routes);
     new CompatibilityRoutes(metadata, queries).addTo(routes);
     new QueryRoutes(queries).addTo(routes);
-    new ErasureRoutes(
-            new ErasureService(
-                workers.stream().map(Worker::getErasureWorker).toList(), coordinator, queries))
+    ErasureService erasures =
+        new ErasureService(
+            workers.stream().map(Worker::getErasureWorker).toList(), coordinator, queries);
+    new ErasureRoutes(erasures, new ReceiptExporter(config.cluster().secret(), loops.getFirst()))
         .addTo(routes);
     new PurgeFeedRoutes(new PurgeFeed(workers.stream().map(Worker::getParts).toList()))
         .addTo(routes);
@@ -102,7 +104,7 @@ final class HttpApi {
     new SecurityRoutes(metadata, documents, authenticator).addTo(routes);
     StatusPageRoutes.addTo(routes);
     AuditLog.attachTo(routes);
-    new MetricsRoute(admin, loops.getFirst()).addTo(routes);
+    new MetricsRoute(admin, erasures, loops.getFirst()).addTo(routes);
     return HttpServer.start(
         address,
         loops.stream().map(EpollEventLoop::getNettyLoop).toList(),

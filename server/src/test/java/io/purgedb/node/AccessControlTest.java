@@ -103,7 +103,11 @@ final class AccessControlTest {
             "GET /_up", "GET /_session", "POST /_session", "DELETE /_session");
     assertThat(userRoutes)
         .containsExactlyInAnyOrder(
-            "GET /", "GET /_uuids", "GET /_session/user", "PUT /_session/user");
+            "GET /",
+            "GET /_uuids",
+            "GET /_receipt_key",
+            "GET /_session/user",
+            "PUT /_session/user");
   }
 
   @Test

@@ -4,7 +4,10 @@ import static io.purgedb.node.LocalCluster.ADMIN;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.purgedb.coordinator.proof.DigestKey;
+import io.purgedb.coordinator.proof.ReceiptSigner;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -16,6 +19,7 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Which documents an erasure order selects, and which orders are refused, over HTTP. */
 @Timeout(120)
@@ -121,6 +125,49 @@ final class OrderValidationTest {
     sendRequest("GET", "_erasures?ref=x", "", 400);
     JsonNode preview = sendRequest("POST", "_erasures?dry_run=true", "{'ids':['0','a','b']}", 200);
     assertThat(preview.path("unknown_ids")).hasToString("[\"b\"]");
+  }
+
+  @Test
+  void reportsTheStateOfEachId() throws Exception {
+    savePatients(List.of("p1", "p2"));
+    sendRequest("PUT", "tombstone", "{'_deleted':true}", 201);
+    runOrder("'reference':'r','ids':['1']");
+    JsonNode states = sendRequest("POST", "_id_states", "{'ids':['0','1','tombstone','x']}", 200);
+    assertThat(states.findValuesAsString("state"))
+        .containsExactly("live", "purged", "deleted", "unknown");
+  }
+
+  @Test
+  void listsAndMeasuresUnfinishedOrders() throws Exception {
+    runOrder("'reference':'first','ids':['a']");
+    while (listReferences("?state=erased,failed").isEmpty()) {
+      Thread.sleep(20);
+    }
+    sendRequest("PUT", "_purge_consumers/mirror", "{}", 201);
+    runOrder("'reference':'second','ids':['b']");
+    String lastId = runOrder("'reference':'third','ids':['c']").path("id").asString();
+    assertThat(listReferences("?state=running,saved")).containsExactly("third", "second");
+    assertThat(listReferences("?state=saved&before=" + lastId)).containsExactly("second");
+    assertThat(listReferences("?state=erased,failed")).containsExactly("first");
+    sendRequest("GET", "_erasures?state=done", "", 400);
+    assertThat(cluster.sendGet(0, ADMIN, "/_node/_local/_prometheus").response().body())
+        .containsPattern("purgedb_unfinished_orders\\{state=\"saved\"} [1-9]");
+  }
+
+  @Test
+  void signedReceiptNamesTheUserAndCommitsToItsTargets() throws Exception {
+    savePatients(List.of("p1", "p2", "p1"));
+    String publicKey =
+        cluster.sendGet(0, ADMIN, "/_receipt_key").expectStatus(200).path("public_key").asString();
+    for (String scope : List.of("'selector':{'patient':'p1'}", "'ids':['0','2']")) {
+      ObjectNode receipt = (ObjectNode) runOrder("'reference':'Ö'," + scope);
+      DigestKey key = DigestKey.parseHex(receipt.path("digest_key").asString());
+      assertThat(receipt.path("target_digest").asString())
+          .isEqualTo(key.digestTargets(key.multiplyIds(BigInteger.ONE, List.of("2", "0"))));
+      assertThat(receipt.path("user").asString()).isEqualTo("admin");
+      assertThat(ReceiptSigner.isAuthentic(receipt, publicKey)).isTrue();
+      assertThat(ReceiptSigner.isAuthentic(receipt.put("user", "other"), publicKey)).isFalse();
+    }
   }
 
   private void savePatients(List<String> patients) throws Exception {

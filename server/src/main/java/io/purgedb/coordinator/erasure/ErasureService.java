@@ -5,12 +5,13 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.document.DocumentService;
+import io.purgedb.coordinator.proof.DigestKey;
 import io.purgedb.coordinator.query.QueryService;
 import io.purgedb.coordinator.suppression.SuppressionEntries;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
-import io.purgedb.selector.NfcTrees;
 import io.purgedb.selector.Selector;
+import java.math.BigInteger;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -88,13 +89,13 @@ public final class ErasureService {
 
   /** Returns the first receipt once the order is durable. After status 503 it may still run. */
   public CompletableFuture<Receipt> submitOrder(
-      DatabaseInfo database, Scope scope, String reference) {
+      DatabaseInfo database, Scope scope, String reference, String user) {
     OrderRecords records = openRecords(database);
     return CompletableFuture.supplyAsync(this::allocateOrderId, loop)
         .thenCompose(
             orderId ->
                 checkSuppression(database, scope)
-                    .thenCompose(_ -> planOrder(records, orderId, scope, reference)))
+                    .thenCompose(_ -> planOrder(records, orderId, scope, reference, user)))
         .thenCompose(records::createOrder)
         .thenApplyAsync(
             receipt -> {
@@ -147,21 +148,13 @@ public final class ErasureService {
         : failedFuture(OrderRecords.createNoOrderError());
   }
 
-  /**
-   * Returns up to {@code limit} receipts that precede the order {@code beforeId}, newest first.
-   *
-   * @param reference if not null, only the receipts with this reference, compared after NFC
-   */
+  /** Returns up to {@code limit} receipts that precede the order {@code beforeId}, newest first. */
   public CompletableFuture<List<Receipt>> listReceipts(
-      DatabaseInfo database, @Nullable String beforeId, @Nullable String reference, int limit) {
+      DatabaseInfo database, @Nullable String beforeId, ReceiptFilter filter, int limit) {
     if (beforeId != null && !ORDER_ID.matcher(beforeId).matches()) {
       throw DatabaseException.createBadRequest("`before` must be the id of an erasure order.");
     }
-    OrderRecords records = openRecords(database);
-    return reference == null
-        ? records.listReceipts(beforeId, limit)
-        : records.findReceipts(
-            beforeId, NfcTrees.normalizeText(reference), limit, new ArrayList<>());
+    return openRecords(database).findReceipts(beforeId, filter, limit, new ArrayList<>());
   }
 
   /** Runs a restored order, which the search for orders to resume may not find. */
@@ -182,6 +175,16 @@ public final class ErasureService {
         : CompletableFuture.completedFuture(null);
   }
 
+  public CompletableFuture<List<IdState>> readIdStates(DatabaseInfo database, List<String> ids) {
+    return new TargetFinder(database, queries)
+        .readCandidates(ids, null)
+        .thenApply(candidates -> candidates.stream().map(TargetFinder.Candidate::state).toList());
+  }
+
+  public CompletableFuture<List<OrderBacklog>> summarizeBacklog() {
+    return CompletableFuture.supplyAsync(scheduler::summarizeBacklog, loop);
+  }
+
   private OrderRecords openRecords(DatabaseInfo database) {
     return new OrderRecords(database, documents, queries);
   }
@@ -195,15 +198,17 @@ public final class ErasureService {
   }
 
   private CompletableFuture<Order> planOrder(
-      OrderRecords records, String orderId, Scope scope, String reference) {
+      OrderRecords records, String orderId, Scope scope, String reference, String user) {
     DatabaseInfo database = records.database();
     int shardCount = database.getShardCount();
+    DigestKey key = records.deriveDigestKey(orderId);
     String createdAt = Receipt.formatTime(loop);
     BiFunction<IntStream, Long, Receipt> receiptFactory =
         (shards, unknownCount) ->
             new Receipt(
                 orderId,
                 reference,
+                user,
                 scope instanceof IdScope ? Receipt.Kind.IDS : Receipt.Kind.SELECTOR,
                 scope instanceof SelectorScope selection ? selection.isLeavesOnly() : null,
                 Receipt.State.RUNNING,
@@ -214,6 +219,10 @@ public final class ErasureService {
                 0,
                 0,
                 unknownCount,
+                null,
+                scope instanceof SelectorScope selection
+                    ? key.digestSelector(selection.selector())
+                    : null,
                 IntStream.concat(shards, IntStream.of(records.getOrderShard(orderId)))
                     .distinct()
                     .sorted()
@@ -234,7 +243,8 @@ public final class ErasureService {
                   "0",
                   null,
                   selection.maxMatchCount(),
-                  true));
+                  true,
+                  BigInteger.ONE));
       case IdScope(List<String> ids) ->
           new TargetFinder(database, queries)
               .readCandidates(ids, null)
@@ -262,7 +272,8 @@ public final class ErasureService {
                                 "0",
                                 null,
                                 null,
-                                false);
+                                false,
+                                key.multiplyIds(BigInteger.ONE, ids));
                           }),
                   loop);
     };
@@ -283,13 +294,14 @@ public final class ErasureService {
                 throw new DatabaseException(
                     400, "too_many_matches", OrderPurger.formatLimitError(scope.maxMatchCount()));
               }
-              return counter.applyTo(order);
+              return counter.applyTo(
+                  order, openRecords(database).deriveDigestKey(order.receipt().id()));
             });
   }
 
   private static List<String> listUnknownIds(List<TargetFinder.Candidate> candidates) {
     return candidates.stream()
-        .filter(TargetFinder.Candidate::isUnknown)
+        .filter(candidate -> candidate.state().state() == IdState.State.UNKNOWN)
         .map(candidate -> candidate.target().id())
         .toList();
   }

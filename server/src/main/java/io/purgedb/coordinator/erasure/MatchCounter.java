@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.coordinator.changes.ChangeFeed;
+import io.purgedb.coordinator.proof.DigestKey;
 import io.purgedb.selector.Selector;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -47,13 +48,14 @@ final class MatchCounter {
   }
 
   /** Returns {@code order} as counted, or unchanged if the scan is incomplete. */
-  Order applyTo(Order order) {
+  Order applyTo(Order order, DigestKey key) {
     if (!scan.isFinished()) {
       return order;
     }
     Order counted = order.withFinishedCount();
     return matchCount == retainedTargets.size()
-        ? counted.withNextBatch(List.copyOf(retainedTargets), new String(scan.formatToken(), UTF_8))
+        ? counted.withNextBatch(
+            List.copyOf(retainedTargets), new String(scan.formatToken(), UTF_8), key)
         : counted;
   }
 

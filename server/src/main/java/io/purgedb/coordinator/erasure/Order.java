@@ -1,5 +1,7 @@
 package io.purgedb.coordinator.erasure;
 
+import io.purgedb.coordinator.proof.DigestKey;
+import java.math.BigInteger;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param error see {@link Receipt#error}
  * @param maxMatchCount the bound on the matches of {@code selector}, or null for none
  * @param isCountPending true until the matches are known to be within the bound; null before 0.3.0
+ * @param targetProduct {@link DigestKey#multiplyIds} of all targets so far; null before 0.3.0
  */
 record Order(
     Receipt receipt,
@@ -22,7 +25,8 @@ record Order(
     String since,
     @Nullable String error,
     @Nullable Long maxMatchCount,
-    @Nullable Boolean isCountPending) {
+    @Nullable Boolean isCountPending,
+    @Nullable BigInteger targetProduct) {
   long resolveMatchLimit() {
     return maxMatchCount != null ? maxMatchCount : Long.MAX_VALUE;
   }
@@ -32,10 +36,11 @@ record Order(
   }
 
   Order withFinishedCount() {
-    return new Order(receipt, targets, selector, since, error, maxMatchCount, false);
+    return new Order(receipt, targets, selector, since, error, maxMatchCount, false, targetProduct);
   }
 
-  Order withNextBatch(List<Target> nextTargets, String nextSince) {
+  /** Takes about 20 microseconds for each of {@code nextTargets}. */
+  Order withNextBatch(List<Target> nextTargets, String nextSince, DigestKey key) {
     long count = receipt.targetCount() + nextTargets.size();
     return new Order(
         receipt.withCounts(count, count, receipt.targetCount()),
@@ -44,10 +49,19 @@ record Order(
         nextSince,
         null,
         maxMatchCount,
-        isCountPending);
+        isCountPending,
+        targetProduct == null
+            ? null
+            : key.multiplyIds(targetProduct, nextTargets.stream().map(Target::id).toList()));
   }
 
   Order withFinishedScan(@Nullable String scanError) {
-    return new Order(receipt, List.of(), null, since, scanError, maxMatchCount, false);
+    return new Order(
+        receipt, List.of(), null, since, scanError, maxMatchCount, false, targetProduct);
+  }
+
+  Receipt createSavedReceipt(String time, DigestKey key) {
+    return receipt.withSavedState(
+        time, error, targetProduct == null ? null : key.digestTargets(targetProduct));
   }
 }

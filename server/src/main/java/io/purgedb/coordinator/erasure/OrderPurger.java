@@ -72,7 +72,7 @@ final class OrderPurger {
         Receipt.State.RUNNING,
         receipt ->
             receipt
-                .withSavedState(Receipt.formatTime(loop), error)
+                .withSavedState(Receipt.formatTime(loop), error, null)
                 .withCounts(receipt.targetCount(), receipt.matchedCount(), receipt.purgedCount()));
   }
 
@@ -86,7 +86,8 @@ final class OrderPurger {
             counter.getMatchCount() > matchLimit
                 ? finishScan(stored, formatLimitError(matchLimit))
                 : records
-                    .replaceOrder(stored, counter.applyTo(stored.order()))
+                    .replaceOrder(
+                        stored, counter.applyTo(stored.order(), records.deriveDigestKey(orderId)))
                     .thenCompose(counted -> startPurging(counted, selector)));
   }
 
@@ -156,7 +157,11 @@ final class OrderPurger {
     if (targets.isEmpty()) {
       return completedFuture(stored);
     }
-    Order next = stored.order().withNextBatch(targets, new String(scan.formatToken(), UTF_8));
+    Order next =
+        stored
+            .order()
+            .withNextBatch(
+                targets, new String(scan.formatToken(), UTF_8), records.deriveDigestKey(orderId));
     return records
         .replaceOrder(stored, next)
         .thenCompose(replaced -> purgeBatch(next, 0).thenApply(_ -> replaced));
@@ -197,6 +202,6 @@ final class OrderPurger {
     return records.updateReceipt(
         orderId,
         Receipt.State.RUNNING,
-        _ -> order.receipt().withSavedState(Receipt.formatTime(loop), order.error()));
+        _ -> order.createSavedReceipt(Receipt.formatTime(loop), records.deriveDigestKey(orderId)));
   }
 }

@@ -5,8 +5,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.coordinator.document.DocumentService;
+import io.purgedb.coordinator.proof.DigestKey;
 import io.purgedb.coordinator.query.QueryService;
-import io.purgedb.coordinator.range.RangeReader;
 import io.purgedb.index.search.IdRange;
 import io.purgedb.model.Content;
 import io.purgedb.model.DatabaseException;
@@ -18,7 +18,6 @@ import io.purgedb.model.Leaf;
 import io.purgedb.model.RegistryRecords;
 import io.purgedb.model.Revision;
 import io.purgedb.runtime.Futures;
-import io.purgedb.selector.NfcTrees;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -44,9 +43,11 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
   /** An order, and the revision that its next version must name. */
   record StoredOrder(Order order, Revision revision) {}
 
+  private record Page(List<String> orderIds, List<Receipt> receipts) {}
+
   private static final String OPEN_PREFIX = "erasure/open/";
 
-  private static final int RECEIPT_PAGE_SIZE = 1000;
+  private static final int RECEIPT_PAGE_SIZE = 256;
   private static final Revision FIRST_REVISION = new Revision(1, 0, 1);
 
   /** Returns the index of the shard that holds the order's ids or selector. */
@@ -131,49 +132,39 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
             });
   }
 
-  /** Returns up to {@code limit} receipts with an id below {@code beforeId}, newest first. */
-  CompletableFuture<List<Receipt>> listReceipts(@Nullable String beforeId, int limit) {
-    IdRange range =
-        new IdRange(
-            createReceiptId(beforeId != null ? beforeId : "~"),
-            false,
-            createReceiptId(""),
-            false,
-            true,
-            true);
-    return readRows(queries.openRange(database, range, 0, limit, true), new ArrayList<>())
-        .thenCompose(rows -> Futures.collectAll(rows.stream().map(this::resolveReceipt).toList()));
-  }
-
-  /** Adds the receipts whose reference in NFC is {@code reference} to {@code matches}. */
-  CompletableFuture<List<Receipt>> findReceipts(
-      @Nullable String beforeId, String reference, int limit, List<Receipt> matches) {
-    return listReceipts(beforeId, RECEIPT_PAGE_SIZE)
-        .thenCompose(
-            page -> {
-              page.stream()
-                  .filter(receipt -> NfcTrees.normalizeText(receipt.reference()).equals(reference))
-                  .limit((long) limit - matches.size())
-                  .forEach(matches::add);
-              return page.size() < RECEIPT_PAGE_SIZE || matches.size() == limit
-                  ? completedFuture(matches)
-                  : findReceipts(page.getLast().id(), reference, limit, matches);
-            });
+  DigestKey deriveDigestKey(String orderId) {
+    return DigestKey.deriveForOrder(database.hashKey(), orderId);
   }
 
   /**
-   * Returns the ids of the unfinished orders, oldest first, from at most {@code limit} documents.
+   * Adds accepted receipts below {@code beforeId} to {@code matches}, newest first, until it has
+   * {@code limit}.
    */
-  CompletableFuture<List<String>> listOpenOrders(int limit) {
-    IdRange range =
-        new IdRange(
-            HiddenIds.createId(OPEN_PREFIX),
-            false,
-            HiddenIds.createId(OPEN_PREFIX + "~"),
-            false,
-            false,
-            true);
-    return readRows(queries.openRange(database, range, 0, limit, false), new ArrayList<>())
+  CompletableFuture<List<Receipt>> findReceipts(
+      @Nullable String beforeId, ReceiptFilter filter, int limit, List<Receipt> matches) {
+    int pageSize = filter.equals(ReceiptFilter.NONE) ? limit : RECEIPT_PAGE_SIZE;
+    CompletableFuture<Page> pageRead =
+        filter.acceptsOnlyOpenOrders()
+            ? readOpenPage(beforeId, pageSize)
+            : readPage(beforeId, pageSize);
+    return pageRead.thenCompose(
+        page -> {
+          page.receipts().stream()
+              .filter(filter::acceptsReceipt)
+              .limit((long) limit - matches.size())
+              .forEach(matches::add);
+          return page.orderIds().isEmpty() || matches.size() == limit
+              ? completedFuture(matches)
+              : findReceipts(page.orderIds().getLast(), filter, limit, matches);
+        });
+  }
+
+  /**
+   * Returns the unfinished orders below {@code beforeId}, newest first, from at most {@code limit}
+   * documents.
+   */
+  CompletableFuture<List<String>> listOpenOrders(@Nullable String beforeId, int limit) {
+    return readRows(OPEN_PREFIX, beforeId, limit, false)
         .thenApply(
             rows ->
                 rows.stream()
@@ -181,6 +172,31 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
                     .map(name -> name.substring(OPEN_PREFIX.length(), name.lastIndexOf('/')))
                     .distinct()
                     .toList());
+  }
+
+  private CompletableFuture<Page> readPage(@Nullable String beforeId, int limit) {
+    return readRows(RegistryRecords.RECEIPT_PREFIX, beforeId, limit, true)
+        .thenCompose(rows -> Futures.collectAll(rows.stream().map(this::resolveReceipt).toList()))
+        .thenApply(receipts -> new Page(receipts.stream().map(Receipt::id).toList(), receipts));
+  }
+
+  private CompletableFuture<Page> readOpenPage(@Nullable String beforeId, int limit) {
+    return listOpenOrders(beforeId, limit)
+        .thenCompose(
+            orderIds ->
+                Futures.concatenateAll(orderIds.stream().map(this::readReceiptIfPresent).toList())
+                    .thenApply(receipts -> new Page(orderIds, receipts)));
+  }
+
+  /** An order is stored before its receipt. */
+  private CompletableFuture<List<Receipt>> readReceiptIfPresent(String orderId) {
+    return readReceipt(orderId)
+        .thenApply(List::of)
+        .exceptionally(
+            failure -> {
+              DatabaseException.requireStatus(failure, 404);
+              return List.of();
+            });
   }
 
   /** A row has the body of its winner only. */
@@ -191,9 +207,21 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
         .thenApply(OrderRecords::parseReceipt);
   }
 
-  private static CompletableFuture<List<Document>> readRows(
-      RangeReader reader, List<Document> rows) {
-    return reader.forEachDocument(rows::add).thenApply(_ -> rows);
+  private CompletableFuture<List<Document>> readRows(
+      String prefix, @Nullable String beforeId, int limit, boolean includesBodies) {
+    IdRange range =
+        new IdRange(
+            HiddenIds.createId(prefix + (beforeId != null ? beforeId : "~")),
+            false,
+            HiddenIds.createId(prefix),
+            false,
+            true,
+            true);
+    List<Document> rows = new ArrayList<>();
+    return queries
+        .openRange(database, range, 0, limit, includesBodies)
+        .forEachDocument(rows::add)
+        .thenApply(_ -> rows);
   }
 
   private CompletableFuture<EditResult> createDocument(byte[] id, Object body) {

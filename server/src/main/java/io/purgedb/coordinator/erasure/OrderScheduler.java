@@ -10,6 +10,8 @@ import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
 import java.util.List;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -44,6 +46,7 @@ final class OrderScheduler {
   private final ClusterAudit audit;
   private final Function<DatabaseInfo, OrderRecords> recordsFactory;
   private final Set<String> orderIds;
+  private final SortedSet<String> savedIds = new TreeSet<>();
   private int purgingCount;
 
   OrderScheduler(
@@ -63,6 +66,14 @@ final class OrderScheduler {
       throw DatabaseException.createUnavailable(
           "This node has " + MAX_ORDER_COUNT + " unfinished erasure orders.");
     }
+  }
+
+  List<OrderBacklog> summarizeBacklog() {
+    SortedSet<String> runningIds = new TreeSet<>(orderIds);
+    runningIds.removeAll(savedIds);
+    return List.of(
+        OrderBacklog.summarizeOrders(Receipt.State.RUNNING, runningIds, loop.getEpochMillis()),
+        OrderBacklog.summarizeOrders(Receipt.State.SAVED, savedIds, loop.getEpochMillis()));
   }
 
   void startOrder(OrderRecords records, String orderId) {
@@ -107,6 +118,7 @@ final class OrderScheduler {
     if (receipt.state() != Receipt.State.SAVED) {
       return completedFuture(receipt);
     }
+    savedIds.add(receipt.id());
     CompletableFuture<Receipt> result = new CompletableFuture<>();
     long startNanos = loop.getNanos();
     return records
@@ -151,6 +163,7 @@ final class OrderScheduler {
 
   private void finishRun(String orderId, @Nullable Throwable failure) {
     orderIds.remove(orderId);
+    savedIds.remove(orderId);
     if (failure != null) {
       Throwable cause = DatabaseException.unwrap(failure);
       // The message of an unexpected exception could quote the order.
@@ -180,7 +193,7 @@ final class OrderScheduler {
   private CompletableFuture<Void> resumeOrders(OrderRecords records) {
     Set<Integer> nodeIds = worker.metadata().getCurrent().nodes().keySet();
     return records
-        .listOpenOrders(2 * MAX_ORDER_COUNT * nodeIds.size())
+        .listOpenOrders(null, 2 * MAX_ORDER_COUNT * nodeIds.size())
         .thenCompose(
             openIds ->
                 openIds.isEmpty()

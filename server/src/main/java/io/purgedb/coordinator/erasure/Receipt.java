@@ -9,12 +9,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * The progress of an order, without any document id, selector or content. Times are ISO 8601.
  *
+ * @param user who submitted the order; null before 0.3.0
  * @param kind null for an order that release 0.1.0 accepted
  * @param leavesOnly whether a selector applies only to the current leaves; null for ids
  * @param targetCount the ids to purge; for a selector, those found so far
  * @param matchedCount the targets that had a revision
  * @param purgedCount the targets whose purge is saved
  * @param unknownCount the targets that had no revision and no earlier purge; null before 0.3.0
+ * @param targetDigest the keyed digest of the targets, once the order is saved; null before 0.3.0
+ * @param selectorDigest the keyed digest of the selector, if there is one
  * @param shards the shards that hold the targets or the order itself
  * @param owed what keeps a saved order from being erased, as of the latest audit
  * @param unerasedDisks the disks that the order cannot erase, as of the latest audit; null before
@@ -24,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public record Receipt(
     String id,
     String reference,
+    @Nullable String user,
     @Nullable Kind kind,
     @Nullable Boolean leavesOnly,
     State state,
@@ -34,6 +38,8 @@ public record Receipt(
     long matchedCount,
     long purgedCount,
     @Nullable Long unknownCount,
+    @Nullable String targetDigest,
+    @Nullable String selectorDigest,
     List<Integer> shards,
     List<Obligation> owed,
     @Nullable List<UnerasedDisk> unerasedDisks,
@@ -72,6 +78,7 @@ public record Receipt(
     return new Receipt(
         id,
         reference,
+        user,
         kind,
         leavesOnly,
         state,
@@ -82,16 +89,20 @@ public record Receipt(
         newMatchedCount,
         newPurgedCount,
         unknownCount,
+        targetDigest,
+        selectorDigest,
         shards,
         owed,
         unerasedDisks,
         error);
   }
 
-  Receipt withSavedState(String time, @Nullable String scanError) {
+  Receipt withSavedState(
+      String time, @Nullable String scanError, @Nullable String newTargetDigest) {
     return new Receipt(
         id,
         reference,
+        user,
         kind,
         leavesOnly,
         State.SAVED,
@@ -102,6 +113,8 @@ public record Receipt(
         matchedCount,
         targetCount,
         unknownCount,
+        newTargetDigest,
+        selectorDigest,
         shards,
         owed,
         unerasedDisks,
@@ -115,6 +128,7 @@ public record Receipt(
     return new Receipt(
         id,
         reference,
+        user,
         kind,
         leavesOnly,
         isFinal ? finalState : state,
@@ -125,6 +139,8 @@ public record Receipt(
         matchedCount,
         purgedCount,
         unknownCount,
+        targetDigest,
+        selectorDigest,
         shards,
         newOwed,
         newDisks,

@@ -22,9 +22,8 @@ record TargetFinder(DatabaseInfo database, QueryService queries) {
    * A target and the state of its id.
    *
    * @param isMatch whether it has a revision that the order applies to
-   * @param isUnknown whether it has no revision and was never purged
    */
-  record Candidate(Target target, boolean isMatch, boolean isUnknown) {}
+  record Candidate(Target target, boolean isMatch, IdState state) {}
 
   private static final int MAX_IN_FLIGHT_COUNT = 256;
 
@@ -43,7 +42,7 @@ record TargetFinder(DatabaseInfo database, QueryService queries) {
                             document.leaves().stream()
                                 .anyMatch(
                                     leaf -> selector == null || selector.matches(document, leaf)),
-                            document.leaves().isEmpty() && document.covers().isEmpty())));
+                            IdState.describeDocument(id, document))));
   }
 
   /** Opens a scan. Unlike the id index, the change feed includes tombstones and conflicts. */

@@ -3,17 +3,24 @@ package io.purgedb.http.erasure;
 import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.coordinator.erasure.ErasureService;
+import io.purgedb.coordinator.erasure.Receipt;
+import io.purgedb.coordinator.erasure.ReceiptFilter;
+import io.purgedb.coordinator.proof.ReceiptSigner;
 import io.purgedb.http.Access;
+import io.purgedb.http.AuditLog;
 import io.purgedb.http.Json;
+import io.purgedb.http.Parameters;
 import io.purgedb.http.Request;
 import io.purgedb.http.Response;
 import io.purgedb.http.RouteTable;
 import io.purgedb.http.document.DocumentIds;
 import io.purgedb.model.DatabaseException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 
 /** Serves {@code /{db}/_erasures}. */
@@ -25,14 +32,29 @@ public final class ErasureRoutes {
       Set.of("ids", "selector", "max_matches", "leaves_only", "reference", "dry_run");
 
   private final ErasureService erasures;
+  private final ReceiptExporter exporter;
 
-  public ErasureRoutes(ErasureService erasures) {
+  public ErasureRoutes(ErasureService erasures, ReceiptExporter exporter) {
+    this.exporter = exporter;
     this.erasures = erasures;
   }
 
   public void addTo(RouteTable routes) {
     routes.add(HttpMethod.POST, "/{db}/_erasures", Access.DATABASE_ADMIN, this::postOrder);
     routes.add(HttpMethod.GET, "/{db}/_erasures", Access.DATABASE_ADMIN, this::listReceipts);
+    routes.add(HttpMethod.POST, "/{db}/_id_states", Access.DATABASE_ADMIN, this::readIdStates);
+    routes.add(
+        HttpMethod.GET,
+        "/_receipt_key",
+        Access.USER,
+        _ ->
+            CompletableFuture.completedFuture(
+                createResponse(
+                    Map.of(
+                        "algorithm",
+                        ReceiptSigner.ALGORITHM,
+                        "public_key",
+                        exporter.formatPublicKey()))));
     // Part of the private protocol of the restore command.
     routes.add(
         HttpMethod.PUT,
@@ -49,6 +71,7 @@ public final class ErasureRoutes {
         request ->
             erasures
                 .readReceipt(request.getDatabase(), request.getSegments().getLast())
+                .thenCompose(receipt -> exporter.exportReceipt(request.getDatabase(), receipt))
                 .thenApply(ErasureRoutes::createResponse));
   }
 
@@ -70,22 +93,62 @@ public final class ErasureRoutes {
           .thenApply(ErasureRoutes::createResponse);
     }
     return erasures
-        .submitOrder(request.getDatabase(), scope, parseReference(body.path("reference")))
+        .submitOrder(
+            request.getDatabase(),
+            scope,
+            parseReference(body.path("reference")),
+            AuditLog.getUserName(request))
+        .whenComplete(
+            (receipt, failure) ->
+                AuditLog.logEvent(
+                    request,
+                    "erasure_order",
+                    failure == null
+                        ? Map.of("id", receipt.id())
+                        : Map.of("status", AuditLog.getStatus(failure))))
         .thenApply(receipt -> Response.serializeJson(202, Map.of("id", receipt.id())));
   }
 
   private CompletableFuture<Response> listReceipts(Request request) {
-    if (!Set.of("before", "limit", "reference").containsAll(request.getParameters().getNames())) {
+    if (!Set.of("before", "limit", "reference", "state")
+        .containsAll(request.getParameters().getNames())) {
       throw DatabaseException.createBadRequest(
-          "The list of receipts has only the parameters `before`, `limit` and `reference`.");
+          "The list of receipts has only the parameters `before`, `limit`, `reference` and `state`.");
     }
     return erasures
         .listReceipts(
             request.getDatabase(),
             request.getParameters().findString("before"),
-            request.getParameters().findString("reference"),
+            parseFilter(request.getParameters()),
             request.getParameters().getInt("limit", 100, 1, 1000))
         .thenApply(receipts -> createResponse(Map.of("erasures", receipts)));
+  }
+
+  private CompletableFuture<Response> readIdStates(Request request) {
+    return erasures
+        .readIdStates(request.getDatabase(), parseIds(request.parseJsonObject().path("ids")))
+        .thenApply(states -> createResponse(Map.of("rows", states)));
+  }
+
+  private static ReceiptFilter parseFilter(Parameters parameters) {
+    String names = parameters.findString("state");
+    return new ReceiptFilter(
+        parameters.findString("reference"),
+        names == null
+            ? ReceiptFilter.NONE.states()
+            : Arrays.stream(names.split(",", -1))
+                .map(ErasureRoutes::parseState)
+                .collect(Collectors.toSet()));
+  }
+
+  private static Receipt.State parseState(String name) {
+    return Arrays.stream(Receipt.State.values())
+        .filter(state -> AdminJson.formatConstant(state).equals(name))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                Parameters.createError(
+                    "state", "running, saved, erased or failed, separated by commas"));
   }
 
   private static ErasureService.Scope parseScope(JsonNode body) {

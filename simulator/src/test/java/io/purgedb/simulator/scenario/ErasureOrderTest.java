@@ -17,6 +17,7 @@ import io.purgedb.coordinator.erasure.Obligation;
 import io.purgedb.coordinator.erasure.Obligation.Task;
 import io.purgedb.coordinator.erasure.Receipt;
 import io.purgedb.coordinator.erasure.Receipt.State;
+import io.purgedb.coordinator.erasure.ReceiptFilter;
 import io.purgedb.coordinator.erasure.UnerasedDisk;
 import io.purgedb.model.Attachment;
 import io.purgedb.model.Content;
@@ -367,7 +368,7 @@ class ErasureOrderTest {
     orderId =
         fixture
             .callErasures(
-                0, service -> service.submitOrder(fixture.getDatabase(), scope, "case 17"))
+                0, service -> service.submitOrder(fixture.getDatabase(), scope, "case 17", "admin"))
             .id();
   }
 
@@ -396,7 +397,8 @@ class ErasureOrderTest {
     assertThat(fixture.readDocument("retained").leaves()).hasSize(1);
     List<Receipt> listed =
         fixture.callErasures(
-            1, service -> service.listReceipts(fixture.getDatabase(), null, null, 10));
+            1,
+            service -> service.listReceipts(fixture.getDatabase(), null, ReceiptFilter.NONE, 10));
     assertThat(listed).containsExactly(receipt);
   }
 }

@@ -92,7 +92,9 @@ final class SuppressionFixture {
     ErasedContentDoesNotReturn.Order order = checker.startOrder(selector);
     ErasureService.Scope scope = new ErasureService.SelectorScope(selector);
     Receipt receipt =
-        callAnyNode(node -> getErasures(node).submitOrder(cluster.getDatabase(), scope, "case 18"));
+        callAnyNode(
+            node ->
+                getErasures(node).submitOrder(cluster.getDatabase(), scope, "case 18", "admin"));
     String orderId = receipt.id();
     for (int pollCount = 0; receipt.state() == Receipt.State.RUNNING; pollCount++) {
       assertThat(pollCount).as("polls of the running order").isLessThan(6000);

@@ -1,0 +1,196 @@
+package io.purgedb.cli;
+
+import io.purgedb.coordinator.erasure.IdPadding;
+import io.purgedb.coordinator.proof.DigestKey;
+import io.purgedb.coordinator.proof.ReceiptSigner;
+import io.purgedb.http.Json;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.node.ConfigException;
+import io.purgedb.selector.Selector;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.databind.MappingIterator;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Checks exported receipts without a connection to the cluster. */
+@Command(
+    name = "verify-receipt",
+    description = "Check offline that receipts are authentic, erased, and cover the given ids.")
+final class VerifyReceiptCommand implements Callable<Integer> {
+  @Parameters(
+      paramLabel = "FILE",
+      description = "The response of GET /{db}/_erasures/{id}, or the output of erase.")
+  Path receiptFile = Path.of("");
+
+  @Option(
+      names = "--public-key",
+      paramLabel = "FILE",
+      required = true,
+      description = "The response of GET /_receipt_key.")
+  Path publicKeyFile = Path.of("");
+
+  @Option(names = "--ids", paramLabel = "FILE", description = "The expected ids, as for erase.")
+  @Nullable Path idFile;
+
+  @Option(names = "--column", paramLabel = "NAME", description = "The CSV column of --ids.")
+  @Nullable String columnName;
+
+  @Option(
+      names = "--selector",
+      paramLabel = "FILE",
+      description = "The expected selector, as JSON.")
+  @Nullable Path selectorFile;
+
+  @Override
+  public Integer call() throws IOException {
+    String publicKey = readObjects(publicKeyFile).getFirst().path("public_key").asString("");
+    if (publicKey.isEmpty()) {
+      throw new ConfigException(publicKeyFile + " has no public_key; save GET /_receipt_key");
+    }
+    List<ObjectNode> receipts = readObjects(receiptFile);
+    receipts.forEach(receipt -> checkReceipt(receipt, publicKey));
+    if (idFile != null) {
+      checkIds(receipts, idFile);
+    }
+    if (selectorFile != null) {
+      checkSelector(receipts, selectorFile);
+    }
+    receipts.forEach(VerifyReceiptCommand::printReceipt);
+    System.out.println(
+        idFile != null
+            ? "The targets are exactly the ids of " + idFile + "."
+            : "The targets were not checked; pass --ids.");
+    if (selectorFile != null) {
+      System.out.println("The selector is that of " + selectorFile + ".");
+    }
+    return 0;
+  }
+
+  private void checkReceipt(ObjectNode receipt, String publicKey) {
+    if (!receipt.has(ReceiptSigner.SIGNATURE_MEMBER)) {
+      throw new ConfigException(receiptFile + " has no signature; save GET /{db}/_erasures/{id}");
+    }
+    if (!ReceiptSigner.isAuthentic(receipt, publicKey)) {
+      throw createError(receipt, "was altered, or was not signed with the key in " + publicKeyFile);
+    }
+    if (!receipt.path("state").asString("").equals("erased")) {
+      throw createError(receipt, "is authentic, but its state is " + receipt.path("state"));
+    }
+  }
+
+  private void checkIds(List<ObjectNode> receipts, Path file) throws IOException {
+    List<String> texts =
+        new IdListFile(file).readEntries(columnName).stream().map(IdListFile.Entry::text).toList();
+    List<String> strippedIds = texts.stream().map(IdPadding::stripPadding).distinct().toList();
+    if (Stream.of(strippedIds, texts.stream().distinct().toList(), texts)
+        .distinct()
+        .noneMatch(ids -> hasTargets(receipts, ids))) {
+      throw new ConfigException(
+          "the %d ids of %s are not the %d targets of %s"
+              .formatted(strippedIds.size(), file, countTargets(receipts), receiptFile));
+    }
+  }
+
+  /** The erase command divides a long list into consecutive orders. */
+  private static boolean hasTargets(List<ObjectNode> receipts, List<String> ids) {
+    if (countTargets(receipts) != ids.size()) {
+      return false;
+    }
+    int start = 0;
+    for (ObjectNode receipt : receipts) {
+      int end = start + receipt.path("target_count").asInt();
+      DigestKey key = getDigestKey(receipt);
+      String digest = key.digestTargets(key.multiplyIds(BigInteger.ONE, ids.subList(start, end)));
+      if (!digest.equals(getString(receipt, "target_digest"))) {
+        return false;
+      }
+      start = end;
+    }
+    return true;
+  }
+
+  private static long countTargets(List<ObjectNode> receipts) {
+    return receipts.stream().mapToLong(receipt -> receipt.path("target_count").asLong()).sum();
+  }
+
+  private static void checkSelector(List<ObjectNode> receipts, Path file) throws IOException {
+    Selector selector;
+    try {
+      selector = Selector.parseExact(Json.parse(Files.readAllBytes(file)));
+    } catch (DatabaseException error) {
+      throw new ConfigException(file + " is not a selector: " + error.getReason());
+    }
+    for (ObjectNode receipt : receipts) {
+      if (!getDigestKey(receipt)
+          .digestSelector(selector)
+          .equals(getString(receipt, "selector_digest"))) {
+        throw createError(receipt, "is for another selector than " + file);
+      }
+    }
+  }
+
+  private static void printReceipt(ObjectNode receipt) {
+    System.out.println("Receipt " + receipt.path("id").asString() + " is authentic and erased.");
+    Stream.of(
+            "database",
+            "reference",
+            "user",
+            "created_at",
+            "erased_at",
+            "target_count",
+            "matched_count",
+            "unknown_count",
+            "leaves_only",
+            "unerased_disks")
+        .filter(receipt::hasNonNull)
+        .forEach(name -> System.out.println("  " + name + ": " + receipt.get(name)));
+  }
+
+  private static DigestKey getDigestKey(ObjectNode receipt) {
+    String text = getString(receipt, ReceiptSigner.DIGEST_KEY_MEMBER);
+    if (!text.matches("[0-9a-f]{64}")) {
+      throw createError(receipt, "has an invalid " + ReceiptSigner.DIGEST_KEY_MEMBER);
+    }
+    return DigestKey.parseHex(text);
+  }
+
+  private static String getString(ObjectNode receipt, String name) {
+    if (!receipt.path(name).isString()) {
+      throw createError(receipt, "has no " + name);
+    }
+    return receipt.path(name).stringValue();
+  }
+
+  private static List<ObjectNode> readObjects(Path file) throws IOException {
+    try (MappingIterator<ObjectNode> values =
+        JsonMapper.shared()
+            .readerFor(ObjectNode.class)
+            .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+            .readValues(Files.readAllBytes(file))) {
+      List<ObjectNode> objects = values.readAll();
+      if (objects.isEmpty() || objects.contains(null)) {
+        throw new ConfigException(file + " has no JSON object");
+      }
+      return objects;
+    } catch (JacksonException exception) {
+      throw new ConfigException(
+          file + " is not a sequence of JSON objects: " + exception.getOriginalMessage());
+    }
+  }
+
+  private static ConfigException createError(ObjectNode receipt, String problem) {
+    return new ConfigException("receipt " + receipt.path("id") + " " + problem);
+  }
+}

@@ -1,0 +1,88 @@
+package io.purgedb.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.purgedb.coordinator.proof.DigestKey;
+import io.purgedb.coordinator.proof.ReceiptSigner;
+import io.purgedb.selector.Selector;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.KeyPairGenerator;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+final class VerifyReceiptCommandTest {
+  private final VerifyReceiptCommand command = new VerifyReceiptCommand();
+  private final ObjectNode receipt = JsonNodeFactory.instance.objectNode();
+  private ReceiptSigner signer;
+  @TempDir private Path directory;
+
+  @BeforeEach
+  void signReceipt() throws Exception {
+    signer = new ReceiptSigner(KeyPairGenerator.getInstance("Ed25519").generateKeyPair());
+    command.publicKeyFile =
+        writeFile("key", "{\"public_key\":\"" + signer.formatPublicKey() + "\"}");
+    DigestKey key = DigestKey.deriveForOrder(new byte[16], "order");
+    BigInteger firstBatch = key.multiplyIds(BigInteger.ONE, List.of("p1"));
+    signer.signReceipt(
+        receipt
+            .put("id", "order")
+            .put("reference", "Az. 3 Ö")
+            .put("state", "erased")
+            .put("target_count", 2)
+            .put("target_digest", key.digestTargets(key.multiplyIds(firstBatch, List.of("p2"))))
+            .put(
+                "selector_digest",
+                key.digestSelector(Selector.parseExact("{\"a\":1,\"b\":2}".getBytes(UTF_8))))
+            .put("digest_key", key.formatHex()));
+  }
+
+  @Test
+  void acceptsOnlyTheTargetsInAnyOrder() throws IOException {
+    assertThat(verifyReceipt("\"p2\"\r\np1\r\np1\r\n")).isZero();
+    for (String ids : List.of("p1", "p1\np3", "p1\np1", "p1\np2\np3")) {
+      assertThatThrownBy(() -> verifyReceipt(ids)).hasMessageContaining("are not the 2 targets");
+    }
+  }
+
+  @Test
+  void acceptsOnlyTheSelectorWithAnyMemberOrder() throws IOException {
+    command.selectorFile = writeFile("selector", "{ \"b\": 2, \"a\": 1 }\n");
+    assertThat(verifyReceipt(null)).isZero();
+    writeFile("selector", "{\"a\":1}");
+    assertThatThrownBy(() -> verifyReceipt(null)).hasMessageContaining("another selector");
+  }
+
+  @Test
+  void refusesAnAlteredOrUnfinishedReceipt() throws Exception {
+    receipt.put("state", "saved");
+    assertThatThrownBy(() -> verifyReceipt(null)).hasMessageContaining("was altered");
+    signer.signReceipt(receipt);
+    assertThatThrownBy(() -> verifyReceipt(null)).hasMessageContaining("its state is \"saved\"");
+  }
+
+  @Test
+  void needsTheDigestKeyOnlyForTheIds() throws IOException {
+    receipt.remove("digest_key");
+    assertThat(verifyReceipt(null)).isZero();
+    assertThatThrownBy(() -> verifyReceipt("p1\np2")).hasMessageContaining("has no digest_key");
+  }
+
+  private int verifyReceipt(String ids) throws IOException {
+    command.receiptFile = writeFile("receipt", "\uFEFF" + receipt.toPrettyString());
+    command.idFile = ids == null ? null : writeFile("ids", ids);
+    return command.call();
+  }
+
+  private Path writeFile(String name, String text) throws IOException {
+    return Files.writeString(directory.resolve(name), text);
+  }
+}
