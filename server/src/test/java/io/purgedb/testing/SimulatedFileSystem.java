@@ -108,12 +108,12 @@ public final class SimulatedFileSystem implements FileSystem {
   }
 
   /**
-   * Like {@link #losePower()} on a device without atomic writes: in each file with unsynced bytes,
-   * one block of {@code blockBytes} that holds some is destroyed, together with its synced bytes.
+   * Precedes {@link #losePower()} on a device without atomic writes: in each file with unsynced
+   * bytes, one block of {@code blockBytes} that holds some is destroyed, together with its synced
+   * bytes.
    */
-  public void losePowerWithTornBlocks(int blockBytes) {
+  public void tearUnsyncedBlocks(int blockBytes) {
     tree.forEachFile((_, file) -> hasFlippedBit |= file.tearBlock(random, blockBytes));
-    losePower();
   }
 
   /**

@@ -63,7 +63,8 @@ class SegmentStoreDeviceFaultTest {
       fixture.fileSystem.crashAtOperation(2, fixture.process::crash);
       fixture.write("id0", "unacknowledged");
       fixture.scheduler.runUntil(fixture.process::isCrashed);
-      fixture.fileSystem.losePowerWithTornBlocks(BLOCK_BYTES);
+      fixture.fileSystem.tearUnsyncedBlocks(BLOCK_BYTES);
+      fixture.fileSystem.losePower();
       fixture.open();
       checkNothingLost(fixture);
     }

@@ -43,6 +43,7 @@ public final class Coverage {
     CONVERGED_STATUS,
     SAFE_STOP,
     BIT_FLIP,
+    TORN_BLOCK,
     FULL_DISK,
     IO_ERROR,
     CLOCK_JUMP

@@ -3,6 +3,7 @@ package io.purgedb.simulator.cluster;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.simulator.cluster.Coverage.Event;
 import io.purgedb.storage.PurgeCheckpoint;
+import io.purgedb.storage.log.SegmentFiles;
 import io.purgedb.storage.registry.RegistryFormat;
 import io.purgedb.testing.SimulatedFileSystem;
 import io.purgedb.testing.SimulatedNetwork;
@@ -58,6 +59,7 @@ public final class FaultInjector {
             operatorFaults::returnToFormerMachine,
             operatorFaults::declareRunningNodeLost,
             this::flipBit,
+            this::tearBlocksInPowerLoss,
             this::fillDisk,
             this::failFileOperation,
             this::jumpClock,
@@ -176,6 +178,23 @@ public final class FaultInjector {
 
   private void crashInFileOperation(SimulatedNode node) {
     node.disk.crashAtOperation(random.nextInt(1, 20), () -> crashNode(node));
+  }
+
+  /** A torn overwrite damages synced records beside the erased one, like a flipped bit. */
+  private void tearBlocksInPowerLoss(SimulatedNode node) {
+    node.disk.crashAtOperation(
+        random.nextInt(1, 20),
+        () -> {
+          if (!operatorFaults.dependsOnMarkers() && damageLimit.tryDamage(node)) {
+            recordFault(Event.TORN_BLOCK, node);
+            damageLimit.recordLatentDamage();
+            node.disk.tearUnsyncedBlocks(
+                SegmentFiles.getBlockBytes(cluster.config.worker().store()));
+            node.cutPower();
+          } else {
+            node.crashProcess();
+          }
+        });
   }
 
   private void cutPowerOfAllNodes(SimulatedNode unused) {
