@@ -89,6 +89,12 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} will be full within 6 hours."
 
+      - alert: PurgeDbCertificateExpiring
+        expr: purgedb_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "A certificate in {{ $labels.setting }} of {{ $labels.instance }} has expired, or will within 14 days."
+
       - alert: PurgeDbReadsSlow
         expr: |
           histogram_quantile(0.99, sum by (instance, le) (

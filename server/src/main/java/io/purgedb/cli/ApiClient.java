@@ -84,7 +84,12 @@ final class ApiClient implements AutoCloseable {
     try {
       response = client.send(request, BodyHandlers.ofInputStream());
     } catch (IOException failure) {
-      throw new IOException("no response from " + baseUri + " (" + failure + ")", failure);
+      throw new IOException(
+          "no response from "
+              + baseUri
+              + ": "
+              + FailureMessages.describeRequestFailure(baseUri, failure),
+          failure);
     }
     if (response.statusCode() >= 300) {
       try (InputStream stream = response.body()) {

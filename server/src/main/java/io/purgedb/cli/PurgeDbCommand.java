@@ -2,8 +2,9 @@ package io.purgedb.cli;
 
 import io.purgedb.node.ConfigException;
 import java.io.IOException;
-import java.nio.file.FileSystemException;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ParseResult;
@@ -71,12 +72,14 @@ public final class PurgeDbCommand {
 
   private static int reportFailure(Exception failure, CommandLine commandLine, ParseResult unused)
       throws Exception {
-    if (!(failure instanceof ConfigException || failure instanceof IOException)) {
-      throw failure;
-    }
-    // The message of a FileSystemException may be only a path.
     String message =
-        failure instanceof FileSystemException ? failure.toString() : failure.getMessage();
+        switch (failure) {
+          case ConfigException invalid -> invalid.getMessage();
+          case IOException cause -> FailureMessages.describeFailure(cause);
+          case UncheckedIOException wrapper ->
+              FailureMessages.describeFailure(Objects.requireNonNull(wrapper.getCause()));
+          default -> throw failure;
+        };
     commandLine.getErr().println("purgedb: " + message);
     return FAILURE_EXIT_CODE;
   }
