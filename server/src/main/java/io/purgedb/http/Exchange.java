@@ -8,6 +8,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.runtime.scheduler.WorkClass;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -60,10 +61,14 @@ final class Exchange {
           .admit(request)
           .whenComplete(
               (admitted, failure) ->
-                  connection.runOnLoop(() -> finishAdmission(admitted, failure)));
+                  connection.runOnLoop(getWorkClass(), () -> finishAdmission(admitted, failure)));
     } catch (RuntimeException failure) {
       respondWithFailure(failure);
     }
+  }
+
+  WorkClass getWorkClass() {
+    return route == null ? WorkClass.CONTROL : route.workClass();
   }
 
   /** Returns whether {@link #handleContent} may be called now. */
@@ -103,9 +108,13 @@ final class Exchange {
       receiver = null;
       isHandlerRunning = true;
       if (body.needsBackgroundThread()) {
-        server.backgroundExecutor.execute(() -> runHandler(body));
+        server.backgroundExecutor.execute(
+            () -> {
+              getWorkClass().makeCurrent();
+              runHandler(body);
+            });
       } else {
-        runHandler(body);
+        connection.startRequest(getWorkClass(), () -> runHandler(body));
       }
     }
   }
@@ -214,8 +223,9 @@ final class Exchange {
     }
     try {
       route = admitted;
+      server.checkOverload(admitted);
       // Reserved only now, so that requests which await a password hash cannot use up the budget.
-      reservation = server.budget.reserveRequest(admitted.needsDatabase());
+      reservation = server.budget.reserveRequest();
       startBody(admitted, Objects.requireNonNull(request));
     } catch (DatabaseException error) {
       respondWithFailure(error);
@@ -229,7 +239,7 @@ final class Exchange {
     BodyReceiver.checkSize(contentLength, Math.max(route.maxBodyBytes(), maxStreamedBytes));
     request.reservation = reservation;
     if (maxStreamedBytes > 0) {
-      StreamedBody body = new StreamedBody(maxStreamedBytes, connection);
+      StreamedBody body = new StreamedBody(maxStreamedBytes, connection, getWorkClass());
       request.bodySource = body;
       receiver = body;
     } else {
@@ -245,7 +255,7 @@ final class Exchange {
     }
     if (maxStreamedBytes > 0) {
       isHandlerRunning = true;
-      runHandler(null);
+      connection.startRequest(getWorkClass(), () -> runHandler(null));
     }
   }
 
@@ -262,7 +272,8 @@ final class Exchange {
       result = CompletableFuture.failedFuture(failure);
     }
     result.whenComplete(
-        (response, failure) -> connection.runOnLoop(() -> finishHandler(response, failure)));
+        (response, failure) ->
+            connection.runOnLoop(getWorkClass(), () -> finishHandler(response, failure)));
   }
 
   private void finishHandler(Response response, @Nullable Throwable failure) {

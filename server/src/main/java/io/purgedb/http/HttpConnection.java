@@ -15,6 +15,8 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import io.purgedb.http.auth.Client;
+import io.purgedb.runtime.linux.EpollEventLoop;
+import io.purgedb.runtime.scheduler.WorkClass;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -39,6 +41,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private final HttpServer server;
   private final SocketChannel channel;
+  private final EpollEventLoop loop;
   private final Queue<Object> inbound = new ArrayDeque<>(4);
 
   private @Nullable Client client;
@@ -49,7 +52,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private boolean isProcessing;
   private boolean isClosing;
 
-  HttpConnection(HttpServer server, SocketChannel channel) {
+  HttpConnection(HttpServer server, SocketChannel channel, EpollEventLoop loop) {
+    this.loop = loop;
     this.server = server;
     this.channel = channel;
   }
@@ -69,12 +73,30 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     return channel.alloc();
   }
 
-  /** Runs {@code task} now if this is the connection's loop. The only thread-safe method. */
-  void runOnLoop(Runnable task) {
-    if (getLoop().inEventLoop()) {
+  /**
+   * Runs {@code task} now if this is the connection's loop, and otherwise queues it. Thread-safe.
+   */
+  void runOnLoop(WorkClass workClass, Runnable task) {
+    if (!getLoop().inEventLoop()) {
+      execute(workClass, task);
+    } else if (workClass == loop.getWorkClass()) {
       runOrClose(task);
     } else {
-      getLoop().execute(() -> runOrClose(task));
+      loop.runAs(workClass, () -> runOrClose(task));
+    }
+  }
+
+  /** Queues {@code task} on the connection's loop. Thread-safe. */
+  void execute(WorkClass workClass, Runnable task) {
+    loop.execute(workClass, () -> runOrClose(task));
+  }
+
+  /** Runs or queues the first step of a request. */
+  void startRequest(WorkClass workClass, Runnable task) {
+    if (workClass.runsOnArrival()) {
+      runOnLoop(workClass, task);
+    } else {
+      loop.executeRequest(workClass, () -> runOrClose(task));
     }
   }
 

@@ -7,16 +7,16 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoop;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.runtime.linux.EpollEventLoop;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -47,7 +47,7 @@ public final class HttpServer implements AutoCloseable {
   /** Runs the handlers of large bodies. The in-flight budget bounds its queue. */
   final ExecutorService backgroundExecutor;
 
-  private final List<? extends EventLoop> loops;
+  private final List<EpollEventLoop> loops;
   private final @Nullable SslContext tls;
   private final Set<Channel> connections = ConcurrentHashMap.newKeySet();
   private final ChannelFuture binding;
@@ -58,7 +58,7 @@ public final class HttpServer implements AutoCloseable {
 
   private HttpServer(
       InetSocketAddress address,
-      List<? extends EventLoop> loops,
+      List<EpollEventLoop> loops,
       Admission admission,
       @Nullable SslContext tls,
       HttpLimits limits) {
@@ -66,17 +66,12 @@ public final class HttpServer implements AutoCloseable {
     this.tls = tls;
     this.admission = admission;
     this.limits = limits;
-    List<CongestionDetector> detectors = new ArrayList<>();
-    for (EventLoop loop : loops) {
-      detectors.add(new CongestionDetector());
-      detectors.getLast().startSampling(loop);
-    }
-    budget = new InFlightBudget(limits, detectors);
+    budget = new InFlightBudget(limits);
     backgroundExecutor =
         Executors.newFixedThreadPool(loops.size(), new DefaultThreadFactory("http-body", true));
     binding =
         new ServerBootstrap()
-            .group(loops.getFirst())
+            .group(loops.getFirst().getNettyLoop())
             .channel(EpollServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
             .handler(
@@ -94,7 +89,7 @@ public final class HttpServer implements AutoCloseable {
   /** Binds {@code address}. Blocks, so call it outside {@code loops}, which must use epoll. */
   public static HttpServer start(
       InetSocketAddress address,
-      List<? extends EventLoop> loops,
+      List<EpollEventLoop> loops,
       Admission admission,
       @Nullable SslContext tls,
       HttpLimits limits)
@@ -139,6 +134,18 @@ public final class HttpServer implements AutoCloseable {
     backgroundExecutor.shutdown();
   }
 
+  /**
+   * Throws status 503 if a loop, any of which the request may need, sheds the class of {@code
+   * route}.
+   */
+  void checkOverload(Route route) {
+    for (EpollEventLoop loop : loops) {
+      if (loop.isOverloaded(route.workClass()) && route.isSheddable()) {
+        throw DatabaseException.createUnavailable("The node is overloaded. Nothing was stored.");
+      }
+    }
+  }
+
   private void registerConnection(SocketChannel socket) {
     if (connections.size() >= limits.maxConnectionCount()) {
       socket.unsafe().closeForcibly();
@@ -149,6 +156,8 @@ public final class HttpServer implements AutoCloseable {
         .setKeepAlive(true)
         .setRecvByteBufAllocator(
             new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES));
+    nextLoopIndex = (nextLoopIndex + 1) % loops.size();
+    EpollEventLoop loop = loops.get(nextLoopIndex);
     HttpDecoderConfig decoderConfig =
         new HttpDecoderConfig()
             .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
@@ -156,12 +165,11 @@ public final class HttpServer implements AutoCloseable {
             .setMaxChunkSize(MAX_READ_BYTES);
     socket
         .pipeline()
-        .addLast(new HttpRequestDecoder(decoderConfig), new HttpConnection(this, socket));
+        .addLast(new HttpRequestDecoder(decoderConfig), new HttpConnection(this, socket, loop));
     if (tls != null) {
       socket.pipeline().addFirst(tls.newHandler(socket.alloc()));
     }
-    nextLoopIndex = (nextLoopIndex + 1) % loops.size();
-    loops.get(nextLoopIndex).register(socket);
+    loop.getNettyLoop().register(socket);
     connections.add(socket);
     socket.closeFuture().addListener(_ -> connections.remove(socket));
   }

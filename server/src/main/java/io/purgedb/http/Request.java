@@ -119,11 +119,6 @@ public final class Request {
     Objects.requireNonNull(reservation).reserveBytes(sizeBytes);
   }
 
-  /** Like {@link #reserveBytes}, for the edits that the handler is about to run concurrently. */
-  public void reserveEdits(int count) {
-    Objects.requireNonNull(reservation).reserveEdits(count);
-  }
-
   /** Returns the decompressed body, which is empty if the request has none. */
   public byte[] getBody() {
     return body;

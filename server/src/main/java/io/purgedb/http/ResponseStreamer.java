@@ -50,7 +50,8 @@ final class ResponseStreamer {
     }
     // A task for each chunk bounds the stack depth and lets the loop serve other connections.
     read.whenComplete(
-        (chunk, failure) -> connection.getLoop().execute(() -> handleChunk(chunk, failure)));
+        (chunk, failure) ->
+            connection.execute(exchange.getWorkClass(), () -> handleChunk(chunk, failure)));
   }
 
   private void handleChunk(byte[] chunk, @Nullable Throwable failure) {

@@ -1,6 +1,7 @@
 package io.purgedb.http;
 
 import io.netty.handler.codec.http.HttpMethod;
+import io.purgedb.runtime.scheduler.WorkClass;
 
 /**
  * One method on one path pattern.
@@ -19,8 +20,31 @@ public record Route(
     Access access,
     int maxBodyBytes,
     boolean streamsBody,
-    Handler handler) {
+    Handler handler,
+    WorkClass workClass) {
+  /** Creates a route with the work class that {@code method} and {@code pattern} imply. */
+  public Route(
+      HttpMethod method,
+      String pattern,
+      Access access,
+      int maxBodyBytes,
+      boolean streamsBody,
+      Handler handler) {
+    this(
+        method,
+        pattern,
+        access,
+        maxBodyBytes,
+        streamsBody,
+        handler,
+        RouteClasses.classifyRoute(method, pattern));
+  }
+
   boolean needsDatabase() {
     return pattern.startsWith("/{db}");
+  }
+
+  boolean isSheddable() {
+    return !RouteClasses.PURGE_PATTERNS.contains(pattern);
   }
 }

@@ -2,6 +2,7 @@ package io.purgedb.http;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.purgedb.runtime.scheduler.WorkClass;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -9,19 +10,21 @@ import org.jspecify.annotations.Nullable;
 /** Passes a request body to its handler, and reads from the socket only as fast as that does. */
 final class StreamedBody extends BodyReceiver implements BodySource {
   private final HttpConnection connection;
+  private final WorkClass workClass;
   private @Nullable CompletableFuture<byte[]> pendingRead;
   private @Nullable Throwable failure;
   private boolean isComplete;
 
-  StreamedBody(int maxSizeBytes, HttpConnection connection) {
+  StreamedBody(int maxSizeBytes, HttpConnection connection, WorkClass workClass) {
     super(maxSizeBytes);
     this.connection = connection;
+    this.workClass = workClass;
   }
 
   @Override
   public CompletableFuture<byte[]> readChunk() {
     CompletableFuture<byte[]> read = new CompletableFuture<>();
-    connection.getLoop().execute(() -> startRead(read));
+    connection.execute(workClass, () -> startRead(read));
     return read;
   }
 

@@ -26,11 +26,13 @@ public final class MetricsRoute {
   private final ErasureService erasures;
   private final EventLoop loop;
 
-  /** Each scrape is rendered on one of the background threads of {@code loop}. */
-  public MetricsRoute(AdminService admin, ErasureService erasures, EventLoop loop) {
+  /** Each scrape is rendered on one of the background threads of the first of {@code loops}. */
+  public MetricsRoute(
+      AdminService admin, ErasureService erasures, List<? extends EventLoop> loops) {
     this.admin = admin;
     this.erasures = erasures;
-    this.loop = loop;
+    this.loop = loops.getFirst();
+    new SchedulerMetrics(registry, loops).registerCounters();
     JvmGarbageCollectorMetrics.builder().register(registry);
     JvmMemoryMetrics.builder().register(registry);
     ProcessMetrics.builder().register(registry);

@@ -104,10 +104,10 @@ final class HttpApi {
     new SecurityRoutes(metadata, documents, authenticator).addTo(routes);
     StatusPageRoutes.addTo(routes);
     AuditLog.attachTo(routes);
-    new MetricsRoute(admin, erasures, loops.getFirst()).addTo(routes);
+    new MetricsRoute(admin, erasures, loops).addTo(routes);
     return HttpServer.start(
         address,
-        loops.stream().map(EpollEventLoop::getNettyLoop).toList(),
+        loops,
         new Admission(routes, authenticator, metadata, Set.copyOf(config.security().corsOrigins())),
         tls,
         HttpLimits.DEFAULT);

@@ -1,21 +1,57 @@
 package io.purgedb.runtime;
 
+import io.purgedb.runtime.scheduler.TaskScheduler;
+import io.purgedb.runtime.scheduler.WorkClass;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 
 /**
- * One thread with its clock, timers and random source. Only {@link #execute} may be called from
- * other threads. A task that throws is a defect and stops the node.
+ * One thread with its clock, timers and random source. Only the {@code execute} methods and {@link
+ * #isOverloaded} may be called from other threads. Tasks, timers and offloaded tasks inherit the
+ * {@link WorkClass} of the calling thread, and run in order only within a class. A task that throws
+ * is a defect and stops the node.
  */
 public interface EventLoop extends Executor {
-  /** Queues {@code task} behind the tasks that are already queued. Thread-safe. */
-  @Override
-  void execute(Runnable task);
+  /** Queues {@code task} behind the queued tasks of {@code workClass}. */
+  void execute(WorkClass workClass, Runnable task);
 
-  /** Runs {@code task} on this loop after at least {@code delayNanos}. */
-  void schedule(long delayNanos, Runnable task);
+  @Override
+  default void execute(Runnable task) {
+    execute(getWorkClass(), task);
+  }
+
+  /** Queues the first step of a request, which yields to the started work of its class. */
+  void executeRequest(WorkClass workClass, Runnable task);
+
+  /** Queues {@code task} after at least {@code delayNanos}. */
+  void schedule(WorkClass workClass, long delayNanos, Runnable task);
+
+  default void schedule(long delayNanos, Runnable task) {
+    schedule(getWorkClass(), delayNanos, task);
+  }
+
+  TaskScheduler getTaskScheduler();
+
+  default WorkClass getWorkClass() {
+    return WorkClass.getCurrent();
+  }
+
+  /** Runs {@code task} now, in {@code workClass} and at its expense. */
+  default void runAs(WorkClass workClass, Runnable task) {
+    getTaskScheduler().runAs(workClass, task);
+  }
+
+  /** Returns whether the running task should continue in a new task. */
+  default boolean shouldYield() {
+    return getTaskScheduler().shouldYield();
+  }
+
+  /** Returns whether a standing queue requires the refusal of new requests of {@code workClass}. */
+  default boolean isOverloaded(WorkClass workClass) {
+    return getTaskScheduler().isOverloaded(workClass);
+  }
 
   /** Returns a monotonic time with an arbitrary origin. No safety property may depend on it. */
   long getNanos();

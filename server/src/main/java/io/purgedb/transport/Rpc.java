@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Encoding;
 import io.purgedb.runtime.EventLoop;
+import io.purgedb.runtime.scheduler.WorkClass;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -25,8 +26,11 @@ import org.slf4j.LoggerFactory;
  * at most once. A call fails with a {@link DatabaseException}: the handler's, or one with status
  * 503 if the outcome is unknown.
  *
- * <p>A message is a kind byte and a 64-bit call id. A request adds the method id and its body, a
- * response its body, and a failure its status, error and reason.
+ * <p>The handler and the completion of a call run in the work class of its caller.
+ *
+ * <p>A message is a kind byte and a 64-bit call id. A request adds the method id, the work class,
+ * the timeout in milliseconds and its body, a response its body, and a failure its status, error
+ * and reason.
  */
 public final class Rpc implements Network.Listener {
   /** Serves one method. {@code sendInterim} sends a response ahead of the final one. */
@@ -39,20 +43,18 @@ public final class Rpc implements Network.Listener {
 
   private record PendingCall<R>(
       int nodeId,
+      WorkClass workClass,
       Codec<R> responseCodec,
       CompletableFuture<R> future,
       Consumer<R> onInterim,
       long deadlineNanos) {
-    void receive(ByteBuf message, boolean isFinal) {
+    Runnable decodeCompletion(ByteBuf message, boolean isFinal) {
       R response = responseCodec.reader().apply(message);
-      if (isFinal) {
-        future.complete(response);
-      } else {
-        onInterim.accept(response);
-      }
+      return isFinal ? () -> future.complete(response) : () -> onInterim.accept(response);
     }
   }
 
+  private static final String SHED_ERROR = "node_overloaded";
   private static final Logger LOGGER = LoggerFactory.getLogger(Rpc.class);
   private static final int REQUEST = 0;
   private static final int RESPONSE = 1;
@@ -88,6 +90,11 @@ public final class Rpc implements Network.Listener {
     detector.disableRoundTripProbes();
   }
 
+  /** Returns whether {@code error} proves that an overloaded node did not run the handler. */
+  public static boolean isShed(DatabaseException error) {
+    return error.getError().equals(SHED_ERROR);
+  }
+
   public int getLocalNodeId() {
     return localNodeId;
   }
@@ -121,12 +128,16 @@ public final class Rpc implements Network.Listener {
     }
     long callId = nextCallId++;
     PeerState peer = getPeer(nodeId);
+    WorkClass workClass = loop.getWorkClass();
     boolean isQueued =
         !peer.isFenced
             && network.send(
                 nodeId,
                 buffer -> {
                   buffer.writeByte(REQUEST).writeLong(callId).writeByte(method.id());
+                  buffer
+                      .writeByte(workClass.getIndex())
+                      .writeShort(Math.clamp(timeoutNanos / 1_000_000, 1, 0xFFFF));
                   method.requestCodec().writer().accept(buffer, request);
                 });
     long nowNanos = loop.getNanos();
@@ -139,7 +150,7 @@ public final class Rpc implements Network.Listener {
     pendingCalls.put(
         callId,
         new PendingCall<>(
-            nodeId, method.responseCodec(), future, onInterim, nowNanos + timeoutNanos));
+            nodeId, workClass, method.responseCodec(), future, onInterim, nowNanos + timeoutNanos));
     return future;
   }
 
@@ -214,19 +225,63 @@ public final class Rpc implements Network.Listener {
     }
     if (kind == FAILURE) {
       int status = message.readShort();
-      call.future()
-          .completeExceptionally(
-              new DatabaseException(
-                  status, Encoding.readString(message), Encoding.readString(message)));
+      failCall(
+          call,
+          new DatabaseException(
+              status, Encoding.readString(message), Encoding.readString(message)));
     } else {
-      call.receive(message, kind == RESPONSE);
+      dispatchTask(call.workClass(), call.decodeCompletion(message, kind == RESPONSE));
+    }
+  }
+
+  private void failCall(PendingCall<?> call, DatabaseException error) {
+    dispatchTask(call.workClass(), () -> call.future().completeExceptionally(error));
+  }
+
+  private void dispatchTask(WorkClass workClass, Runnable task) {
+    if (workClass.runsOnArrival()) {
+      loop.runAs(workClass, task);
+    } else {
+      loop.execute(workClass, task);
     }
   }
 
   private <Q, R> void serve(
       Registration<Q, R> registration, PeerState peer, long callId, ByteBuf message) {
-    Codec<R> codec = registration.method().responseCodec();
+    WorkClass workClass = WorkClass.fromIndex(message.readByte());
+    long timeoutNanos = TimeUnit.MILLISECONDS.toNanos(message.readUnsignedShort());
     Q request = registration.method().requestCodec().reader().apply(message);
+    if (!registration.method().isSheddable() || workClass.runsOnArrival()) {
+      dispatchTask(workClass, () -> runHandler(registration, peer, callId, request));
+    } else if (loop.isOverloaded(workClass)) {
+      shedRequest(peer, callId);
+    } else {
+      long deadlineNanos = loop.getNanos() + timeoutNanos;
+      loop.executeRequest(
+          workClass,
+          () -> {
+            if (loop.getNanos() - deadlineNanos >= 0) {
+              shedRequest(peer, callId);
+            } else {
+              runHandler(registration, peer, callId, request);
+            }
+          });
+    }
+  }
+
+  private void shedRequest(PeerState peer, long callId) {
+    sendFailure(
+        peer.nodeId,
+        callId,
+        new DatabaseException(503, SHED_ERROR, "Node " + localNodeId + " is overloaded."));
+  }
+
+  private <Q, R> void runHandler(
+      Registration<Q, R> registration, PeerState peer, long callId, Q request) {
+    if (peer.isFenced) {
+      return;
+    }
+    Codec<R> codec = registration.method().responseCodec();
     int nodeId = peer.nodeId;
     invoke(
             registration,
@@ -321,7 +376,7 @@ public final class Rpc implements Network.Listener {
     List<PendingCall<?>> failedCalls = new ArrayList<>();
     pendingCalls.values().removeIf(call -> predicate.test(call) && failedCalls.add(call));
     for (PendingCall<?> call : failedCalls) {
-      call.future().completeExceptionally(createNoResponseError(call.nodeId()));
+      failCall(call, createNoResponseError(call.nodeId()));
     }
   }
 

@@ -40,7 +40,7 @@ public final class TestServer implements AutoCloseable {
     server =
         HttpServer.start(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-            List.of(loop.getNettyLoop()),
+            List.of(loop),
             new Admission(routes, authenticator, metadata, Set.of()),
             null,
             limits);

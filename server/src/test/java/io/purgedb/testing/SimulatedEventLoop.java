@@ -1,6 +1,9 @@
 package io.purgedb.testing;
 
 import io.purgedb.runtime.EventLoop;
+import io.purgedb.runtime.scheduler.TaskScheduler;
+import io.purgedb.runtime.scheduler.WorkClass;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
@@ -9,10 +12,22 @@ import java.util.random.RandomGenerator;
 public final class SimulatedEventLoop implements EventLoop {
   private final SimulatedProcess process;
   private final RandomGenerator random;
+  private final TaskScheduler scheduler;
+  private long taskCostNanos;
+  private long busyUntilNanos;
 
   SimulatedEventLoop(SimulatedProcess process, RandomGenerator random) {
     this.process = process;
     this.random = random;
+    scheduler = new TaskScheduler(process::getNanos);
+    busyUntilNanos = process.getNanos();
+  }
+
+  /**
+   * Makes each queued task occupy the loop for {@code cost}, so that a seed reproduces an overload.
+   */
+  public void setTaskCost(Duration cost) {
+    taskCostNanos = cost.toNanos();
   }
 
   public SimulatedProcess getProcess() {
@@ -20,13 +35,35 @@ public final class SimulatedEventLoop implements EventLoop {
   }
 
   @Override
-  public void execute(Runnable task) {
-    process.schedule(0, task);
+  public TaskScheduler getTaskScheduler() {
+    return scheduler;
   }
 
   @Override
-  public void schedule(long delayNanos, Runnable task) {
-    process.schedule(delayNanos, task);
+  public void execute(WorkClass workClass, Runnable task) {
+    scheduler.addTask(workClass, task);
+    scheduleNextTask();
+  }
+
+  @Override
+  public void executeRequest(WorkClass workClass, Runnable task) {
+    scheduler.addRequest(workClass, task);
+    scheduleNextTask();
+  }
+
+  @Override
+  public void schedule(WorkClass workClass, long delayNanos, Runnable task) {
+    process.schedule(
+        delayNanos,
+        () -> {
+          scheduler.addTask(workClass, task);
+          scheduler.runTasks(0);
+        });
+  }
+
+  private void scheduleNextTask() {
+    busyUntilNanos = Math.max(busyUntilNanos, getNanos()) + taskCostNanos;
+    process.schedule(busyUntilNanos - getNanos(), () -> scheduler.runTasks(0));
   }
 
   @Override

@@ -29,7 +29,6 @@ final class BulkDocsHandler implements Handler {
     request.requireJsonContentType();
     List<InvalidDocument> invalidDocuments = new ArrayList<>();
     List<Edit> edits = parseEdits(new JsonScanner(request.getBody()), invalidDocuments);
-    EditBatch.reserveWindow(request, edits);
     return EditBatch.run(request.restrict(documents), request.getDatabase(), edits)
         .thenApply(outcomes -> createResponse(edits, outcomes, invalidDocuments));
   }

@@ -3,7 +3,6 @@ package io.purgedb.http.document;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.http.Failures;
-import io.purgedb.http.Request;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
@@ -67,15 +66,6 @@ final class EditBatch {
       } else {
         successorIndexes[previousIndex] = index;
       }
-    }
-  }
-
-  /**
-   * Counts the window of {@code edits} as load of the node, or throws status 503 in an overload.
-   */
-  static void reserveWindow(Request request, List<Edit> edits) {
-    if (edits.size() > 1) {
-      request.reserveEdits(Math.min(edits.size(), MAX_IN_FLIGHT_COUNT));
     }
   }
 

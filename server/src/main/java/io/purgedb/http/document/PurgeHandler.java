@@ -40,7 +40,6 @@ final class PurgeHandler implements Handler {
     request.requireJsonContentType();
     checkParameters(request);
     List<Edit> edits = parseEdits(new JsonScanner(request.getBody()));
-    EditBatch.reserveWindow(request, edits);
     return EditBatch.run(documents, request.getDatabase(), edits)
         .thenApply(outcomes -> createResponse(edits, requireAllSaved(outcomes)));
   }

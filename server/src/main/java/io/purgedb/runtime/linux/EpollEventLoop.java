@@ -4,8 +4,12 @@ import io.netty.channel.IoEventLoop;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.purgedb.runtime.EventLoop;
+import io.purgedb.runtime.scheduler.TaskScheduler;
+import io.purgedb.runtime.scheduler.WorkClass;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
@@ -19,7 +23,10 @@ import java.util.random.RandomGenerator;
 
 /** An {@link EventLoop} that shares its thread with the Netty channels registered on it. */
 public final class EpollEventLoop implements EventLoop, AutoCloseable {
-  /** Enough to keep an SSD's queue full. Further offloaded tasks wait in FIFO order. */
+  /**
+   * Enough to keep an SSD's queue full. Further offloaded tasks of the same class wait in FIFO
+   * order.
+   */
   static final int MAX_RUNNING_OFFLOAD_COUNT = 64;
 
   private static final long CLOSE_TIMEOUT_SECONDS = 2;
@@ -29,8 +36,8 @@ public final class EpollEventLoop implements EventLoop, AutoCloseable {
   private final ExecutorService offloadExecutor;
   private final Consumer<Throwable> haltHandler;
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
-  private final Queue<Runnable> waitingOffloads = new ArrayDeque<>();
-  private int runningOffloadCount;
+  private final TaskScheduler scheduler = new TaskScheduler(System::nanoTime);
+  private final Map<WorkClass, OffloadQueue> offloadQueues = new EnumMap<>(WorkClass.class);
   private volatile boolean isClosed;
 
   /**
@@ -45,7 +52,8 @@ public final class EpollEventLoop implements EventLoop, AutoCloseable {
 
   EpollEventLoop(String name, Consumer<Throwable> haltHandler, long taskQuantumNanos) {
     this.haltHandler = haltHandler;
-    nettyLoop = new PacedIoEventLoop(new DefaultThreadFactory(name, true), taskQuantumNanos);
+    nettyLoop =
+        new PacedIoEventLoop(new DefaultThreadFactory(name, true), scheduler, taskQuantumNanos);
     offloadExecutor =
         Executors.newCachedThreadPool(new DefaultThreadFactory(name + "-offload", true));
   }
@@ -56,9 +64,23 @@ public final class EpollEventLoop implements EventLoop, AutoCloseable {
   }
 
   @Override
-  public void execute(Runnable task) {
+  public TaskScheduler getTaskScheduler() {
+    return scheduler;
+  }
+
+  @Override
+  public void executeRequest(WorkClass workClass, Runnable task) {
+    scheduler.addRequest(workClass, () -> runTask(task));
+  }
+
+  @Override
+  public void execute(WorkClass workClass, Runnable task) {
+    if (nettyLoop.inEventLoop()) {
+      scheduler.addTask(workClass, () -> runTask(task));
+      return;
+    }
     try {
-      nettyLoop.execute(() -> runTask(task));
+      nettyLoop.execute(() -> execute(workClass, task));
     } catch (RejectedExecutionException rejection) {
       haltUnlessClosed(rejection);
     }
@@ -75,9 +97,9 @@ public final class EpollEventLoop implements EventLoop, AutoCloseable {
   }
 
   @Override
-  public void schedule(long delayNanos, Runnable task) {
+  public void schedule(WorkClass workClass, long delayNanos, Runnable task) {
     if (!isClosed) {
-      nettyLoop.schedule(() -> runTask(task), delayNanos, TimeUnit.NANOSECONDS);
+      nettyLoop.schedule(() -> execute(workClass, task), delayNanos, TimeUnit.NANOSECONDS);
     }
   }
 
@@ -99,8 +121,9 @@ public final class EpollEventLoop implements EventLoop, AutoCloseable {
   @Override
   public <T> CompletableFuture<T> offload(Callable<T> task) {
     CompletableFuture<T> future = new CompletableFuture<>();
-    waitingOffloads.add(() -> runOffloadedTask(task, future));
-    startWaitingOffload();
+    OffloadQueue queue = offloadQueues.computeIfAbsent(getWorkClass(), OffloadQueue::new);
+    queue.waitingOffloads.add(() -> queue.runOffloadedTask(task, future));
+    queue.startWaitingOffload();
     return future;
   }
 
@@ -143,30 +166,42 @@ public final class EpollEventLoop implements EventLoop, AutoCloseable {
     }
   }
 
-  private void startWaitingOffload() {
-    if (runningOffloadCount < MAX_RUNNING_OFFLOAD_COUNT && !waitingOffloads.isEmpty()) {
-      runningOffloadCount++;
-      offloadExecutor.execute(waitingOffloads.remove());
-    }
-  }
+  /** The offloaded tasks of one work class. */
+  private final class OffloadQueue {
+    private final WorkClass workClass;
+    private final Queue<Runnable> waitingOffloads = new ArrayDeque<>();
+    private int runningOffloadCount;
 
-  private <T> void runOffloadedTask(Callable<T> task, CompletableFuture<T> future) {
-    try {
-      T result = task.call();
-      finishOffload(() -> future.complete(result));
-    } catch (Exception failure) {
-      finishOffload(() -> future.completeExceptionally(failure));
-    } catch (Error error) {
-      haltUnlessClosed(error);
+    OffloadQueue(WorkClass workClass) {
+      this.workClass = workClass;
     }
-  }
 
-  private void finishOffload(Runnable completion) {
-    execute(
-        () -> {
-          runningOffloadCount--;
-          startWaitingOffload();
-          completion.run();
-        });
+    private void startWaitingOffload() {
+      if (runningOffloadCount < MAX_RUNNING_OFFLOAD_COUNT && !waitingOffloads.isEmpty()) {
+        runningOffloadCount++;
+        offloadExecutor.execute(waitingOffloads.remove());
+      }
+    }
+
+    private <T> void runOffloadedTask(Callable<T> task, CompletableFuture<T> future) {
+      workClass.makeCurrent();
+      try {
+        T result = task.call();
+        finishOffload(() -> future.complete(result));
+      } catch (Exception failure) {
+        finishOffload(() -> future.completeExceptionally(failure));
+      } catch (Error error) {
+        haltUnlessClosed(error);
+      }
+    }
+
+    private void finishOffload(Runnable completion) {
+      execute(
+          () -> {
+            runningOffloadCount--;
+            startWaitingOffload();
+            completion.run();
+          });
+    }
   }
 }

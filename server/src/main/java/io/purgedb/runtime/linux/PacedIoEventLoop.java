@@ -2,12 +2,12 @@ package io.purgedb.runtime.linux;
 
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.epoll.EpollIoHandler;
+import io.purgedb.runtime.scheduler.TaskScheduler;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import org.jspecify.annotations.Nullable;
 
 /**
  * An epoll loop that, while it is busy, polls at a fixed interval instead of waking for each event.
@@ -27,18 +27,17 @@ final class PacedIoEventLoop extends SingleThreadIoEventLoop {
 
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
+  private final TaskScheduler scheduler;
   private final long taskQuantumNanos;
   private long windowStartNanos = System.nanoTime();
   private long windowStartCpuNanos;
   private long suspendedUntilNanos = windowStartNanos;
   private long lastPollNanos;
-  private long taskDeadlineNanos;
-  private int olderTaskCount;
-  private boolean isFirstTask;
   private boolean isPacing;
 
-  PacedIoEventLoop(ThreadFactory threadFactory, long taskQuantumNanos) {
+  PacedIoEventLoop(ThreadFactory threadFactory, TaskScheduler scheduler, long taskQuantumNanos) {
     super(null, threadFactory, EpollIoHandler.newFactory());
+    this.scheduler = scheduler;
     this.taskQuantumNanos = taskQuantumNanos;
   }
 
@@ -54,30 +53,19 @@ final class PacedIoEventLoop extends SingleThreadIoEventLoop {
       nowNanos += remainingNanos;
     }
     lastPollNanos = nowNanos;
-    int eventCount = super.runIo();
-    taskDeadlineNanos = System.nanoTime() + taskQuantumNanos;
-    isFirstTask = true;
-    return eventCount;
+    return super.runIo();
   }
 
-  /**
-   * Runs the tasks that were queued before this phase, and those that they queue until the quantum
-   * ends. Netty's own limit is checked only every 64 tasks, so a chain of background steps would
-   * keep the loop from its sockets for that long. A limit on the older tasks too would let a busy
-   * loop accept requests faster than it finishes them.
-   */
   @Override
-  protected @Nullable Runnable pollTask() {
-    if (isFirstTask) {
-      isFirstTask = false;
-      olderTaskCount = Math.max(1, pendingTasks());
-    }
-    if (olderTaskCount > 0) {
-      olderTaskCount--;
-    } else if (System.nanoTime() - taskDeadlineNanos >= 0) {
-      return null;
-    }
-    return super.pollTask();
+  protected boolean hasTasks() {
+    return scheduler.hasTasks() || super.hasTasks();
+  }
+
+  /** Netty's queue only carries tasks from other threads and timers to the scheduler. */
+  @Override
+  protected void afterRunningAllTasks() {
+    scheduler.runTasks(taskQuantumNanos);
+    super.afterRunningAllTasks();
   }
 
   private void startWindow(long nowNanos) {
