@@ -124,7 +124,8 @@ public final class LocalCopies {
         .filter(copy -> copy.isServing() && !copy.links.isEmpty())
         .filter(copy -> loop.getNanos() - copy.lastServingPeerNanos > PEER_GRACE_PERIOD_NANOS)
         .filter(
-            copy -> copy.links.stream().noneMatch(link -> link.isPeerServing || link.isReseeding()))
+            copy ->
+                copy.links.stream().noneMatch(link -> link.isPeerServing() || link.isReseeding()))
         .findFirst()
         .map(copy -> "No peer of shard " + copy.getShard() + " is serving.");
   }

@@ -10,6 +10,37 @@ import io.purgedb.storage.Sequences;
 
 /** What a local copy knows about one of its peers, and how far it has applied that peer's logs. */
 public final class PeerLink {
+  /**
+   * What the local copy knows of its backlog from the peer. From any state, a round leads to {@code
+   * CURRENT} if it is complete, to {@code LAGGING} or {@code BEHIND} if it is not, and to {@code
+   * INTERRUPTED} if it fails.
+   */
+  public enum State {
+    /** Initial, for a new copy. */
+    NEW,
+    /**
+     * Initial after a restart, and entered while the peer's node is unreachable. The peer may have
+     * expired the checkpoint. A failed round does not leave this state.
+     */
+    UNCONFIRMED,
+    /** The backlog is unknown. */
+    INTERRUPTED,
+    CURRENT,
+    /** The backlog exceeds a regular round, so catch-up drains it. */
+    LAGGING,
+    /**
+     * As {@code LAGGING}, and the copy lacks many of the changes. Never leads to {@code LAGGING}.
+     */
+    BEHIND
+  }
+
+  /** The peer's own state, as of its latest response. */
+  private enum PeerService {
+    UNAVAILABLE,
+    CATCHING_UP,
+    SERVING
+  }
+
   /** The value of {@link #registryCursor} outside a reseed. */
   public static final long NO_RESEED = -1;
 
@@ -54,31 +85,17 @@ public final class PeerLink {
   /** Whether a barrier needs this link in the next round with its node. */
   public boolean isAwaited;
 
-  /** Whether no round has succeeded since the start or since the peer was unreachable. */
-  public boolean isBacklogUnknown = true;
+  private State state = State.NEW;
+  private PeerService peerService = PeerService.SERVING;
 
-  /** Whether the backlog exceeds a regular round, so that rate-limited catch-up drains it. */
-  public boolean isLagging;
-
-  /** Whether that backlog holds many changes that the copy lacks. */
-  public boolean isBehind;
-
-  /** Whether the latest page was full of purge records. */
-  public boolean hasPendingPurges;
+  /** Whether the latest page left out purge records. */
+  private boolean hasPendingPurges;
 
   /** Whether the other peer expired this copy, and this peer's next answer is outstanding. */
-  public boolean isExpiryUnconfirmed;
+  boolean isExpiryUnconfirmed;
 
   /** When the copy stops waiting for that answer. */
   private long confirmationDeadlineNanos;
-
-  /** Whether the peer has not answered a pull since a restart or since its node was unreachable. */
-  public boolean isCheckpointStateUnknown;
-
-  /** Whether the peer was serving at its latest response. */
-  public boolean isPeerServing = true;
-
-  public boolean isPeerCatchingUp;
 
   /** The peer's estimate of the changes and purge records after the cursors. */
   public long pendingCount;
@@ -118,7 +135,71 @@ public final class PeerLink {
 
   /** Returns whether the link is left to rate-limited catch-up instead of regular rounds. */
   public boolean needsCatchUp() {
-    return isLagging || isReseeding();
+    return state == State.LAGGING || state == State.BEHIND || isReseeding();
+  }
+
+  public State getState() {
+    return state;
+  }
+
+  public boolean isBacklogUnknown() {
+    return state == State.NEW || isCutOff();
+  }
+
+  boolean isCutOff() {
+    return state == State.UNCONFIRMED || state == State.INTERRUPTED;
+  }
+
+  public boolean isPeerServing() {
+    return peerService != PeerService.UNAVAILABLE;
+  }
+
+  /** Returns whether the peer serves and is not catching up. */
+  public boolean isPeerCurrent() {
+    return peerService == PeerService.SERVING;
+  }
+
+  public boolean hasPendingPurges() {
+    return hasPendingPurges;
+  }
+
+  /** Records an answer that tells whether the peer has expired the checkpoint. */
+  public void confirmCheckpoint() {
+    isExpiryUnconfirmed = false;
+    if (state == State.UNCONFIRMED) {
+      state = State.INTERRUPTED;
+    }
+  }
+
+  /** Records an applied {@code page}, and whether it showed that the copy lacks many changes. */
+  public void recordPage(SyncProtocol.Page page, boolean lacksManyChanges) {
+    pendingCount = page.pendingCount();
+    hasPendingPurges = pendingCount > 0 && page.changes().length == 0 && !page.purges().isEmpty();
+    if (isReseeding()) {
+      enterBacklogState(false);
+      return;
+    }
+    peerService =
+        !page.isServing()
+            ? PeerService.UNAVAILABLE
+            : page.isCatchingUp() ? PeerService.CATCHING_UP : PeerService.SERVING;
+    if (pendingCount > 0) {
+      enterBacklogState(lacksManyChanges);
+    } else {
+      state = State.CURRENT;
+    }
+  }
+
+  /** Leaves {@code changeCount} changes, many of which the copy lacks, to catch-up. */
+  public void recordBacklog(long changeCount) {
+    pendingCount = changeCount;
+    hasPendingPurges = false;
+    enterBacklogState(true);
+  }
+
+  public void markUnreachable(long nowNanos) {
+    state = State.UNCONFIRMED;
+    recordFailure(nowNanos);
   }
 
   /** Takes the copy out of service until the peer answers a pull, or for one pull's timeout. */
@@ -131,11 +212,10 @@ public final class PeerLink {
    * Stops waiting for the peer, so that the copy can still serve with its other peer. A pending
    * confirmation lasts until its deadline, because the failure may predate the end of a partition.
    */
-  public void markUnreachable(long nowNanos) {
+  public void recordFailure(long nowNanos) {
     isExpiryUnconfirmed &= nowNanos - confirmationDeadlineNanos < 0;
-    isPeerServing = false;
-    isBacklogUnknown = true;
-    isBehind = false;
+    peerService = PeerService.UNAVAILABLE;
+    state = state == State.UNCONFIRMED ? state : State.INTERRUPTED;
     hasPendingPurges = false;
     pendingCount = 0;
     copy.updateStaleness();
@@ -194,11 +274,16 @@ public final class PeerLink {
     registryCursor = readVarLong(buffer) - 1;
     isSyncRequired = buffer.readBoolean();
     durablePurgeCursor = purgeCursor;
+    state = State.UNCONFIRMED;
   }
 
   void voidRound() {
     durablePurgeCursor = Math.min(durablePurgeCursor, purgeCursor);
     resetCount++;
+  }
+
+  private void enterBacklogState(boolean lacksManyChanges) {
+    state = lacksManyChanges || state == State.BEHIND ? State.BEHIND : State.LAGGING;
   }
 
   /** A cursor from an incarnation that the peer's disk never had shares no known point with it. */

@@ -113,7 +113,7 @@ public final class ShardCopy {
                 : store.getIntegrityId());
     if (saved != null) {
       read(Unpooled.wrappedBuffer(saved));
-      links.forEach(link -> link.isCheckpointStateUnknown = true);
+
       if (links.stream().anyMatch(PeerLink::isReseeding)) {
         awaitConfirmations(nowNanos);
       }
@@ -191,10 +191,10 @@ public final class ShardCopy {
   public boolean isCatchingUp() {
     boolean isBehind = false;
     for (PeerLink link : links) {
-      if (link.isPeerServing && !link.isLagging && !link.isBacklogUnknown) {
+      if (link.isPeerServing() && link.getState() == PeerLink.State.CURRENT) {
         return false;
       }
-      isBehind |= link.isBehind;
+      isBehind |= link.getState() == PeerLink.State.BEHIND;
     }
     return isBehind;
   }
@@ -208,7 +208,7 @@ public final class ShardCopy {
   public void updateStaleness() {
     boolean isCutOff = !links.isEmpty();
     for (PeerLink link : links) {
-      isCutOff &= link.isBacklogUnknown && (!link.isPeerServing || link.isCheckpointStateUnknown);
+      isCutOff &= link.isCutOff();
     }
     isStale = isCutOff || isCatchingUp();
   }
@@ -354,7 +354,8 @@ public final class ShardCopy {
 
   /** Returns whether the copy cannot know of an expiry, because no peer has answered it yet. */
   boolean isCheckpointStateUnknown() {
-    return !links.isEmpty() && links.stream().allMatch(link -> link.isCheckpointStateUnknown);
+    return !links.isEmpty()
+        && links.stream().allMatch(link -> link.getState() == PeerLink.State.UNCONFIRMED);
   }
 
   /** Records a merged registry page. The log resumes at the sequence of the first page. */

@@ -80,7 +80,7 @@ public final class AntiEntropy {
         entry.getValue().requestRound();
       } else {
         for (PeerLink link : entry.getValue().links) {
-          link.isCheckpointStateUnknown = true;
+
           link.markUnreachable(loop.getNanos());
         }
       }
@@ -146,6 +146,6 @@ public final class AntiEntropy {
   private boolean hasPendingPurges() {
     return copyList.stream()
         .flatMap(copy -> copy.links.stream())
-        .anyMatch(link -> link.hasPendingPurges);
+        .anyMatch(PeerLink::hasPendingPurges);
   }
 }

@@ -187,7 +187,7 @@ public final class BarrierService implements Barrier {
       PeerLink best = null;
       long bestCost = Long.MAX_VALUE;
       for (PeerLink link : copy.links) {
-        boolean isSuitable = link.isPeerServing && !link.isLagging && isFast(link.nodeId);
+        boolean isSuitable = link.isPeerServing() && !link.needsCatchUp() && isFast(link.nodeId);
         long cost =
             Integer.toUnsignedLong(link.nodeId - context.rpc().getLocalNodeId())
                 + (isSuitable ? 0 : 1L << Integer.SIZE);
@@ -204,9 +204,7 @@ public final class BarrierService implements Barrier {
     }
 
     private boolean isPeerCurrent(PeerLink link) {
-      return link.isPeerServing
-          && !link.isPeerCatchingUp
-          && context.rpc().isResponsive(link.nodeId);
+      return link.isPeerCurrent() && context.rpc().isResponsive(link.nodeId);
     }
 
     private boolean isReachable(PeerLink link) {

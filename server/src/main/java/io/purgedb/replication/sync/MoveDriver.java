@@ -86,7 +86,7 @@ public final class MoveDriver {
     for (PeerLink link : copy.role.getPulledLinks()) {
       boolean isCurrent =
           link.barrierTicket > checkTickets.element()
-              && link.isPeerServing
+              && link.isPeerServing()
               && context.rpc().isResponsive(link.nodeId);
       if (!isCurrent && !copies.getLostNodeIds().contains(link.nodeId)) {
         return false;

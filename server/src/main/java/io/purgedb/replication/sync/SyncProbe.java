@@ -71,7 +71,7 @@ public final class SyncProbe {
     return link.failureTicket <= ticket
         && context.rpc().isReachable(link.nodeId)
         && (link.responseTicket <= ticket
-            || (!isCurrent(link.copy, ticket) && (link.isRoundInFlight || link.isPeerServing)));
+            || (!isCurrent(link.copy, ticket) && (link.isRoundInFlight || link.isPeerServing())));
   }
 
   private static Result createResult(ShardCopy copy, long ticket) {

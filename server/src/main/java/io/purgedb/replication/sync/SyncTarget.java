@@ -75,7 +75,7 @@ public final class SyncTarget {
     int maxCount = Math.ceilDiv(REGULAR_BATCH_COUNT * batchCount, links.size());
     if (isCatchUp) {
       maxCount = Math.ceilDiv(batchCount, CATCH_UP_DIVISOR);
-    } else if (links.stream().allMatch(link -> link.isBacklogUnknown)) {
+    } else if (links.stream().allMatch(PeerLink::isBacklogUnknown)) {
       maxCount = Math.ceilDiv(maxCount, PROBE_DIVISOR);
     }
     new Round(links, maxCount, isCatchUp, onFinish).start();
@@ -126,8 +126,8 @@ public final class SyncTarget {
         case SyncProtocol.Unavailable _ -> failLink(link);
         case SyncProtocol.ReseedRequired(Incarnation incarnation) -> {
           if (isCurrent(link, resetCount, incarnation)) {
-            link.isCheckpointStateUnknown = false;
             link.copy.startReseed(link, context.loop().getNanos());
+            link.confirmCheckpoint();
           }
           finishLink(link);
         }
@@ -142,10 +142,7 @@ public final class SyncTarget {
             link.copy.recordLoss();
           }
           if (isCurrent(link, resetCount, page.incarnation())) {
-            link.isCheckpointStateUnknown = false;
-            link.isExpiryUnconfirmed = false;
-            link.isBacklogUnknown = false;
-            link.hasPendingPurges = page.purges().size() >= maxCount && page.pendingCount() > 0;
+            link.confirmCheckpoint();
             applyPage(link, resetCount, page);
           } else {
             finishLink(link);
@@ -242,7 +239,7 @@ public final class SyncTarget {
           },
           error -> {
             if (Refusals.isDiskFull(error)) {
-              recordFailure(link);
+              delayRetry(link);
               deferToCatchUp(link, page);
             } else {
               failLink(link);
@@ -252,10 +249,8 @@ public final class SyncTarget {
 
     /** Ends the round without the changes of {@code page}. */
     private void deferToCatchUp(PeerLink link, Page page) {
-      link.isLagging = true;
-      link.isBehind = true;
-      link.pendingCount =
-          page.pendingCount() + page.changes().length / SyncProtocol.WORDS_PER_CHANGE;
+      link.recordBacklog(
+          page.pendingCount() + page.changes().length / SyncProtocol.WORDS_PER_CHANGE);
       finishLink(link);
     }
 
@@ -295,7 +290,11 @@ public final class SyncTarget {
 
     private void advanceCursors(PeerLink link, Page page, int appliedCount) {
       boolean isComplete = page.pendingCount() == 0;
-      link.pendingCount = page.pendingCount();
+      long nowNanos = context.loop().getNanos();
+      // The first page after a gap repeats changes that the copy has, so it shows no lack.
+      boolean followsGap =
+          !isCatchUp && nowNanos - link.copy.lastCompleteRoundNanos >= ShardCopy.GAP_NANOS;
+      link.recordPage(page, followsGap || appliedCount > getMaxRegularFetchCount());
       if (link.isReseeding()) {
         link.copy.advanceReseed(link, page.cursor(), page.purgeCursor(), isComplete);
         return;
@@ -305,15 +304,7 @@ public final class SyncTarget {
         link.purgeCursor = page.purgeCursor();
         link.copy.markDirty();
       }
-      link.isPeerServing = page.isServing();
-      link.isPeerCatchingUp = page.isCatchingUp();
-      link.isLagging = !isComplete;
-      long nowNanos = context.loop().getNanos();
-      // The first page after a gap repeats changes that the copy has, so it shows no lack.
-      boolean followsGap =
-          !isCatchUp && nowNanos - link.copy.lastCompleteRoundNanos >= ShardCopy.GAP_NANOS;
-      link.isBehind =
-          !isComplete && (link.isBehind || followsGap || appliedCount > getMaxRegularFetchCount());
+
       if (isComplete) {
         link.copy.lastCompleteRoundNanos = nowNanos;
         link.copy.releaseLink(link);
@@ -324,12 +315,12 @@ public final class SyncTarget {
     }
 
     private void failLink(PeerLink link) {
-      link.markUnreachable(context.loop().getNanos());
-      recordFailure(link);
+      link.recordFailure(context.loop().getNanos());
+      delayRetry(link);
       finishLink(link);
     }
 
-    private void recordFailure(PeerLink link) {
+    private void delayRetry(PeerLink link) {
       link.failureTicket = ticket;
       link.retryAtNanos = context.loop().getNanos() + RETRY_DELAY_NANOS;
     }
