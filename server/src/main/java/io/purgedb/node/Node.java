@@ -12,6 +12,7 @@ import io.purgedb.runtime.io.FileSystem;
 import io.purgedb.runtime.linux.EpollEventLoop;
 import io.purgedb.runtime.linux.LinuxFileSystem;
 import io.purgedb.runtime.linux.SharedMemoryMarker;
+import io.purgedb.runtime.memory.MemoryBudget;
 import io.purgedb.transport.tcp.TcpTransport;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -49,6 +50,7 @@ public final class Node implements AutoCloseable {
   private final Consumer<Throwable> haltHandler;
 
   private final Deque<AutoCloseable> startedParts = new ArrayDeque<>();
+  private final MemoryBudget memoryBudget = new MemoryBudget(Runtime.getRuntime().maxMemory());
   private List<Route> routes = List.of();
 
   private Node(NodeConfig config, Consumer<Throwable> haltHandler) {
@@ -162,7 +164,7 @@ public final class Node implements AutoCloseable {
   }
 
   private EpollEventLoop startLoop(String name) {
-    EpollEventLoop loop = new EpollEventLoop(name, haltHandler);
+    EpollEventLoop loop = new EpollEventLoop(name, haltHandler, memoryBudget);
     startedParts.push(loop);
     return loop;
   }

@@ -1,10 +1,14 @@
 package io.purgedb.runtime;
 
+import io.purgedb.runtime.memory.MemoryBudget;
+import io.purgedb.runtime.memory.MemoryPool;
+import io.purgedb.runtime.memory.MemoryShare;
 import io.purgedb.runtime.scheduler.TaskScheduler;
 import io.purgedb.runtime.scheduler.WorkClass;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -33,6 +37,23 @@ public interface EventLoop extends Executor {
   }
 
   TaskScheduler getTaskScheduler();
+
+  /** Returns the budget that the loops of this node share. Thread-safe. */
+  MemoryBudget getMemoryBudget();
+
+  /**
+   * Starts {@code task} once the current class has reserved {@code sizeBytes} in {@code pool}: now,
+   * or later on this loop. The bytes are released when its future completes.
+   */
+  default <T> CompletableFuture<T> runWithMemory(
+      MemoryPool pool, long sizeBytes, Supplier<CompletableFuture<T>> task) {
+    MemoryShare.Reservation reservation =
+        getMemoryBudget().getShare(pool, getWorkClass()).createReservation();
+    return reservation
+        .awaitResize(sizeBytes, this)
+        .thenCompose(_ -> task.get())
+        .whenComplete((_, _) -> reservation.release());
+  }
 
   default WorkClass getWorkClass() {
     return WorkClass.getCurrent();

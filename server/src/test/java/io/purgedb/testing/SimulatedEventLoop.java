@@ -1,6 +1,7 @@
 package io.purgedb.testing;
 
 import io.purgedb.runtime.EventLoop;
+import io.purgedb.runtime.memory.MemoryBudget;
 import io.purgedb.runtime.scheduler.TaskScheduler;
 import io.purgedb.runtime.scheduler.WorkClass;
 import java.time.Duration;
@@ -32,6 +33,11 @@ public final class SimulatedEventLoop implements EventLoop {
 
   public SimulatedProcess getProcess() {
     return process;
+  }
+
+  @Override
+  public MemoryBudget getMemoryBudget() {
+    return process.memoryBudget;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.purgedb.testing;
 
+import io.purgedb.runtime.memory.MemoryBudget;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -10,6 +11,10 @@ import java.util.function.Consumer;
 
 /** Event loops that pause and crash together and share a clock. A restart is a new process. */
 public final class SimulatedProcess {
+  private static final long HEAP_BYTES = 256 << 20;
+
+  final MemoryBudget memoryBudget = new MemoryBudget(HEAP_BYTES);
+
   private static final long START_EPOCH_MILLIS = 1_800_000_000_000L;
 
   private final Scheduler scheduler;

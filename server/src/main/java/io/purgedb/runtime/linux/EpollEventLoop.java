@@ -4,6 +4,7 @@ import io.netty.channel.IoEventLoop;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.purgedb.runtime.EventLoop;
+import io.purgedb.runtime.memory.MemoryBudget;
 import io.purgedb.runtime.scheduler.TaskScheduler;
 import io.purgedb.runtime.scheduler.WorkClass;
 import java.security.SecureRandom;
@@ -35,6 +36,7 @@ public final class EpollEventLoop implements EventLoop, AutoCloseable {
   private final SingleThreadIoEventLoop nettyLoop;
   private final ExecutorService offloadExecutor;
   private final Consumer<Throwable> haltHandler;
+  private final MemoryBudget memoryBudget;
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final TaskScheduler scheduler = new TaskScheduler(System::nanoTime);
   private final Map<WorkClass, OffloadQueue> offloadQueues = new EnumMap<>(WorkClass.class);
@@ -46,11 +48,25 @@ public final class EpollEventLoop implements EventLoop, AutoCloseable {
    * @param name the prefix of the thread names
    * @param haltHandler stops the node; called on any thread
    */
+  public EpollEventLoop(String name, Consumer<Throwable> haltHandler, MemoryBudget memoryBudget) {
+    this(name, haltHandler, memoryBudget, TASK_QUANTUM_NANOS);
+  }
+
+  /** Creates a loop that shares its memory budget with no other. */
   public EpollEventLoop(String name, Consumer<Throwable> haltHandler) {
     this(name, haltHandler, TASK_QUANTUM_NANOS);
   }
 
   EpollEventLoop(String name, Consumer<Throwable> haltHandler, long taskQuantumNanos) {
+    this(name, haltHandler, new MemoryBudget(Runtime.getRuntime().maxMemory()), taskQuantumNanos);
+  }
+
+  private EpollEventLoop(
+      String name,
+      Consumer<Throwable> haltHandler,
+      MemoryBudget memoryBudget,
+      long taskQuantumNanos) {
+    this.memoryBudget = memoryBudget;
     this.haltHandler = haltHandler;
     nettyLoop =
         new PacedIoEventLoop(new DefaultThreadFactory(name, true), scheduler, taskQuantumNanos);
@@ -61,6 +77,11 @@ public final class EpollEventLoop implements EventLoop, AutoCloseable {
   /** Returns the same thread as a Netty event loop, to register channels on. */
   public IoEventLoop getNettyLoop() {
     return nettyLoop;
+  }
+
+  @Override
+  public MemoryBudget getMemoryBudget() {
+    return memoryBudget;
   }
 
   @Override

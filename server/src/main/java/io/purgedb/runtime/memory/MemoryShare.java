@@ -1,0 +1,133 @@
+package io.purgedb.runtime.memory;
+
+import io.purgedb.runtime.scheduler.WorkClass;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/**
+ * The bytes that one work class may reserve in one pool. Waiting reservations are granted in FIFO
+ * order. One that exceeds the limit is granted when no other holds bytes. Thread-safe.
+ */
+public final class MemoryShare {
+  /**
+   * The state of a share.
+   *
+   * @param waitingCount the reservations that wait now
+   * @param exhaustionCount the reservations that have waited or were refused
+   */
+  public record Statistics(
+      long limitBytes, long reservedBytes, int waitingCount, long exhaustionCount) {}
+
+  private record Waiter(long sizeBytes, Executor executor, CompletableFuture<Void> grant) {}
+
+  private final WorkClass workClass;
+  private final long limitBytes;
+
+  // Guarded by this.
+  private final LinkedHashMap<Reservation, Waiter> waiters = new LinkedHashMap<>();
+  private long reservedBytes;
+  private long exhaustionCount;
+
+  MemoryShare(WorkClass workClass, long limitBytes) {
+    this.workClass = workClass;
+    this.limitBytes = limitBytes;
+  }
+
+  /** Returns a reservation of 0 bytes. */
+  public Reservation createReservation() {
+    return new Reservation();
+  }
+
+  public long getLimitBytes() {
+    return limitBytes;
+  }
+
+  public synchronized Statistics getStatistics() {
+    return new Statistics(limitBytes, reservedBytes, waiters.size(), exhaustionCount);
+  }
+
+  private void grantWaiters() {
+    while (!waiters.isEmpty()) {
+      Map.Entry<Reservation, Waiter> first = waiters.firstEntry();
+      Waiter waiter = first.getValue();
+      if (!first.getKey().hasCapacityFor(waiter.sizeBytes())) {
+        return;
+      }
+      waiters.pollFirstEntry();
+      first.getKey().recordSize(waiter.sizeBytes());
+      WorkClass previousClass = workClass.makeCurrent();
+      waiter.executor().execute(() -> waiter.grant().complete(null));
+      previousClass.makeCurrent();
+    }
+  }
+
+  /** The bytes of one holder. Each method takes the new total, and cancels a pending wait. */
+  public final class Reservation {
+    private volatile long heldBytes;
+
+    private Reservation() {}
+
+    public long getSizeBytes() {
+      return heldBytes;
+    }
+
+    /** Changes the size to {@code sizeBytes} if that needs no wait, and returns whether it did. */
+    public boolean tryResize(long sizeBytes) {
+      synchronized (MemoryShare.this) {
+        // A holder goes before the waiters, which need it to finish.
+        if (sizeBytes <= heldBytes
+            || ((heldBytes > 0 || waiters.isEmpty()) && hasCapacityFor(sizeBytes))) {
+          forceResize(sizeBytes);
+          return true;
+        }
+        exhaustionCount++;
+        return false;
+      }
+    }
+
+    /**
+     * Returns a future that is complete, or completes in a task of {@code executor}, once the size
+     * is {@code sizeBytes}. The reservation holds 0 bytes while it waits. The future of a cancelled
+     * wait never completes.
+     */
+    public CompletableFuture<Void> awaitResize(long sizeBytes, Executor executor) {
+      synchronized (MemoryShare.this) {
+        if (tryResize(sizeBytes)) {
+          return CompletableFuture.completedFuture(null);
+        }
+        CompletableFuture<Void> grant = new CompletableFuture<>();
+        waiters.putLast(this, new Waiter(sizeBytes, executor, grant));
+        recordSize(0);
+        grantWaiters();
+        return grant;
+      }
+    }
+
+    /** Changes the size even above the limit, for memory that is already allocated. */
+    public void forceResize(long sizeBytes) {
+      synchronized (MemoryShare.this) {
+        if (!waiters.isEmpty()) {
+          waiters.remove(this);
+        }
+        recordSize(sizeBytes);
+        grantWaiters();
+      }
+    }
+
+    /** Changes the size to 0. The reservation may be used again. */
+    public void release() {
+      forceResize(0);
+    }
+
+    private boolean hasCapacityFor(long sizeBytes) {
+      return reservedBytes == heldBytes || reservedBytes - heldBytes + sizeBytes <= limitBytes;
+    }
+
+    private void recordSize(long sizeBytes) {
+      reservedBytes += sizeBytes - heldBytes;
+      heldBytes = sizeBytes;
+    }
+  }
+}

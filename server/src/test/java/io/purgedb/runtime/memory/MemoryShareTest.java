@@ -1,0 +1,67 @@
+package io.purgedb.runtime.memory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.purgedb.runtime.memory.MemoryShare.Reservation;
+import io.purgedb.runtime.scheduler.WorkClass;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class MemoryShareTest {
+  private final MemoryShare share = new MemoryShare(WorkClass.QUERY, 100);
+  private final Reservation first = share.createReservation();
+  private final Reservation second = share.createReservation();
+  private final Reservation third = share.createReservation();
+
+  @Test
+  void grantsWaitersInOrderAndOversizedReservationAlone() {
+    first.forceResize(10);
+    CompletableFuture<WorkClass> oversized =
+        second.awaitResize(500, Runnable::run).thenApply(_ -> WorkClass.getCurrent());
+    CompletableFuture<Void> small = third.awaitResize(1, Runnable::run);
+    assertThat(oversized).isNotDone();
+    assertThat(small).isNotDone();
+
+    first.release();
+    assertThat(oversized).isCompletedWithValue(WorkClass.QUERY);
+    assertThat(small).isNotDone();
+
+    second.release();
+    assertThat(small).isDone();
+    assertThat(share.getStatistics()).isEqualTo(new MemoryShare.Statistics(100, 1, 0, 2));
+  }
+
+  @Test
+  void cancelsWaitOnRelease() {
+    first.forceResize(60);
+    CompletableFuture<Void> cancelled = second.awaitResize(60, Runnable::run);
+    CompletableFuture<Void> next = third.awaitResize(40, Runnable::run);
+
+    second.release();
+
+    assertThat(cancelled).isNotDone();
+    assertThat(next).isDone();
+  }
+
+  @Test
+  void avoidsDeadlockOfTwoGrowingHolders() {
+    first.forceResize(50);
+    second.forceResize(50);
+    CompletableFuture<Void> firstGrant = first.awaitResize(80, Runnable::run);
+
+    assertThat(second.awaitResize(80, Runnable::run)).isDone();
+    second.release();
+    assertThat(firstGrant).isDone();
+  }
+
+  @Test
+  void keepsShareOfReadsWhenQueriesExceedTheirs() {
+    MemoryBudget budget = new MemoryBudget(10_000);
+    MemoryShare queries = budget.getShare(MemoryPool.RESULT, WorkClass.QUERY);
+    MemoryShare reads = budget.getShare(MemoryPool.RESULT, WorkClass.READ);
+    queries.createReservation().forceResize(10_000);
+
+    assertThat(queries.createReservation().tryResize(1)).isFalse();
+    assertThat(reads.createReservation().tryResize(reads.getLimitBytes())).isTrue();
+  }
+}
