@@ -1,7 +1,6 @@
 package io.purgedb.cluster;
 
 import io.netty.buffer.ByteBuf;
-import io.purgedb.cluster.raft.Codecs;
 import io.purgedb.cluster.raft.Membership;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.transport.Codec;
@@ -26,9 +25,11 @@ final class MetadataLossGuard {
   private static final Logger LOGGER = LoggerFactory.getLogger(MetadataLossGuard.class);
   private static final long CALL_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
 
-  /** Returns whether the voter was waiting because of a loss. */
-  private static final Method<Boolean, Boolean> ACCEPT_LOSS =
-      new Method<>(70, Codecs.EMPTY, new Codec<>(ByteBuf::writeBoolean, ByteBuf::readBoolean));
+  private static final Codec<Boolean> BOOLEAN =
+      new Codec<>(ByteBuf::writeBoolean, ByteBuf::readBoolean);
+
+  /** Takes whether it is a dry run. Returns whether the voter was waiting because of a loss. */
+  private static final Method<Boolean, Boolean> ACCEPT_LOSS = new Method<>(70, BOOLEAN, BOOLEAN);
 
   private final Rpc rpc;
   private final MetadataCache cache;
@@ -50,7 +51,7 @@ final class MetadataLossGuard {
     this.distributor = distributor;
     this.newClusterState = newClusterState;
     this.leaderRead = leaderRead;
-    rpc.register(ACCEPT_LOSS, _ -> serveAcceptance());
+    rpc.register(ACCEPT_LOSS, this::serveAcceptance);
   }
 
   Optional<String> findLossReason() {
@@ -62,7 +63,7 @@ final class MetadataLossGuard {
   }
 
   /** Asks one voter at a time, so that only one of them creates the next state. */
-  CompletableFuture<Boolean> acceptLoss() {
+  CompletableFuture<Boolean> acceptLoss(boolean isDryRun) {
     CompletableFuture<Boolean> result = CompletableFuture.completedFuture(false);
     for (int voterId : cache.getCurrent().getVoterIds()) {
       result =
@@ -70,7 +71,7 @@ final class MetadataLossGuard {
               isAccepted ->
                   isAccepted || !rpc.isResponsive(voterId)
                       ? CompletableFuture.completedFuture(isAccepted)
-                      : rpc.call(voterId, ACCEPT_LOSS, true, CALL_TIMEOUT_NANOS));
+                      : rpc.call(voterId, ACCEPT_LOSS, isDryRun, CALL_TIMEOUT_NANOS));
     }
     return result;
   }
@@ -122,9 +123,9 @@ final class MetadataLossGuard {
             "the nodes " + report.missingNodeIds() + " have not sent their cached metadata");
   }
 
-  private CompletableFuture<Boolean> serveAcceptance() {
-    if (lossReason == null) {
-      return CompletableFuture.completedFuture(false);
+  private CompletableFuture<Boolean> serveAcceptance(boolean isDryRun) {
+    if (lossReason == null || isDryRun) {
+      return CompletableFuture.completedFuture(lossReason != null);
     }
     if (acceptance == null) {
       acceptance = new CompletableFuture<>();

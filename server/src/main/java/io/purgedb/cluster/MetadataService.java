@@ -74,7 +74,7 @@ public interface MetadataService {
    *
    * @return whether the group was waiting for lost metadata
    */
-  default CompletableFuture<Boolean> acceptLoss() {
+  default CompletableFuture<Boolean> acceptLoss(boolean isDryRun) {
     return CompletableFuture.completedFuture(false);
   }
 

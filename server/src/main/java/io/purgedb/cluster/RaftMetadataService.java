@@ -222,16 +222,16 @@ public final class RaftMetadataService implements MetadataService {
   }
 
   @Override
-  public CompletableFuture<Boolean> acceptLoss() {
+  public CompletableFuture<Boolean> acceptLoss(boolean isDryRun) {
     return CompletableFuture.completedFuture(lossGuard)
-        .thenComposeAsync(MetadataLossGuard::acceptLoss, loop)
+        .thenComposeAsync(guard -> guard.acceptLoss(isDryRun), loop)
         .thenCompose(
             isAccepted ->
-                isAccepted
+                isAccepted && !isDryRun
                     ? readLatest()
                         .thenComposeAsync(_ -> distributor.broadcastState(), loop)
                         .thenApply(_ -> true)
-                    : CompletableFuture.completedFuture(false));
+                    : CompletableFuture.completedFuture(isAccepted));
   }
 
   private void proveCache() {

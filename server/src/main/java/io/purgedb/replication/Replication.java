@@ -109,7 +109,7 @@ public final class Replication implements ChangeCursors {
     expiry = new CheckpointExpiry(loop, copies, config.expiry());
     ProposalLocks locks = new ProposalLocks(loop);
     admissionServices = new EditAdmission.Services(context, writer, locks);
-    new QuorumReplica(copies, writer, locks).registerMethods(rpc);
+    new QuorumReplica(copies, writer, locks, editGate).registerMethods(rpc);
     new SyncSource(copies, writer, budget).registerMethods(rpc);
     new ChunkReplica(copies, writer).registerMethods(rpc);
     chunkMaintenance = new ChunkMaintenance(context, copies, writer.getChunkFetcher());

@@ -40,7 +40,7 @@ final class StaleCacheTest {
       assertThat(group.scheduler.await(group.services[voterId].declareLost(5))).isTrue();
     }
     assertUnavailable(() -> group.createDatabase(0, "refused"));
-    assertThat(group.scheduler.await(group.services[0].acceptLoss())).isTrue();
+    assertThat(group.scheduler.await(group.services[0].acceptLoss(false))).isTrue();
 
     assertThat(group.createDatabase(0, "third").databases()).containsOnlyKeys("first", "third");
   }

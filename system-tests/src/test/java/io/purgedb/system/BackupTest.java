@@ -251,6 +251,20 @@ class BackupTest {
   }
 
   @Test
+  void restoreOfDeletedDatabaseKeepsThePurgesAfterItsExport() {
+    node.putDocument(database.getPath("erased"), Map.of());
+    node.putDocument(database.getPath("kept"), Map.of());
+    String time = parseTime(node.runCommand(0, "backup", name, backup));
+    sendRequest("POST", "_purge", Map.of("erased", "*"), 201);
+    deleteDatabase();
+
+    node.runCommand(0, "restore", backup, "--registry", backup, "--confirm-registry-time", time);
+
+    sendRequest("GET", "kept", null, 200);
+    sendRequest("GET", "erased", null, 404);
+  }
+
+  @Test
   void damagedOrForeignFilesCreateNoDatabase() throws IOException {
     database.createDocuments(node, "d", 10);
     String time = parseTime(node.runCommand(0, "backup", name, backup));

@@ -158,10 +158,24 @@ public final class AdminService {
    * Lets the shards that refuse service after a loss serve what their copies still hold. Fails with
    * status 409, and changes nothing, if the state of one of their copies is unknown.
    *
-   * @param database limits the shards, unless null
+   * <p>A loss of metadata is accepted alone, because the shards' losses are unknown until then.
+   *
+   * @param database limits the shards, and excludes the metadata, unless null
    */
   public CompletableFuture<AcceptedLoss> acceptLoss(@Nullable String database, boolean isDryRun) {
     checkDatabase(database);
+    return (database == null
+            ? metadata.acceptLoss(isDryRun)
+            : CompletableFuture.completedFuture(false))
+        .thenCompose(
+            hasLostMetadata ->
+                hasLostMetadata
+                    ? CompletableFuture.completedFuture(AcceptedLoss.OF_METADATA)
+                    : acceptShardLosses(database, isDryRun));
+  }
+
+  private CompletableFuture<AcceptedLoss> acceptShardLosses(
+      @Nullable String database, boolean isDryRun) {
     Set<Integer> lostNodeIds = metadata.listFencedNodeIds();
     Predicate<ClusterReport.Shard> isSelected =
         shard ->

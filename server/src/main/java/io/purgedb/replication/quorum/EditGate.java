@@ -3,6 +3,8 @@ package io.purgedb.replication.quorum;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.cluster.ClusterMetadata;
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.DeletionRules;
 import io.purgedb.cluster.RestoreRules;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.replication.copy.Refusals;
@@ -11,6 +13,7 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 
 /** Refuses the edits of read-only databases, and counts the admitted edits that lack a verdict. */
 public final class EditGate {
@@ -19,6 +22,7 @@ public final class EditGate {
   private final EventLoop loop;
   private final Long2IntOpenHashMap pendingCountsByDatabase = new Long2IntOpenHashMap();
   private Set<Long> readOnlyIds = Set.of();
+  private Set<Long> deletingIds = Set.of();
 
   public EditGate(EventLoop loop) {
     this.loop = loop;
@@ -26,10 +30,23 @@ public final class EditGate {
 
   public void applyMetadata(ClusterMetadata metadata) {
     readOnlyIds = RestoreRules.findReadOnlyIds(metadata);
+    deletingIds =
+        metadata.databases().values().stream()
+            .filter(DeletionRules::isDeleting)
+            .map(DatabaseInfo::id)
+            .collect(Collectors.toSet());
+  }
+
+  /** Keeps a node that missed a deletion from completing a read or a purge with this copy. */
+  void checkNotDeleting(long databaseId) {
+    if (!deletingIds.isEmpty() && deletingIds.contains(databaseId)) {
+      throw Refusals.createCopyUnavailable("The database is being deleted.");
+    }
   }
 
   /** Throws a definite refusal if the database is read-only. */
   public void checkWritable(long databaseId) {
+    checkNotDeleting(databaseId);
     if (!readOnlyIds.isEmpty() && readOnlyIds.contains(databaseId)) {
       throw Refusals.createCopyUnavailable(
           "A restore is replacing the database. If it was interrupted, run abort-restore.");

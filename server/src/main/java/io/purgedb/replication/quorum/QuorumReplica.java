@@ -3,6 +3,7 @@ package io.purgedb.replication.quorum;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Mutation;
+import io.purgedb.model.ShardId;
 import io.purgedb.replication.copy.CopyWriter;
 import io.purgedb.replication.copy.LocalCopies;
 import io.purgedb.replication.copy.ShardCopy;
@@ -26,11 +27,13 @@ public final class QuorumReplica {
   private final LocalCopies copies;
   private final CopyWriter writer;
   private final ProposalLocks locks;
+  private final EditGate gate;
 
-  public QuorumReplica(LocalCopies copies, CopyWriter writer, ProposalLocks locks) {
+  public QuorumReplica(LocalCopies copies, CopyWriter writer, ProposalLocks locks, EditGate gate) {
     this.copies = copies;
     this.writer = writer;
     this.locks = locks;
+    this.gate = gate;
   }
 
   public void registerMethods(Rpc rpc) {
@@ -42,7 +45,7 @@ public final class QuorumReplica {
   }
 
   private CompletableFuture<ReadResponse> serveReadRequest(ReadRequest request) {
-    ShardCopy copy = copies.getServingCopy(request.shard());
+    ShardCopy copy = getServingCopy(request.shard());
     DocumentKey key = request.key();
     Document synced = request.acceptsPriorState() ? copy.syncedStates.get(key) : null;
     if (synced != null) {
@@ -78,7 +81,7 @@ public final class QuorumReplica {
 
   private CompletableFuture<StoreResponse> serveProposeRequest(
       ProposeRequest request, boolean needsFullHistory, Consumer<StoreResponse> sendInterim) {
-    ShardCopy copy = copies.getServingCopy(request.shard());
+    ShardCopy copy = getServingCopy(request.shard());
     Mutation mutation = request.mutation();
     writer.checkCapacity(mutation);
     long digest = copy.store.getDigest(request.key());
@@ -111,7 +114,7 @@ public final class QuorumReplica {
   }
 
   private CompletableFuture<StoreResponse> serveMergeRequest(MergeRequest request) {
-    ShardCopy copy = copies.getServingCopy(request.shard());
+    ShardCopy copy = getServingCopy(request.shard());
     Document incoming = request.document();
     CompletableFuture<Document> merge =
         request.isUnanimousPurge()
@@ -132,5 +135,10 @@ public final class QuorumReplica {
   private static <R> CompletableFuture<R> respondAfterSync(
       ShardCopy copy, DocumentKey key, R response) {
     return copy.store.awaitSync(key).thenApply(_ -> response);
+  }
+
+  private ShardCopy getServingCopy(ShardId shard) {
+    gate.checkNotDeleting(shard.databaseId());
+    return copies.getServingCopy(shard);
   }
 }

@@ -15,7 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Former, copied and unmounted data directories, and outdated member lists. */
-final class OperatorMistakeTest {
+final class MetadataHistoryTest {
   private SimulatedMetadataGroup group = startGroup(3);
 
   @Test
@@ -59,14 +59,14 @@ final class OperatorMistakeTest {
     List<SimulatedFileSystem.Snapshot> unmounted = unmountDisksThatHoldSecondDatabase();
     long lostId = group.services[2].getCurrent().version() + 1;
 
-    assertThat(group.scheduler.await(group.services[2].acceptLoss())).isTrue();
+    assertThat(group.scheduler.await(group.services[2].acceptLoss(false))).isTrue();
     assertThat(group.createDatabase(2, "third").databases().get("third").id())
         .isGreaterThan(lostId);
     restartOnDisks(unmounted);
 
     assertThat(group.createDatabase(0, "fourth").databases())
         .containsOnlyKeys("first", "third", "fourth");
-    assertThat(group.scheduler.await(group.services[2].acceptLoss())).isFalse();
+    assertThat(group.scheduler.await(group.services[2].acceptLoss(false))).isFalse();
   }
 
   @Test
@@ -75,7 +75,7 @@ final class OperatorMistakeTest {
     restartOnDisks(List.of(createEmptyDisk(), createEmptyDisk(), createEmptyDisk()));
     assertUnavailable(() -> group.readLatest(0));
 
-    assertThat(group.scheduler.await(group.services[1].acceptLoss())).isTrue();
+    assertThat(group.scheduler.await(group.services[1].acceptLoss(false))).isTrue();
 
     assertThat(group.createDatabase(2, "second").databases()).containsOnlyKeys("second");
   }
