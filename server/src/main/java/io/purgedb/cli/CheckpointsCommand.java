@@ -11,6 +11,7 @@ import io.purgedb.coordinator.admin.CheckpointReport;
 import io.purgedb.coordinator.admin.ExpiryResult;
 import java.io.IOException;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -107,10 +108,19 @@ final class CheckpointsCommand {
       rows.printRows();
       TextTable summary =
           new TextTable(
-              "CONSUMER", "NODE", "CHECKPOINTS", "LAGGING", "EXPIRED", "LAG", "PINNED", "STALLED");
+              "CONSUMER",
+              "DATABASE",
+              "NODE",
+              "CHECKPOINTS",
+              "LAGGING",
+              "EXPIRED",
+              "LAG",
+              "PINNED",
+              "STALLED");
       for (CheckpointListing.Summary each : listing.summary()) {
         summary.addRow(
             each.consumer(),
+            Objects.requireNonNullElse(each.database(), "all"),
             each.node(),
             each.checkpointCount(),
             each.laggingCount(),
@@ -153,7 +163,13 @@ final class CheckpointsCommand {
     void printResult(ExpiryResult result) {
       TextTable table = new TextTable("DATABASE", "SHARD", "NODE", "CONSUMER", "REFUSAL");
       for (ExpiryResult.Refusal each : result.refusals()) {
-        table.addRow(each.database(), each.shard(), each.node(), each.consumer(), each.reason());
+        table.addRow(
+            each.database(),
+            each.shard(),
+            each.node(),
+            each.consumer(),
+            Objects.requireNonNullElse(each.database(), "all"),
+            each.reason());
       }
       table.printRows();
       System.out.printf(

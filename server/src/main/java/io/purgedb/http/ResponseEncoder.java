@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.DateFormatter;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -40,7 +41,6 @@ final class ResponseEncoder {
           "HTTP/1.1 "
               + HttpResponseStatus.valueOf(status)
               + "\r\nCache-Control: must-revalidate\r\n"
-              + (status == 401 ? "WWW-Authenticate: Basic realm=\"PurgeDB\"\r\n" : "")
               + (status == 503 ? "Retry-After: 1\r\n" : "");
     }
   }
@@ -50,6 +50,7 @@ final class ResponseEncoder {
   private final boolean isHeadRequest;
   private final boolean isHttp10;
   private final boolean keepsAlive;
+  private final boolean hasBasicChallenge;
 
   ResponseEncoder(
       ByteBufAllocator allocator, HttpRequest request, Response response, boolean mayKeepAlive) {
@@ -57,6 +58,9 @@ final class ResponseEncoder {
     this.response = response;
     isHeadRequest = request.method().equals(HttpMethod.HEAD);
     isHttp10 = request.protocolVersion().equals(HttpVersion.HTTP_1_0);
+    // A challenge opens a browser's password dialog, whose credentials a script cannot discard.
+    hasBasicChallenge =
+        response.status == 401 && !request.headers().contains(HttpHeaderNames.X_REQUESTED_WITH);
     // HTTP/1.0 has no chunks, so closing the connection ends a stream.
     keepsAlive = mayKeepAlive && !(isHttp10 && response.source != null);
   }
@@ -87,6 +91,9 @@ final class ResponseEncoder {
     StringBuilder head = HEAD_BUILDER.get();
     head.setLength(0);
     head.append(STATUS_LINES[response.status]).append(getDateLine());
+    if (hasBasicChallenge) {
+      head.append("WWW-Authenticate: Basic realm=\"PurgeDB\"\r\n");
+    }
     if (response.status != 304) {
       head.append("Content-Type: ").append(response.contentType).append("\r\n");
       if (response.source == null) {

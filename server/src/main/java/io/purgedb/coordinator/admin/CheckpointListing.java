@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Checkpoints, and their totals by consumer. It lacks those held by {@code unreachableNodes}. */
 public record CheckpointListing(
@@ -14,10 +15,12 @@ public record CheckpointListing(
    * The checkpoints of one consumer.
    *
    * @param consumer {@code peer} for the checkpoints of a node on other nodes, or else their name
+   * @param database null for a peer, whose checkpoints in all databases are summed
    * @param node the peer, or else the node that holds the checkpoints
    */
   public record Summary(
       String consumer,
+      @Nullable String database,
       int node,
       int checkpointCount,
       long laggingCount,
@@ -26,18 +29,21 @@ public record CheckpointListing(
       long pinnedBytes,
       long maxStalledSeconds) {}
 
-  private record Group(String consumer, int node) {}
+  private record Group(String consumer, @Nullable String database, int node) {}
 
   public static CheckpointListing create(
       List<CheckpointReport> checkpoints, List<Integer> unreachableNodes) {
     Map<Group, List<CheckpointReport>> groups =
-        new TreeMap<>(Comparator.comparing(Group::consumer).thenComparingInt(Group::node));
+        new TreeMap<>(
+            Comparator.comparing(Group::consumer)
+                .thenComparing(group -> String.valueOf(group.database()))
+                .thenComparingInt(Group::node));
     for (CheckpointReport checkpoint : checkpoints) {
       Integer peerNode = checkpoint.consumerNode();
       Group group =
           peerNode != null
-              ? new Group("peer", peerNode)
-              : new Group(checkpoint.consumer(), checkpoint.node());
+              ? new Group("peer", null, peerNode)
+              : new Group(checkpoint.consumer(), checkpoint.database(), checkpoint.node());
       groups.computeIfAbsent(group, _ -> new ArrayList<>()).add(checkpoint);
     }
     List<Summary> summary = new ArrayList<>();
@@ -53,6 +59,7 @@ public record CheckpointListing(
   private static Summary summarizeGroup(Group group, List<CheckpointReport> members) {
     return new Summary(
         group.consumer(),
+        group.database(),
         group.node(),
         members.size(),
         members.stream().filter(each -> each.state() == CheckpointReport.State.LAGGING).count(),

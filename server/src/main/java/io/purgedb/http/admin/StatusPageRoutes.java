@@ -11,7 +11,10 @@ import java.io.InputStream;
 import java.util.List;
 import java.util.Objects;
 
-/** Serves the files of the status page at {@code /_utils}, from the jar. */
+/**
+ * Serves the files of the status page at {@code /_utils}, from the jar. They are public, because
+ * they hold no data and include the sign-in form.
+ */
 public final class StatusPageRoutes {
   /** The page runs only its own scripts, and connects only to this node. */
   private static final String CONTENT_SECURITY_POLICY =
@@ -23,7 +26,8 @@ public final class StatusPageRoutes {
   public static void addTo(RouteTable routes) throws IOException {
     addFile(routes, "/_utils", "index.html", "text/html");
     addFile(routes, "/_utils/status.css", "status.css", "text/css");
-    for (String script : List.of("status.js", "elements.js", "latency.js")) {
+    for (String script :
+        List.of("status.js", "elements.js", "latency.js", "receipts.js", "session.js")) {
       addFile(routes, "/_utils/" + script, script, "text/javascript");
     }
   }
@@ -37,7 +41,7 @@ public final class StatusPageRoutes {
     routes.add(
         HttpMethod.GET,
         path,
-        Access.SERVER_ADMIN,
+        Access.PUBLIC,
         _ ->
             completedFuture(
                 Response.create(200, mediaType + "; charset=utf-8", content)

@@ -74,3 +74,8 @@ export function formatSeconds(seconds) {
   }
   return seconds < 7200 ? `${Math.round(seconds / 60)} min` : `${(seconds / 3600).toFixed(1)} h`;
 }
+
+/** Returns the start of a sentence, such as "Nodes 0 and 2". @type {(nodeIds: number[]) => string} */
+export function formatNodes(nodeIds) {
+  return `${nodeIds.length === 1 ? 'Node' : 'Nodes'} ${new Intl.ListFormat('en').format(nodeIds.map(String))}`;
+}

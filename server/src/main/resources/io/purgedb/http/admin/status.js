@@ -1,9 +1,11 @@
 // @ts-check
 // Polls the node's API and renders each section. docs/administration.md describes the responses.
 import {
-  createBadge, createCountBadges, createElement, createTable, formatBytes, formatCount, formatSeconds,
+  createBadge, createCountBadges, createElement, createTable, formatBytes, formatCount, formatNodes, formatSeconds,
 } from './elements.js';
 import {resetLatencies, updateLatencies} from './latency.js';
+import {includeOlderReceipts, renderReceipts} from './receipts.js';
+import {describeError, fetchResponse, ResponseError, restoreSession} from './session.js';
 
 /**
  * @typedef {{elapsed_seconds: number | null, pending_count: number, rate: number,
@@ -19,31 +21,18 @@ import {resetLatencies, updateLatencies} from './latency.js';
  *   reason: string | null}} Copy
  * @typedef {{is_converged: boolean, has_metadata_majority: boolean, unreachable_nodes: number[],
  *   nodes: Member[], databases: Database[], copies: Copy[]}} Status
- * @typedef {{consumer: string, node: number, lagging_count: number, expired_count: number,
+ * @typedef {{consumer: string, database: string | null, node: number, lagging_count: number, expired_count: number,
  *   lag: number, pinned_bytes: number, max_stalled_seconds: number}} Consumer
- * @typedef {{reference: string, state: string, target_count: number, purged_count: number,
- *   owed: {node: number, task: string, consumer: string | null}[]}} Receipt
  */
 
 const POLL_PERIOD_MILLIS = 2000;
 const RECEIPT_POLL_PERIOD_MILLIS = 5000;
-const REQUEST_TIMEOUT_MILLIS = 15_000;
+/** Above the time for which the server waits for a silent node. */
+const STALE_AFTER_MILLIS = 4000;
 const MAX_CONSUMER_COUNT = 8;
-const RECEIPT_COUNT_PER_DATABASE = 5;
 
 /** @type {string[]} */
 let databaseNames = [];
-
-/** @type {(path: string) => Promise<Response>} */
-async function fetchResponse(path) {
-  // The origin omits the credentials of the page's URL, which fetch refuses.
-  const response = await fetch(location.origin + path,
-    {cache: 'no-store', signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS)});
-  if (!response.ok) {
-    throw new Error(`${path} answered ${response.status}`);
-  }
-  return response;
-}
 
 /** @type {(elementId: string, ...children: (Node | string)[]) => void} */
 function setContent(elementId, ...children) {
@@ -56,7 +45,7 @@ function renderSummary(status) {
   const problems = [
     shardCount > 0 && `${shardCount} shards have no quorum`,
     !status.has_metadata_majority && 'No metadata majority',
-    status.unreachable_nodes.length > 0 && `Unreachable nodes: ${status.unreachable_nodes.join(', ')}`,
+    status.unreachable_nodes.length > 0 && `${formatNodes(status.unreachable_nodes)} cannot be reached`,
     status.nodes.some((node) => node.totals?.accepts_writes === false) && 'A disk is full',
   ].filter(Boolean);
   if (problems.length > 0) {
@@ -158,9 +147,10 @@ async function updateCheckpoints() {
     .sort((first, second) => second.expired_count - first.expired_count || second.lag - first.lag);
   const omittedCount = consumers.length - MAX_CONSUMER_COUNT;
   setContent('checkpoints',
-    createTable(['Consumer', 'Node', '#Records', '#Pinned', '#Stalled', '#Expired'],
+    createTable(['Consumer', 'Database', 'Node', '#Records', '#Pinned', '#Stalled', '#Expired'],
       consumers.slice(0, MAX_CONSUMER_COUNT).map((each) => [
-        createElement('span', 'text', each.consumer), String(each.node), formatCount(each.lag),
+        createElement('span', 'text', each.consumer), createElement('span', 'text', each.database ?? 'all'),
+        String(each.node), formatCount(each.lag),
         formatBytes(each.pinned_bytes), formatSeconds(each.max_stalled_seconds),
         formatCount(each.expired_count)]),
       'Every consumer is current.'),
@@ -181,58 +171,52 @@ async function updateLatency() {
     'No requests since this page was opened.'));
 }
 
-/** @type {(receipt: Receipt) => (HTMLElement | string)[]} */
-function renderReceipt(receipt) {
-  const nodeIds = [...new Set(receipt.owed.map((obligation) => obligation.node))].sort((a, b) => a - b);
-  const waits = createElement('span', 'text',
-    nodeIds.length === 0 ? '–' : `${nodeIds.length === 1 ? 'node' : 'nodes'} ${nodeIds.join(', ')}`);
-  waits.title = receipt.owed
-    .map(({node, task, consumer}) => `Node ${node}: ${task} ${consumer ?? ''}`).join('\n');
-  return [
-    createElement('span', 'text', receipt.reference),
-    createBadge(receipt.state),
-    `${formatCount(receipt.purged_count)} / ${formatCount(receipt.target_count)}`,
-    waits,
-  ];
-}
-
 /** @type {() => Promise<void>} */
 async function updateReceipts() {
-  const rows = [];
-  const errors = [];
-  for (const name of databaseNames) {
-    try {
-      const path = `/${encodeURIComponent(name)}/_erasures?limit=${RECEIPT_COUNT_PER_DATABASE}`;
-      /** @type {{erasures: Receipt[]}} */
-      const {erasures} = await (await fetchResponse(path)).json();
-      rows.push(...erasures.map((receipt) => [name, ...renderReceipt(receipt)]));
-    } catch (error) {
-      errors.push(createElement('p', 'error', String(error)));
-    }
-  }
-  setContent('receipts', ...errors, createTable(
-    ['Database', 'Reference', 'State', '#Purged', 'Waits for'], rows,
-    errors.length > 0 ? '' : 'No erasure orders.'));
+  const {elements, hasOlder} = await renderReceipts(databaseNames);
+  setContent('receipts', ...elements);
+  document.getElementById('older-receipts')?.toggleAttribute('hidden', !hasOlder);
 }
 
 /**
- * Runs `update` now, and again after each period while the page is visible. A failure replaces the
- * content of `elementId`.
+ * Runs `update` now, and again after each period while the page is visible. While it is late or
+ * has failed, the elements `elementIds` are marked as stale.
  *
- * @type {(update: () => Promise<void>, elementId: string, periodMillis?: number) => Promise<void>}
+ * @type {(update: () => Promise<void>, elementIds: string[], periodMillis?: number) => Promise<void>}
  */
-async function startPolling(update, elementId, periodMillis = POLL_PERIOD_MILLIS) {
+async function startPolling(update, elementIds, periodMillis = POLL_PERIOD_MILLIS) {
+  /** @type {(reason: string | null) => void} */
+  const setStaleness = (reason) => {
+    elementIds.forEach((id) => document.getElementById(id)?.classList.toggle('stale', reason !== null));
+    if (elementIds.includes('summary')) {
+      setContent('staleness', reason === null ? '' : `No current data. ${reason}`);
+    }
+  };
+  const staleTimer = setTimeout(() => setStaleness(describeError(null)), STALE_AFTER_MILLIS);
   try {
-    if (!document.hidden) {
+    if (document.hidden) {
+      setStaleness('The page was hidden.');
+    } else {
       await update();
+      setStaleness(null);
     }
   } catch (error) {
-    setContent(elementId, createElement('span', 'error', `No current data. ${error}`));
+    setStaleness(describeError(error));
+    if (error instanceof ResponseError && error.status === 401) {
+      location.reload();
+    }
   }
-  setTimeout(() => startPolling(update, elementId, periodMillis), periodMillis);
+  clearTimeout(staleTimer);
+  setTimeout(() => startPolling(update, elementIds, periodMillis), periodMillis);
 }
 
-startPolling(updateCheckpoints, 'checkpoints');
-startPolling(updateLatency, 'latency');
-await startPolling(updateStatus, 'summary');
-startPolling(updateReceipts, 'receipts', RECEIPT_POLL_PERIOD_MILLIS);
+if (await restoreSession()) {
+  document.getElementById('older-receipts')?.addEventListener('click', () => {
+    includeOlderReceipts();
+    updateReceipts();
+  });
+  startPolling(updateCheckpoints, ['checkpoints']);
+  startPolling(updateLatency, ['latency']);
+  await startPolling(updateStatus, ['summary', 'shards', 'nodes', 'catch-up']);
+  startPolling(updateReceipts, ['receipts'], RECEIPT_POLL_PERIOD_MILLIS);
+}

@@ -1,0 +1,201 @@
+package io.purgedb.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.sun.security.auth.module.UnixSystem;
+import io.purgedb.system.harness.Launcher;
+import io.purgedb.system.harness.Polling;
+import io.purgedb.system.harness.TestDocument;
+import io.purgedb.system.harness.TestNode;
+import io.purgedb.system.harness.ThreeNodeTestBase;
+import java.io.File;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.logging.Level;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.openqa.selenium.By;
+import org.openqa.selenium.OutputType;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+
+/** Opens the status page in headless Chromium. */
+class StatusPageTest extends ThreeNodeTestBase {
+  private ChromeDriver browser;
+  private TestNode node;
+
+  @BeforeEach
+  void openPage() {
+    node = cluster.getNode(0);
+    browser = startBrowser();
+    browser.get(node.getUrl() + "/_utils/");
+    submitPassword(Launcher.PASSWORD);
+    waitForText("#summary", "All copies are serving");
+  }
+
+  @AfterEach
+  void closeBrowser() {
+    if (browser != null) {
+      browser.quit();
+    }
+  }
+
+  @Test
+  void showsAFailedNodeAndItsCheckpointLag() {
+    List<TestDocument> documents = database.createDocuments(node, "secret", 5);
+    int copyCount = countElements(".copy");
+    assertThat(copyCount).isGreaterThanOrEqualTo(24);
+
+    cluster.getNode(2).killProcess();
+    database.purgeAllRevisions(node, documents);
+    waitForText("#summary", "Node 2 cannot be reached");
+    assertThat(countElements(".copy[data-state=unreachable]")).isEqualTo(copyCount / 3);
+    waitForText("#checkpoints", "peer all 2 10");
+    waitForText("#latency", "POST /{db}/_purge");
+
+    String reference = "<img src=x onerror=alert(1)> & Zoë";
+    submitOrder(database.getPath("_erasures"), "secret0", reference);
+    waitForText("#receipts", reference + " 0 of 1");
+    waitForText("#receipts", "Node 2 must respond.");
+    assertThat(countElements("img")).isZero();
+
+    cluster.getNode(2).getFiles().deleteData();
+    cluster.restoreNodes();
+    waitForText("#catch-up", "2 complete");
+    assertThat(getText("body")).doesNotContain("secret");
+    assertThat(browser.manage().logs().get("browser").getAll())
+        .noneMatch(
+            entry ->
+                entry.getLevel().equals(Level.SEVERE) && entry.getMessage().contains("_utils"));
+  }
+
+  @Test
+  void marksItsDataAsStaleWhileTheServingNodeIsPausedOrDead() {
+    node.pauseProcess();
+    waitForText("#staleness", "does not answer");
+    assertThat(countElements("#shards.stale, #nodes.stale")).isEqualTo(2);
+    assertThat(getText("body")).doesNotContain("All copies are serving");
+
+    node.resumeProcess();
+    waitForText("body", "All copies are serving");
+    assertThat(countElements("#shards.stale")).isZero();
+
+    node.killProcess();
+    waitForText("#staleness", "does not answer");
+    assertThat(countElements("#shards.stale")).isOne();
+  }
+
+  @Test
+  void listsOlderOrdersAndEachConsumerOfADatabaseWithALongName() throws Exception {
+    String name = "clinic-" + "x".repeat(52);
+    node.sendUntilDefinite("PUT", "/" + name, null);
+    for (String path : List.of("/" + name + "/", database.getPath(""))) {
+      node.sendUntilDefinite("PUT", path + "_purge_consumers/warehouse", Map.of());
+      submitOrder(path + "_erasures", "mistyped", "oldest case");
+    }
+    for (int index = 0; index < 20; index++) {
+      submitOrder("/" + name + "/_erasures", "unknown" + index, "case " + index);
+    }
+
+    waitForText("#receipts", "saved " + name + " case 19 0 of 1");
+    assertThat(getText("#receipts"))
+        .contains("1 of the ids never existed.")
+        .doesNotContain("oldest case");
+    browser.findElement(By.id("older-receipts")).click();
+    waitForText("#receipts", name + " oldest case");
+    waitForText("#receipts", "must wait for external/warehouse.");
+    waitForText("#checkpoints", "external/warehouse " + name);
+    assertThat(browser.executeScript("return receipts.scrollWidth - receipts.clientWidth"))
+        .isEqualTo(0L);
+    Files.write(Path.of("target/status-page.png"), browser.getScreenshotAs(OutputType.BYTES));
+    node.sendUntilDefinite("DELETE", "/" + name, null);
+  }
+
+  @Test
+  void keepsNoCredentialsAfterTheSessionEnds() {
+    browser.findElement(By.id("sign-out")).click();
+    submitPassword("mistyped");
+    waitForText("#session-error", "incorrect");
+    assertThat(countElements(".copy")).isZero();
+    assertThat(browser.manage().getCookieNamed("AuthSession")).isNull();
+    assertThat(
+            browser.executeAsyncScript(
+                """
+                fetch('/_cluster/status', {headers: {'X-Requested-With': 'fetch'}}).then((response) =>
+                  arguments[0](`${response.status} ${response.headers.get('WWW-Authenticate')}`));
+                """))
+        .isEqualTo("401 null");
+  }
+
+  private void submitPassword(String password) {
+    waitForText("body", "Sign in as");
+    browser.findElement(By.name("name")).sendKeys(Launcher.USER);
+    browser.findElement(By.name("password")).sendKeys(password + "\n");
+  }
+
+  private void submitOrder(String path, String id, String reference) {
+    node.sendUntilDefinite("POST", path, Map.of("ids", List.of(id), "reference", reference))
+        .expectStatus(202);
+  }
+
+  private int countElements(String selector) {
+    return browser.findElements(By.cssSelector(selector)).size();
+  }
+
+  /** Uses one script, because the page may reload between two commands. */
+  private String getText(String selector) {
+    return String.valueOf(
+            browser.executeScript(
+                "return document.querySelector(arguments[0])?.innerText", selector))
+        .replaceAll("\\s+", " ");
+  }
+
+  private void waitForText(String selector, String expectedText) {
+    Polling.waitUntil(
+        "'" + expectedText + "' in " + selector,
+        () -> getText(selector),
+        text -> text.contains(expectedText));
+  }
+
+  private static ChromeDriver startBrowser() {
+    ChromeOptions options =
+        new ChromeOptions()
+            .setBinary(findProgram("chromium"))
+            .addArguments(
+                "--headless",
+                "--window-size=1400,1000",
+                "--disable-gpu",
+                "--disable-quic",
+                "--no-first-run",
+                "--disable-background-networking",
+                "--disable-component-update",
+                "--disable-sync",
+                "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1");
+    if (new UnixSystem().getUid() == 0) {
+      options.addArguments("--no-sandbox");
+    }
+    return new ChromeDriver(
+        new ChromeDriverService.Builder()
+            .usingDriverExecutable(findProgram("chromedriver"))
+            .build(),
+        options);
+  }
+
+  /** Skips the test without the program. {@code .ci/run} installs it. */
+  private static File findProgram(String name) {
+    Optional<File> program =
+        Stream.of(System.getenv("PATH").split(":"))
+            .map(directory -> new File(directory, name))
+            .filter(File::canExecute)
+            .findFirst();
+    assumeTrue(program.isPresent(), name + " is not on PATH");
+    return program.orElseThrow();
+  }
+}
