@@ -7,34 +7,35 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
+import java.util.function.IntConsumer;
 import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 
-/** Collects a request body in one array, whose capacity is reserved in the in-flight budget. */
+/** Collects a request body in one array, and reserves its growth beyond the expected size. */
 final class BufferedBody extends BodyReceiver {
   private static final byte[] NO_BYTES = {};
   private static final int MAX_INLINE_SIZE_BYTES = 64 << 10;
   private static final int INFLATE_BUFFER_BYTES = 16 << 10;
 
-  private final InFlightBudget.Reservation reservation;
+  private final IntConsumer reserveBytes;
   private final boolean isCompressed;
-  private byte[] bytes = NO_BYTES;
+  private byte[] bytes;
   private int size;
 
   BufferedBody(
       int expectedSizeBytes,
       int maxSizeBytes,
       @Nullable String contentEncoding,
-      InFlightBudget.Reservation reservation) {
+      IntConsumer reserveBytes) {
     super(maxSizeBytes);
-    this.reservation = reservation;
+    this.reserveBytes = reserveBytes;
     isCompressed = contentEncoding != null && !contentEncoding.equalsIgnoreCase("identity");
     if (isCompressed
         && !"gzip".equalsIgnoreCase(contentEncoding)
         && !"x-gzip".equalsIgnoreCase(contentEncoding)) {
       throw new DatabaseException(415, "bad_content_type", "Content-Encoding must be gzip.");
     }
-    ensureCapacity(expectedSizeBytes);
+    bytes = expectedSizeBytes == 0 ? NO_BYTES : new byte[expectedSizeBytes];
   }
 
   @Override
@@ -83,7 +84,7 @@ final class BufferedBody extends BodyReceiver {
   private void ensureCapacity(int minCapacity) {
     if (minCapacity > bytes.length) {
       int capacity = Math.clamp(2L * bytes.length, minCapacity, maxSizeBytes);
-      reservation.reserveBytes(capacity - bytes.length);
+      reserveBytes.accept(capacity - bytes.length);
       bytes = Arrays.copyOf(bytes, capacity);
     }
   }

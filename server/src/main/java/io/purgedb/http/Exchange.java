@@ -11,6 +11,8 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.scheduler.WorkClass;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,12 +24,19 @@ final class Exchange {
   /** A larger body that a refusal leaves unread costs the client its connection. */
   private static final long MAX_DISCARDED_BODY_BYTES = 1 << 20;
 
+  /** A point read with a larger response is refused while unread responses fill its share. */
+  private static final int MAX_UNRESERVED_RESPONSE_BYTES = 64 << 10;
+
+  private static final int MAX_UNMONITORED_BODY_BYTES = 4 << 10;
+
   private final HttpServer server;
   private final HttpConnection connection;
   private final HttpRequest head;
   private final long startNanos = System.nanoTime();
 
-  private InFlightBudget.@Nullable Reservation reservation;
+  private @Nullable RequestResources resources;
+  private @Nullable StalledClientMonitor stallMonitor;
+  private @Nullable Future<?> memoryTimer;
   private @Nullable Route route;
   private @Nullable Request request;
   private @Nullable BodyReceiver receiver;
@@ -106,20 +115,64 @@ final class Exchange {
     }
     if (isRequestComplete && currentReceiver instanceof BufferedBody body) {
       receiver = null;
-      isHandlerRunning = true;
-      if (body.needsBackgroundThread()) {
-        server.backgroundExecutor.execute(
-            () -> {
-              getWorkClass().makeCurrent();
-              runHandler(body);
-            });
+      if (RouteClasses.loadsBatches(Objects.requireNonNull(route))) {
+        awaitMemory(Objects.requireNonNull(resources).reserveBatch(), () -> startHandler(body));
       } else {
-        connection.startRequest(getWorkClass(), () -> runHandler(body));
+        startHandler(body);
       }
     }
   }
 
-  /** Reports that the connection is closed. A running handler keeps its reservation. */
+  private void startHandler(BufferedBody body) {
+    isHandlerRunning = true;
+    if (body.needsBackgroundThread()) {
+      server.backgroundExecutor.execute(
+          () -> {
+            getWorkClass().makeCurrent();
+            runHandler(body);
+          });
+    } else {
+      connection.startRequest(getWorkClass(), () -> runHandler(body));
+    }
+  }
+
+  /** Runs {@code nextStep} once {@code grant} completes, or answers 503 after the timeout. */
+  private void awaitMemory(CompletableFuture<Void> grant, Runnable nextStep) {
+    if (grant.isDone()) {
+      runStep(nextStep);
+      return;
+    }
+    Future<?> timer =
+        connection
+            .getLoop()
+            .schedule(
+                this::refuseForMemory,
+                server.limits.memoryTimeout().toNanos(),
+                TimeUnit.NANOSECONDS);
+    memoryTimer = timer;
+    grant.thenRun(
+        () -> {
+          if (!timer.isDone()) {
+            timer.cancel(false);
+            runStep(nextStep);
+          }
+        });
+  }
+
+  private void refuseForMemory() {
+    respondWithFailure(Objects.requireNonNull(resources).createMemoryError());
+  }
+
+  private void runStep(Runnable step) {
+    try {
+      step.run();
+    } catch (DatabaseException error) {
+      respondWithFailure(error);
+    }
+    connection.processInbound();
+  }
+
+  /** Reports that the connection is closed. A running handler keeps its resources. */
   void abort() {
     isAborted = true;
     reportResponse();
@@ -130,7 +183,7 @@ final class Exchange {
       streamer.close();
     }
     if (!isHandlerRunning) {
-      releaseReservation();
+      releaseResources();
     }
   }
 
@@ -158,34 +211,58 @@ final class Exchange {
     } else if (response.source != null) {
       Objects.requireNonNull(streamer).start();
     } else {
-      writeLast(encoder.encodeResponse(), encoder.keepsAlive());
+      writeResponse(encoder.encodeResponse(), encoder.keepsAlive());
     }
   }
 
-  /** Writes part of the response, which counts as in flight until the socket has accepted it. */
+  private void writeResponse(ByteBuf buffer, boolean keepsAlive) {
+    if (buffer.readableBytes() > MAX_UNRESERVED_RESPONSE_BYTES
+        && getWorkClass() == WorkClass.READ
+        && resources != null
+        && !resources.getOutput().tryResize(buffer.readableBytes())) {
+      buffer.release();
+      refuseForMemory();
+    } else {
+      writeLast(buffer, keepsAlive);
+    }
+  }
+
+  /** Writes part of the response, which holds memory until the socket has accepted it. */
   void writeChunk(ByteBuf buffer, Runnable onWritten) {
     int sizeBytes = buffer.readableBytes();
-    chargeBytes(sizeBytes);
     connection.write(
         buffer,
         () -> {
-          chargeBytes(-sizeBytes);
+          setUnsentBytes(0);
           onWritten.run();
         });
+    if (connection.hasPendingWrite()) {
+      monitorClient();
+      setUnsentBytes(sizeBytes);
+    }
   }
 
-  private void chargeBytes(int sizeBytes) {
-    if (reservation != null) {
-      reservation.chargeBytes(sizeBytes);
+  private void setUnsentBytes(int sizeBytes) {
+    if (resources != null && stallMonitor != null) {
+      resources.getOutput().forceResize(sizeBytes);
+    }
+  }
+
+  private void monitorClient() {
+    if (resources != null && stallMonitor == null) {
+      stallMonitor = new StalledClientMonitor(connection, resources);
     }
   }
 
   /** Writes the last bytes of the response. */
   void writeLast(ByteBuf buffer, boolean keepsAlive) {
     reportResponse();
-    int sizeBytes = buffer.readableBytes();
-    connection.write(buffer, () -> finishResponse(keepsAlive));
-    chargeBytes(sizeBytes);
+    if (resources != null) {
+      Objects.requireNonNull(request).discardBody();
+      streamer = null;
+      resources.releaseInput();
+    }
+    writeChunk(buffer, () -> finishResponse(keepsAlive));
   }
 
   private void reportResponse() {
@@ -221,23 +298,32 @@ final class Exchange {
       respondWithFailure(failure);
       return;
     }
-    try {
-      route = admitted;
-      server.checkOverload(admitted);
-      // Reserved only now, so that requests which await a password hash cannot use up the budget.
-      reservation = server.budget.reserveRequest();
-      startBody(admitted, Objects.requireNonNull(request));
-    } catch (DatabaseException error) {
-      respondWithFailure(error);
-    }
-    connection.processInbound();
+    route = admitted;
+    runStep(() -> reserveBody(admitted, Objects.requireNonNull(request)));
   }
 
-  private void startBody(Route route, Request request) {
+  /** The socket is not read until the body has its memory. */
+  private void reserveBody(Route route, Request request) {
+    server.checkOverload(route);
     int maxStreamedBytes =
         route.streamsBody() ? route.maxBodyBytes() : route.handler().getMaxStreamedBytes(request);
     BodyReceiver.checkSize(contentLength, Math.max(route.maxBodyBytes(), maxStreamedBytes));
-    request.reservation = reservation;
+    // Acquired only now, so that requests which await a password hash cannot use up the slots.
+    resources = connection.acquireResources(route.workClass());
+    request.resources = resources;
+    if (contentLength == 0 || maxStreamedBytes > 0) {
+      startBody(route, request, maxStreamedBytes);
+    } else {
+      awaitMemory(
+          resources.awaitBuffers(contentLength * RouteClasses.getBodyExpansionFactor(route)),
+          () -> startBody(route, request, 0));
+    }
+  }
+
+  private void startBody(Route route, Request request, int maxStreamedBytes) {
+    if (contentLength > MAX_UNMONITORED_BODY_BYTES || !canDiscardBody) {
+      monitorClient();
+    }
     if (maxStreamedBytes > 0) {
       StreamedBody body = new StreamedBody(maxStreamedBytes, connection, getWorkClass());
       request.bodySource = body;
@@ -248,7 +334,10 @@ final class Exchange {
               (int) contentLength,
               route.maxBodyBytes(),
               request.findHeader(HttpHeaderNames.CONTENT_ENCODING),
-              Objects.requireNonNull(reservation));
+              sizeBytes ->
+                  request
+                      .getResources()
+                      .reserveBytes((long) sizeBytes * RouteClasses.getBodyExpansionFactor(route)));
     }
     if (!canDiscardBody && HttpUtil.is100ContinueExpected(head)) {
       connection.write(Unpooled.wrappedBuffer(ResponseEncoder.CONTINUE), () -> {});
@@ -289,7 +378,7 @@ final class Exchange {
 
   private void respondWithFeed(Response response, BodySource source) {
     try {
-      Objects.requireNonNull(reservation).convertToFeed();
+      Objects.requireNonNull(resources).convertToFeed(server.feedSlots);
     } catch (DatabaseException refusal) {
       source.close();
       respondWithFailure(refusal);
@@ -307,7 +396,7 @@ final class Exchange {
     if (receiver != null) {
       abortReceiver(DatabaseException.createBadRequest("The response is already complete."));
     }
-    releaseReservation();
+    releaseResources();
     if (keepsAlive) {
       connection.processInbound();
     } else {
@@ -321,10 +410,16 @@ final class Exchange {
     aborted.abort(cause);
   }
 
-  private void releaseReservation() {
-    if (reservation != null) {
-      reservation.release();
-      reservation = null;
+  private void releaseResources() {
+    if (memoryTimer != null) {
+      memoryTimer.cancel(false);
+    }
+    if (stallMonitor != null) {
+      stallMonitor.cancelTimer();
+    }
+    if (resources != null) {
+      resources.releaseAll();
+      resources = null;
     }
   }
 }

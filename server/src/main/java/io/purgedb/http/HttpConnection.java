@@ -49,6 +49,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private @Nullable Future<?> idleTimer;
   private int idleCheckCount;
   private int pendingWriteCount;
+  private long progressCount;
   private boolean isProcessing;
   private boolean isClosing;
 
@@ -60,6 +61,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   EventLoop getLoop() {
     return channel.eventLoop();
+  }
+
+  /** Takes a request slot of {@code workClass}, or throws status 503. */
+  RequestResources acquireResources(WorkClass workClass) {
+    return new RequestResources(loop, workClass, server.requestSlots.get(workClass.getIndex()));
   }
 
   Client getClient() {
@@ -152,7 +158,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     isProcessing = true;
     try {
       while (!inbound.isEmpty() && isWaitingForInput()) {
-        idleCheckCount = 0;
+        recordProgress();
         processMessage(inbound.remove());
       }
     } finally {
@@ -175,7 +181,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** Writes {@code buffer}, and runs {@code onWritten} once the socket has accepted all of it. */
   void write(ByteBuf buffer, Runnable onWritten) {
     ChannelFuture write = channel.writeAndFlush(buffer, createWritePromise(buffer));
-    idleCheckCount = 0;
+    recordProgress();
     if (write.isSuccess()) {
       onWritten.run();
       return;
@@ -184,7 +190,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     write.addListener(
         _ -> {
           pendingWriteCount--;
-          idleCheckCount = 0;
+          recordProgress();
           runOrClose(write.isSuccess() ? onWritten : channel::close);
         });
   }
@@ -204,6 +210,23 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
     Future<?> timer = getLoop().schedule(() -> channel.close(), LINGER_SECONDS, TimeUnit.SECONDS);
     channel.closeFuture().addListener(_ -> timer.cancel(false));
+  }
+
+  void closeImmediately() {
+    channel.close();
+  }
+
+  boolean hasPendingWrite() {
+    return pendingWriteCount > 0;
+  }
+
+  boolean isWaitingForClient() {
+    return hasPendingWrite() || isWaitingForInput();
+  }
+
+  /** Returns a number that changes whenever the client sends or reads. */
+  long getProgressCount() {
+    return progressCount;
   }
 
   private boolean isWaitingForInput() {
@@ -234,7 +257,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
               @Override
               public void operationProgressed(
                   ChannelProgressiveFuture future, long progress, long total) {
-                idleCheckCount = 0;
+                recordProgress();
               }
 
               @Override
@@ -242,9 +265,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             });
   }
 
+  private void recordProgress() {
+    idleCheckCount = 0;
+    progressCount++;
+  }
+
   private void checkIdleTimeout() {
-    if (pendingWriteCount == 0 && !isWaitingForInput()) {
-      idleCheckCount = 0;
+    if (!isWaitingForClient()) {
+      recordProgress();
     } else if (++idleCheckCount > IDLE_CHECKS_PER_TIMEOUT) {
       channel.close();
     }

@@ -15,8 +15,10 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.linux.EpollEventLoop;
+import io.purgedb.runtime.scheduler.WorkClass;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -42,9 +44,12 @@ public final class HttpServer implements AutoCloseable {
 
   final Admission admission;
   final HttpLimits limits;
-  final InFlightBudget budget;
+  final RequestSlots feedSlots;
 
-  /** Runs the handlers of large bodies. The in-flight budget bounds its queue. */
+  /** By the index of the work class. */
+  final List<RequestSlots> requestSlots;
+
+  /** Runs the handlers of large bodies. The memory budget bounds its queue. */
   final ExecutorService backgroundExecutor;
 
   private final List<EpollEventLoop> loops;
@@ -66,7 +71,14 @@ public final class HttpServer implements AutoCloseable {
     this.tls = tls;
     this.admission = admission;
     this.limits = limits;
-    budget = new InFlightBudget(limits);
+    feedSlots = new RequestSlots(limits.getMaxFeedCount(), "open change feeds");
+    requestSlots =
+        Arrays.stream(WorkClass.values())
+            .map(
+                each ->
+                    new RequestSlots(
+                        limits.maxInFlightRequestCount(), each.getLabel() + " requests in flight"))
+            .toList();
     backgroundExecutor =
         Executors.newFixedThreadPool(loops.size(), new DefaultThreadFactory("http-body", true));
     binding =

@@ -12,6 +12,7 @@ import java.util.List;
  * thread-safe.
  */
 public final class JsonWriter {
+  private static final int MAX_RETAINED_BYTES = 4 << 10;
   private static final byte[] HEX_DIGITS = "0123456789abcdef".getBytes(StandardCharsets.US_ASCII);
 
   private byte[] bytes;
@@ -145,6 +146,10 @@ public final class JsonWriter {
   /** Removes and returns the bytes written so far. Later writes continue the same JSON text. */
   public byte[] takeBytes() {
     byte[] result = Arrays.copyOf(bytes, size);
+    if (bytes.length > MAX_RETAINED_BYTES) {
+      // A stream that waits for its client must not retain the array of its largest batch.
+      bytes = new byte[MAX_RETAINED_BYTES];
+    }
     size = 0;
     return result;
   }

@@ -35,7 +35,7 @@ public final class Request {
   // The connection sets these before it calls the handler.
   @Nullable DatabaseInfo database;
   @Nullable BodySource bodySource;
-  InFlightBudget.@Nullable Reservation reservation;
+  @Nullable RequestResources resources;
   byte[] body = NO_BYTES;
   @Nullable Client client;
   Caller caller = Caller.ANONYMOUS;
@@ -116,12 +116,21 @@ public final class Request {
    * thread at a time may call it, before the handler's future completes.
    */
   public void reserveBytes(int sizeBytes) {
-    Objects.requireNonNull(reservation).reserveBytes(sizeBytes);
+    getResources().reserveBytes(sizeBytes);
+  }
+
+  public RequestResources getResources() {
+    return Objects.requireNonNull(resources);
   }
 
   /** Returns the decompressed body, which is empty if the request has none. */
   public byte[] getBody() {
     return body;
+  }
+
+  /** Frees the body, which a client that reads its response slowly must not retain. */
+  void discardBody() {
+    body = NO_BYTES;
   }
 
   /** Returns the body of a route that has {@link Route#streamsBody}. */

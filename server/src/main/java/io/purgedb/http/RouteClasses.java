@@ -5,7 +5,7 @@ import io.purgedb.runtime.scheduler.WorkClass;
 import java.util.Set;
 import java.util.regex.Pattern;
 
-/** Derives the work class of a route from its method and path pattern. */
+/** Derives the work class and the memory needs of a route from its method and path pattern. */
 final class RouteClasses {
   /** A document or an attachment. */
   private static final Pattern DOCUMENT_PATTERN =
@@ -14,7 +14,23 @@ final class RouteClasses {
   /** Legal obligations, which an overloaded node still accepts. */
   static final Set<String> PURGE_PATTERNS = Set.of("/{db}/_purge", "/{db}/_erasures");
 
+  private static final int DOCUMENT_EXPANSION_FACTOR = 2;
+  private static final int TREE_EXPANSION_FACTOR = 12;
+
   private RouteClasses() {}
+
+  /** Documents are copied once. Any other body becomes a tree of objects. */
+  static int getBodyExpansionFactor(Route route) {
+    return route.pattern().endsWith("/_bulk_docs")
+            || (route.workClass() == WorkClass.WRITE && !PURGE_PATTERNS.contains(route.pattern()))
+        ? DOCUMENT_EXPANSION_FACTOR
+        : TREE_EXPANSION_FACTOR;
+  }
+
+  /** Returns whether the handler loads rows whose size the request body does not bound. */
+  static boolean loadsBatches(Route route) {
+    return route.workClass() == WorkClass.QUERY && !route.pattern().endsWith("/_bulk_docs");
+  }
 
   static WorkClass classifyRoute(HttpMethod method, String pattern) {
     boolean isRead = method.equals(HttpMethod.GET) || method.equals(HttpMethod.HEAD);

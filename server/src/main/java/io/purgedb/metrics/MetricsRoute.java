@@ -33,6 +33,7 @@ public final class MetricsRoute {
     this.erasures = erasures;
     this.loop = loops.getFirst();
     new SchedulerMetrics(registry, loops).registerCounters();
+    new MemoryMetrics(registry, loop.getMemoryBudget()).registerMetrics();
     JvmGarbageCollectorMetrics.builder().register(registry);
     JvmMemoryMetrics.builder().register(registry);
     ProcessMetrics.builder().register(registry);

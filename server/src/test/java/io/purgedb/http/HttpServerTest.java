@@ -12,6 +12,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.purgedb.cluster.InMemoryMetadataService;
 import io.purgedb.http.TestConnection.Reply;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.runtime.memory.MemoryPool;
+import io.purgedb.runtime.memory.MemoryShare;
+import io.purgedb.runtime.scheduler.WorkClass;
 import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -214,7 +217,8 @@ final class HttpServerTest {
 
   @Test
   void refusesRequestsAboveInFlightLimitUntilOneEnds() throws Exception {
-    TestConnection first = startServer(new HttpLimits(10, 1, 1 << 20, Duration.ofMinutes(1)));
+    TestConnection first =
+        startServer(new HttpLimits(10, 1, Duration.ofMinutes(1), Duration.ofMinutes(1)));
     TestConnection second = server.connect();
     first.writeText(formatHead("GET", "/pending"));
     CompletableFuture<Response> pending = pendingResponses.take();
@@ -230,7 +234,8 @@ final class HttpServerTest {
 
   @Test
   void countsFeedsApartFromRequestsInFlight() throws Exception {
-    TestConnection client = startServer(new HttpLimits(4, 1, 1 << 20, Duration.ofMinutes(1)));
+    TestConnection client =
+        startServer(new HttpLimits(4, 1, Duration.ofMinutes(1), Duration.ofMinutes(1)));
     for (int index = 0; index < 3; index++) {
       server.connect().writeText(formatHead("GET", "/pending"));
       pendingResponses.take().complete(createFeedResponse());
@@ -263,25 +268,70 @@ final class HttpServerTest {
   }
 
   @Test
-  void releasesBytesOfAbandonedUpload() throws Exception {
-    TestConnection first = startServer(new HttpLimits(10, 10, 1000, Duration.ofMinutes(1)));
+  void readsBodyOnceAbandonedUploadReleasesItsMemory() throws Exception {
+    TestConnection first = startServer(HttpLimits.DEFAULT);
     TestConnection second = server.connect();
-    first.writeText(formatHead("PUT", "/echo", "Expect: 100-continue", "Content-Length: 600"));
-    first.readHead();
-
-    assertThat(second.sendJson("PUT", "/echo", "x".repeat(600)).status()).isEqualTo(503);
+    startUpload(first).readHead();
+    startUpload(second);
 
     first.close();
-    Reply reply;
-    do {
-      reply = second.sendJson("PUT", "/echo", "x".repeat(1000));
-    } while (reply.status() == 503);
-    assertThat(reply.text()).hasSize(1000);
+
+    second.readHead();
+    second.writeText("x".repeat(MAX_BODY_BYTES));
+    assertThat(second.readReply().text()).hasSize(MAX_BODY_BYTES);
+  }
+
+  @Test
+  void refusesBodyAfterMemoryTimeout() throws Exception {
+    startUpload(startServer(new HttpLimits(10, 10, Duration.ofMillis(10), Duration.ofMinutes(1))))
+        .readHead();
+
+    assertThat(server.connect().sendJson("PUT", "/echo", "x".repeat(MAX_BODY_BYTES)).getError())
+        .isEqualTo("503 service_unavailable");
+    assertThat(getStatistics(MemoryPool.REQUEST, WorkClass.CONTROL).waitingCount()).isZero();
+  }
+
+  @Test
+  void servesOtherClassesAndClosesStalledClientsWhileUnreadQueriesFillTheirShare()
+      throws Exception {
+    int queryCount = 20;
+    TestConnection client =
+        startServer(new HttpLimits(100, queryCount, Duration.ofMinutes(1), Duration.ofHours(1)));
+    for (int index = 0; index < queryCount; index++) {
+      server.connect().writeText(formatHead("GET", "/query"));
+    }
+
+    sourceClosed.await();
+
+    assertThat(getStatistics(MemoryPool.RESULT, WorkClass.QUERY).exhaustionCount()).isPositive();
+    assertThat(client.sendRequest("GET", "/segments/a").status()).isEqualTo(200);
+  }
+
+  @Test
+  void keepsRequestSlotsForEachWorkClass() throws Exception {
+    TestConnection query =
+        startServer(new HttpLimits(10, 1, Duration.ofMinutes(1), Duration.ofMinutes(1)));
+    query.writeText(formatHead("GET", "/query"));
+    query.readHead();
+
+    assertThat(server.connect().sendRequest("GET", "/query").status()).isEqualTo(503);
+    assertThat(server.connect().sendRequest("GET", "/segments/a").status()).isEqualTo(200);
+  }
+
+  private MemoryShare.Statistics getStatistics(MemoryPool pool, WorkClass workClass) {
+    return server.memoryBudget.getShare(pool, workClass).getStatistics();
+  }
+
+  private static TestConnection startUpload(TestConnection client) throws IOException {
+    client.writeText(
+        formatHead("PUT", "/echo", "Expect: 100-continue", "Content-Length: " + MAX_BODY_BYTES));
+    return client;
   }
 
   @Test
   void closesConnectionsAboveLimit() throws Exception {
-    TestConnection first = startServer(new HttpLimits(1, 10, 1000, Duration.ofMinutes(1)));
+    TestConnection first =
+        startServer(new HttpLimits(1, 10, Duration.ofMinutes(1), Duration.ofMinutes(1)));
 
     assertThat(server.connect().readToEnd()).isEmpty();
     assertThat(first.sendRequest("GET", "/segments/a").status()).isEqualTo(200);
@@ -289,7 +339,8 @@ final class HttpServerTest {
 
   @Test
   void closesIdleConnectionsButNotOneThatAwaitsItsHandler() throws Exception {
-    TestConnection waiting = startServer(new HttpLimits(10, 10, 1000, Duration.ofSeconds(1)));
+    TestConnection waiting =
+        startServer(new HttpLimits(10, 10, Duration.ofMinutes(1), Duration.ofSeconds(1)));
     waiting.writeText(formatHead("GET", "/pending"));
     CompletableFuture<Response> pending = pendingResponses.take();
     TestConnection partialHead = server.connect();
@@ -361,7 +412,8 @@ final class HttpServerTest {
 
   @Test
   void stopsReadingSourceWhileClientDoesNotRead() throws Exception {
-    TestConnection client = startServer(new HttpLimits(10, 10, 1000, Duration.ofSeconds(1)));
+    TestConnection client =
+        startServer(new HttpLimits(10, 10, Duration.ofMinutes(1), Duration.ofSeconds(1)));
 
     client.writeText(formatHead("GET", "/endless"));
 
@@ -411,6 +463,15 @@ final class HttpServerTest {
     routes.add(
         GET, "/stream", Access.PUBLIC, _ -> createStream(() -> addPendingFuture(pendingChunks)));
     routes.add(GET, "/endless", Access.USER, _ -> createStream(this::readEndlessChunk));
+    routes.add(
+        new Route(
+            GET,
+            "/query",
+            Access.USER,
+            0,
+            false,
+            _ -> createStream(this::readEndlessChunk),
+            WorkClass.QUERY));
     server = new TestServer(routes, new InMemoryMetadataService(1), limits);
     return server.connect();
   }

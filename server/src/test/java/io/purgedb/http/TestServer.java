@@ -11,6 +11,7 @@ import io.purgedb.http.auth.SessionCookies;
 import io.purgedb.http.auth.UserDirectory;
 import io.purgedb.http.document.InMemoryDocumentService;
 import io.purgedb.runtime.linux.EpollEventLoop;
+import io.purgedb.runtime.memory.MemoryBudget;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -25,7 +26,9 @@ public final class TestServer implements AutoCloseable {
   static final String AUTHORIZATION =
       "Basic " + Base64.getEncoder().encodeToString("admin:secret".getBytes(UTF_8));
 
-  private final EpollEventLoop loop = new EpollEventLoop("http-test", Throwable::printStackTrace);
+  final MemoryBudget memoryBudget = new MemoryBudget(256 << 20);
+  private final EpollEventLoop loop =
+      new EpollEventLoop("http-test", Throwable::printStackTrace, memoryBudget);
   private final List<TestConnection> connections = new ArrayList<>();
   private final HttpServer server;
 

@@ -2,16 +2,12 @@ package io.purgedb.http.document;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.document.DocumentService;
+import io.purgedb.coordinator.document.ReadWindow;
 import io.purgedb.http.JsonWriter;
 import io.purgedb.http.RowStream;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
-import io.purgedb.runtime.Futures;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -31,16 +27,12 @@ final class ReadBatch implements RowStream.BatchRenderer {
 
   static final int MAX_ID_COUNT = 100_000;
 
-  private static final int FIRST_GROUP_SIZE = 16;
-  private static final int MAX_GROUP_SIZE = 256;
-  private static final int GROUP_SIZE_BYTES = 4 << 20;
-
   private final DocumentService documents;
   private final DatabaseInfo database;
   private final List<byte[]> ids;
   private final boolean needsFullHistory;
   private final Format format;
-  private int groupSize = FIRST_GROUP_SIZE;
+  private final ReadWindow window = new ReadWindow(this::readDocument);
   private int rowCount;
 
   ReadBatch(
@@ -62,13 +54,9 @@ final class ReadBatch implements RowStream.BatchRenderer {
 
   @Override
   public CompletableFuture<Boolean> renderBatch(JsonWriter writer) {
-    // A replicator names a document once for each of its leaves.
-    Map<ByteBuffer, CompletableFuture<Document>> readsById = new HashMap<>();
-    List<CompletableFuture<Document>> reads = new ArrayList<>();
-    for (byte[] id : ids.subList(rowCount, Math.min(ids.size(), rowCount + groupSize))) {
-      reads.add(readsById.computeIfAbsent(ByteBuffer.wrap(id), _ -> readDocument(id)));
-    }
-    return Futures.collectAll(reads).thenApply(group -> writeGroup(writer, group));
+    return window
+        .readPrefix(ids.subList(rowCount, ids.size()))
+        .thenApply(group -> writeGroup(writer, group));
   }
 
   private CompletableFuture<Document> readDocument(byte[] id) {
@@ -81,15 +69,7 @@ final class ReadBatch implements RowStream.BatchRenderer {
     if (rowCount == 0) {
       format.writeHeader(writer);
     }
-    int maxSizeBytes = 1;
-    for (Document document : group) {
-      maxSizeBytes = Math.max(maxSizeBytes, document.getContentSizeBytes());
-      // The rest of an unexpectedly large group is read again, so that no chunk is unbounded.
-      if (writer.getSizeBytes() < 2 * GROUP_SIZE_BYTES) {
-        format.writeRow(writer, rowCount++, document);
-      }
-    }
-    groupSize = Math.clamp(GROUP_SIZE_BYTES / maxSizeBytes, 1, MAX_GROUP_SIZE);
+    group.forEach(document -> format.writeRow(writer, rowCount++, document));
     if (rowCount == ids.size()) {
       format.writeTrailer(writer);
     }

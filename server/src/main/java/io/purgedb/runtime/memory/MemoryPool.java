@@ -8,10 +8,12 @@ import java.util.Locale;
  * reservation may wait only for a later pool, on any node, so reservations cannot deadlock.
  */
 public enum MemoryPool {
-  /** Request bodies and their parsed form. */
+  /** Request bodies, their parsed form, and the buffers of attachment transfers. */
   REQUEST,
   /** Results that a coordinator collects and renders, until the client has received them. */
   RESULT,
+  /** As {@link #RESULT}, for waiting change feeds, thousands of which one write can wake. */
+  FEED,
   /** Batches that a copy holds while it evaluates, analyzes or sends them. */
   BATCH,
   /** Large records that storage reads and decodes. */
@@ -24,18 +26,27 @@ public enum MemoryPool {
 
   /** Returns the share of the maximum heap. See journal/memory-budget.md. */
   int getHeapPercent(WorkClass workClass) {
-    return switch (workClass) {
-      case CONTROL, CATCH_UP -> 1;
-      case READ -> this == RESULT ? 6 : 1;
-      case WRITE -> this == REQUEST ? 5 : 2;
-      case QUERY ->
-          switch (this) {
-            case REQUEST -> 12;
-            case RESULT -> 8;
-            case BATCH -> 4;
-            case LOAD -> 2;
+    return switch (this) {
+      case REQUEST ->
+          switch (workClass) {
+            case CONTROL -> 1;
+            case READ, WRITE -> 8;
+            case QUERY -> 12;
+            case CATCH_UP, MAINTENANCE -> 0;
           };
-      case MAINTENANCE -> this == BATCH ? 3 : 1;
+      case RESULT ->
+          switch (workClass) {
+            case CONTROL, WRITE -> 1;
+            case READ, QUERY -> 8;
+            case CATCH_UP, MAINTENANCE -> 0;
+          };
+      case FEED -> workClass == WorkClass.QUERY ? 4 : 0;
+      case BATCH -> workClass == WorkClass.QUERY || workClass == WorkClass.MAINTENANCE ? 4 : 1;
+      case LOAD ->
+          switch (workClass) {
+            case READ, WRITE, QUERY -> 3;
+            case CONTROL, CATCH_UP, MAINTENANCE -> 1;
+          };
     };
   }
 }

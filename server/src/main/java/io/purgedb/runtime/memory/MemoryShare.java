@@ -8,7 +8,8 @@ import java.util.concurrent.Executor;
 
 /**
  * The bytes that one work class may reserve in one pool. Waiting reservations are granted in FIFO
- * order. One that exceeds the limit is granted when no other holds bytes. Thread-safe.
+ * order. A reservation counts as at most 60% of the limit, so one of any size can be granted, and
+ * small ones, which do not queue while they fit, proceed beside it. Thread-safe.
  */
 public final class MemoryShare {
   /**
@@ -21,6 +22,9 @@ public final class MemoryShare {
       long limitBytes, long reservedBytes, int waitingCount, long exhaustionCount) {}
 
   private record Waiter(long sizeBytes, Executor executor, CompletableFuture<Void> grant) {}
+
+  private static final int MAX_RESERVATION_PERCENT = 60;
+  private static final int SMALL_RESERVATION_PERCENT = 1;
 
   private final WorkClass workClass;
   private final long limitBytes;
@@ -46,6 +50,10 @@ public final class MemoryShare {
 
   public synchronized Statistics getStatistics() {
     return new Statistics(limitBytes, reservedBytes, waiters.size(), exhaustionCount);
+  }
+
+  private long capSize(long sizeBytes) {
+    return Math.min(sizeBytes, limitBytes * MAX_RESERVATION_PERCENT / 100);
   }
 
   private void grantWaiters() {
@@ -76,10 +84,14 @@ public final class MemoryShare {
     /** Changes the size to {@code sizeBytes} if that needs no wait, and returns whether it did. */
     public boolean tryResize(long sizeBytes) {
       synchronized (MemoryShare.this) {
+        long cappedBytes = capSize(sizeBytes);
         // A holder goes before the waiters, which need it to finish.
-        if (sizeBytes <= heldBytes
-            || ((heldBytes > 0 || waiters.isEmpty()) && hasCapacityFor(sizeBytes))) {
-          forceResize(sizeBytes);
+        boolean skipsQueue =
+            heldBytes > 0
+                || waiters.isEmpty()
+                || sizeBytes <= limitBytes * SMALL_RESERVATION_PERCENT / 100;
+        if (cappedBytes <= heldBytes || (skipsQueue && hasCapacityFor(cappedBytes))) {
+          forceResize(cappedBytes);
           return true;
         }
         exhaustionCount++;
@@ -98,7 +110,7 @@ public final class MemoryShare {
           return CompletableFuture.completedFuture(null);
         }
         CompletableFuture<Void> grant = new CompletableFuture<>();
-        waiters.putLast(this, new Waiter(sizeBytes, executor, grant));
+        waiters.putLast(this, new Waiter(capSize(sizeBytes), executor, grant));
         recordSize(0);
         grantWaiters();
         return grant;
@@ -122,7 +134,7 @@ public final class MemoryShare {
     }
 
     private boolean hasCapacityFor(long sizeBytes) {
-      return reservedBytes == heldBytes || reservedBytes - heldBytes + sizeBytes <= limitBytes;
+      return reservedBytes - heldBytes + sizeBytes <= limitBytes;
     }
 
     private void recordSize(long sizeBytes) {

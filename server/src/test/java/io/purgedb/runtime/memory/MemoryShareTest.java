@@ -14,21 +14,22 @@ class MemoryShareTest {
   private final Reservation third = share.createReservation();
 
   @Test
-  void grantsWaitersInOrderAndOversizedReservationAlone() {
-    first.forceResize(10);
+  void grantsWaitersInOrderAndSmallReservationsBesideOversizedOne() {
+    first.forceResize(50);
     CompletableFuture<WorkClass> oversized =
         second.awaitResize(500, Runnable::run).thenApply(_ -> WorkClass.getCurrent());
-    CompletableFuture<Void> small = third.awaitResize(1, Runnable::run);
+    CompletableFuture<Void> next = third.awaitResize(45, Runnable::run);
     assertThat(oversized).isNotDone();
-    assertThat(small).isNotDone();
+    assertThat(next).isNotDone();
+    assertThat(share.createReservation().tryResize(1)).isTrue();
 
     first.release();
     assertThat(oversized).isCompletedWithValue(WorkClass.QUERY);
-    assertThat(small).isNotDone();
+    assertThat(next).isNotDone();
 
     second.release();
-    assertThat(small).isDone();
-    assertThat(share.getStatistics()).isEqualTo(new MemoryShare.Statistics(100, 1, 0, 2));
+    assertThat(next).isDone();
+    assertThat(share.getStatistics()).isEqualTo(new MemoryShare.Statistics(100, 46, 0, 2));
   }
 
   @Test

@@ -1,0 +1,135 @@
+package io.purgedb.http;
+
+import io.purgedb.model.DatabaseException;
+import io.purgedb.runtime.EventLoop;
+import io.purgedb.runtime.memory.MemoryPool;
+import io.purgedb.runtime.memory.MemoryShare;
+import io.purgedb.runtime.memory.MemoryShare.Reservation;
+import io.purgedb.runtime.scheduler.WorkClass;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The slot and the memory of one request. As an executor, it queues tasks on the connection's loop
+ * in the request's work class. One thread at a time may call the other methods. Reservations are
+ * created on demand, so a small point read or write takes no lock.
+ */
+public final class RequestResources implements Executor {
+  /** The estimate for one batch of rows. An unsent chunk is counted in addition, by its size. */
+  private static final int BATCH_SIZE_BYTES = 2 << 20;
+
+  /** The request slots bound the total of smaller buffers. */
+  private static final int MAX_UNRESERVED_BYTES = 8 << 10;
+
+  private final EventLoop loop;
+  private final WorkClass workClass;
+  private RequestSlots slots;
+  private MemoryPool resultPool = MemoryPool.RESULT;
+  private long bufferSizeBytes;
+  private @Nullable Reservation buffers;
+  private @Nullable Reservation batch;
+  private @Nullable Reservation output;
+
+  /** Takes one of {@code slots}, or throws status 503. */
+  RequestResources(EventLoop loop, WorkClass workClass, RequestSlots slots) {
+    slots.acquireSlot();
+    this.loop = loop;
+    this.workClass = workClass;
+    this.slots = slots;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    loop.execute(workClass, task);
+  }
+
+  /** Completes once one batch of rows may be loaded and rendered. */
+  public CompletableFuture<Void> reserveBatch() {
+    if (batch == null) {
+      batch = getShare(resultPool).createReservation();
+    }
+    return batch.awaitResize(BATCH_SIZE_BYTES, loop);
+  }
+
+  public void releaseBatch() {
+    releaseReservation(batch);
+    batch = null;
+  }
+
+  /** Completes once the body and the handler's buffers may take {@code totalBytes}. */
+  public CompletableFuture<Void> awaitBuffers(long totalBytes) {
+    bufferSizeBytes = totalBytes;
+    return totalBytes <= MAX_UNRESERVED_BYTES
+        ? CompletableFuture.completedFuture(null)
+        : getBuffers().awaitResize(totalBytes, loop);
+  }
+
+  /** Reserves {@code sizeBytes} more for the body or a buffer, or throws status 503. */
+  void reserveBytes(long sizeBytes) {
+    long totalBytes = bufferSizeBytes + sizeBytes;
+    if (totalBytes > MAX_UNRESERVED_BYTES && !getBuffers().tryResize(totalBytes)) {
+      throw createMemoryError();
+    }
+    bufferSizeBytes = totalBytes;
+  }
+
+  /** Returns the reservation for response bytes that the socket has not accepted. */
+  Reservation getOutput() {
+    if (output == null) {
+      output = getShare(resultPool).createReservation();
+    }
+    return output;
+  }
+
+  /** Counts the request as a change feed, which reserves each batch, or throws status 503. */
+  void convertToFeed(RequestSlots feedSlots) {
+    feedSlots.acquireSlot();
+    slots.releaseSlot();
+    slots = feedSlots;
+    releaseBatch();
+    resultPool = MemoryPool.FEED;
+  }
+
+  /** Returns the share in which a client that neither sends nor reads holds memory. */
+  MemoryShare getClientShare() {
+    return getShare(
+        output != null && (buffers == null || batch != null) ? resultPool : MemoryPool.REQUEST);
+  }
+
+  DatabaseException createMemoryError() {
+    return DatabaseException.createUnavailable(
+        "The node's memory for " + workClass.getLabel() + " requests is in use.");
+  }
+
+  /** Cancels a pending wait, and releases the memory of the body and the batch. */
+  void releaseInput() {
+    releaseReservation(buffers);
+    buffers = null;
+    releaseBatch();
+  }
+
+  /** Must be called exactly once. */
+  void releaseAll() {
+    slots.releaseSlot();
+    releaseInput();
+    releaseReservation(output);
+  }
+
+  private Reservation getBuffers() {
+    if (buffers == null) {
+      buffers = getShare(MemoryPool.REQUEST).createReservation();
+    }
+    return buffers;
+  }
+
+  private MemoryShare getShare(MemoryPool pool) {
+    return loop.getMemoryBudget().getShare(pool, workClass);
+  }
+
+  private static void releaseReservation(@Nullable Reservation reservation) {
+    if (reservation != null) {
+      reservation.release();
+    }
+  }
+}

@@ -1,0 +1,47 @@
+package io.purgedb.http;
+
+import io.purgedb.runtime.memory.MemoryShare;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Closes a connection whose client neither sends nor reads while other requests need its memory.
+ * The more requests wait or are refused, the shorter the timeout. Runs on the connection's loop.
+ */
+final class StalledClientMonitor {
+  /** The limit of the seconds without progress, multiplied by the requests that need memory. */
+  private static final int MAX_BLOCKED_REQUEST_SECONDS = 5;
+
+  private final HttpConnection connection;
+  private final RequestResources resources;
+  private final Future<?> timer;
+  private long progressCount;
+  private long exhaustionCount;
+  private long stalledSeconds;
+
+  StalledClientMonitor(HttpConnection connection, RequestResources resources) {
+    this.connection = connection;
+    this.resources = resources;
+    progressCount = connection.getProgressCount();
+    exhaustionCount = resources.getClientShare().getStatistics().exhaustionCount();
+    timer =
+        connection.getLoop().scheduleWithFixedDelay(this::checkProgress, 1, 1, TimeUnit.SECONDS);
+  }
+
+  void cancelTimer() {
+    timer.cancel(false);
+  }
+
+  private void checkProgress() {
+    boolean isStalled =
+        connection.isWaitingForClient() && connection.getProgressCount() == progressCount;
+    stalledSeconds = isStalled ? stalledSeconds + 1 : 0;
+    MemoryShare.Statistics share = resources.getClientShare().getStatistics();
+    long blockedCount = Math.max(share.waitingCount(), share.exhaustionCount() - exhaustionCount);
+    progressCount = connection.getProgressCount();
+    exhaustionCount = share.exhaustionCount();
+    if (stalledSeconds * blockedCount >= MAX_BLOCKED_REQUEST_SECONDS) {
+      connection.closeImmediately();
+    }
+  }
+}
