@@ -24,7 +24,7 @@ import io.purgedb.replication.quorum.EditAdmission;
 import io.purgedb.replication.quorum.EditGate;
 import io.purgedb.replication.quorum.EditProtocol;
 import io.purgedb.replication.quorum.ProposalLocks;
-import io.purgedb.replication.quorum.QuorumRead;
+import io.purgedb.replication.quorum.DocumentReader;
 import io.purgedb.replication.quorum.QuorumReplica;
 import io.purgedb.replication.quorum.RestoreProtocol;
 import io.purgedb.replication.sync.AntiEntropy;
@@ -64,6 +64,7 @@ public final class Replication implements ChangeCursors {
   private final Store store;
   private final MetadataService metadataService;
   private final LocalCopies copies;
+  private final DocumentReader reader;
   private final CopyWriter writer;
   private final ChunkClient chunkClient;
   private final ChunkMaintenance chunkMaintenance;
@@ -92,8 +93,9 @@ public final class Replication implements ChangeCursors {
     long periodNanos = config.syncPeriod().toNanos();
     this.store = store;
     this.metadataService = metadataService;
-    context = new QuorumContext(loop, rpc, new HedgeTimer(loop), new RetryPolicy(loop, config));
+    context = new QuorumContext(loop, rpc, new RetryPolicy(loop, config));
     copies = new LocalCopies(loop, rpc, store, workerIndex, workerCount);
+    reader = new DocumentReader(context, copies);
     writer = new CopyWriter(store, context);
     chunkClient = new ChunkClient(context);
     editGate = new EditGate(loop);
@@ -168,11 +170,10 @@ public final class Replication implements ChangeCursors {
       ReplicaSet replicaSet, DocumentKey key, byte[] id, boolean needsFullHistory) {
     long startNanos = context.loop().getNanos();
     CompletableFuture<Document> result =
-        QuorumRead.start(context, replicaSet, key, id, needsFullHistory, startNanos);
+        reader.readDocument(replicaSet, key, id, needsFullHistory);
     result.thenRun(
         () -> {
           long latencyNanos = context.loop().getNanos() - startNanos;
-          context.hedgeTimer().recordReadLatency(latencyNanos);
           budget.recordReadLatency(latencyNanos);
         });
     return result;

@@ -1,5 +1,7 @@
 package io.purgedb.coordinator.document;
 
+import io.purgedb.transport.Rpc;
+import io.purgedb.replication.copy.ResponseTimes;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Edit;
@@ -21,6 +23,7 @@ final class EditForwarding implements HedgeTimer.Operation {
 
   private final QuorumContext context;
   private final ReplicaSet replicaSet;
+  private final ResponseTimes responseTimes;
   private final WriteRouting routing;
   private final DocumentKey key;
   private final Edit edit;
@@ -49,6 +52,7 @@ final class EditForwarding implements HedgeTimer.Operation {
       Edit edit) {
     this.context = context;
     this.replicaSet = replicaSet;
+    this.responseTimes = context.getForwardingHop().responseTimes();
     this.routing = routing;
     this.key = key;
     this.edit = edit;
@@ -80,7 +84,7 @@ final class EditForwarding implements HedgeTimer.Operation {
 
   private int[] getOrder(long nowNanos) {
     return routing == WriteRouting.LOCAL_COPY
-        ? replicaSet.getLocalFirstOrder(nowNanos)
+        ? replicaSet.getLocalFirstOrder(responseTimes, nowNanos)
         : replicaSet.getPlacementOrder(nowNanos);
   }
 
@@ -92,15 +96,25 @@ final class EditForwarding implements HedgeTimer.Operation {
       bypassTarget(Refusals.createUnresponsive(nodeId));
       return;
     }
-    if (!isWatched && nodeId != context.rpc().getLocalNodeId()) {
-      isWatched = true;
-      context.hedgeTimer().watch(this, context.loop().getNanos());
+    boolean isRemote = nodeId != context.rpc().getLocalNodeId();
+    long requestNanos = attempt == 1 ? startNanos : context.loop().getNanos();
+    if (isRemote) {
+      responseTimes.recordRequest(nodeId, requestNanos);
+      if (!isWatched) {
+        isWatched = true;
+        context.hedgeTimer().watch(this, requestNanos);
+      }
     }
     EditProtocol.Request request =
         new EditProtocol.Request(replicaSet.getShard(), key, edit, removalDigest, mayBeStored);
     context.handleOutcome(
         context.rpc().call(nodeId, EditProtocol.EDIT, request, TIMEOUT_NANOS),
-        response -> receiveResponse(attempt, response),
+        response -> {
+          if (isRemote) {
+            responseTimes.recordResponse(nodeId, requestNanos, context.loop().getNanos());
+          }
+          receiveResponse(attempt, response);
+        },
         error -> receiveError(attempt, error));
   }
 
@@ -149,7 +163,7 @@ final class EditForwarding implements HedgeTimer.Operation {
       }
     }
     failedCopies = 0;
-    if (Refusals.isDiskFull(cause)) {
+    if (Refusals.isDiskFull(cause) || Rpc.isShed(cause)) {
       result.completeExceptionally(cause);
     } else {
       retryOn(getOrder(nowNanos)[0], cause);

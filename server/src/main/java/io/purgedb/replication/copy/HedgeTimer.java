@@ -5,8 +5,9 @@ import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Notifies operations that take much longer than usual. One coarse timer serves all of them,
- * because a timer for each request would cost more than the request.
+ * Notifies operations that exceed a high percentile of the observed latency, and bounds the share
+ * of operations that hedge. One timer serves all of them, because a timer for each request would
+ * cost more than the request.
  */
 public final class HedgeTimer {
   /** An operation that can turn to another copy. */
@@ -19,48 +20,63 @@ public final class HedgeTimer {
 
   private record Entry(Operation operation, long startNanos) {}
 
-  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+  static final int MAX_HEDGE_BURST_COUNT = 512;
+  static final int OPERATIONS_PER_HEDGE = 8;
+
+  private static final long MIN_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
   private static final long MIN_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(6);
-  private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(24);
-  private static final int DELAY_FACTOR = 4;
-  private static final int AVERAGE_SAMPLE_COUNT = 256;
+  private static final double DELAY_QUANTILE = 0.95;
+
+  /** The relative step of the stochastic approximation of {@link #DELAY_QUANTILE}. */
+  private static final double DELAY_STEP = 1.0 / 128;
 
   private final EventLoop loop;
+  private final long maxDelayNanos;
   private final ArrayDeque<Entry> entries = new ArrayDeque<>();
-  private long averageLatencyNanos;
+  private long delayNanos = MIN_DELAY_NANOS;
+
+  /** Each finished operation adds a token, and a hedge takes {@link #OPERATIONS_PER_HEDGE}. */
+  private int tokenCount = MAX_HEDGE_BURST_COUNT * OPERATIONS_PER_HEDGE;
+
   private boolean isTickScheduled;
 
-  public HedgeTimer(EventLoop loop) {
+  HedgeTimer(EventLoop loop, long maxDelayNanos) {
     this.loop = loop;
+    this.maxDelayNanos = maxDelayNanos;
   }
 
   public void watch(Operation operation, long nowNanos) {
     entries.add(new Entry(operation, nowNanos));
-    scheduleTick();
-  }
-
-  /** Adapts the delay, so that an overloaded cluster does not hedge every request. */
-  public void recordReadLatency(long latencyNanos) {
-    averageLatencyNanos +=
-        (Math.min(latencyNanos, MAX_DELAY_NANOS) - averageLatencyNanos) / AVERAGE_SAMPLE_COUNT;
-  }
-
-  private void scheduleTick() {
     if (!isTickScheduled) {
       isTickScheduled = true;
-      loop.schedule(TICK_NANOS, this::handleTick);
+      loop.schedule(delayNanos, this::handleTick);
     }
   }
 
+  /** Adapts the delay to a finished operation, and adds to the budget. */
+  public void recordLatency(long latencyNanos) {
+    double direction = latencyNanos > delayNanos ? DELAY_QUANTILE : DELAY_QUANTILE - 1;
+    long stepNanos = (long) (direction * DELAY_STEP * delayNanos);
+    delayNanos = Math.clamp(delayNanos + stepNanos, MIN_DELAY_NANOS, maxDelayNanos);
+    tokenCount = Math.min(tokenCount + 1, MAX_HEDGE_BURST_COUNT * OPERATIONS_PER_HEDGE);
+  }
+
+  /** Returns whether the budget allows a hedge. Without it, hedges would amplify an overload. */
+  public boolean tryAcquireHedge() {
+    if (tokenCount < OPERATIONS_PER_HEDGE) {
+      return false;
+    }
+    tokenCount -= OPERATIONS_PER_HEDGE;
+    return true;
+  }
+
   private void handleTick() {
-    isTickScheduled = false;
-    long delayNanos =
-        Math.clamp(DELAY_FACTOR * averageLatencyNanos, MIN_DELAY_NANOS, MAX_DELAY_NANOS);
     long nowNanos = loop.getNanos();
     for (Entry entry = entries.peek(); entry != null; entry = entries.peek()) {
       boolean isFinished = entry.operation().isFinished();
-      if (!isFinished && nowNanos - entry.startNanos() < delayNanos) {
-        scheduleTick();
+      long remainingNanos = delayNanos - (nowNanos - entry.startNanos());
+      if (!isFinished && remainingNanos > 0) {
+        loop.schedule(Math.max(remainingNanos, MIN_TICK_NANOS), this::handleTick);
         return;
       }
       entries.remove();
@@ -68,5 +84,6 @@ public final class HedgeTimer {
         entry.operation().onHedgeDelay();
       }
     }
+    isTickScheduled = false;
   }
 }

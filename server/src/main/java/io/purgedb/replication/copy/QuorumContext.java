@@ -1,5 +1,10 @@
 package io.purgedb.replication.copy;
 
+import java.util.concurrent.TimeUnit;
+import java.util.Objects;
+import java.util.EnumMap;
+import java.util.Map;
+import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.transport.Rpc;
@@ -7,8 +12,68 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** What the operations of one worker share. */
-public record QuorumContext(
-    EventLoop loop, Rpc rpc, HedgeTimer hedgeTimer, RetryPolicy retryPolicy) {
+public final class QuorumContext {
+  /** The observed latency of one type of call in one work class. */
+  public record Hop(HedgeTimer timer, ResponseTimes responseTimes) {}
+
+  /** With these bounds, a read that is hedged on either hop can still finish within 50 ms. */
+  private static final long MAX_QUORUM_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(16);
+
+  private static final long MAX_FORWARDING_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(26);
+
+  /** The other work classes have no latency limit, and queue for longer. */
+  private static final long MAX_NON_READ_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private final EventLoop loop;
+  private final Rpc rpc;
+  private final RetryPolicy retryPolicy;
+  private final Map<WorkClass, Hop> quorumHops;
+  private final Map<WorkClass, Hop> forwardingHops;
+
+  public QuorumContext(EventLoop loop, Rpc rpc, RetryPolicy retryPolicy) {
+    this.loop = loop;
+    this.rpc = rpc;
+    this.retryPolicy = retryPolicy;
+    quorumHops = createHops(loop, MAX_QUORUM_DELAY_NANOS);
+    forwardingHops = createHops(loop, MAX_FORWARDING_DELAY_NANOS);
+  }
+
+  private static Map<WorkClass, Hop> createHops(EventLoop loop, long maxReadDelayNanos) {
+    Map<WorkClass, Hop> hops = new EnumMap<>(WorkClass.class);
+    for (WorkClass workClass : WorkClass.values()) {
+      long maxDelayNanos = workClass == WorkClass.READ ? maxReadDelayNanos : MAX_NON_READ_DELAY_NANOS;
+      hops.put(workClass, new Hop(new HedgeTimer(loop, maxDelayNanos), new ResponseTimes(loop.getNanos())));
+    }
+    return hops;
+  }
+
+  public EventLoop loop() {
+    return loop;
+  }
+
+  public Rpc rpc() {
+    return rpc;
+  }
+
+  public RetryPolicy retryPolicy() {
+    return retryPolicy;
+  }
+
+  /** Returns the timer of {@link #getQuorumHop}. */
+  public HedgeTimer hedgeTimer() {
+    return getQuorumHop().timer();
+  }
+
+  /** Returns the hop of calls that one copy answers by itself, for the current work class. */
+  public Hop getQuorumHop() {
+    return Objects.requireNonNull(quorumHops.get(loop.getWorkClass()));
+  }
+
+  /** Returns the hop of calls for which a copy asks its peers, for the current work class. */
+  public Hop getForwardingHop() {
+    return Objects.requireNonNull(forwardingHops.get(loop.getWorkClass()));
+  }
+
   /**
    * Passes the outcome of {@code future} to one of the callbacks. Any exception other than a {@link
    * DatabaseException} from {@code future} is a defect and stops the node, where a plain stage

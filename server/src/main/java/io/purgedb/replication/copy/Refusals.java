@@ -1,5 +1,6 @@
 package io.purgedb.replication.copy;
 
+import io.purgedb.transport.Rpc;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.ShardId;
 
@@ -60,7 +61,7 @@ public final class Refusals {
 
   /** Returns whether {@code error} proves that the request stored nothing. */
   public static boolean isDefinite(DatabaseException error) {
-    return isDiskFull(error) || error.getError().equals(COPY_UNAVAILABLE);
+    return isDiskFull(error) || Rpc.isShed(error) || error.getError().equals(COPY_UNAVAILABLE);
   }
 
   /**

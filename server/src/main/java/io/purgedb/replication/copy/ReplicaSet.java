@@ -1,5 +1,9 @@
 package io.purgedb.replication.copy;
 
+import java.util.Collections;
+import java.util.ArrayList;
+import java.util.Map;
+import io.purgedb.cluster.NodeInfo;
 import io.purgedb.model.ShardId;
 import io.purgedb.transport.Rpc;
 import java.util.Arrays;
@@ -28,7 +32,12 @@ public final class ReplicaSet {
   private final long[] avoidedUntilNanos;
 
   ReplicaSet(
-      ShardId shard, List<Integer> nodeIds, @Nullable ShardCopy localCopy, Rpc rpc, long nowNanos) {
+      ShardId shard,
+      List<Integer> nodeIds,
+      Map<Integer, NodeInfo> nodesById,
+      @Nullable ShardCopy localCopy,
+      Rpc rpc,
+      long nowNanos) {
     this.shard = shard;
     this.nodeIds = nodeIds.stream().mapToInt(Integer::intValue).toArray();
     this.localCopy = localCopy;
@@ -36,7 +45,7 @@ public final class ReplicaSet {
     retryBudget = new RetryBudget(nowNanos);
     int copyCount = nodeIds.size();
     // A fixed order keeps a node's messages on few connections, where they share system calls.
-    int firstIndex = localCopy != null ? localCopy.getCopyIndex() : rpc.getLocalNodeId();
+    int firstIndex = localCopy != null ? localCopy.getCopyIndex() : findNearestCopy(nodeIds, nodesById, rpc.getLocalNodeId());
     localFirstOrder = new int[copyCount];
     placementOrder = new int[copyCount];
     avoidedUntilNanos = new long[copyCount];
@@ -45,6 +54,30 @@ public final class ReplicaSet {
       placementOrder[index] = (shard.index() + index) % copyCount;
       avoidedUntilNanos[index] = nowNanos;
     }
+  }
+
+  /**
+   * Returns the index of a copy in the zone of {@code localNodeId} if there is one. All shards of a
+   * replica set yield the same node, so a node sends requests to about a third of the others.
+   */
+  public static int findNearestCopy(List<Integer> nodeIds, Map<Integer, NodeInfo> nodesById, int localNodeId) {
+    NodeInfo local = nodesById.get(localNodeId);
+    List<Integer> candidates = new ArrayList<>();
+    for (int nodeId : nodeIds) {
+      NodeInfo node = nodesById.get(nodeId);
+      if (local != null && node != null && node.zone().equals(local.zone())) {
+        candidates.add(nodeId);
+      }
+    }
+    if (candidates.isEmpty()) {
+      candidates.addAll(nodeIds);
+    }
+    Collections.sort(candidates);
+    return nodeIds.indexOf(candidates.get(localNodeId % candidates.size()));
+  }
+
+  public boolean hasLocalCopy() {
+    return localCopy != null;
   }
 
   public ShardId getShard() {
@@ -59,14 +92,19 @@ public final class ReplicaSet {
     return nodeIds[copyIndex];
   }
 
-  /** Returns the copy indexes, usable ones first and the local one first among them. Read-only. */
+  /** Returns the copy indexes, usable ones first and the nearest first among them. Read-only. */
   public int[] getLocalFirstOrder(long nowNanos) {
-    return sortByRank(localFirstOrder, nowNanos);
+    return sortByRank(localFirstOrder, null, nowNanos);
+  }
+
+  /** As {@link #getLocalFirstOrder(long)}, and avoids the nodes that are slow in {@code times}. */
+  public int[] getLocalFirstOrder(ResponseTimes times, long nowNanos) {
+    return sortByRank(localFirstOrder, times, nowNanos);
   }
 
   /** Returns the copy indexes, usable ones first, in the same order on every node. Read-only. */
   public int[] getPlacementOrder(long nowNanos) {
-    return sortByRank(placementOrder, nowNanos);
+    return sortByRank(placementOrder, null, nowNanos);
   }
 
   public void avoidCopy(int copyIndex, long nowNanos) {
@@ -93,19 +131,19 @@ public final class ReplicaSet {
     return Arrays.stream(nodeIds).filter(isIncluded).count() > nodeIds.length / 2;
   }
 
-  public boolean isPreferred(int copyIndex, long nowNanos) {
-    return getRank(copyIndex, nowNanos) == RANK_PREFERRED;
+  public boolean isPreferred(int copyIndex, @Nullable ResponseTimes times, long nowNanos) {
+    return getRank(copyIndex, times, nowNanos) == RANK_PREFERRED;
   }
 
-  private int[] sortByRank(int[] order, long nowNanos) {
-    if (order.length == 1 || (isPreferred(order[0], nowNanos) && isPreferred(order[1], nowNanos))) {
+  private int[] sortByRank(int[] order, @Nullable ResponseTimes times, long nowNanos) {
+    if (order.length == 1 || (isPreferred(order[0], times, nowNanos) && isPreferred(order[1], times, nowNanos))) {
       return order;
     }
     int[] sorted = new int[order.length];
     int count = 0;
     for (int rank = RANK_PREFERRED; rank <= RANK_UNRESPONSIVE; rank++) {
       for (int copyIndex : order) {
-        if (getRank(copyIndex, nowNanos) == rank) {
+        if (getRank(copyIndex, times, nowNanos) == rank) {
           sorted[count++] = copyIndex;
         }
       }
@@ -113,14 +151,14 @@ public final class ReplicaSet {
     return sorted;
   }
 
-  private int getRank(int copyIndex, long nowNanos) {
+  private int getRank(int copyIndex, @Nullable ResponseTimes times, long nowNanos) {
     if (localCopy != null && localCopy.getCopyIndex() == copyIndex) {
       if (!localCopy.isServing() || localCopy.isStale()) {
         return RANK_AVOIDED;
       }
     } else if (!isResponsive(copyIndex)) {
       return RANK_UNRESPONSIVE;
-    } else if (rpc.isSlow(nodeIds[copyIndex])) {
+    } else if (times != null && times.isSlow(nodeIds[copyIndex], nowNanos)) {
       return RANK_AVOIDED;
     }
     return nowNanos - avoidedUntilNanos[copyIndex] < 0 ? RANK_AVOIDED : RANK_PREFERRED;

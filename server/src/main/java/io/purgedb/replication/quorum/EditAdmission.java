@@ -181,12 +181,7 @@ public final class EditAdmission {
   private void readQuorum(@Nullable DatabaseException proposalFailure) {
     context.handleOutcome(
         QuorumRead.start(
-            context,
-            replicaSet,
-            request.key(),
-            request.edit().id(),
-            true,
-            context.loop().getNanos()),
+            context, replicaSet, new ForwardedRead.Request(request.shard(), request.key(), request.edit().id(), true)),
         document -> evaluateOnQuorum(document, proposalFailure),
         this::fail);
   }

@@ -38,10 +38,10 @@ public final class EditProtocol {
   public record Resend(long removalDigest) implements Response {}
 
   public static final Method<Request, Response> EDIT =
-      new Method<>(
+      new Method<Request, Response>(
           3,
           new Codec<>(EditProtocol::writeRequest, EditProtocol::readRequest),
-          new Codec<>(EditProtocol::writeResponse, EditProtocol::readResponse));
+          new Codec<>(EditProtocol::writeResponse, EditProtocol::readResponse)).asSheddable();
 
   private EditProtocol() {}
 

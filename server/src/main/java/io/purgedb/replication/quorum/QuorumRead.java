@@ -1,5 +1,7 @@
 package io.purgedb.replication.quorum;
 
+import io.purgedb.replication.quorum.ForwardedRead.Request;
+import io.purgedb.replication.copy.QuorumContext.Hop;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.replication.copy.HedgeTimer;
@@ -16,13 +18,13 @@ import org.jspecify.annotations.Nullable;
  * Reads a document from one copy and its digest from a second. The third is asked if one of them is
  * slow, fails or differs. If no two copies agree, a {@link ReadRepair} takes over.
  */
-public final class QuorumRead implements HedgeTimer.Operation {
+final class QuorumRead implements HedgeTimer.Operation {
   private static final long MAX_BUSY_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
 
   private final QuorumContext context;
   private final ReplicaSet replicaSet;
-  private final DocumentKey key;
-  private final byte[] id;
+  private final Hop hop;
+  private final Request request;
   private final Detail detail;
   private final long startNanos;
   private final int[] order;
@@ -33,49 +35,45 @@ public final class QuorumRead implements HedgeTimer.Operation {
   private int outcomeCount;
   private boolean isRepairing;
 
-  private QuorumRead(
-      QuorumContext context,
-      ReplicaSet replicaSet,
-      DocumentKey key,
-      byte[] id,
-      Detail detail,
-      long startNanos) {
+  /**
+   * @param order the copy indexes in the order in which they are asked
+   * @param startNanos the time from which the request timeout counts
+   */
+  QuorumRead(
+      QuorumContext context, ReplicaSet replicaSet, Request request, int[] order, long startNanos) {
     this.context = context;
     this.replicaSet = replicaSet;
-    this.key = key;
-    this.id = id;
-    this.detail = detail;
+    this.hop = context.getQuorumHop();
+    this.request = request;
+    this.detail = request.needsFullHistory() ? Detail.FULL_HISTORY : Detail.LEAVES;
     this.startNanos = startNanos;
-    this.order = replicaSet.getLocalFirstOrder(startNanos);
+    this.order = order;
     // Two copies sync an edit at different times, so prior states need a third copy to agree with.
-    this.acceptsPriorState =
-        detail == Detail.LEAVES && replicaSet.isPreferred(order[order.length - 1], startNanos);
+    this.acceptsPriorState = detail == Detail.LEAVES && isPreferred(order.length - 1, startNanos);
     this.responses = new ReadResponse[order.length];
   }
 
-  /** Returns a state that is durable on a quorum. {@code startNanos} is the current time. */
-  public static CompletableFuture<Document> start(
-      QuorumContext context,
-      ReplicaSet replicaSet,
-      DocumentKey key,
-      byte[] id,
-      boolean needsFullHistory,
-      long startNanos) {
-    Detail detail = needsFullHistory ? Detail.FULL_HISTORY : Detail.LEAVES;
-    QuorumRead read = new QuorumRead(context, replicaSet, key, id, detail, startNanos);
-    if (!replicaSet.isResponsive(read.order[read.order.length / 2])
-        && replicaSet.isMajorityDown()) {
+  /** Returns a state that is durable on a quorum. */
+  static CompletableFuture<Document> start(
+      QuorumContext context, ReplicaSet replicaSet, Request request) {
+    long nowNanos = context.loop().getNanos();
+    int[] order = replicaSet.getLocalFirstOrder(context.getQuorumHop().responseTimes(), nowNanos);
+    return new QuorumRead(context, replicaSet, request, order, nowNanos).start(nowNanos);
+  }
+
+  CompletableFuture<Document> start(long nowNanos) {
+    if (!replicaSet.isResponsive(order[order.length / 2]) && replicaSet.isMajorityDown()) {
       // A repair asks no unresponsive copy, so it fails quickly.
-      read.startRepair();
-      return read.result;
+      startRepair();
+      return result;
     }
-    read.requestCount = Math.min(2, read.order.length);
-    read.askCopy(0, detail);
-    if (read.order.length > 1) {
-      read.askCopy(1, Detail.DIGEST);
-      context.hedgeTimer().watch(read, startNanos);
+    requestCount = Math.min(2, order.length);
+    askCopy(0, detail, nowNanos);
+    if (order.length > 1) {
+      askCopy(1, Detail.DIGEST, nowNanos);
+      hop.timer().watch(this, nowNanos);
     }
-    return read.result;
+    return result;
   }
 
   @Override
@@ -85,25 +83,40 @@ public final class QuorumRead implements HedgeTimer.Operation {
 
   @Override
   public void onHedgeDelay() {
+    long nowNanos = context.loop().getNanos();
     if (requestCount < order.length && replicaSet.isResponsive(order[requestCount])) {
-      askCopy(requestCount++, detail);
+      if (!replicaSet.isResponsive(order[0])
+          || !replicaSet.isResponsive(order[1])
+          || hop.timer().tryAcquireHedge()) {
+        askCopy(requestCount++, detail, nowNanos);
+      }
     } else if (countResponses() >= 2 && !isAwaitingResponsiveCopy()) {
       startRepair();
     }
-    context.hedgeTimer().watch(this, context.loop().getNanos());
+    hop.timer().watch(this, nowNanos);
   }
 
-  private void askCopy(int rank, Detail requestedDetail) {
+  private boolean isPreferred(int rank, long nowNanos) {
+    return replicaSet.isPreferred(order[rank], hop.responseTimes(), nowNanos);
+  }
+
+  private void askCopy(int rank, Detail requestedDetail, long requestNanos) {
     int copyIndex = order[rank];
+    int nodeId = replicaSet.getNodeId(copyIndex);
+    boolean isRemote = nodeId != context.rpc().getLocalNodeId();
+    if (isRemote) {
+      hop.responseTimes().recordRequest(nodeId, requestNanos);
+    }
+    ReadRequest message =
+        new ReadRequest(request.shard(), request.key(), requestedDetail, acceptsPriorState);
     context.handleOutcome(
-        context
-            .rpc()
-            .call(
-                replicaSet.getNodeId(copyIndex),
-                QuorumProtocol.READ,
-                new ReadRequest(replicaSet.getShard(), key, requestedDetail, acceptsPriorState),
-                QuorumProtocol.TIMEOUT_NANOS),
+        context.rpc().call(nodeId, QuorumProtocol.READ, message, QuorumProtocol.TIMEOUT_NANOS),
         response -> {
+          if (isRemote) {
+            long nowNanos = context.loop().getNanos();
+            hop.responseTimes().recordResponse(nodeId, requestNanos, nowNanos);
+            hop.timer().recordLatency(nowNanos - requestNanos);
+          }
           if (response.isStale()) {
             replicaSet.avoidCopy(copyIndex, context.loop().getNanos());
           }
@@ -137,8 +150,8 @@ public final class QuorumRead implements HedgeTimer.Operation {
     }
     // A mismatch is usually a write that one copy has yet to receive, so the third copy settles it.
     if (requestCount < order.length
-        && replicaSet.isPreferred(order[requestCount], context.loop().getNanos())) {
-      askCopy(requestCount++, detail);
+        && isPreferred(requestCount, context.loop().getNanos())) {
+      askCopy(requestCount++, detail, context.loop().getNanos());
     } else {
       startRepair();
     }
@@ -164,6 +177,6 @@ public final class QuorumRead implements HedgeTimer.Operation {
 
   private void startRepair() {
     isRepairing = true;
-    new ReadRepair(context, replicaSet, key, id, startNanos, result).start();
+    new ReadRepair(context, replicaSet, request.key(), request.id(), startNanos, result).start();
   }
 }

@@ -162,6 +162,11 @@ final class Scenario implements HistoryListener {
     return message[0] == 0;
   }
 
+  /** Returns the id of the method that {@code message} calls, or -1 if it is no request. */
+  static int getMethodId(byte[] message) {
+    return isRequest(message) ? message[1 + Long.BYTES] : -1;
+  }
+
   static SimulatedCopy getCopy(SimulatedNode node) {
     return node.getCopies().getFirst();
   }

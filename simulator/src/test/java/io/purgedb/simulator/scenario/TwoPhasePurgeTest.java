@@ -22,7 +22,6 @@ class TwoPhasePurgeTest {
   /** The method id of the call that stores the second phase. */
   private static final int MERGE_METHOD_ID = 2;
 
-  private static final int METHOD_OFFSET = 1 + Long.BYTES;
 
   @SeededTest
   void purgeOfEveryLeafCoversUnsavedEditsOnACutOffCopy(long seed) {
@@ -166,7 +165,7 @@ class TwoPhasePurgeTest {
     scenario.runForSeconds(10);
 
     // Only the first copy stores the second phase. The other two then agree on the unsaved child.
-    scenario.network.holdMessagesUnless((_, _, message) -> !isMergeRequest(message));
+    scenario.network.holdMessagesUnless((_, _, message) -> Scenario.getMethodId(message) != MERGE_METHOD_ID);
     CompletableFuture<EditRequest> purge =
         scenario.client.sendEdit(scenario.second, createPurge(parent));
     while (loadCovers(scenario, first).watermark() == 0) {
@@ -198,10 +197,6 @@ class TwoPhasePurgeTest {
     assertThat(healthySequence - startSequence).isLessThan(2L * purgeCount);
     assertThat(getPurgeLog(scenario.first).getSequence() - healthySequence)
         .isEqualTo(2L * purgeCount);
-  }
-
-  private static boolean isMergeRequest(byte[] message) {
-    return Scenario.isRequest(message) && message[METHOD_OFFSET] == MERGE_METHOD_ID;
   }
 
   private static Covers loadCovers(Scenario scenario, SimulatedNode node) {

@@ -1,0 +1,48 @@
+package io.purgedb.replication.quorum;
+
+import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
+import io.purgedb.replication.copy.LocalCopies;
+import io.purgedb.replication.copy.QuorumContext;
+import io.purgedb.replication.copy.ReplicaSet;
+import io.purgedb.replication.copy.ShardCopy;
+import io.purgedb.replication.quorum.ForwardedRead.Request;
+import io.purgedb.replication.quorum.ForwardedRead.Response;
+import java.util.concurrent.CompletableFuture;
+
+/** Starts the document reads of one worker, and serves those that other nodes forward to it. */
+public final class DocumentReader {
+  private final QuorumContext context;
+  private final LocalCopies copies;
+
+  public DocumentReader(QuorumContext context, LocalCopies copies) {
+    this.context = context;
+    this.copies = copies;
+    context.rpc().register(ForwardedRead.METHOD, this::serveForwardedRead);
+  }
+
+  /** Returns a state that is durable on a quorum and reflects every edit saved before the call. */
+  public CompletableFuture<Document> readDocument(
+      ReplicaSet replicaSet, DocumentKey key, byte[] id, boolean needsFullHistory) {
+    Request request = new Request(replicaSet.getShard(), key, id, needsFullHistory);
+    if (!replicaSet.hasLocalCopy() && replicaSet.getCopyCount() > 1) {
+      long nowNanos = context.loop().getNanos();
+      int[] order =
+          replicaSet.getLocalFirstOrder(context.getForwardingHop().responseTimes(), nowNanos);
+      if (replicaSet.isResponsive(order[0])) {
+        return new ForwardedRead(context, replicaSet, request, order, nowNanos).start();
+      }
+    }
+    return QuorumRead.start(context, replicaSet, request);
+  }
+
+  private CompletableFuture<Response> serveForwardedRead(Request request) {
+    ShardCopy copy = copies.getServingCopy(request.shard());
+    ReplicaSet replicaSet = copies.findReplicaSet(request.shard());
+    if (replicaSet == null) {
+      throw copies.createRefusal(request.shard());
+    }
+    return QuorumRead.start(context, replicaSet, request)
+        .thenApply(document -> new Response(copy.isStale(), document));
+  }
+}

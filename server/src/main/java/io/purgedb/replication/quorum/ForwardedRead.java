@@ -1,0 +1,135 @@
+package io.purgedb.replication.quorum;
+
+import io.purgedb.transport.Rpc;
+import static io.purgedb.model.DocumentCodec.readKey;
+import static io.purgedb.model.DocumentCodec.readKeyedDocument;
+import static io.purgedb.model.DocumentCodec.readShard;
+import static io.purgedb.model.DocumentCodec.writeKey;
+import static io.purgedb.model.DocumentCodec.writeKeyedDocument;
+import static io.purgedb.model.DocumentCodec.writeShard;
+
+import io.netty.buffer.ByteBuf;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
+import io.purgedb.model.Encoding;
+import io.purgedb.model.ShardId;
+import io.purgedb.replication.copy.HedgeTimer;
+import io.purgedb.replication.copy.QuorumContext;
+import io.purgedb.replication.copy.QuorumContext.Hop;
+import io.purgedb.replication.copy.Refusals;
+import io.purgedb.replication.copy.ReplicaSet;
+import io.purgedb.transport.Codec;
+import io.purgedb.transport.Method;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Forwards a read from a node without a copy to one copy, which runs the {@link QuorumRead} inside
+ * its replica set, where messages share packets. If that copy is slow or fails, the node reads from
+ * the other two directly, which takes one round trip instead of two.
+ */
+final class ForwardedRead implements HedgeTimer.Operation {
+  /** {@code id} is for the purge record that a repair may append. */
+  record Request(ShardId shard, DocumentKey key, byte[] id, boolean needsFullHistory) {}
+
+  /** {@code document} is durable on a quorum, whether or not the responding copy is stale. */
+  record Response(boolean isStale, Document document) {}
+
+  static final Method<Request, Response> METHOD =
+      new Method<Request, Response>(
+          15,
+          new Codec<>(ForwardedRead::writeRequest, ForwardedRead::readRequest),
+          new Codec<>(
+              (buffer, response) ->
+                  writeKeyedDocument(buffer.writeBoolean(response.isStale()), response.document()),
+              buffer -> new Response(buffer.readBoolean(), readKeyedDocument(buffer)))).asSheddable();
+
+  private final QuorumContext context;
+  private final Hop hop;
+  private final ReplicaSet replicaSet;
+  private final Request request;
+  private final int[] order;
+  private final long startNanos;
+  private final CompletableFuture<Document> result = new CompletableFuture<>();
+  private boolean isHedged;
+
+  /** {@code order} has the copy indexes, starting with the target. */
+  ForwardedRead(
+      QuorumContext context, ReplicaSet replicaSet, Request request, int[] order, long nowNanos) {
+    this.context = context;
+    this.hop = context.getForwardingHop();
+    this.replicaSet = replicaSet;
+    this.request = request;
+    this.order = order;
+    this.startNanos = nowNanos;
+  }
+
+  CompletableFuture<Document> start() {
+    int nodeId = replicaSet.getNodeId(order[0]);
+    hop.responseTimes().recordRequest(nodeId, startNanos);
+    context.handleOutcome(
+        context.rpc().call(nodeId, METHOD, request, QuorumProtocol.TIMEOUT_NANOS),
+        this::receiveResponse,
+        this::receiveError);
+    hop.timer().watch(this, startNanos);
+    return result;
+  }
+
+  @Override
+  public boolean isFinished() {
+    return isHedged || result.isDone();
+  }
+
+  @Override
+  public void onHedgeDelay() {
+    boolean hasOtherQuorum = replicaSet.isResponsive(order[1]) && replicaSet.isResponsive(order[2]);
+    if (!replicaSet.isResponsive(order[0]) || (hasOtherQuorum && hop.timer().tryAcquireHedge())) {
+      readDirectly();
+    } else {
+      hop.timer().watch(this, context.loop().getNanos());
+    }
+  }
+
+  private void receiveResponse(Response response) {
+    long nowNanos = context.loop().getNanos();
+    hop.responseTimes().recordResponse(replicaSet.getNodeId(order[0]), startNanos, nowNanos);
+    hop.timer().recordLatency(nowNanos - startNanos);
+    if (response.isStale()) {
+      replicaSet.avoidCopy(order[0], nowNanos);
+    }
+    result.complete(response.document());
+  }
+
+  private void receiveError(DatabaseException error) {
+    replicaSet.avoidCopy(order[0], context.loop().getNanos());
+    if (isFinished()) {
+      return;
+    }
+    if ((Rpc.isShed(error) || Refusals.isFinal(error)) && !hop.timer().tryAcquireHedge()) {
+      result.completeExceptionally(error);
+    } else {
+      readDirectly();
+    }
+  }
+
+  private void readDirectly() {
+    isHedged = true;
+    int[] hedgeOrder = {order[1], order[2], order[0]};
+    context.handleOutcome(
+        new QuorumRead(context, replicaSet, request, hedgeOrder, startNanos).start(context.loop().getNanos()),
+        result::complete,
+        result::completeExceptionally);
+  }
+
+  private static void writeRequest(ByteBuf buffer, Request request) {
+    writeShard(buffer, request.shard());
+    writeKey(buffer, request.key());
+    Encoding.writeBytes(buffer, request.id());
+    buffer.writeBoolean(request.needsFullHistory());
+  }
+
+  private static Request readRequest(ByteBuf buffer) {
+    return new Request(
+        readShard(buffer), readKey(buffer), Encoding.readBytes(buffer), buffer.readBoolean());
+  }
+}

@@ -1,0 +1,96 @@
+package io.purgedb.simulator.scenario;
+
+import static io.purgedb.simulator.scenario.Scenario.createPurge;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.purgedb.coordinator.document.WriteRouting;
+import io.purgedb.simulator.cluster.ClusterConfig;
+import io.purgedb.simulator.cluster.SimulatedNode;
+import io.purgedb.simulator.history.KnownRevision;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/** Document requests through a node that holds no copy of their shard. */
+class ForwardingTest {
+  /** The method ids of a quorum read, an edit and a forwarded read. */
+  private static final Set<Integer> DOCUMENT_METHOD_IDS = Set.of(0, 3, 15);
+
+  private final List<Integer> targetNodeIds = new ArrayList<>();
+  private Scenario scenario;
+  private SimulatedNode coordinator;
+  private SimulatedNode nearest;
+  private List<SimulatedNode> others;
+  private KnownRevision revision;
+
+  @SeededTest
+  void readsAndWritesSendOneRequestToTheSameCopy(long seed) {
+    startCluster(seed);
+    for (int round = 0; round < 10; round++) {
+      assertThat(scenario.readLeaves(coordinator)).containsExactly(revision);
+    }
+    scenario.saveUpdate(coordinator, revision);
+
+    assertThat(targetNodeIds).hasSize(11).containsOnly(nearest.id);
+  }
+
+  @SeededTest
+  void readIsHedgedBeforeItsPausedCopyCountsAsUnresponsive(long seed) {
+    startCluster(seed);
+    nearest.getProcess().pause();
+    long startNanos = scenario.scheduler.getNanos();
+
+    assertThat(scenario.readLeaves(coordinator)).containsExactly(revision);
+
+    Duration simulatedLatency = Duration.ofNanos(scenario.scheduler.getNanos() - startNanos);
+    assertThat(simulatedLatency).isLessThan(Duration.ofMillis(30));
+  }
+
+  @SeededTest
+  void copyThatIsCutOffFromItsPeersReturnsNoPurgedRevision(long seed) {
+    startCluster(seed);
+    others.forEach(other -> scenario.network.block(nearest.id, other.id));
+    scenario.saveEdit(others.getFirst(), createPurge(revision));
+
+    assertThat(scenario.readLeaves(coordinator)).isEmpty();
+    assertThat(targetNodeIds).startsWith(nearest.id);
+    scenario.assertConvergesTo();
+  }
+
+  @SeededTest
+  void readSucceedsIfOnlyTheCoordinatorReachesTwoCopies(long seed) {
+    startCluster(seed);
+    others.getFirst().crashProcess();
+    scenario.network.block(nearest.id, others.getLast().id);
+
+    for (int round = 0; round < 5; round++) {
+      assertThat(scenario.readLeaves(coordinator)).containsExactly(revision);
+      scenario.runForSeconds(1);
+    }
+  }
+
+  private void startCluster(long seed) {
+    scenario =
+        new Scenario(
+            seed,
+            random ->
+                new ClusterConfig(
+                    4, 1, 1, 4, WriteRouting.LOCAL_COPY, ClusterConfig.createSingleShard(random).worker()));
+    List<SimulatedNode> nodes = scenario.simulation.cluster.nodes;
+    coordinator = nodes.stream().filter(node -> node.getCopies().isEmpty()).findAny().orElseThrow();
+    revision = scenario.saveUpdate(scenario.first, null);
+    scenario.runForSeconds(2);
+    scenario.network.setFilter(
+        (sourceId, targetId, message) -> {
+          if (sourceId == coordinator.id && DOCUMENT_METHOD_IDS.contains(Scenario.getMethodId(message))) {
+            targetNodeIds.add(targetId);
+          }
+          return true;
+        });
+    scenario.readLeaves(coordinator);
+    nearest = nodes.get(targetNodeIds.getFirst());
+    others = nodes.stream().filter(node -> node != coordinator && node != nearest).toList();
+    targetNodeIds.clear();
+  }
+}
