@@ -13,6 +13,9 @@ import java.util.List;
  * covers the unsaved edits that a third copy may hold.
  */
 public final class PurgeRules {
+  /** Bounds the covers that no watermark drops, which each change of the document writes again. */
+  public static final int MAX_UNKNOWN_REVISION_COUNT = 2000;
+
   private PurgeRules() {}
 
   /**
@@ -21,6 +24,15 @@ public final class PurgeRules {
    */
   static Verdict evaluatePurge(Document document, Edit.Purge purge) {
     Covers covers = computeExactCovers(document, purge);
+    if (exceedsUnknownRevisionLimit(document.covers(), covers)) {
+      return new Verdict.Refused(
+          new DatabaseException(
+              413,
+              "document_too_large",
+              ("The purges of an id may name at most %d revisions that the database does not hold."
+                      + " Name only its stored revisions, or purge it with \"*\".")
+                  .formatted(MAX_UNKNOWN_REVISION_COUNT)));
+    }
     EditResult result = computeResult(document, covers);
     if (result.remaining().isEmpty()) {
       covers = covers.merge(computeNextRoot(document.covers().merge(covers)));
@@ -96,6 +108,18 @@ public final class PurgeRules {
       }
     }
     return Covers.createExact(exactCovers);
+  }
+
+  private static boolean exceedsUnknownRevisionLimit(Covers stored, Covers added) {
+    return stored.getExactCount() + added.getExactCount() > MAX_UNKNOWN_REVISION_COUNT
+        && countUnknownRevisions(stored.merge(added))
+            > Math.max(MAX_UNKNOWN_REVISION_COUNT, countUnknownRevisions(stored));
+  }
+
+  private static long countUnknownRevisions(Covers covers) {
+    return covers.exactCovers().stream()
+        .filter(cover -> !cover.hasKnownEpoch() && cover.includesKind(Kind.NAMED))
+        .count();
   }
 
   /** Returns whether no open epoch can hold {@code revision}, as when a purge is repeated. */

@@ -12,7 +12,6 @@ import io.purgedb.replication.chunk.ChunkReplica;
 import io.purgedb.replication.copy.CopyRole;
 import io.purgedb.replication.copy.CopyStatus;
 import io.purgedb.replication.copy.CopyWriter;
-import io.purgedb.replication.copy.HedgeTimer;
 import io.purgedb.replication.copy.LocalCopies;
 import io.purgedb.replication.copy.QuorumContext;
 import io.purgedb.replication.copy.Refusals;
@@ -20,11 +19,11 @@ import io.purgedb.replication.copy.ReplicaSet;
 import io.purgedb.replication.copy.ReplicationConfig;
 import io.purgedb.replication.copy.RetryPolicy;
 import io.purgedb.replication.copy.ShardCopy;
+import io.purgedb.replication.quorum.DocumentReader;
 import io.purgedb.replication.quorum.EditAdmission;
 import io.purgedb.replication.quorum.EditGate;
 import io.purgedb.replication.quorum.EditProtocol;
 import io.purgedb.replication.quorum.ProposalLocks;
-import io.purgedb.replication.quorum.DocumentReader;
 import io.purgedb.replication.quorum.QuorumReplica;
 import io.purgedb.replication.quorum.RestoreProtocol;
 import io.purgedb.replication.sync.AntiEntropy;
@@ -169,8 +168,7 @@ public final class Replication implements ChangeCursors {
   public CompletableFuture<Document> read(
       ReplicaSet replicaSet, DocumentKey key, byte[] id, boolean needsFullHistory) {
     long startNanos = context.loop().getNanos();
-    CompletableFuture<Document> result =
-        reader.readDocument(replicaSet, key, id, needsFullHistory);
+    CompletableFuture<Document> result = reader.readDocument(replicaSet, key, id, needsFullHistory);
     result.thenRun(
         () -> {
           long latencyNanos = context.loop().getNanos() - startNanos;

@@ -20,6 +20,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class PurgeRulesTest {
@@ -124,6 +125,22 @@ class PurgeRulesTest {
     assertThat(
             EditRules.evaluate(applyEdits(updated, createPurge(tip)), createPurge(tip), REVS_LIMIT))
         .isEqualTo(new Verdict.Unchanged(new EditResult(List.of(), List.of())));
+  }
+
+  @Test
+  void limitsUnknownRevisionsButNeverAPurgeOfStoredOnes() {
+    Edit unknownPurge =
+        createPurge(
+            IntStream.range(0, PurgeRules.MAX_UNKNOWN_REVISION_COUNT)
+                .mapToObj(index -> createRevision(9, index))
+                .toArray(Revision[]::new));
+    Document document = applyEdits(updated, unknownPurge);
+
+    assertRefused(document, createPurge(createRevision(9, -1)), 413);
+    assertThat(EditRules.evaluate(document, unknownPurge, REVS_LIMIT))
+        .isInstanceOf(Verdict.Unchanged.class);
+    assertThat(applyEdits(document, createPurge(tip)).leaves()).isEmpty();
+    assertThat(applyEdits(document, new Edit.PurgeAll(ID)).leaves()).isEmpty();
   }
 
   @Test

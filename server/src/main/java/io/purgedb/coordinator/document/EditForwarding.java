@@ -1,7 +1,5 @@
 package io.purgedb.coordinator.document;
 
-import io.purgedb.transport.Rpc;
-import io.purgedb.replication.copy.ResponseTimes;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Edit;
@@ -10,7 +8,9 @@ import io.purgedb.replication.copy.HedgeTimer;
 import io.purgedb.replication.copy.QuorumContext;
 import io.purgedb.replication.copy.Refusals;
 import io.purgedb.replication.copy.ReplicaSet;
+import io.purgedb.replication.copy.ResponseTimes;
 import io.purgedb.replication.quorum.EditProtocol;
+import io.purgedb.transport.Rpc;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 

@@ -189,7 +189,9 @@ public final class LocalCopies {
           nextCopies.put(shard, copy);
         }
         ShardCopy heldCopy = nodeIds.contains(rpc.getLocalNodeId()) ? copy : null;
-        nextReplicaSets.put(shard, new ReplicaSet(shard, nodeIds, metadata.nodes(), heldCopy, rpc, loop.getNanos()));
+        nextReplicaSets.put(
+            shard,
+            new ReplicaSet(shard, nodeIds, metadata.nodes(), heldCopy, rpc, loop.getNanos()));
       }
     }
     for (ShardStore shardStore : List.copyOf(store.getShards())) {

@@ -1,14 +1,14 @@
 package io.purgedb.replication.copy;
 
-import java.util.concurrent.TimeUnit;
-import java.util.Objects;
-import java.util.EnumMap;
-import java.util.Map;
-import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
+import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.transport.Rpc;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** What the operations of one worker share. */
@@ -41,8 +41,11 @@ public final class QuorumContext {
   private static Map<WorkClass, Hop> createHops(EventLoop loop, long maxReadDelayNanos) {
     Map<WorkClass, Hop> hops = new EnumMap<>(WorkClass.class);
     for (WorkClass workClass : WorkClass.values()) {
-      long maxDelayNanos = workClass == WorkClass.READ ? maxReadDelayNanos : MAX_NON_READ_DELAY_NANOS;
-      hops.put(workClass, new Hop(new HedgeTimer(loop, maxDelayNanos), new ResponseTimes(loop.getNanos())));
+      long maxDelayNanos =
+          workClass == WorkClass.READ ? maxReadDelayNanos : MAX_NON_READ_DELAY_NANOS;
+      hops.put(
+          workClass,
+          new Hop(new HedgeTimer(loop, maxDelayNanos), new ResponseTimes(loop.getNanos())));
     }
     return hops;
   }

@@ -1,8 +1,8 @@
 package io.purgedb.replication.copy;
 
-import io.purgedb.transport.Rpc;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.ShardId;
+import io.purgedb.transport.Rpc;
 
 /** The errors with which a copy declines a request, which prove that it stored nothing. */
 public final class Refusals {

@@ -1,13 +1,13 @@
 package io.purgedb.replication.copy;
 
-import java.util.Collections;
-import java.util.ArrayList;
-import java.util.Map;
 import io.purgedb.cluster.NodeInfo;
 import io.purgedb.model.ShardId;
 import io.purgedb.transport.Rpc;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +45,10 @@ public final class ReplicaSet {
     retryBudget = new RetryBudget(nowNanos);
     int copyCount = nodeIds.size();
     // A fixed order keeps a node's messages on few connections, where they share system calls.
-    int firstIndex = localCopy != null ? localCopy.getCopyIndex() : findNearestCopy(nodeIds, nodesById, rpc.getLocalNodeId());
+    int firstIndex =
+        localCopy != null
+            ? localCopy.getCopyIndex()
+            : findNearestCopy(nodeIds, nodesById, rpc.getLocalNodeId());
     localFirstOrder = new int[copyCount];
     placementOrder = new int[copyCount];
     avoidedUntilNanos = new long[copyCount];
@@ -60,7 +63,8 @@ public final class ReplicaSet {
    * Returns the index of a copy in the zone of {@code localNodeId} if there is one. All shards of a
    * replica set yield the same node, so a node sends requests to about a third of the others.
    */
-  public static int findNearestCopy(List<Integer> nodeIds, Map<Integer, NodeInfo> nodesById, int localNodeId) {
+  public static int findNearestCopy(
+      List<Integer> nodeIds, Map<Integer, NodeInfo> nodesById, int localNodeId) {
     NodeInfo local = nodesById.get(localNodeId);
     List<Integer> candidates = new ArrayList<>();
     for (int nodeId : nodeIds) {
@@ -136,7 +140,8 @@ public final class ReplicaSet {
   }
 
   private int[] sortByRank(int[] order, @Nullable ResponseTimes times, long nowNanos) {
-    if (order.length == 1 || (isPreferred(order[0], times, nowNanos) && isPreferred(order[1], times, nowNanos))) {
+    if (order.length == 1
+        || (isPreferred(order[0], times, nowNanos) && isPreferred(order[1], times, nowNanos))) {
       return order;
     }
     int[] sorted = new int[order.length];

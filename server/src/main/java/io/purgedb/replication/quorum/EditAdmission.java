@@ -181,7 +181,9 @@ public final class EditAdmission {
   private void readQuorum(@Nullable DatabaseException proposalFailure) {
     context.handleOutcome(
         QuorumRead.start(
-            context, replicaSet, new ForwardedRead.Request(request.shard(), request.key(), request.edit().id(), true)),
+            context,
+            replicaSet,
+            new ForwardedRead.Request(request.shard(), request.key(), request.edit().id(), true)),
         document -> evaluateOnQuorum(document, proposalFailure),
         this::fail);
   }

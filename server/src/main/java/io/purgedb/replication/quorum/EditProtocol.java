@@ -39,9 +39,10 @@ public final class EditProtocol {
 
   public static final Method<Request, Response> EDIT =
       new Method<Request, Response>(
-          3,
-          new Codec<>(EditProtocol::writeRequest, EditProtocol::readRequest),
-          new Codec<>(EditProtocol::writeResponse, EditProtocol::readResponse)).asSheddable();
+              3,
+              new Codec<>(EditProtocol::writeRequest, EditProtocol::readRequest),
+              new Codec<>(EditProtocol::writeResponse, EditProtocol::readResponse))
+          .asSheddable();
 
   private EditProtocol() {}
 

@@ -1,6 +1,5 @@
 package io.purgedb.replication.quorum;
 
-import io.purgedb.transport.Rpc;
 import static io.purgedb.model.DocumentCodec.readKey;
 import static io.purgedb.model.DocumentCodec.readKeyedDocument;
 import static io.purgedb.model.DocumentCodec.readShard;
@@ -21,6 +20,7 @@ import io.purgedb.replication.copy.Refusals;
 import io.purgedb.replication.copy.ReplicaSet;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
+import io.purgedb.transport.Rpc;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -37,12 +37,14 @@ final class ForwardedRead implements HedgeTimer.Operation {
 
   static final Method<Request, Response> METHOD =
       new Method<Request, Response>(
-          15,
-          new Codec<>(ForwardedRead::writeRequest, ForwardedRead::readRequest),
-          new Codec<>(
-              (buffer, response) ->
-                  writeKeyedDocument(buffer.writeBoolean(response.isStale()), response.document()),
-              buffer -> new Response(buffer.readBoolean(), readKeyedDocument(buffer)))).asSheddable();
+              15,
+              new Codec<>(ForwardedRead::writeRequest, ForwardedRead::readRequest),
+              new Codec<>(
+                  (buffer, response) ->
+                      writeKeyedDocument(
+                          buffer.writeBoolean(response.isStale()), response.document()),
+                  buffer -> new Response(buffer.readBoolean(), readKeyedDocument(buffer))))
+          .asSheddable();
 
   private final QuorumContext context;
   private final Hop hop;
@@ -116,7 +118,8 @@ final class ForwardedRead implements HedgeTimer.Operation {
     isHedged = true;
     int[] hedgeOrder = {order[1], order[2], order[0]};
     context.handleOutcome(
-        new QuorumRead(context, replicaSet, request, hedgeOrder, startNanos).start(context.loop().getNanos()),
+        new QuorumRead(context, replicaSet, request, hedgeOrder, startNanos)
+            .start(context.loop().getNanos()),
         result::complete,
         result::completeExceptionally);
   }

@@ -1,12 +1,11 @@
 package io.purgedb.replication.quorum;
 
-import io.purgedb.replication.quorum.ForwardedRead.Request;
-import io.purgedb.replication.copy.QuorumContext.Hop;
 import io.purgedb.model.Document;
-import io.purgedb.model.DocumentKey;
 import io.purgedb.replication.copy.HedgeTimer;
 import io.purgedb.replication.copy.QuorumContext;
+import io.purgedb.replication.copy.QuorumContext.Hop;
 import io.purgedb.replication.copy.ReplicaSet;
+import io.purgedb.replication.quorum.ForwardedRead.Request;
 import io.purgedb.replication.quorum.QuorumProtocol.Detail;
 import io.purgedb.replication.quorum.QuorumProtocol.ReadRequest;
 import io.purgedb.replication.quorum.QuorumProtocol.ReadResponse;
@@ -149,8 +148,7 @@ final class QuorumRead implements HedgeTimer.Operation {
       return;
     }
     // A mismatch is usually a write that one copy has yet to receive, so the third copy settles it.
-    if (requestCount < order.length
-        && isPreferred(requestCount, context.loop().getNanos())) {
+    if (requestCount < order.length && isPreferred(requestCount, context.loop().getNanos())) {
       askCopy(requestCount++, detail, context.loop().getNanos());
     } else {
       startRepair();

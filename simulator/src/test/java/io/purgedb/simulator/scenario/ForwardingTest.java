@@ -76,14 +76,20 @@ class ForwardingTest {
             seed,
             random ->
                 new ClusterConfig(
-                    4, 1, 1, 4, WriteRouting.LOCAL_COPY, ClusterConfig.createSingleShard(random).worker()));
+                    4,
+                    1,
+                    1,
+                    4,
+                    WriteRouting.LOCAL_COPY,
+                    ClusterConfig.createSingleShard(random).worker()));
     List<SimulatedNode> nodes = scenario.simulation.cluster.nodes;
     coordinator = nodes.stream().filter(node -> node.getCopies().isEmpty()).findAny().orElseThrow();
     revision = scenario.saveUpdate(scenario.first, null);
     scenario.runForSeconds(2);
     scenario.network.setFilter(
         (sourceId, targetId, message) -> {
-          if (sourceId == coordinator.id && DOCUMENT_METHOD_IDS.contains(Scenario.getMethodId(message))) {
+          if (sourceId == coordinator.id
+              && DOCUMENT_METHOD_IDS.contains(Scenario.getMethodId(message))) {
             targetNodeIds.add(targetId);
           }
           return true;

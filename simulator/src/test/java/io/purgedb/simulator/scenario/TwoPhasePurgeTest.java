@@ -22,7 +22,6 @@ class TwoPhasePurgeTest {
   /** The method id of the call that stores the second phase. */
   private static final int MERGE_METHOD_ID = 2;
 
-
   @SeededTest
   void purgeOfEveryLeafCoversUnsavedEditsOnACutOffCopy(long seed) {
     Scenario scenario = new Scenario(seed);
@@ -165,7 +164,8 @@ class TwoPhasePurgeTest {
     scenario.runForSeconds(10);
 
     // Only the first copy stores the second phase. The other two then agree on the unsaved child.
-    scenario.network.holdMessagesUnless((_, _, message) -> Scenario.getMethodId(message) != MERGE_METHOD_ID);
+    scenario.network.holdMessagesUnless(
+        (_, _, message) -> Scenario.getMethodId(message) != MERGE_METHOD_ID);
     CompletableFuture<EditRequest> purge =
         scenario.client.sendEdit(scenario.second, createPurge(parent));
     while (loadCovers(scenario, first).watermark() == 0) {
