@@ -10,8 +10,6 @@ import io.purgedb.system.harness.TestDocument;
 import io.purgedb.system.harness.TestNode;
 import io.purgedb.system.harness.ThreeNodeTestBase;
 import java.io.File;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -21,7 +19,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.By;
-import org.openqa.selenium.OutputType;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
@@ -93,7 +90,7 @@ class StatusPageTest extends ThreeNodeTestBase {
   }
 
   @Test
-  void listsOlderOrdersAndEachConsumerOfADatabaseWithALongName() throws Exception {
+  void listsOlderOrdersAndEachConsumerOfADatabaseWithALongName() {
     String name = "clinic-" + "x".repeat(52);
     node.sendUntilDefinite("PUT", "/" + name, null);
     for (String path : List.of("/" + name + "/", database.getPath(""))) {
@@ -114,7 +111,6 @@ class StatusPageTest extends ThreeNodeTestBase {
     waitForText("#checkpoints", "external/warehouse " + name);
     assertThat(browser.executeScript("return receipts.scrollWidth - receipts.clientWidth"))
         .isEqualTo(0L);
-    Files.write(Path.of("target/status-page.png"), browser.getScreenshotAs(OutputType.BYTES));
     node.sendUntilDefinite("DELETE", "/" + name, null);
   }
 
