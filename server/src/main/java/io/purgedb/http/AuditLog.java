@@ -76,8 +76,8 @@ public final class AuditLog {
     Map<String, Object> event = new LinkedHashMap<>();
     event.put("operation", operationName);
     event.put("user", getUserName(request));
-    if (request.database != null) {
-      event.put("database", request.database.name());
+    if (request.database != null || request.getMethod().equals(HttpMethod.DELETE)) {
+      event.put("database", request.getSegments().getFirst());
     }
     event.putAll(details);
     LOGGER.info("{}", new String(Json.serialize(event), UTF_8));

@@ -49,6 +49,11 @@ public final class Selector {
     return parseExact(JsonTrees.parse(json));
   }
 
+  /** Returns the top-level members that a match reads. Do not modify the set. */
+  public Set<String> getMemberNames() {
+    return memberNames;
+  }
+
   public boolean isExact() {
     return isExact;
   }

@@ -12,58 +12,107 @@ import io.purgedb.coordinator.admin.WorkerParts;
 import io.purgedb.model.ShardId;
 import io.purgedb.runtime.Futures;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Asks every node that may hold bytes of a saved order what it owes. Thread-safe.
+ * Asks every node that may hold bytes of saved orders what it owes. Thread-safe.
  *
  * @param retainingNodeIds the nodes that have reported a file system that keeps overwritten bytes
  */
 record ClusterAudit(
     List<WorkerParts> workers, MetadataService metadata, Set<Integer> retainingNodeIds) {
+  /** One audit of {@code shards} for each of {@code cohorts}. */
+  record Round(
+      DatabaseInfo database,
+      long sessionId,
+      List<ErasureAuditor.Cohort> cohorts,
+      List<Integer> shards) {
+    List<List<Obligation>> repeatForCohorts(List<Obligation> owed) {
+      return Collections.nCopies(cohorts.size(), owed);
+    }
+  }
+
+  /** The obligations of each cohort of a round, under the placement of {@code database}. */
+  record Findings(DatabaseInfo database, List<List<Obligation>> owedByCohort) {}
+
   static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   ClusterAudit(List<WorkerParts> workers, MetadataService metadata) {
     this(workers, metadata, new ConcurrentSkipListSet<>());
   }
 
-  /**
-   * Returns no obligation only if every node was clean under a placement that is still the latest.
-   */
-  CompletableFuture<List<Obligation>> collectObligations(DatabaseInfo ordered, Receipt receipt) {
+  /** A shard without an obligation is clean only if {@link #findChangedShards} then omits it. */
+  CompletableFuture<Findings> collectObligations(Round round) {
     ClusterMetadata cluster = metadata.getCurrent();
-    DatabaseInfo database = cluster.getCurrentState(ordered);
-    List<CompletableFuture<List<Obligation>>> reports = new ArrayList<>();
-    reports.add(completedFuture(listTransfers(cluster, database, receipt)));
-    reports.add(new DroppedDatabaseAudit(workers, metadata).collectObligations(cluster, receipt));
+    DatabaseInfo database = cluster.getCurrentState(round.database());
+    List<CompletableFuture<List<List<Obligation>>>> reports = new ArrayList<>();
+    reports.add(completedFuture(round.repeatForCohorts(listTransfers(cluster, database, round))));
+    reports.add(
+        new DroppedDatabaseAudit(workers, metadata)
+            .collectObligations(cluster, round)
+            .thenApply(round::repeatForCohorts));
+    boolean isTopologyStable = cluster.isTopologyStable();
     for (int nodeId : cluster.listRemainingNodeIds()) {
-      for (int workerIndex = 0; workerIndex < workers.size(); workerIndex++) {
-        reports.add(auditWorker(cluster, database, receipt, nodeId, workerIndex));
+      Map<Integer, List<ErasureAuditor.AuditedShard>> shardsByWorker = new TreeMap<>();
+      for (int shard : round.shards()) {
+        boolean isHeld = database.placement().get(shard).contains(nodeId);
+        int generation = database.generations().get(shard);
+        // The metadata does not record which node a finished or cancelled move left.
+        if (isHeld || generation > 0 || !isTopologyStable) {
+          shardsByWorker
+              .computeIfAbsent(
+                  new ShardId(database.id(), shard).getWorkerIndex(workers.size()),
+                  _ -> new ArrayList<>())
+              .add(new ErasureAuditor.AuditedShard(shard, generation, isHeld));
+        }
       }
+      shardsByWorker.forEach(
+          (workerIndex, shards) -> reports.add(auditWorker(round, nodeId, workerIndex, shards)));
     }
     return Futures.collectAll(reports)
-        .thenCompose(
-            lists -> {
-              List<Obligation> owed =
-                  Obligation.mergeShards(lists.stream().flatMap(List::stream).toList());
-              if (!owed.isEmpty()) {
-                return completedFuture(owed);
-              }
-              return metadata
-                  .readLatest()
-                  .thenCompose(
-                      latest -> {
-                        DatabaseInfo current = latest.getCurrentState(ordered);
-                        return sumGenerations(current, receipt) == sumGenerations(database, receipt)
-                                && RestoreRules.listDroppedDatabases(latest).isEmpty()
-                            ? completedFuture(listTransfers(latest, current, receipt))
-                            : collectObligations(current, receipt);
-                      });
+        .thenApply(
+            answers ->
+                new Findings(
+                    database,
+                    IntStream.range(0, round.cohorts().size())
+                        .mapToObj(
+                            index ->
+                                Obligation.mergeShards(
+                                    answers.stream()
+                                        .flatMap(answer -> answer.get(index).stream())
+                                        .toList()))
+                        .toList()));
+  }
+
+  /** Returns the shards for which {@code findings} are void under the latest metadata. */
+  CompletableFuture<BitSet> findChangedShards(Round round, Findings findings) {
+    return metadata
+        .readLatest()
+        .thenApply(
+            latest -> {
+              DatabaseInfo current = latest.getCurrentState(round.database());
+              boolean hasDroppedDatabase = !RestoreRules.listDroppedDatabases(latest).isEmpty();
+              BitSet shards = Obligation.collectShards(listTransfers(latest, current, round));
+              round.shards().stream()
+                  .filter(
+                      shard ->
+                          hasDroppedDatabase
+                              || !current
+                                  .generations()
+                                  .get(shard)
+                                  .equals(findings.database().generations().get(shard)))
+                  .forEach(shards::set);
+              return shards;
             });
   }
 
@@ -81,36 +130,13 @@ record ClusterAudit(
         .toList();
   }
 
-  private CompletableFuture<List<Obligation>> auditWorker(
-      ClusterMetadata cluster,
-      DatabaseInfo database,
-      Receipt receipt,
-      int nodeId,
-      int workerIndex) {
-    List<Integer> heldShards = new ArrayList<>();
-    List<Integer> otherShards = new ArrayList<>();
-    for (int shard : receipt.shards()) {
-      if (new ShardId(database.id(), shard).getWorkerIndex(workers.size()) != workerIndex) {
-        continue;
-      }
-      // The metadata does not record which node a finished or cancelled move left.
-      if (database.placement().get(shard).contains(nodeId)) {
-        heldShards.add(shard);
-      } else if (database.generations().get(shard) > 0 || !cluster.isTopologyStable()) {
-        otherShards.add(shard);
-      }
-    }
-    if (heldShards.isEmpty() && otherShards.isEmpty()) {
-      return completedFuture(List.of());
-    }
+  private CompletableFuture<List<List<Obligation>>> auditWorker(
+      Round round, int nodeId, int workerIndex, List<ErasureAuditor.AuditedShard> shards) {
     ErasureAuditor.Request request =
         new ErasureAuditor.Request(
-            receipt.id(),
-            database.id(),
-            heldShards,
-            otherShards,
-            sumGenerations(database, receipt),
-            receipt.kind() != Receipt.Kind.IDS);
+            new ErasureAuditor.Session(round.sessionId(), round.database().id()),
+            round.cohorts(),
+            shards);
     return workers
         .get(workerIndex)
         .call(nodeId, ErasureAuditor.AUDIT, request, CALL_TIMEOUT_NANOS)
@@ -119,23 +145,24 @@ record ClusterAudit(
               if (report.retainsOverwrittenData()) {
                 retainingNodeIds.add(nodeId);
               }
-              return report.owed();
+              return report.owedByCohort();
             })
         .exceptionally(
             _ ->
-                List.of(
-                    new Obligation(
-                        nodeId,
-                        Obligation.Task.RESPOND,
-                        null,
-                        Stream.concat(heldShards.stream(), otherShards.stream()).toList())));
+                round.repeatForCohorts(
+                    List.of(
+                        new Obligation(
+                            nodeId,
+                            Obligation.Task.RESPOND,
+                            null,
+                            shards.stream().map(ErasureAuditor.AuditedShard::index).toList()))));
   }
 
   /** Returns the unfinished moves and restores, whose extra copies no audit covers. */
   private static List<Obligation> listTransfers(
-      ClusterMetadata cluster, DatabaseInfo database, Receipt receipt) {
+      ClusterMetadata cluster, DatabaseInfo database, Round round) {
     List<Obligation> owed = new ArrayList<>();
-    for (int shard : receipt.shards()) {
+    for (int shard : round.shards()) {
       Move move = database.moves().get(shard);
       if (move != null) {
         owed.add(
@@ -146,7 +173,7 @@ record ClusterAudit(
     }
     for (DatabaseInfo staging : RestoreRules.listStagingDatabases(cluster)) {
       if (RestoreRules.getSurvivorId(staging) == database.id()) {
-        for (int shard : receipt.shards()) {
+        for (int shard : round.shards()) {
           for (int nodeId : staging.placement().get(shard % staging.getShardCount())) {
             owed.add(new Obligation(nodeId, Obligation.Task.FINISH_RESTORE, null, List.of(shard)));
           }
@@ -154,9 +181,5 @@ record ClusterAudit(
       }
     }
     return Obligation.mergeShards(owed);
-  }
-
-  private static long sumGenerations(DatabaseInfo database, Receipt receipt) {
-    return receipt.shards().stream().mapToLong(shard -> database.generations().get(shard)).sum();
   }
 }

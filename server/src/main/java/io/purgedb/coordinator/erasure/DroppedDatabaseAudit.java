@@ -16,35 +16,39 @@ import java.util.stream.IntStream;
  * order's documents, and no purge reaches them. Thread-safe.
  */
 record DroppedDatabaseAudit(List<WorkerParts> workers, MetadataService metadata) {
-  /** Returns what the nodes owe to {@code receipt}, and untracks each database that is erased. */
-  CompletableFuture<List<Obligation>> collectObligations(ClusterMetadata cluster, Receipt receipt) {
+  /** Returns what the nodes owe to {@code round}, and untracks each database that is erased. */
+  CompletableFuture<List<Obligation>> collectObligations(
+      ClusterMetadata cluster, ClusterAudit.Round round) {
     List<CompletableFuture<List<Obligation>>> reports = new ArrayList<>();
     RestoreRules.listDroppedDatabases(cluster)
-        .forEach((id, shardCount) -> reports.add(auditDatabase(cluster, receipt, id, shardCount)));
+        .forEach((id, shardCount) -> reports.add(auditDatabase(cluster, round, id, shardCount)));
     return Futures.concatenateAll(reports);
   }
 
   private CompletableFuture<List<Obligation>> auditDatabase(
-      ClusterMetadata cluster, Receipt receipt, long databaseId, int shardCount) {
+      ClusterMetadata cluster, ClusterAudit.Round round, long databaseId, int shardCount) {
     ErasureAuditor.Request request =
         new ErasureAuditor.Request(
-            receipt.id(),
-            databaseId,
-            List.of(),
-            IntStream.range(0, shardCount).boxed().toList(),
-            0,
-            false);
+            new ErasureAuditor.Session(round.sessionId(), databaseId),
+            List.of(new ErasureAuditor.Cohort(0, false)),
+            IntStream.range(0, shardCount)
+                .mapToObj(shard -> new ErasureAuditor.AuditedShard(shard, 0, false))
+                .toList());
     List<CompletableFuture<List<Obligation>>> reports = new ArrayList<>();
-    for (int nodeId : cluster.nodes().keySet()) {
+    for (int nodeId : cluster.listRemainingNodeIds()) {
       List<Obligation> erasure =
-          List.of(new Obligation(nodeId, Task.ERASE_FORMER_COPY, null, receipt.shards()));
+          List.of(new Obligation(nodeId, Task.ERASE_FORMER_COPY, null, round.shards()));
       for (WorkerParts worker : workers) {
         reports.add(
             worker
                 .call(nodeId, ErasureAuditor.AUDIT, request, ClusterAudit.CALL_TIMEOUT_NANOS)
-                .thenApply(report -> report.owed().isEmpty() ? report.owed() : erasure)
+                .thenApply(
+                    report ->
+                        report.owedByCohort().getFirst().isEmpty()
+                            ? List.<Obligation>of()
+                            : erasure)
                 .exceptionally(
-                    _ -> List.of(new Obligation(nodeId, Task.RESPOND, null, receipt.shards()))));
+                    _ -> List.of(new Obligation(nodeId, Task.RESPOND, null, round.shards()))));
       }
     }
     return Futures.concatenateAll(reports)

@@ -1,7 +1,5 @@
 package io.purgedb.coordinator.erasure;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.coordinator.admin.WorkerParts;
 import io.purgedb.model.ShardId;
@@ -14,58 +12,71 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells what one worker owes to a saved order, and starts the work that would otherwise wait.
+ * Tells what one worker owes to cohorts of saved orders, and starts the work that would otherwise
+ * wait.
  *
- * <p>It needs no ids. After a barrier a copy holds every saved purge, so the order's records are at
+ * <p>It needs no ids. After a barrier a copy holds every saved purge, so a cohort's records are at
  * or below its purge sequence of that moment. An audit lives in memory and starts again after a
  * restart, which also covers a restored disk.
  */
 final class ErasureAuditor {
   /**
-   * The part of an order that concerns one worker of one node.
+   * Orders that were saved before the first request that names them.
    *
-   * @param heldShards the affected shards that the placement assigns to the node
-   * @param otherShards the affected shards that the node may have held earlier
-   * @param generationSum changes with the placement, and thereby starts a new audit
+   * @param number never reused within a session
    * @param includesSuperseded whether all superseded revisions must leave the files, because a
    *     selector is tested on leaves only
    */
-  record Request(
-      String orderId,
-      long databaseId,
-      List<Integer> heldShards,
-      List<Integer> otherShards,
-      long generationSum,
-      boolean includesSuperseded) {}
+  record Cohort(long number, boolean includesSuperseded) {}
 
-  record Report(List<Obligation> owed, boolean retainsOverwrittenData) {}
+  /** One coordinator's audit of one database. {@code id} is random. */
+  record Session(long id, long databaseId) {}
 
-  /** A copy that has applied the order's purges, through at most {@code purgeSequence}. */
+  /**
+   * A shard to audit. A new {@code generation} of its placement starts its audit again.
+   *
+   * @param isHeld whether the placement assigns it to the node, which otherwise may have held it
+   */
+  record AuditedShard(int index, int generation, boolean isHeld) {}
+
+  record Request(Session session, List<Cohort> cohorts, List<AuditedShard> shards) {}
+
+  /** {@code owedByCohort} has the order of {@link Request#cohorts}. */
+  record Report(List<List<Obligation>> owedByCohort, boolean retainsOverwrittenData) {}
+
+  /** A copy that has applied a cohort's purges, through at most {@code purgeSequence}. */
   private record AppliedCopy(ShardStore store, long integrityId, long purgeSequence) {}
 
-  private static final class Audit {
-    final Map<Integer, AppliedCopy> appliedCopies = new TreeMap<>();
-    boolean areIndexesErased;
+  private enum Stage {
+    UNCONFIRMED,
+    PURGES_APPLIED,
+    INDEXES_ERASED,
+    LOG_REWRITTEN
+  }
 
-    /** Whether the indexes and the unused chunks are erased, so that only the log is left. */
-    boolean isReadyForRewrite;
-
-    boolean isLogRewritten;
+  /** The progress of one cohort on one shard. */
+  private static final class Progress {
+    final ShardId shard;
+    final boolean isHeld;
+    Stage stage = Stage.UNCONFIRMED;
+    @Nullable AppliedCopy copy;
     boolean isAdvancing;
-    long lastRequestNanos;
+
+    Progress(ShardId shard, boolean isHeld) {
+      this.shard = shard;
+      this.isHeld = isHeld;
+    }
   }
 
-  /** The running erasure pass over the indexes of a database, and the one that follows it. */
-  private static final class IndexPasses {
-    CompletableFuture<Void> last = completedFuture(null);
-    boolean hasLastStarted = true;
-  }
+  private record ProgressKey(Cohort cohort, AuditedShard shard) {}
+
+  private record SessionState(Map<ProgressKey, Progress> progress, long lastRequestNanos) {}
 
   static final Method<Request, Report> AUDIT =
       AdminJson.createMethod(104, Request.class, Report.class);
@@ -73,148 +84,133 @@ final class ErasureAuditor {
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   private final WorkerParts parts;
-  private final Map<Request, Audit> audits = new HashMap<>();
-  private final Map<Long, IndexPasses> passesByDatabase = new HashMap<>();
-  private boolean isRewriteRunning;
+  private final Map<Session, SessionState> sessions = new HashMap<>();
+  private final Map<Long, PacedRewrite> indexRewritesByDatabase = new HashMap<>();
+  private final PacedRewrite logRewrite;
 
   ErasureAuditor(WorkerParts parts) {
     this.parts = parts;
+    logRewrite = new PacedRewrite(parts.loop(), parts.store()::compact);
   }
 
-  Report auditOrder(Request request) {
+  Report auditCohorts(Request request) {
     long nowNanos = parts.loop().getNanos();
-    audits
-        .values()
-        .removeIf(each -> nowNanos - each.lastRequestNanos > IDLE_TIMEOUT_NANOS || !isValid(each));
-    Audit audit = audits.computeIfAbsent(request, _ -> new Audit());
-    audit.lastRequestNanos = nowNanos;
-    if (!audit.isAdvancing && !audit.isReadyForRewrite) {
-      audit.isAdvancing = true;
-      applyPurges(request, audit)
-          .thenCompose(_ -> eraseIndexes(request, audit))
-          .thenCompose(_ -> eraseChunks(request, audit))
-          .whenComplete((_, _) -> audit.isAdvancing = false);
-    }
-    boolean awaitsRewrite =
-        audit.isLogRewritten
-            ? !isRewriteRunning && parts.store().isRewriting()
-            : request.includesSuperseded() || parts.store().isRewriting();
-    if (request.includesSuperseded() && audit.isReadyForRewrite && !audit.isLogRewritten) {
-      startRewrite();
-    }
-    List<Obligation> owed = new ArrayList<>();
-    for (int shard : request.heldShards()) {
-      AppliedCopy copy = audit.appliedCopies.get(shard);
-      if (copy == null) {
-        owed.add(createObligation(Obligation.Task.APPLY_PURGES, null, shard));
-      } else {
-        owed.addAll(listObligations(copy, audit.areIndexesErased, awaitsRewrite));
+    sessions.values().removeIf(each -> nowNanos - each.lastRequestNanos > IDLE_TIMEOUT_NANOS);
+    SessionState state = new SessionState(new HashMap<>(), nowNanos);
+    SessionState previous =
+        Objects.requireNonNullElse(sessions.put(request.session(), state), state);
+    long databaseId = request.session().databaseId();
+    List<List<Obligation>> owedByCohort = new ArrayList<>();
+    for (Cohort cohort : request.cohorts()) {
+      List<Progress> entries = new ArrayList<>();
+      for (AuditedShard shard : request.shards()) {
+        ProgressKey key = new ProgressKey(cohort, shard);
+        Progress entry = previous.progress.get(key);
+        if (entry == null || !isValid(entry)) {
+          entry = new Progress(new ShardId(databaseId, shard.index()), shard.isHeld());
+        }
+        state.progress.put(key, entry);
+        entries.add(entry);
       }
+      advanceCohort(databaseId, cohort, entries);
+      owedByCohort.add(
+          Obligation.mergeShards(
+              entries.stream().flatMap(entry -> listObligations(cohort, entry).stream()).toList()));
     }
-
-    for (int shard : request.otherShards()) {
-      if (awaitsRewrite || !audit.areIndexesErased) {
-        owed.add(createObligation(Obligation.Task.ERASE_FORMER_COPY, null, shard));
-      }
-    }
-    return new Report(Obligation.mergeShards(owed), parts.store().retainsOverwrittenData());
+    return new Report(owedByCohort, parts.store().retainsOverwrittenData());
   }
 
-  private boolean isValid(Audit audit) {
-    return audit.appliedCopies.values().stream()
-        .allMatch(
-            copy ->
-                copy.store.equals(parts.store().findShard(copy.store.getShard()))
-                    && copy.store.getIntegrityId() == copy.integrityId);
-  }
-
-  private CompletableFuture<Void> applyPurges(Request request, Audit audit) {
-    List<ShardId> shards =
-        request.heldShards().stream()
-            .filter(shard -> !audit.appliedCopies.containsKey(shard))
-            .map(shard -> new ShardId(request.databaseId(), shard))
-            .toList();
-    return parts
-        .replication()
-        .getBarrier()
-        .await(shards)
-        .thenAccept(
-            passedShards -> {
-              for (ShardId shard : passedShards) {
-                ShardStore copy = parts.store().findShard(shard);
-                if (copy != null && !parts.replication().hasDeferredChunkErasure(shard)) {
-                  audit.appliedCopies.put(
-                      shard.index(),
-                      new AppliedCopy(
-                          copy, copy.getIntegrityId(), copy.getPurgeLog().getSequence()));
-                }
-              }
-            });
-  }
-
-  private CompletableFuture<Void> eraseIndexes(Request request, Audit audit) {
-    boolean hasFormerCopy =
-        request.otherShards().stream()
-            .anyMatch(
-                shard -> parts.store().findShard(new ShardId(request.databaseId(), shard)) != null);
-    if (audit.areIndexesErased
-        || hasFormerCopy
-        || audit.appliedCopies.size() < request.heldShards().size()) {
-      return completedFuture(null);
+  private boolean isValid(Progress entry) {
+    ShardStore store = parts.store().findShard(entry.shard);
+    if (!entry.isHeld) {
+      return store == null;
     }
-    return requestIndexPass(request.databaseId()).thenRun(() -> audit.areIndexesErased = true);
-  }
-
-  private CompletableFuture<Void> eraseChunks(Request request, Audit audit) {
-    if (!audit.areIndexesErased) {
-      return completedFuture(null);
-    }
-    List<CompletableFuture<Void>> erasures = new ArrayList<>();
-    if (request.includesSuperseded()) {
-      audit
-          .appliedCopies
-          .values()
-          .forEach(
-              copy -> erasures.add(parts.replication().eraseUnusedChunks(copy.store.getShard())));
-    }
-    return Futures.collectAll(erasures).thenRun(() -> audit.isReadyForRewrite = true);
+    AppliedCopy copy = entry.copy;
+    return copy == null
+        || (copy.store.equals(store) && copy.store.getIntegrityId() == copy.integrityId);
   }
 
   /**
-   * Rewrites the log, unless a rewrite is running. The result counts for every audit that is ready,
-   * so a series of rewrites delays no order for longer than two of them.
+   * Starts the next step of each shard that has none running, so a stalled shard delays no other.
    */
-  private void startRewrite() {
-    if (isRewriteRunning) {
-      return;
+  private void advanceCohort(long databaseId, Cohort cohort, List<Progress> entries) {
+    for (Stage stage : Stage.values()) {
+      List<Progress> batch =
+          entries.stream().filter(entry -> entry.stage == stage && !entry.isAdvancing).toList();
+      if (batch.isEmpty() || stage.compareTo(getFinalStage(cohort)) >= 0) {
+        continue;
+      }
+      batch.forEach(entry -> entry.isAdvancing = true);
+      CompletableFuture<Void> step =
+          switch (stage) {
+            case UNCONFIRMED -> applyPurges(batch);
+            case PURGES_APPLIED -> eraseIndexes(databaseId, batch);
+            default -> eraseSuperseded(batch);
+          };
+      step.whenComplete(
+          (_, _) -> {
+            batch.forEach(entry -> entry.isAdvancing = false);
+            advanceCohort(
+                databaseId, cohort, batch.stream().filter(entry -> entry.stage != stage).toList());
+          });
     }
-    isRewriteRunning = true;
-    List<Audit> readyAudits =
-        audits.values().stream().filter(audit -> audit.isReadyForRewrite).toList();
-    parts
-        .store()
-        .compact()
-        .thenRun(() -> readyAudits.forEach(audit -> audit.isLogRewritten = true))
-        .whenComplete((_, _) -> isRewriteRunning = false);
   }
 
-  /** Returns a pass that starts after the call. All orders that wait for the next pass share it. */
-  private CompletableFuture<Void> requestIndexPass(long databaseId) {
-    passesByDatabase.values().removeIf(each -> each.last.isDone());
-    IndexPasses passes = passesByDatabase.computeIfAbsent(databaseId, _ -> new IndexPasses());
-    if (passes.hasLastStarted) {
-      passes.hasLastStarted = false;
-      passes.last =
-          passes
-              .last
-              .exceptionally(_ -> null)
-              .thenCompose(
-                  _ -> {
-                    passes.hasLastStarted = true;
-                    return parts.indexes().compact(databaseId);
-                  });
+  private static Stage getFinalStage(Cohort cohort) {
+    return cohort.includesSuperseded() ? Stage.LOG_REWRITTEN : Stage.INDEXES_ERASED;
+  }
+
+  private CompletableFuture<Void> applyPurges(List<Progress> batch) {
+    return parts
+        .replication()
+        .getBarrier()
+        .await(batch.stream().filter(entry -> entry.isHeld).map(entry -> entry.shard).toList())
+        .thenAccept(
+            passedShards ->
+                batch.forEach(entry -> confirmPurges(entry, passedShards.contains(entry.shard))));
+  }
+
+  private void confirmPurges(Progress entry, boolean hasPassedBarrier) {
+    ShardStore copy = parts.store().findShard(entry.shard);
+    if (copy == null && !entry.isHeld) {
+      entry.stage = Stage.PURGES_APPLIED;
+    } else if (copy != null
+        && hasPassedBarrier
+        && !parts.replication().hasDeferredChunkErasure(entry.shard)) {
+      entry.copy = new AppliedCopy(copy, copy.getIntegrityId(), copy.getPurgeLog().getSequence());
+      entry.stage = Stage.PURGES_APPLIED;
     }
-    return passes.last;
+  }
+
+  private CompletableFuture<Void> eraseIndexes(long databaseId, List<Progress> batch) {
+    indexRewritesByDatabase.values().removeIf(PacedRewrite::isIdle);
+    return indexRewritesByDatabase
+        .computeIfAbsent(
+            databaseId,
+            _ -> new PacedRewrite(parts.loop(), () -> parts.indexes().compact(databaseId)))
+        .requestRun()
+        .thenRun(() -> batch.forEach(entry -> entry.stage = Stage.INDEXES_ERASED));
+  }
+
+  private CompletableFuture<Void> eraseSuperseded(List<Progress> batch) {
+    return Futures.collectAll(
+            batch.stream()
+                .filter(entry -> entry.isHeld)
+                .map(entry -> parts.replication().eraseUnusedChunks(entry.shard))
+                .toList())
+        .thenCompose(_ -> logRewrite.requestRun())
+        .thenRun(() -> batch.forEach(entry -> entry.stage = Stage.LOG_REWRITTEN));
+  }
+
+  private List<Obligation> listObligations(Cohort cohort, Progress entry) {
+    boolean awaitsRewrite =
+        entry.stage != getFinalStage(cohort) || parts.store().hasUnreachableRecords();
+    if (entry.copy != null) {
+      return listObligations(entry.copy, entry.stage != Stage.PURGES_APPLIED, awaitsRewrite);
+    }
+    Obligation.Task task =
+        entry.isHeld ? Obligation.Task.APPLY_PURGES : Obligation.Task.ERASE_FORMER_COPY;
+    return awaitsRewrite ? List.of(createObligation(task, null, entry.shard.index())) : List.of();
   }
 
   private List<Obligation> listObligations(

@@ -1,6 +1,7 @@
 package io.purgedb.coordinator.erasure;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.purgedb.cluster.DatabaseInfo;
@@ -14,11 +15,11 @@ import io.purgedb.selector.Selector;
 import java.math.BigInteger;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
-import java.util.regex.Pattern;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -61,12 +62,14 @@ public final class ErasureService {
   public static final long DEFAULT_MAX_MATCH_COUNT = 1000;
 
   private static final int SAMPLE_COUNT = 100;
-  private static final Pattern ORDER_ID = Pattern.compile("[0-9a-f]{28}");
 
   private final EventLoop loop;
   private final DocumentService documents;
   private final QueryService queries;
   private final OrderScheduler scheduler;
+  private final ErasureWorker worker;
+  private final MatchCounter counter;
+  private final OrphanSearch search;
 
   /**
    * Starts the search for orders to resume.
@@ -79,30 +82,43 @@ public final class ErasureService {
     this.loop = workers.getFirst().parts.loop();
     this.documents = documents;
     this.queries = queries;
-    scheduler =
-        new OrderScheduler(
-            workers.stream().map(worker -> worker.parts).toList(),
-            workers.getFirst().coordinatedOrderIds,
-            this::openRecords);
-    loop.execute(scheduler::scheduleSearch);
+    worker = workers.getFirst();
+    counter = new MatchCounter(worker.parts, queries);
+    scheduler = new OrderScheduler(workers.stream().map(each -> each.parts).toList(), counter);
+    search = new OrphanSearch(worker, scheduler, this::openRecords);
+    worker.coordinator = new ErasureWorker.Coordinator(scheduler, search, counter);
+    loop.execute(search::scheduleSearch);
   }
 
   /** Returns the first receipt once the order is durable. After status 503 it may still run. */
   public CompletableFuture<Receipt> submitOrder(
       DatabaseInfo database, Scope scope, String reference, String user) {
-    OrderRecords records = openRecords(database);
-    return CompletableFuture.supplyAsync(this::allocateOrderId, loop)
-        .thenCompose(
-            orderId ->
-                checkSuppression(database, scope)
-                    .thenCompose(_ -> planOrder(records, orderId, scope, reference, user)))
+    return CompletableFuture.supplyAsync(() -> reserveOrder(database, scope), loop)
+        .thenCompose(orderId -> storeOrder(openRecords(database), orderId, scope, reference, user));
+  }
+
+  private String reserveOrder(DatabaseInfo database, Scope scope) {
+    String orderId = OrderIds.generateId(loop, worker.parts.rpc().getLocalNodeId());
+    scheduler.reserveOrder(orderId, getKind(scope));
+    search.announceOrder(database);
+    return orderId;
+  }
+
+  private CompletableFuture<Receipt> storeOrder(
+      OrderRecords records, String orderId, Scope scope, String reference, String user) {
+    return checkSuppression(records.database(), scope)
+        .thenCompose(_ -> planOrder(records, orderId, scope, reference, user))
         .thenCompose(records::createOrder)
-        .thenApplyAsync(
-            receipt -> {
-              scheduler.startOrder(records, receipt.id());
-              return receipt;
+        .whenCompleteAsync(
+            (stored, failure) -> {
+              if (failure == null) {
+                scheduler.startOrder(records, stored);
+              } else {
+                scheduler.releaseOrder(orderId);
+              }
             },
-            loop);
+            loop)
+        .thenApply(stored -> stored.order().receipt());
   }
 
   /** Counts the matches of {@code scope}, and stores nothing. */
@@ -111,7 +127,7 @@ public final class ErasureService {
     return switch (scope) {
       case IdScope(List<String> ids) ->
           finder
-              .readCandidates(ids, null)
+              .readCandidates(ids)
               .thenApply(
                   candidates -> {
                     List<String> matchedIds =
@@ -128,33 +144,67 @@ public final class ErasureService {
       case SelectorScope selection ->
           checkSuppression(database, scope)
               .thenCompose(
-                  _ ->
-                      MatchCounter.countMatches(
-                          finder, selection.selector(), Long.MAX_VALUE, () -> false))
+                  _ -> counter.countMatches(database, selection.selector(), "0", Long.MAX_VALUE))
               .thenApply(
-                  counter ->
+                  matches ->
                       new DryRun(
-                          counter.getMatchCount(),
-                          counter.getMatchCount(),
-                          counter.listSampleIds(SAMPLE_COUNT),
+                          matches.matchCount(),
+                          matches.matchCount(),
+                          matches.targets().stream().limit(SAMPLE_COUNT).map(Target::id).toList(),
                           List.of()));
     };
   }
 
   /** Fails with status 404 if the order does not exist. */
   public CompletableFuture<Receipt> readReceipt(DatabaseInfo database, String orderId) {
-    return ORDER_ID.matcher(orderId).matches()
-        ? openRecords(database).readReceipt(orderId)
+    return OrderIds.isValid(orderId)
+        ? openRecords(database)
+            .readReceipt(orderId)
+            .thenCompose(receipt -> refreshObligations(database, List.of(receipt)))
+            .thenApply(List::getFirst)
         : failedFuture(OrderRecords.createNoOrderError());
   }
 
   /** Returns up to {@code limit} receipts that precede the order {@code beforeId}, newest first. */
   public CompletableFuture<List<Receipt>> listReceipts(
       DatabaseInfo database, @Nullable String beforeId, ReceiptFilter filter, int limit) {
-    if (beforeId != null && !ORDER_ID.matcher(beforeId).matches()) {
+    if (beforeId != null && !OrderIds.isValid(beforeId)) {
       throw DatabaseException.createBadRequest("`before` must be the id of an erasure order.");
     }
-    return openRecords(database).findReceipts(beforeId, filter, limit, new ArrayList<>());
+    return openRecords(database)
+        .findReceipts(beforeId, filter, limit, new ArrayList<>())
+        .thenCompose(receipts -> refreshObligations(database, receipts));
+  }
+
+  /**
+   * Replaces the stored obligations of saved orders by those of their coordinators' last audits.
+   */
+  private CompletableFuture<List<Receipt>> refreshObligations(
+      DatabaseInfo database, List<Receipt> receipts) {
+    List<String> savedIds =
+        receipts.stream()
+            .filter(receipt -> receipt.state() == Receipt.State.SAVED)
+            .map(Receipt::id)
+            .toList();
+    return completedFuture(savedIds)
+        .thenComposeAsync(_ -> worker.queryAcceptingNodes(database.id(), savedIds, true), loop)
+        .thenApply(
+            owedByOrder ->
+                receipts.stream()
+                    .map(
+                        receipt ->
+                            replaceObligations(
+                                receipt, owedByOrder.getOrDefault(receipt.id(), List.of())))
+                    .toList());
+  }
+
+  private Receipt replaceObligations(Receipt receipt, List<Obligation> owed) {
+    return owed.isEmpty()
+        ? receipt
+        : receipt.withAudit(
+            owed,
+            Objects.requireNonNullElse(receipt.unerasedDisks(), List.of()),
+            Receipt.formatTime(loop));
   }
 
   /** Runs a restored order, which the search for orders to resume may not find. */
@@ -162,8 +212,9 @@ public final class ErasureService {
     return readReceipt(database, orderId)
         .thenRunAsync(
             () -> {
-              scheduler.checkCapacity();
-              scheduler.startOrder(openRecords(database), orderId);
+              scheduler.checkCapacity(Receipt.Kind.SELECTOR);
+              search.announceOrder(database);
+              scheduler.resumeOrder(openRecords(database), orderId);
             },
             loop);
   }
@@ -177,7 +228,7 @@ public final class ErasureService {
 
   public CompletableFuture<List<IdState>> readIdStates(DatabaseInfo database, List<String> ids) {
     return new TargetFinder(database, queries)
-        .readCandidates(ids, null)
+        .readCandidates(ids)
         .thenApply(candidates -> candidates.stream().map(TargetFinder.Candidate::state).toList());
   }
 
@@ -189,12 +240,8 @@ public final class ErasureService {
     return new OrderRecords(database, documents, queries);
   }
 
-  /** The id starts with the time, so that receipts sort by age. */
-  private String allocateOrderId() {
-    scheduler.checkCapacity();
-    HexFormat hex = HexFormat.of();
-    return hex.toHexDigits(loop.getEpochMillis(), 12)
-        + hex.toHexDigits(loop.getRandom().nextLong());
+  private static Receipt.Kind getKind(Scope scope) {
+    return scope instanceof IdScope ? Receipt.Kind.IDS : Receipt.Kind.SELECTOR;
   }
 
   private CompletableFuture<Order> planOrder(
@@ -209,7 +256,7 @@ public final class ErasureService {
                 orderId,
                 reference,
                 user,
-                scope instanceof IdScope ? Receipt.Kind.IDS : Receipt.Kind.SELECTOR,
+                getKind(scope),
                 scope instanceof SelectorScope selection ? selection.isLeavesOnly() : null,
                 Receipt.State.RUNNING,
                 createdAt,
@@ -247,7 +294,7 @@ public final class ErasureService {
                   BigInteger.ONE));
       case IdScope(List<String> ids) ->
           new TargetFinder(database, queries)
-              .readCandidates(ids, null)
+              .readCandidates(ids)
               .thenComposeAsync(
                   candidates ->
                       loop.offload(
@@ -282,21 +329,22 @@ public final class ErasureService {
   /** Fails with status 400 if the count exceeds the bound of {@code scope} before its timeout. */
   private CompletableFuture<Order> checkMatchCount(
       DatabaseInfo database, SelectorScope scope, Order order) {
-    long startNanos = loop.getNanos();
-    return MatchCounter.countMatches(
-            new TargetFinder(database, queries),
-            scope.selector(),
-            scope.maxMatchCount(),
-            () -> loop.getNanos() - startNanos >= scope.countTimeout().toNanos())
+    CompletableFuture<Order> timeout =
+        completedFuture(order)
+            .thenComposeAsync(_ -> loop.delay(scope.countTimeout().toNanos()), loop)
+            .thenApply(_ -> order);
+    return counter
+        .countOrder(database, order)
         .thenApply(
-            counter -> {
-              if (counter.getMatchCount() > scope.maxMatchCount()) {
+            matches -> {
+              if (matches.matchCount() > scope.maxMatchCount()) {
                 throw new DatabaseException(
                     400, "too_many_matches", OrderPurger.formatLimitError(scope.maxMatchCount()));
               }
-              return counter.applyTo(
+              return matches.applyTo(
                   order, openRecords(database).deriveDigestKey(order.receipt().id()));
-            });
+            })
+        .applyToEither(timeout, Function.identity());
   }
 
   private static List<String> listUnknownIds(List<TargetFinder.Candidate> candidates) {

@@ -1,6 +1,7 @@
 package io.purgedb.coordinator.erasure;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,25 @@ public record Obligation(int node, Task task, @Nullable String consumer, List<In
       Comparator.comparingInt(Obligation::node)
           .thenComparing(Obligation::task)
           .thenComparing(each -> String.valueOf(each.consumer()));
+
+  static BitSet collectShards(List<Obligation> obligations) {
+    BitSet shards = new BitSet();
+    obligations.forEach(each -> each.shards.forEach(shards::set));
+    return shards;
+  }
+
+  static List<Obligation> restrictToShards(List<Obligation> obligations, BitSet shards) {
+    return obligations.stream()
+        .map(
+            each ->
+                new Obligation(
+                    each.node,
+                    each.task,
+                    each.consumer,
+                    each.shards.stream().filter(shards::get).toList()))
+        .filter(each -> !each.shards.isEmpty())
+        .toList();
+  }
 
   /** Returns one obligation for each node, task and consumer, in that order. */
   static List<Obligation> mergeShards(List<Obligation> obligations) {

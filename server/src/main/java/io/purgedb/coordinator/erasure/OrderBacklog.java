@@ -1,14 +1,19 @@
 package io.purgedb.coordinator.erasure;
 
-import java.util.HexFormat;
-import java.util.SortedSet;
+import java.util.Collection;
+import java.util.Set;
 
 /** The orders in one unfinished state that a node coordinates. */
 public record OrderBacklog(Receipt.State state, int orderCount, long oldestAgeSeconds) {
+  /** Each of {@code idSets} iterates in ascending order. */
   static OrderBacklog summarizeOrders(
-      Receipt.State state, SortedSet<String> orderIds, long nowMillis) {
+      Receipt.State state, Collection<Set<String>> idSets, long nowMillis) {
     long oldestMillis =
-        orderIds.isEmpty() ? nowMillis : HexFormat.fromHexDigitsToLong(orderIds.first(), 0, 12);
-    return new OrderBacklog(state, orderIds.size(), Math.max(0, nowMillis - oldestMillis) / 1000);
+        idSets.stream()
+            .flatMap(orderIds -> orderIds.stream().limit(1))
+            .mapToLong(OrderIds::getEpochMillis)
+            .reduce(nowMillis, Math::min);
+    return new OrderBacklog(
+        state, idSets.stream().mapToInt(Set::size).sum(), (nowMillis - oldestMillis) / 1000);
   }
 }

@@ -20,17 +20,44 @@ import org.jspecify.annotations.Nullable;
  * nodes may run it at once, and a failed run may be repeated from the start.
  */
 final class OrderPurger {
+  /**
+   * What all orders of a node share. Each kind of work has its own limit, so none waits for
+   * another.
+   */
+  record Resources(
+      EventLoop loop,
+      MatchCounter counter,
+      StepLimiter smallOrders,
+      StepLimiter largeOrders,
+      StepLimiter selectorSteps,
+      StepLimiter separateScans) {
+    Resources(EventLoop loop, MatchCounter counter) {
+      this(
+          loop,
+          counter,
+          new StepLimiter(loop, 64),
+          new StepLimiter(loop, 4),
+          new StepLimiter(loop, 16),
+          new StepLimiter(loop, 2));
+    }
+  }
+
   /** The receipt is updated after this many purges. */
   private static final int PROGRESS_INTERVAL_COUNT = 4096;
 
+  private static final int MAX_PURGE_COUNT = 256;
+  private static final int MAX_SMALL_TARGET_COUNT = 64;
+
+  private final Resources resources;
   private final EventLoop loop;
   private final OrderRecords records;
   private final TargetFinder finder;
   private final SuppressionEntries suppression;
   private final String orderId;
 
-  OrderPurger(EventLoop loop, OrderRecords records, String orderId) {
-    this.loop = loop;
+  OrderPurger(Resources resources, OrderRecords records, String orderId) {
+    this.resources = resources;
+    this.loop = resources.loop();
     this.records = records;
     this.finder = new TargetFinder(records.database(), records.queries());
     this.suppression = new SuppressionEntries(loop, records.documents(), records.database());
@@ -38,22 +65,32 @@ final class OrderPurger {
   }
 
   /** Returns the receipt once it is past the state running. {@code receipt} is its stored state. */
-  CompletableFuture<Receipt> purgeTargets(Receipt receipt) {
+  CompletableFuture<Receipt> runOrder(OrderRecords.StoredOrder stored, Receipt receipt) {
+    Order order = stored.order();
+    String selectorText = order.selector();
+    if (selectorText == null) {
+      StepLimiter limiter =
+          order.targets().size() <= MAX_SMALL_TARGET_COUNT
+              ? resources.smallOrders()
+              : resources.largeOrders();
+      return limiter
+          .submitStep(() -> purgeBatch(order, Math.toIntExact(receipt.purgedCount())))
+          .thenCompose(_ -> markSaved(order));
+    }
+    return completedFuture(selectorText.getBytes(UTF_8))
+        .thenApply(Selector::parseExact)
+        .thenCompose(
+            selector ->
+                Objects.equals(order.isCountPending(), true)
+                    ? countMatches(stored, selector)
+                    : startPurging(stored, selector));
+  }
+
+  /** Reads the order, and continues as {@link #runOrder}. */
+  CompletableFuture<Receipt> resumeOrder(Receipt receipt) {
     CompletableFuture<OrderRecords.StoredOrder> orderRead = records.readOrder(orderId);
     return orderRead
-        .thenCompose(
-            stored -> {
-              Order order = stored.order();
-              String selectorText = order.selector();
-              if (selectorText == null) {
-                return purgeBatch(order, Math.toIntExact(receipt.purgedCount()))
-                    .thenCompose(_ -> markSaved(order));
-              }
-              Selector selector = Selector.parseExact(selectorText.getBytes(UTF_8));
-              return Objects.equals(order.isCountPending(), true)
-                  ? countMatches(stored, selector)
-                  : startPurging(stored, selector);
-            })
+        .thenCompose(stored -> runOrder(stored, receipt))
         .exceptionallyCompose(
             failure ->
                 DatabaseException.hasStatus(failure, 404) && orderRead.isCompletedExceptionally()
@@ -81,47 +118,98 @@ final class OrderPurger {
     long matchLimit = stored.order().resolveMatchLimit();
     return continueUnlessTooCostly(
         stored,
-        MatchCounter.countMatches(finder, selector, matchLimit, () -> false),
-        counter ->
-            counter.getMatchCount() > matchLimit
+        resources.counter().countOrder(records.database(), stored.order()),
+        matches ->
+            matches.matchCount() > matchLimit
                 ? finishScan(stored, formatLimitError(matchLimit))
-                : records
-                    .replaceOrder(
-                        stored, counter.applyTo(stored.order(), records.deriveDigestKey(orderId)))
+                : resources
+                    .selectorSteps()
+                    .submitStep(
+                        () ->
+                            records.replaceOrder(
+                                stored,
+                                matches.applyTo(stored.order(), records.deriveDigestKey(orderId))))
                     .thenCompose(counted -> startPurging(counted, selector)));
   }
 
   /** Runs a selector order whose count is within its bound. No earlier step has an effect. */
   private CompletableFuture<Receipt> startPurging(
       OrderRecords.StoredOrder stored, Selector selector) {
-    CompletableFuture<?> entry =
-        stored.order().needsSuppressionEntry()
-            ? suppression.saveEntry(selector)
-            : completedFuture(null);
-    return entry
-        .thenCompose(_ -> purgeBatch(stored.order(), 0))
-        .thenCompose(_ -> finder.openScan(selector, stored.order().since()))
-        .thenCompose(scan -> continueScan(stored, scan, selector));
+    Order order = stored.order();
+    return resources
+        .selectorSteps()
+        .submitStep(
+            () -> {
+              CompletableFuture<?> entry =
+                  order.needsSuppressionEntry()
+                      ? suppression.saveEntry(selector)
+                      : completedFuture(null);
+              return entry.thenCompose(_ -> purgeBatch(order, 0));
+            })
+        .thenCompose(
+            _ ->
+                order.since().equals("0")
+                    ? scanSeparately(stored, selector)
+                    : purgeLaterMatches(stored, selector));
+  }
+
+  /** Purges the matches that were written after the count, which are usually none. */
+  private CompletableFuture<Receipt> purgeLaterMatches(
+      OrderRecords.StoredOrder stored, Selector selector) {
+    return continueUnlessTooCostly(
+        stored,
+        resources
+            .counter()
+            .countMatches(
+                records.database(), selector, stored.order().since(), Matches.MAX_TARGET_COUNT),
+        matches ->
+            matches.matchCount() > Matches.MAX_TARGET_COUNT
+                ? scanSeparately(stored, selector)
+                : resources
+                    .selectorSteps()
+                    .submitStep(
+                        () ->
+                            purgeMatches(
+                                stored,
+                                matches.targets(),
+                                matches.endToken(),
+                                next -> completeScan(next, selector))));
+  }
+
+  /** Purges more matches than a shared scan returns, one batch at a time. */
+  private CompletableFuture<Receipt> scanSeparately(
+      OrderRecords.StoredOrder stored, Selector selector) {
+    return resources
+        .separateScans()
+        .submitStep(
+            () ->
+                finder
+                    .openScan(selector, stored.order().since())
+                    .thenCompose(scan -> continueScan(stored, scan, selector)));
   }
 
   private CompletableFuture<Receipt> continueScan(
       OrderRecords.StoredOrder stored, ChangeFeed scan, Selector selector) {
-    if (scan.isFinished()) {
-      CompletableFuture<?> entry =
-          stored.order().needsSuppressionEntry()
-              ? suppression.renewEntry(selector)
-              : completedFuture(null);
-      return entry.thenCompose(_ -> finishScan(stored, null));
-    }
-    long matchLimit = stored.order().resolveMatchLimit();
-    return continueUnlessTooCostly(
-        stored,
-        finder.readMatches(scan, selector),
-        targets ->
-            stored.order().receipt().targetCount() + targets.size() > matchLimit
-                ? finishScan(stored, formatLimitError(matchLimit))
-                : purgeMatches(stored, targets, scan)
-                    .thenCompose(next -> continueScan(next, scan, selector)));
+    return scan.isFinished()
+        ? completeScan(stored, selector)
+        : continueUnlessTooCostly(
+            stored,
+            finder.readMatches(scan, selector),
+            targets ->
+                purgeMatches(
+                    stored,
+                    targets,
+                    new String(scan.formatToken(), UTF_8),
+                    next -> continueScan(next, scan, selector)));
+  }
+
+  private CompletableFuture<Receipt> completeScan(
+      OrderRecords.StoredOrder stored, Selector selector) {
+    CompletableFuture<?> entry =
+        stored.order().needsSuppressionEntry()
+            ? suppression.renewEntry(selector)
+            : completedFuture(null);
+    return entry.thenCompose(_ -> finishScan(stored, null));
   }
 
   static String formatLimitError(long matchLimit) {
@@ -152,43 +240,55 @@ final class OrderPurger {
         .thenCompose(Function.identity());
   }
 
-  private CompletableFuture<OrderRecords.StoredOrder> purgeMatches(
-      OrderRecords.StoredOrder stored, List<Target> targets, ChangeFeed scan) {
+  /**
+   * Stores and purges {@code targets} before {@code continuation}, or ends the order at its bound.
+   */
+  private CompletableFuture<Receipt> purgeMatches(
+      OrderRecords.StoredOrder stored,
+      List<Target> targets,
+      String endToken,
+      Function<OrderRecords.StoredOrder, CompletableFuture<Receipt>> continuation) {
     if (targets.isEmpty()) {
-      return completedFuture(stored);
+      return continuation.apply(stored);
     }
-    Order next =
-        stored
-            .order()
-            .withNextBatch(
-                targets, new String(scan.formatToken(), UTF_8), records.deriveDigestKey(orderId));
+    long matchLimit = stored.order().resolveMatchLimit();
+    if (stored.order().receipt().targetCount() + targets.size() > matchLimit) {
+      return finishScan(stored, formatLimitError(matchLimit));
+    }
+    Order next = stored.order().withNextBatch(targets, endToken, records.deriveDigestKey(orderId));
     return records
         .replaceOrder(stored, next)
-        .thenCompose(replaced -> purgeBatch(next, 0).thenApply(_ -> replaced));
+        .thenCompose(
+            replaced -> purgeBatch(next, 0).thenCompose(_ -> continuation.apply(replaced)));
   }
 
   /** Purges the targets of {@code order} from index {@code start} on. */
-  private CompletableFuture<?> purgeBatch(Order order, int start) {
+  private CompletableFuture<Void> purgeBatch(Order order, int start) {
     if (start >= order.targets().size()) {
       return completedFuture(null);
     }
     int end = Math.min(order.targets().size(), start + PROGRESS_INTERVAL_COUNT);
-    Receipt planned = order.receipt();
     DocumentService documents = records.queries().getDocumentService();
     return TargetFinder.mapInBatches(
             order.targets().subList(start, end),
+            MAX_PURGE_COUNT,
             target -> documents.edit(records.database(), target.createPurge()))
-        .thenCompose(
-            _ ->
-                records.updateReceipt(
-                    orderId,
-                    Receipt.State.RUNNING,
-                    receipt ->
-                        receipt.withCounts(
-                            planned.targetCount(),
-                            planned.matchedCount(),
-                            planned.purgedCount() + end)))
+        .thenCompose(_ -> storeProgress(order.receipt(), end))
         .thenCompose(_ -> purgeBatch(order, end));
+  }
+
+  /** A small order goes from no progress to the state saved in one write. */
+  private CompletableFuture<Receipt> storeProgress(Receipt planned, int purgedCount) {
+    return planned.targetCount() <= MAX_SMALL_TARGET_COUNT
+        ? completedFuture(planned)
+        : records.updateReceipt(
+            orderId,
+            Receipt.State.RUNNING,
+            receipt ->
+                receipt.withCounts(
+                    planned.targetCount(),
+                    planned.matchedCount(),
+                    planned.purgedCount() + purgedCount));
   }
 
   /** Once this is stored, no other coordinator can add a target that the receipt would miss. */

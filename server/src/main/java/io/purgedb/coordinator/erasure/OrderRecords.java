@@ -55,12 +55,38 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
     return database.computeKey(createOrderId(orderId)).getShardIndex(database.getShardCount());
   }
 
-  CompletableFuture<Receipt> createOrder(Order order) {
+  CompletableFuture<StoredOrder> createOrder(Order order) {
     return createDocument(createOrderId(order.receipt().id()), order)
-        .thenCompose(_ -> createReceipt(order.receipt()));
+        .thenCompose(_ -> createReceipt(order.receipt()))
+        .thenApply(_ -> new StoredOrder(order, FIRST_REVISION));
   }
 
-  CompletableFuture<Receipt> createReceipt(Receipt receipt) {
+  /** Completes a {@link #createOrder} that stored only the order. */
+  CompletableFuture<Receipt> readOrCreateReceipt(String orderId) {
+    return readReceiptIfPresent(orderId)
+        .thenCompose(
+            receipts ->
+                receipts.isEmpty()
+                    ? readOrder(orderId)
+                        .thenCompose(stored -> createReceipt(stored.order().receipt()))
+                    : completedFuture(receipts.getFirst()));
+  }
+
+  /**
+   * Applies {@link Receipt#withAudit} to a saved receipt, and closes the order if that is final.
+   */
+  CompletableFuture<Receipt> storeAudit(
+      String orderId, List<Obligation> owed, List<UnerasedDisk> disks, String time) {
+    return updateReceipt(
+            orderId, Receipt.State.SAVED, current -> current.withAudit(owed, disks, time))
+        .thenCompose(
+            receipt ->
+                receipt.erasedAt() == null
+                    ? completedFuture(receipt)
+                    : closeOrder(orderId).thenApply(_ -> receipt));
+  }
+
+  private CompletableFuture<Receipt> createReceipt(Receipt receipt) {
     return createDocument(createReceiptId(receipt.id()), receipt).thenApply(_ -> receipt);
   }
 

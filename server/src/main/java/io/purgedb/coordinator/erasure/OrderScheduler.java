@@ -1,222 +1,185 @@
 package io.purgedb.coordinator.erasure;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.admin.WorkerParts;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
-import io.purgedb.runtime.Futures;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Coordinates orders on this node, and resumes those that no node coordinates. A run that fails
- * just ends, and a later search of any node finds its order again. Use it on the first worker's
- * loop.
+ * Coordinates orders on this node: an {@link OrderPurger} takes each to the state saved, and the
+ * {@link DatabaseAudit} of its database to its final state. Use it on the first worker's loop.
  */
 final class OrderScheduler {
   private static final Logger LOGGER = LoggerFactory.getLogger(OrderScheduler.class);
 
-  /** The mean time between two searches in the whole cluster. */
-  private static final long SEARCH_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(3);
+  /** Applies to each kind of order by itself, so that selectors never displace ids. */
+  private static final int MAX_RUNNING_COUNT = 1000;
 
-  private static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final long MIN_POLL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-  private static final long MAX_POLL_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
+  /** A saved order takes about 250 bytes. */
+  private static final int MAX_SAVED_COUNT = 100_000;
 
-  /** The delay between two audits is this fraction of the time that the order has waited. */
-  private static final int POLL_DELAY_DIVISOR = 20;
+  private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final int MAX_RETRY_COUNT = 4;
 
-  private static final int MAX_PURGING_COUNT = 4;
-  private static final int MAX_ORDER_COUNT = 1000;
-
-  private final WorkerParts worker;
   private final EventLoop loop;
-  private final ClusterAudit audit;
-  private final Function<DatabaseInfo, OrderRecords> recordsFactory;
-  private final Set<String> orderIds;
-  private final SortedSet<String> savedIds = new TreeSet<>();
-  private int purgingCount;
+  private final ClusterAudit clusterAudit;
+  private final OrderPurger.Resources resources;
+  private final StepLimiter receiptReads;
 
-  OrderScheduler(
-      List<WorkerParts> workers,
-      Set<String> orderIds,
-      Function<DatabaseInfo, OrderRecords> recordsFactory) {
-    this.worker = workers.getFirst();
-    this.orderIds = orderIds;
-    this.loop = worker.loop();
-    this.audit = new ClusterAudit(workers, worker.metadata());
-    this.recordsFactory = recordsFactory;
+  /** The orders that are being submitted or purged. A resumed order counts as a selector order. */
+  private final Map<Receipt.Kind, Set<String>> runningIdsByKind = new TreeMap<>();
+
+  private final Map<Long, DatabaseAudit> auditsByDatabase = new TreeMap<>();
+
+  OrderScheduler(List<WorkerParts> workers, MatchCounter counter) {
+    loop = workers.getFirst().loop();
+    clusterAudit = new ClusterAudit(workers, workers.getFirst().metadata());
+    resources = new OrderPurger.Resources(loop, counter);
+    receiptReads = new StepLimiter(loop, 32);
   }
 
-  /** Throws status 503 if this node cannot coordinate a further order. */
-  void checkCapacity() {
-    if (orderIds.size() >= MAX_ORDER_COUNT) {
+  /** Registers an order before it is stored. Throws status 503 if this node has too many. */
+  void reserveOrder(String orderId, Receipt.Kind kind) {
+    checkCapacity(kind);
+    getRunningIds(kind).add(orderId);
+  }
+
+  void releaseOrder(String orderId) {
+    runningIdsByKind.values().forEach(orderIds -> orderIds.remove(orderId));
+  }
+
+  void checkCapacity(Receipt.Kind kind) {
+    if (!hasCapacity(kind)) {
       throw DatabaseException.createUnavailable(
-          "This node has " + MAX_ORDER_COUNT + " unfinished erasure orders.");
+          "This node has %d running or %d saved erasure orders."
+              .formatted(MAX_RUNNING_COUNT, MAX_SAVED_COUNT));
     }
+  }
+
+  /** Runs a reserved order that was just stored. */
+  void startOrder(OrderRecords records, OrderRecords.StoredOrder stored) {
+    Receipt receipt = stored.order().receipt();
+    finishRun(
+        records,
+        receipt.id(),
+        new OrderPurger(resources, records, receipt.id()).runOrder(stored, receipt),
+        MAX_RETRY_COUNT);
+  }
+
+  /** Adopts a stored order if there is capacity. Returns whether it is new here and unfinished. */
+  CompletableFuture<Boolean> resumeOrder(OrderRecords records, String orderId) {
+    if (!hasCapacity(Receipt.Kind.SELECTOR)
+        || findObligations(records.database().id(), orderId, false) != null) {
+      return completedFuture(false);
+    }
+    getRunningIds(Receipt.Kind.SELECTOR).add(orderId);
+    return continueOrder(records, orderId, MAX_RETRY_COUNT)
+        .handle(
+            (receipt, failure) ->
+                failure == null && receipt.state().compareTo(Receipt.State.SAVED) <= 0);
+  }
+
+  /**
+   * Returns null unless this node coordinates the order, and an empty list without {@code
+   * includesOwed}.
+   */
+  @Nullable List<Obligation> findObligations(
+      long databaseId, String orderId, boolean includesOwed) {
+    DatabaseAudit audit = auditsByDatabase.get(databaseId);
+    if (audit != null && audit.getOrderIds().contains(orderId)) {
+      return includesOwed ? audit.listObligations(orderId) : List.of();
+    }
+    return runningIdsByKind.values().stream().anyMatch(orderIds -> orderIds.contains(orderId))
+        ? List.of()
+        : null;
   }
 
   List<OrderBacklog> summarizeBacklog() {
-    SortedSet<String> runningIds = new TreeSet<>(orderIds);
-    runningIds.removeAll(savedIds);
+    long nowMillis = loop.getEpochMillis();
     return List.of(
-        OrderBacklog.summarizeOrders(Receipt.State.RUNNING, runningIds, loop.getEpochMillis()),
-        OrderBacklog.summarizeOrders(Receipt.State.SAVED, savedIds, loop.getEpochMillis()));
+        OrderBacklog.summarizeOrders(Receipt.State.RUNNING, runningIdsByKind.values(), nowMillis),
+        OrderBacklog.summarizeOrders(
+            Receipt.State.SAVED,
+            auditsByDatabase.values().stream().map(DatabaseAudit::getOrderIds).toList(),
+            nowMillis));
   }
 
-  void startOrder(OrderRecords records, String orderId) {
-    if (orderIds.size() < MAX_ORDER_COUNT && orderIds.add(orderId)) {
-      CompletableFuture<Receipt> receipt =
-          records
-              .readReceipt(orderId)
-              .exceptionallyCompose(
-                  failure ->
-                      DatabaseException.hasStatus(failure, 404)
-                          ? records
-                              .readOrder(orderId)
-                              .thenCompose(
-                                  stored -> records.createReceipt(stored.order().receipt()))
-                          : failedFuture(failure));
-      receipt
-          .thenComposeAsync(current -> purgeTargets(records, current), loop)
-          .thenComposeAsync(saved -> eraseOrder(records, saved), loop)
-          .thenCompose(_ -> records.closeOrder(orderId))
-          .whenCompleteAsync((_, failure) -> finishRun(orderId, failure), loop);
-    }
+  private Set<String> getRunningIds(Receipt.Kind kind) {
+    return runningIdsByKind.computeIfAbsent(kind, _ -> new TreeSet<>());
   }
 
-  private CompletableFuture<Receipt> purgeTargets(OrderRecords records, Receipt receipt) {
-    if (receipt.state() != Receipt.State.RUNNING) {
-      return completedFuture(receipt);
-    }
-    if (purgingCount == MAX_PURGING_COUNT) {
-      return loop.delay(MIN_POLL_DELAY_NANOS).thenCompose(_ -> purgeTargets(records, receipt));
-    }
-    purgingCount++;
-    return new OrderPurger(loop, records, receipt.id())
-        .purgeTargets(receipt)
-        .whenCompleteAsync((_, _) -> purgingCount--, loop);
+  private boolean hasCapacity(Receipt.Kind kind) {
+    auditsByDatabase.values().removeIf(audit -> audit.getOrderIds().isEmpty());
+    return getRunningIds(kind).size() < MAX_RUNNING_COUNT
+        && auditsByDatabase.values().stream().mapToInt(audit -> audit.getOrderIds().size()).sum()
+            < MAX_SAVED_COUNT;
   }
 
-  /** Completes once the receipt is final. */
-  private CompletableFuture<Receipt> eraseOrder(OrderRecords records, Receipt receipt) {
-    if (receipt.state() == Receipt.State.RUNNING) {
-      throw DatabaseException.createConflict();
-    }
-    if (receipt.state() != Receipt.State.SAVED) {
-      return completedFuture(receipt);
-    }
-    savedIds.add(receipt.id());
-    CompletableFuture<Receipt> result = new CompletableFuture<>();
-    long startNanos = loop.getNanos();
-    return records
-        .purgeOrder(receipt.id())
-        .thenComposeAsync(
-            _ -> {
-              pollAudit(records, receipt, startNanos, result);
-              return result;
-            },
-            loop);
+  /** Runs an order from its stored state, and returns the receipt of that state. */
+  private CompletableFuture<Receipt> continueOrder(
+      OrderRecords records, String orderId, int retryCount) {
+    CompletableFuture<Receipt> stored =
+        receiptReads.submitStep(() -> records.readOrCreateReceipt(orderId));
+    finishRun(
+        records,
+        orderId,
+        stored.thenCompose(
+            receipt ->
+                receipt.state() == Receipt.State.RUNNING
+                    ? new OrderPurger(resources, records, orderId).resumeOrder(receipt)
+                    : completedFuture(receipt)),
+        retryCount);
+    return stored;
   }
 
-  private void pollAudit(
-      OrderRecords records, Receipt receipt, long startNanos, CompletableFuture<Receipt> result) {
-    completedFuture(receipt)
-        .thenCompose(_ -> audit.collectObligations(records.database(), receipt))
-        .thenCompose(
-            owed ->
-                records.updateReceipt(
-                    receipt.id(),
-                    Receipt.State.SAVED,
-                    current ->
-                        current.withAudit(
-                            owed, audit.listUnerasedDisks(), Receipt.formatTime(loop))))
+  /** After its last retry a run just ends, and the {@link OrphanSearch} of any node resumes it. */
+  private void finishRun(
+      OrderRecords records, String orderId, CompletableFuture<Receipt> run, int retryCount) {
+    run.thenCompose(
+            receipt ->
+                switch (receipt.state()) {
+                  case RUNNING ->
+                      CompletableFuture.<Receipt>failedFuture(DatabaseException.createConflict());
+                  case SAVED -> records.purgeOrder(orderId).thenApply(_ -> receipt);
+                  case ERASED, FAILED -> records.closeOrder(orderId).thenApply(_ -> receipt);
+                })
         .whenCompleteAsync(
-            (next, failure) -> {
+            (receipt, failure) -> {
+              if (failure != null && retryCount > 0 && DatabaseException.hasStatus(failure, 503)) {
+                loop.schedule(
+                    RETRY_DELAY_NANOS, () -> continueOrder(records, orderId, retryCount - 1));
+                return;
+              }
+              releaseOrder(orderId);
               if (failure != null) {
-                result.completeExceptionally(failure);
-              } else if (next.state() != Receipt.State.SAVED) {
-                result.complete(next);
-              } else {
-                long delayNanos =
-                    Math.clamp(
-                        (loop.getNanos() - startNanos) / POLL_DELAY_DIVISOR,
-                        MIN_POLL_DELAY_NANOS,
-                        MAX_POLL_DELAY_NANOS);
-                loop.schedule(delayNanos, () -> pollAudit(records, next, startNanos, result));
+                logFailure(orderId, DatabaseException.unwrap(failure));
+              } else if (receipt.state() == Receipt.State.SAVED) {
+                auditsByDatabase
+                    .computeIfAbsent(
+                        records.database().id(),
+                        _ -> new DatabaseAudit(loop, records, clusterAudit))
+                    .addOrder(receipt);
               }
             },
             loop);
   }
 
-  private void finishRun(String orderId, @Nullable Throwable failure) {
-    orderIds.remove(orderId);
-    savedIds.remove(orderId);
-    if (failure != null) {
-      Throwable cause = DatabaseException.unwrap(failure);
-      // The message of an unexpected exception could quote the order.
-      LOGGER.warn(
-          "Erasure order {} is interrupted by {}",
-          orderId,
-          cause instanceof DatabaseException error ? error.getError() : cause.getClass().getName());
-    }
-  }
-
-  void scheduleSearch() {
-    long meanNanos =
-        SEARCH_PERIOD_NANOS * Math.max(1, worker.metadata().getCurrent().nodes().size());
-    loop.schedule(
-        meanNanos / 2 + loop.getRandom().nextLong(meanNanos),
-        () -> {
-          CompletableFuture<?> last = completedFuture(null);
-          for (DatabaseInfo database : worker.metadata().getCurrent().databases().values()) {
-            last =
-                last.thenComposeAsync(_ -> resumeOrders(recordsFactory.apply(database)), loop)
-                    .exceptionally(_ -> null);
-          }
-          last.thenRunAsync(this::scheduleSearch, loop);
-        });
-  }
-
-  private CompletableFuture<Void> resumeOrders(OrderRecords records) {
-    Set<Integer> nodeIds = worker.metadata().getCurrent().nodes().keySet();
-    return records
-        .listOpenOrders(null, 2 * MAX_ORDER_COUNT * nodeIds.size())
-        .thenCompose(
-            openIds ->
-                openIds.isEmpty()
-                    ? completedFuture(null)
-                    : listCoordinatedOrders(nodeIds)
-                        .thenAcceptAsync(
-                            coordinatedIds ->
-                                openIds.stream()
-                                    .filter(id -> !coordinatedIds.contains(id))
-                                    .forEach(id -> startOrder(records, id)),
-                            loop));
-  }
-
-  private CompletableFuture<Set<String>> listCoordinatedOrders(Set<Integer> nodeIds) {
-    return Futures.collectAll(
-            nodeIds.stream()
-                .map(
-                    nodeId ->
-                        worker
-                            .call(nodeId, ErasureWorker.LIST_ORDERS, true, CALL_TIMEOUT_NANOS)
-                            .thenApply(ErasureWorker.OrderIds::ids)
-                            .exceptionally(_ -> List.of()))
-                .toList())
-        .thenApply(lists -> lists.stream().flatMap(List::stream).collect(Collectors.toSet()));
+  /** The message of an unexpected exception could quote the order. */
+  private static void logFailure(String orderId, Throwable cause) {
+    LOGGER.warn(
+        "Erasure order {} is interrupted by {}",
+        orderId,
+        cause instanceof DatabaseException error ? error.getError() : cause.getClass().getName());
   }
 }

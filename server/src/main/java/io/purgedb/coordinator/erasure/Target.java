@@ -2,6 +2,7 @@ package io.purgedb.coordinator.erasure;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
 
 /**
@@ -9,6 +10,10 @@ import io.purgedb.model.Edit;
  * however late, changes nothing and spares a document that was created anew.
  */
 record Target(String id, int epoch) {
+  static Target createForDocument(String id, Document document) {
+    return new Target(id, document.covers().getRootEpoch());
+  }
+
   Edit createPurge() {
     return new Edit.PurgeAll(id.getBytes(UTF_8), epoch);
   }

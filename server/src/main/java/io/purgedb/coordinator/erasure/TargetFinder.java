@@ -12,37 +12,29 @@ import io.purgedb.selector.Selector;
 import io.purgedb.shard.ChangeFilter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** Turns the ids or the selector of an order into targets. Thread-safe. */
 record TargetFinder(DatabaseInfo database, QueryService queries) {
-  /**
-   * A target and the state of its id.
-   *
-   * @param isMatch whether it has a revision that the order applies to
-   */
-  record Candidate(Target target, boolean isMatch, IdState state) {}
+  /** A target and the state of its id. */
+  record Candidate(Target target, IdState state) {
+    boolean isMatch() {
+      return state.state() == IdState.State.LIVE || state.state() == IdState.State.DELETED;
+    }
+  }
 
-  private static final int MAX_IN_FLIGHT_COUNT = 256;
+  /** A read loads the whole document, so this bounds the memory of an order. */
+  private static final int MAX_READ_COUNT = 16;
 
-  /** Reads each of {@code ids} from a quorum. Without {@code selector}, any revision is a match. */
-  CompletableFuture<List<Candidate>> readCandidates(List<String> ids, @Nullable Selector selector) {
-    return mapInBatches(
+  CompletableFuture<List<Candidate>> readCandidates(List<String> ids) {
+    return readDocuments(
         ids,
-        id ->
-            queries
-                .getDocumentService()
-                .read(database, id.getBytes(UTF_8), false)
-                .thenApply(
-                    document ->
-                        new Candidate(
-                            new Target(id, document.covers().getRootEpoch()),
-                            document.leaves().stream()
-                                .anyMatch(
-                                    leaf -> selector == null || selector.matches(document, leaf)),
-                            IdState.describeDocument(id, document))));
+        (id, document) ->
+            new Candidate(
+                Target.createForDocument(id, document), IdState.describeDocument(id, document)));
   }
 
   /** Opens a scan. Unlike the id index, the change feed includes tombstones and conflicts. */
@@ -57,30 +49,54 @@ record TargetFinder(DatabaseInfo database, QueryService queries) {
             new ChangeFilter(null, selector, true)));
   }
 
-  /** Returns the next matches of {@code scan} other than design documents; there may be none. */
+  /** Returns the next matches of {@code scan}; there may be none. */
   CompletableFuture<List<Target>> readMatches(ChangeFeed scan, Selector selector) {
+    return readRows(
+            scan,
+            (id, document) ->
+                document.leaves().stream()
+                    .filter(leaf -> selector.matches(document, leaf))
+                    .findAny()
+                    .map(_ -> Target.createForDocument(id, document)))
+        .thenApply(targets -> targets.stream().flatMap(Optional::stream).toList());
+  }
+
+  /**
+   * Applies {@link #readDocuments} to the next rows of {@code scan}, other than design documents.
+   */
+  <T> CompletableFuture<List<T>> readRows(ChangeFeed scan, BiFunction<String, Document, T> mapper) {
     return scan.readBatch()
         .thenCompose(
             rows ->
-                readCandidates(
+                readDocuments(
                     rows.stream()
                         .map(row -> row.document().id())
                         .filter(id -> !Document.isDesignId(id))
                         .map(id -> new String(id, UTF_8))
                         .toList(),
-                    selector))
-        .thenApply(
-            candidates ->
-                candidates.stream().filter(Candidate::isMatch).map(Candidate::target).toList());
+                    mapper));
   }
 
-  /** Applies {@code action} to a bounded number of {@code inputs} at a time, until one fails. */
+  /** Reads each of {@code ids} from a quorum, and retains only the result of {@code mapper}. */
+  private <T> CompletableFuture<List<T>> readDocuments(
+      List<String> ids, BiFunction<String, Document, T> mapper) {
+    return mapInBatches(
+        ids,
+        MAX_READ_COUNT,
+        id ->
+            queries
+                .getDocumentService()
+                .read(database, id.getBytes(UTF_8), false)
+                .thenApply(document -> mapper.apply(id, document)));
+  }
+
+  /** Applies {@code action} to {@code batchSize} of {@code inputs} at a time, until one fails. */
   static <T, R> CompletableFuture<List<R>> mapInBatches(
-      List<T> inputs, Function<T, CompletableFuture<R>> action) {
+      List<T> inputs, int batchSize, Function<T, CompletableFuture<R>> action) {
     List<R> results = new ArrayList<>(inputs.size());
     CompletableFuture<?> last = completedFuture(null);
-    for (int start = 0; start < inputs.size(); start += MAX_IN_FLIGHT_COUNT) {
-      List<T> batch = inputs.subList(start, Math.min(inputs.size(), start + MAX_IN_FLIGHT_COUNT));
+    for (int start = 0; start < inputs.size(); start += batchSize) {
+      List<T> batch = inputs.subList(start, Math.min(inputs.size(), start + batchSize));
       last =
           last.thenCompose(
               _ ->

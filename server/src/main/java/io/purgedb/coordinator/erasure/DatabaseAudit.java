@@ -1,0 +1,246 @@
+package io.purgedb.coordinator.erasure;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.purgedb.coordinator.erasure.ErasureAuditor.Cohort;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.runtime.EventLoop;
+import io.purgedb.runtime.scheduler.WorkClass;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes the saved orders that this node coordinates in one database to their final state. Use it on
+ * the first worker's loop.
+ *
+ * <p>A round sends one message to each worker, for all orders. Those that were saved since the last
+ * round form a cohort. A later audit also covers an earlier order, so a cohort joins the next one
+ * once their ages are similar, and the number of cohorts is logarithmic in the oldest age.
+ */
+final class DatabaseAudit {
+  private static final class SavedOrder {
+    final String id;
+    final BitSet shards = new BitSet();
+
+    /** The latest obligations of the order's cohort, or null before its first round. */
+    @Nullable List<Obligation> cohortOwed;
+
+    int storedOwedHash;
+    boolean isWriting;
+
+    SavedOrder(Receipt receipt) {
+      id = receipt.id();
+      receipt.shards().forEach(shards::set);
+    }
+
+    List<Obligation> listObligations() {
+      return Obligation.restrictToShards(Objects.requireNonNull(cohortOwed), shards);
+    }
+  }
+
+  /** {@code oldestNanos} is the start of the earliest cohort that has joined this one. */
+  private record CohortState(
+      Cohort cohort, List<SavedOrder> orders, long startNanos, long oldestNanos) {}
+
+  private static final long MIN_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long MAX_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** The delay between two rounds is this fraction of the time that the oldest order has waited. */
+  private static final int DELAY_DIVISOR = 20;
+
+  /** Readers ask the accepting node, so the stored obligations are only a fallback. */
+  private static final int MAX_PROGRESS_WRITES_PER_ROUND = 8;
+
+  private final EventLoop loop;
+  private final OrderRecords records;
+  private final ClusterAudit audit;
+  private final long sessionId;
+  private final StepLimiter writeLimiter;
+  private final SortedMap<String, SavedOrder> ordersById = new TreeMap<>();
+  private final Map<Boolean, List<SavedOrder>> newOrdersBySupersededFlag = new TreeMap<>();
+
+  /** Oldest first. */
+  private final List<CohortState> cohorts = new ArrayList<>();
+
+  private long cohortCount;
+  private String lastWrittenId = "";
+  private boolean isRunning;
+
+  DatabaseAudit(EventLoop loop, OrderRecords records, ClusterAudit audit) {
+    this.loop = loop;
+    this.records = records;
+    this.audit = audit;
+    sessionId = loop.getRandom().nextLong();
+    writeLimiter = new StepLimiter(loop, 16);
+  }
+
+  /** The order's own document must be purged already. */
+  void addOrder(Receipt receipt) {
+    SavedOrder order = new SavedOrder(receipt);
+    ordersById.put(order.id, order);
+    newOrdersBySupersededFlag
+        .computeIfAbsent(receipt.kind() != Receipt.Kind.IDS, _ -> new ArrayList<>())
+        .add(order);
+    if (!isRunning) {
+      isRunning = true;
+      loop.execute(WorkClass.QUERY, this::runRound);
+    }
+  }
+
+  /** Returns a view in ascending order. */
+  Set<String> getOrderIds() {
+    return ordersById.keySet();
+  }
+
+  /** Returns an empty list if the order is absent or has not been audited. */
+  List<Obligation> listObligations(String orderId) {
+    SavedOrder order = ordersById.get(orderId);
+    return order == null || order.cohortOwed == null ? List.of() : order.listObligations();
+  }
+
+  private void runRound() {
+    updateCohorts();
+    if (cohorts.isEmpty()) {
+      isRunning = false;
+      return;
+    }
+    BitSet shards = new BitSet();
+    cohorts.forEach(state -> state.orders.forEach(order -> shards.or(order.shards)));
+    ClusterAudit.Round round =
+        new ClusterAudit.Round(
+            records.database(),
+            sessionId,
+            cohorts.stream().map(CohortState::cohort).toList(),
+            shards.stream().boxed().toList());
+    long delayNanos = (loop.getNanos() - cohorts.getFirst().oldestNanos) / DELAY_DIVISOR;
+    completedFuture(round)
+        .thenCompose(audit::collectObligations)
+        .thenComposeAsync(findings -> applyReports(round, findings), loop)
+        .whenCompleteAsync(
+            (_, failure) -> {
+              if (failure != null && DatabaseException.hasStatus(failure, 404)) {
+                ordersById.values().forEach(order -> order.shards.clear());
+                ordersById.clear();
+              }
+              loop.schedule(
+                  WorkClass.QUERY,
+                  Math.clamp(delayNanos, MIN_DELAY_NANOS, MAX_DELAY_NANOS),
+                  this::runRound);
+            },
+            loop);
+  }
+
+  private void updateCohorts() {
+    long nowNanos = loop.getNanos();
+    newOrdersBySupersededFlag.forEach(
+        (includesSuperseded, orders) ->
+            cohorts.add(
+                new CohortState(
+                    new Cohort(cohortCount++, includesSuperseded), orders, nowNanos, nowNanos)));
+    newOrdersBySupersededFlag.clear();
+    // A finished order has no shards.
+    cohorts.forEach(state -> state.orders.removeIf(order -> order.shards.isEmpty()));
+    cohorts.removeIf(state -> state.orders.isEmpty());
+    Map<Boolean, CohortState> predecessors = new HashMap<>();
+    cohorts.replaceAll(
+        state ->
+            predecessors.merge(state.cohort.includesSuperseded(), state, this::mergeIfSimilar));
+    cohorts.removeIf(state -> state.orders.isEmpty());
+  }
+
+  /** Returns the new state of {@code later}. An order loses at most a third of its audit's age. */
+  private CohortState mergeIfSimilar(CohortState earlier, CohortState later) {
+    if (2 * (later.startNanos - earlier.oldestNanos) >= loop.getNanos() - later.startNanos) {
+      return later;
+    }
+    later.orders.addAll(earlier.orders);
+    earlier.orders.clear();
+    return new CohortState(later.cohort, later.orders, later.startNanos, earlier.oldestNanos);
+  }
+
+  private CompletableFuture<Void> applyReports(
+      ClusterAudit.Round round, ClusterAudit.Findings findings) {
+    List<SavedOrder> cleanOrders = new ArrayList<>();
+    for (int index = 0; index < cohorts.size(); index++) {
+      List<Obligation> owed = findings.owedByCohort().get(index);
+      BitSet owingShards = Obligation.collectShards(owed);
+      for (SavedOrder order : cohorts.get(index).orders) {
+        if (order.shards.intersects(owingShards)) {
+          order.cohortOwed = owed;
+        } else if (!order.isWriting) {
+          cleanOrders.add(order);
+        }
+      }
+    }
+    storeProgress();
+    return cleanOrders.isEmpty()
+        ? completedFuture(null)
+        : audit
+            .findChangedShards(round, findings)
+            .thenAcceptAsync(
+                changedShards -> {
+                  List<UnerasedDisk> disks = audit.listUnerasedDisks();
+                  cleanOrders.stream()
+                      .filter(order -> !order.shards.intersects(changedShards))
+                      .forEach(order -> writeReceipt(order, List.of(), disks));
+                },
+                task -> loop.execute(WorkClass.QUERY, task));
+  }
+
+  /** Visits the next few orders in a cycle, and stores their obligations if those have changed. */
+  private void storeProgress() {
+    List<SavedOrder> orders =
+        Stream.concat(
+                ordersById.tailMap(lastWrittenId).values().stream(),
+                ordersById.headMap(lastWrittenId).values().stream())
+            .limit(MAX_PROGRESS_WRITES_PER_ROUND)
+            .toList();
+    for (SavedOrder order : orders) {
+      lastWrittenId = order.id;
+      List<Obligation> owed = listObligations(order.id);
+      if (!owed.isEmpty() && computeHash(owed) != order.storedOwedHash) {
+        writeReceipt(order, owed, audit.listUnerasedDisks());
+      }
+    }
+  }
+
+  /** Finishes the order if {@code owed} is empty. A later round repeats a write that failed. */
+  private void writeReceipt(SavedOrder order, List<Obligation> owed, List<UnerasedDisk> disks) {
+    if (order.isWriting) {
+      return;
+    }
+    order.isWriting = true;
+    writeLimiter
+        .submitStep(() -> records.storeAudit(order.id, owed, disks, Receipt.formatTime(loop)))
+        .whenComplete(
+            (receipt, failure) -> {
+              if (failure == null
+                  ? receipt.state() != Receipt.State.SAVED
+                  : DatabaseException.hasStatus(failure, 404)) {
+                ordersById.remove(order.id, order);
+                order.shards.clear();
+              } else {
+                order.isWriting = false;
+                order.storedOwedHash = failure == null ? computeHash(owed) : 0;
+              }
+            });
+  }
+
+  /**
+   * The hash code of an enum constant differs between processes, which a simulation cannot replay.
+   */
+  private static int computeHash(List<Obligation> owed) {
+    return owed.toString().hashCode();
+  }
+}

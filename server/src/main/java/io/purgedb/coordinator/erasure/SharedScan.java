@@ -1,0 +1,160 @@
+package io.purgedb.coordinator.erasure;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.purgedb.coordinator.changes.ChangeFeed;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Document;
+import io.purgedb.runtime.EventLoop;
+import io.purgedb.selector.Selector;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * One pass over the change feed that counts the matches of many selectors. It runs on {@code loop}.
+ */
+final class SharedScan {
+  /** One selector's part in a scan. */
+  static final class Count {
+    final Selector selector;
+    final String since;
+    final CompletableFuture<Matches> result = new CompletableFuture<>();
+    private final long maxMatchCount;
+    private final Set<Target> targets = new LinkedHashSet<>();
+    private long matchCount;
+
+    Count(Selector selector, String since, long maxMatchCount) {
+      this.selector = selector;
+      this.since = since;
+      this.maxMatchCount = maxMatchCount;
+    }
+
+    private void addMatch(Target target) {
+      if (!targets.contains(target) && ++matchCount <= Matches.MAX_TARGET_COUNT) {
+        targets.add(target);
+      }
+    }
+  }
+
+  private record MatchedTarget(Target target, List<Count> counts) {}
+
+  private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final int MAX_FAILURE_COUNT = 30;
+
+  private final EventLoop loop;
+  private final TargetFinder finder;
+  private final CompletableFuture<Void> completion = new CompletableFuture<>();
+  private List<Count> counts;
+
+  /** The position after the last batch that {@code counts} include. */
+  private String token;
+
+  private int consecutiveFailureCount;
+
+  private SharedScan(EventLoop loop, TargetFinder finder, List<Count> counts, String since) {
+    this.loop = loop;
+    this.finder = finder;
+    this.counts = counts;
+    token = since;
+  }
+
+  /** Completes normally once the result of each of {@code counts} is complete or has failed. */
+  static CompletableFuture<Void> runScan(
+      EventLoop loop, TargetFinder finder, List<Count> counts, String since) {
+    SharedScan scan = new SharedScan(loop, finder, counts, since);
+    scan.openFeed();
+    return scan.completion;
+  }
+
+  private void openFeed() {
+    List<Selector> selectors = counts.stream().map(count -> count.selector).toList();
+    continueAfter(
+        loop.offload(() -> SelectorUnion.combineSelectors(selectors))
+            .thenCompose(union -> finder.openScan(union, token)),
+        this::readBatch);
+  }
+
+  private void readBatch(ChangeFeed feed) {
+    List<Count> current = counts;
+    continueAfter(
+        finder.readRows(
+            feed,
+            (id, document) ->
+                new MatchedTarget(
+                    Target.createForDocument(id, document), selectCounts(current, document))),
+        matches -> {
+          consecutiveFailureCount = 0;
+          token = new String(feed.formatToken(), UTF_8);
+          matches.forEach(match -> match.counts.forEach(count -> count.addMatch(match.target)));
+          finishCounts(feed.isFinished());
+          if (counts.isEmpty()) {
+            completion.complete(null);
+          } else if (counts.size() < current.size()) {
+            openFeed();
+          } else {
+            readBatch(feed);
+          }
+        });
+  }
+
+  private void finishCounts(boolean isAtEnd) {
+    for (Count count : counts) {
+      if (isAtEnd || count.matchCount > count.maxMatchCount) {
+        count.result.complete(new Matches(count.matchCount, List.copyOf(count.targets), token));
+      }
+    }
+    counts = counts.stream().filter(count -> !count.result.isDone()).toList();
+  }
+
+  /** Returns those of {@code candidates} whose selector matches a leaf of {@code document}. */
+  private static List<Count> selectCounts(List<Count> candidates, Document document) {
+    Map<Set<String>, List<JsonNode>> leavesByMembers = new HashMap<>();
+    Function<Set<String>, List<JsonNode>> parseLeaves =
+        names ->
+            document.leaves().stream()
+                .map(leaf -> Selector.createTree(document, leaf, names))
+                .toList();
+    return candidates.stream()
+        .filter(
+            count ->
+                leavesByMembers
+                    .computeIfAbsent(count.selector.getMemberNames(), parseLeaves)
+                    .stream()
+                    .anyMatch(count.selector::matches))
+        .toList();
+  }
+
+  private <T> void continueAfter(CompletableFuture<T> step, Consumer<T> continuation) {
+    step.thenAcceptAsync(continuation, loop)
+        .exceptionallyAsync(
+            failure -> {
+              handleFailure(failure);
+              return null;
+            },
+            loop);
+  }
+
+  private void handleFailure(Throwable failure) {
+    if (DatabaseException.hasStatus(failure, 400) && counts.size() > 1) {
+      // Bisection isolates the selector that exceeds a limit, so it fails no other order.
+      int middle = counts.size() / 2;
+      runScan(loop, finder, counts.subList(0, middle), token)
+          .thenCompose(_ -> runScan(loop, finder, counts.subList(middle, counts.size()), token))
+          .thenAccept(completion::complete);
+    } else if (DatabaseException.hasStatus(failure, 503)
+        && ++consecutiveFailureCount < MAX_FAILURE_COUNT) {
+      loop.schedule(RETRY_DELAY_NANOS, this::openFeed);
+    } else {
+      counts.forEach(count -> count.result.completeExceptionally(failure));
+      completion.complete(null);
+    }
+  }
+}
