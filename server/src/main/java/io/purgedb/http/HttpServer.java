@@ -39,6 +39,9 @@ public final class HttpServer implements AutoCloseable {
   /** Large enough that a typical write request takes one system call. */
   private static final int MIN_READ_BYTES = 4 << 10;
 
+  /** Fewer requests of a class in flight are slowed by an overload, but none is refused. */
+  private static final int MIN_SHED_REQUEST_COUNT = 64;
+
   private static final long DRAIN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final long DRAIN_POLL_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
@@ -152,7 +155,10 @@ public final class HttpServer implements AutoCloseable {
    */
   void checkOverload(Route route) {
     for (EpollEventLoop loop : loops) {
-      if (loop.isOverloaded(route.workClass()) && route.isSheddable()) {
+      if (loop.isOverloaded(route.workClass())
+          && route.isSheddable()
+          && requestSlots.get(route.workClass().getIndex()).getUsedCount()
+              >= MIN_SHED_REQUEST_COUNT) {
         throw DatabaseException.createUnavailable("The node is overloaded. Nothing was stored.");
       }
     }

@@ -27,6 +27,7 @@ public final class JsonScanner {
   private final byte[] bytes;
   private int offset;
   private int whitespaceCount;
+  private long baseOffset;
 
   /** Starts at the beginning of {@code bytes}, after a byte order mark. */
   public JsonScanner(byte[] bytes) {
@@ -36,6 +37,12 @@ public final class JsonScanner {
         && Arrays.equals(bytes, 0, markLength, BYTE_ORDER_MARK, 0, markLength)) {
       offset = markLength;
     }
+  }
+
+  /** Sets the offset of the bytes in a larger body, for error messages. */
+  public JsonScanner setBaseOffset(long newBaseOffset) {
+    baseOffset = newBaseOffset;
+    return this;
   }
 
   public byte[] getBytes() {
@@ -339,6 +346,6 @@ public final class JsonScanner {
 
   private DatabaseException createError(String cause) {
     return DatabaseException.createBadRequest(
-        "Invalid JSON at byte " + offset + ": " + cause + ".");
+        "Invalid JSON at byte " + (baseOffset + offset) + ": " + cause + ".");
   }
 }

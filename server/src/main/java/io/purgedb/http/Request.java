@@ -168,6 +168,11 @@ public final class Request {
    * UTF-8, because its text is then ambiguous.
    */
   public void requireUtf8Charset() {
+    requireUtf8Charset(body);
+  }
+
+  /** As the other overload, for {@code bytes} of a streamed body. */
+  public void requireUtf8Charset(byte[] bytes) {
     String contentType = findHeader(HttpHeaderNames.CONTENT_TYPE);
     if (contentType == null
         || contentType.indexOf(';') < 0
@@ -175,7 +180,7 @@ public final class Request {
             .equals(StandardCharsets.UTF_8)) {
       return;
     }
-    for (byte next : body) {
+    for (byte next : bytes) {
       if (next < 0) {
         throw new DatabaseException(415, "bad_content_type", "The charset must be UTF-8.");
       }

@@ -112,11 +112,12 @@ final class AttachmentParser {
   }
 
   static boolean isCompressed(String encoding) {
-    if (!encoding.equalsIgnoreCase("gzip") && !encoding.equalsIgnoreCase("identity")) {
+    boolean isGzip = encoding.equalsIgnoreCase("gzip") || encoding.equalsIgnoreCase("x-gzip");
+    if (!isGzip && !encoding.equalsIgnoreCase("identity")) {
       throw new DatabaseException(
-          415, "bad_content_type", "The encoding of an attachment must be gzip or identity.");
+          415, "bad_content_type", "The encoding must be gzip or identity.");
     }
-    return encoding.equalsIgnoreCase("gzip");
+    return isGzip;
   }
 
   private static String checkLength(String subject, String text) {

@@ -1,41 +1,177 @@
 package io.purgedb.http.document;
 
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.http.Handler;
 import io.purgedb.http.JsonScanner;
 import io.purgedb.http.JsonWriter;
 import io.purgedb.http.Request;
 import io.purgedb.http.Response;
+import io.purgedb.http.document.SpoolDirectory.SpoolFile;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Edit;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 
-/** Serves {@code POST /{db}/_bulk_docs}. */
+/**
+ * Serves {@code POST /{db}/_bulk_docs}. A large body is spooled and then parsed twice, one group at
+ * a time: an invalid body must store nothing, and {@code new_edits} may follow {@code docs}.
+ */
 final class BulkDocsHandler implements Handler {
-  static final int MAX_BODY_BYTES = 64 << 20;
+  static final int MAX_BUFFERED_BODY_BYTES = 4 << 20;
   static final int MAX_DOCUMENT_COUNT = 100_000;
 
-  private final DocumentService documents;
+  private static final int MAX_BODY_BYTES = 1 << 30;
+  private static final int MAX_TOTAL_ID_BYTES = 64 << 20;
+  private static final int SPOOL_BUFFER_BYTES = 64 << 10;
+  private static final int GROUP_EXPANSION_FACTOR = 4;
+  private static final int MAX_INLINE_ROW_COUNT = 1_000;
 
-  BulkDocsHandler(DocumentService documents) {
+  private record ParsedBody(List<ParsedDocument> documents, boolean isNewEdit) {}
+
+  private final DocumentService documents;
+  private final SpoolDirectory spoolDirectory;
+
+  BulkDocsHandler(DocumentService documents, SpoolDirectory spoolDirectory) {
     this.documents = documents;
+    this.spoolDirectory = spoolDirectory;
+  }
+
+  @Override
+  public int getMaxStreamedBytes(Request request) {
+    String length = request.findHeader(HttpHeaderNames.CONTENT_LENGTH);
+    boolean mayBeLarge =
+        request.findHeader(HttpHeaderNames.TRANSFER_ENCODING) != null
+            || request.findHeader(HttpHeaderNames.CONTENT_ENCODING) != null
+            || (length != null && Long.parseLong(length) > MAX_BUFFERED_BODY_BYTES);
+    return mayBeLarge ? MAX_BODY_BYTES : 0;
   }
 
   @Override
   public CompletableFuture<Response> handle(Request request) {
     request.requireJsonContentType();
+    if (getMaxStreamedBytes(request) > 0) {
+      return CompletableFuture.supplyAsync(
+          () -> handleStreamedBody(request), UploadStream::startThread);
+    }
     List<InvalidDocument> invalidDocuments = new ArrayList<>();
-    List<Edit> edits = parseEdits(new JsonScanner(request.getBody()), invalidDocuments);
-    return EditBatch.run(request.restrict(documents), request.getDatabase(), edits)
-        .thenApply(outcomes -> createResponse(edits, outcomes, invalidDocuments));
+    List<Edit> edits =
+        createEdits(
+            parseBody(new JsonScanner(request.getBody()), invalidDocuments), invalidDocuments);
+    JsonWriter rows = new JsonWriter().beginArray();
+    return runEdits(request, edits, invalidDocuments, rows)
+        .thenApply(_ -> Response.createJson(201, rows.endArray()));
   }
 
-  /** Adds the documents that cannot become edits to {@code invalidDocuments}. */
-  private static List<Edit> parseEdits(
-      JsonScanner scanner, List<InvalidDocument> invalidDocuments) {
+  private CompletableFuture<Void> runEdits(
+      Request request, List<Edit> edits, List<InvalidDocument> invalidDocuments, JsonWriter rows) {
+    return EditBatch.run(request.restrict(documents), request.getDatabase(), edits)
+        .thenAcceptAsync(
+            outcomes -> writeRows(rows, edits, outcomes, invalidDocuments),
+            edits.size() > MAX_INLINE_ROW_COUNT ? UploadStream::startThread : Runnable::run);
+  }
+
+  /** Blocks. */
+  private Response handleStreamedBody(Request request) {
+    request.getResources().awaitBuffers(4L * SPOOL_BUFFER_BYTES).join();
+    try (SpoolFile file = spoolDirectory.createFile()) {
+      BulkBodySplitter splitter = UploadStream.consumeBody(request, body -> spoolBody(body, file));
+      AtomicLong totalIdBytes = new AtomicLong();
+      visitGroups(
+          request,
+          file,
+          splitter,
+          0,
+          (edits, invalidDocuments) -> {
+            edits.forEach(edit -> totalIdBytes.addAndGet(edit.id().length));
+            invalidDocuments.forEach(
+                each ->
+                    totalIdBytes.addAndGet(
+                        (long) each.id().length()
+                            + String.valueOf(each.revision()).length()
+                            + each.error().getReason().length()));
+          });
+      if (totalIdBytes.get() > MAX_TOTAL_ID_BYTES) {
+        throw DatabaseException.createTooLarge(
+            "The ids of `docs` exceed " + MAX_TOTAL_ID_BYTES + " bytes.");
+      }
+      JsonWriter rows = new JsonWriter().beginArray();
+      visitGroups(
+          request,
+          file,
+          splitter,
+          2 * totalIdBytes.get(),
+          (edits, invalidDocuments) -> runEdits(request, edits, invalidDocuments, rows).join());
+      return Response.createJson(201, rows.endArray());
+    } catch (IOException exception) {
+      throw SpoolDirectory.createIoError(exception);
+    }
+  }
+
+  private static BulkBodySplitter spoolBody(InputStream body, SpoolFile file) throws IOException {
+    BulkBodySplitter splitter = new BulkBodySplitter();
+    byte[] buffer = new byte[SPOOL_BUFFER_BYTES];
+    for (int length = body.read(buffer); length > 0; length = body.read(buffer)) {
+      splitter.scanBytes(buffer, length);
+      file.appendBytes(buffer, length);
+      if (file.getSizeBytes() > MAX_BODY_BYTES) {
+        throw DatabaseException.createTooLarge(
+            "The decompressed body exceeds the limit of " + MAX_BODY_BYTES + " bytes.");
+      }
+    }
+    return splitter;
+  }
+
+  /** Parses each group of the spooled body, and passes it to {@code visitor}. Blocks. */
+  private static void visitGroups(
+      Request request,
+      SpoolFile file,
+      BulkBodySplitter splitter,
+      long responseSizeBytes,
+      BiConsumer<List<Edit>, List<InvalidDocument>> visitor)
+      throws IOException {
+    boolean isNewEdit =
+        parseBody(new JsonScanner(splitter.getEnvelope()), new ArrayList<>()).isNewEdit();
+    List<Integer> groupSizes = splitter.getGroupSizes();
+    request
+        .getResources()
+        .awaitBuffers(
+            (long) GROUP_EXPANSION_FACTOR * Collections.max(groupSizes) + responseSizeBytes)
+        .join();
+    long offset = splitter.getFirstGroupOffset();
+    InputStream input = file.readFrom(offset);
+    int documentCount = 0;
+    for (int sizeBytes : groupSizes) {
+      byte[] array = new byte[sizeBytes + 2];
+      new DataInputStream(input).readFully(array, 1, sizeBytes + 1);
+      array[0] = '[';
+      array[sizeBytes + 1] = ']';
+      request.requireUtf8Charset(array);
+      List<InvalidDocument> invalidDocuments = new ArrayList<>();
+      List<ParsedDocument> parsed =
+          parseDocuments(
+              new JsonScanner(array).setBaseOffset(offset - 1), documentCount, invalidDocuments);
+      if (parsed.isEmpty() && invalidDocuments.isEmpty() && groupSizes.size() > 1) {
+        throw DatabaseException.createBadRequest(
+            "Invalid JSON at byte " + offset + ": expected a value.");
+      }
+      documentCount += parsed.size() + invalidDocuments.size();
+      offset += sizeBytes + 1;
+      visitor.accept(
+          createEdits(new ParsedBody(parsed, isNewEdit), invalidDocuments), invalidDocuments);
+    }
+  }
+
+  /** Adds the documents that cannot be parsed to {@code invalidDocuments}. */
+  private static ParsedBody parseBody(JsonScanner scanner, List<InvalidDocument> invalidDocuments) {
     DocumentParser.requireValue(scanner, '{', "Request body must be a JSON object");
     List<ParsedDocument> parsed = null;
     Boolean newEdits = null;
@@ -44,7 +180,7 @@ final class BulkDocsHandler implements Handler {
       switch (name) {
         case "docs" -> {
           requireFirstOccurrence(name, parsed == null);
-          parsed = parseDocuments(scanner, invalidDocuments);
+          parsed = parseDocuments(scanner, 0, invalidDocuments);
         }
         case "new_edits" -> {
           requireFirstOccurrence(name, newEdits == null);
@@ -62,7 +198,13 @@ final class BulkDocsHandler implements Handler {
     if (parsed == null) {
       throw DatabaseException.createBadRequest("POST body must include `docs` parameter.");
     }
-    boolean isNewEdit = newEdits == null || newEdits;
+    return new ParsedBody(parsed, newEdits == null || newEdits);
+  }
+
+  /** Adds the documents that cannot become edits to {@code invalidDocuments}. */
+  private static List<Edit> createEdits(ParsedBody body, List<InvalidDocument> invalidDocuments) {
+    List<ParsedDocument> parsed = body.documents();
+    boolean isNewEdit = body.isNewEdit();
     if (isNewEdit && !invalidDocuments.isEmpty()) {
       throw invalidDocuments.getFirst().error();
     }
@@ -90,11 +232,11 @@ final class BulkDocsHandler implements Handler {
   }
 
   private static List<ParsedDocument> parseDocuments(
-      JsonScanner scanner, List<InvalidDocument> invalidDocuments) {
+      JsonScanner scanner, int firstIndex, List<InvalidDocument> invalidDocuments) {
     DocumentParser.requireValue(scanner, '[', "`docs` parameter must be an array.");
     List<ParsedDocument> parsed = new ArrayList<>();
     for (boolean hasNext = scanner.beginArray(); hasNext; hasNext = scanner.continueArray()) {
-      int index = parsed.size() + invalidDocuments.size();
+      int index = firstIndex + parsed.size() + invalidDocuments.size();
       if (index == MAX_DOCUMENT_COUNT) {
         throw DatabaseException.createTooLarge(
             "`docs` exceeds the limit of " + MAX_DOCUMENT_COUNT + " documents.");
@@ -113,9 +255,11 @@ final class BulkDocsHandler implements Handler {
   }
 
   /** As in CouchDB, an edit with {@code new_edits=false} has a row only if it was refused. */
-  private static Response createResponse(
-      List<Edit> edits, List<EditBatch.Outcome> outcomes, List<InvalidDocument> invalidDocuments) {
-    JsonWriter writer = new JsonWriter().beginArray();
+  private static void writeRows(
+      JsonWriter writer,
+      List<Edit> edits,
+      List<EditBatch.Outcome> outcomes,
+      List<InvalidDocument> invalidDocuments) {
     for (int index = 0; index < edits.size(); index++) {
       Edit edit = edits.get(index);
       switch (outcomes.get(index)) {
@@ -145,7 +289,6 @@ final class BulkDocsHandler implements Handler {
       }
       writer.writeErrorMembers(toReplicationError(document.error())).endObject();
     }
-    return Response.createJson(201, writer.endArray());
   }
 
   /** PouchDB continues only after {@code forbidden}, so every permanent refusal gets that name. */

@@ -3,10 +3,12 @@ package io.purgedb.http.document;
 import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.coordinator.attachment.AttachmentService;
 import io.purgedb.coordinator.document.DocumentService;
+import io.purgedb.coordinator.document.EditWindow;
 import io.purgedb.http.Access;
 import io.purgedb.http.Handler;
 import io.purgedb.http.Route;
 import io.purgedb.http.RouteTable;
+import java.nio.file.Path;
 
 /** Registers the document routes. */
 public final class DocumentRoutes {
@@ -15,13 +17,27 @@ public final class DocumentRoutes {
   private final DocumentService bulkDocuments;
   private final AttachmentService attachments;
   private final WriteHandlers writes;
+  private final SpoolDirectory spoolDirectory;
 
-  /** The edits of both services must pass through {@code attachments}. */
+  /** As the other constructor, with the system's temporary directory. */
   public DocumentRoutes(
       DocumentService documents, DocumentService bulkDocuments, AttachmentService attachments) {
+    this(documents, bulkDocuments, attachments, Path.of(System.getProperty("java.io.tmpdir")));
+  }
+
+  /**
+   * The edits of both services must pass through {@code attachments}. Large request bodies are held
+   * in {@code spoolPath}.
+   */
+  public DocumentRoutes(
+      DocumentService documents,
+      DocumentService bulkDocuments,
+      AttachmentService attachments,
+      Path spoolPath) {
+    spoolDirectory = new SpoolDirectory(spoolPath);
     this.attachments = attachments;
     this.documents = new LocalDocuments(documents);
-    this.bulkDocuments = new LocalDocuments(bulkDocuments);
+    this.bulkDocuments = new LocalDocuments(new EditWindow(bulkDocuments));
     writes = new WriteHandlers(this.documents, attachments);
   }
 
@@ -42,9 +58,9 @@ public final class DocumentRoutes {
             HttpMethod.POST,
             "/{db}/_bulk_docs",
             Access.MEMBER,
-            BulkDocsHandler.MAX_BODY_BYTES,
+            BulkDocsHandler.MAX_BUFFERED_BODY_BYTES,
             false,
-            new BulkDocsHandler(bulkDocuments)));
+            new BulkDocsHandler(bulkDocuments, spoolDirectory)));
     routes.add(
         createWriteRoute(
             HttpMethod.POST, "/{db}/_purge", Access.DATABASE_ADMIN, new PurgeHandler(documents)));

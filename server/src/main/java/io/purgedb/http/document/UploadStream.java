@@ -9,6 +9,7 @@ import io.purgedb.http.Request;
 import io.purgedb.model.Attachment;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
+import io.purgedb.runtime.scheduler.WorkClass;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -38,49 +39,63 @@ final class UploadStream extends InputStream {
     this.source = source;
   }
 
-  /**
-   * Runs {@code reader} on the decompressed body of {@code request}. Fails with status 400 if the
-   * body as sent does not match a {@code Content-MD5} header.
-   */
+  /** Reserves the buffers of an attachment, and runs {@link #consumeBody} on a virtual thread. */
   static <T> CompletableFuture<T> readBody(
       Request request, AttachmentService attachments, BodyReader<T> reader) {
-    boolean isCompressed =
-        AttachmentParser.isCompressed(
-            Objects.requireNonNullElse(
-                request.findHeader(HttpHeaderNames.CONTENT_ENCODING), "identity"));
     String length = request.findHeader(HttpHeaderNames.CONTENT_LENGTH);
-    String expectedMd5 = request.findHeader(HttpHeaderNames.CONTENT_MD5);
     long bufferSizeBytes = attachments.getBufferSizeBytes();
     request.reserveBytes(
         (int)
-            (length == null || isCompressed
+            (isCompressed(request) || length == null
                 ? bufferSizeBytes
                 : Math.min(bufferSizeBytes, 2 * Long.parseLong(length))));
     return CompletableFuture.supplyAsync(
-        () -> {
-          DigestInputStream sent =
-              new DigestInputStream(
-                  new UploadStream(request.getBodySource()), AttachmentUpload.createMd5());
-          sent.on(expectedMd5 != null);
-          try (InputStream body = decompress(sent, isCompressed)) {
-            T result = reader.readBody(body);
-            body.transferTo(OutputStream.nullOutputStream());
-            sent.transferTo(OutputStream.nullOutputStream());
-            if (expectedMd5 != null
-                && !expectedMd5.equals(
-                    Base64.getEncoder().encodeToString(sent.getMessageDigest().digest()))) {
-              throw new DatabaseException(
-                  400,
-                  "content_md5_mismatch",
-                  "The request body does not match its Content-MD5 header.");
-            }
-            return result;
-          } catch (IOException exception) {
-            throw DatabaseException.createBadRequest(
-                "The request body is not valid gzip or multipart data.");
-          }
-        },
-        task -> THREADS.newThread(task).start());
+        () -> consumeBody(request, reader), UploadStream::startThread);
+  }
+
+  /** Runs {@code task} on a new virtual thread, in the current work class. */
+  static void startThread(Runnable task) {
+    WorkClass workClass = WorkClass.getCurrent();
+    THREADS
+        .newThread(
+            () -> {
+              workClass.makeCurrent();
+              task.run();
+            })
+        .start();
+  }
+
+  /**
+   * Runs {@code reader} on the decompressed body of {@code request}. Throws status 400 if the body
+   * as sent does not match a {@code Content-MD5} header. Blocks.
+   */
+  static <T> T consumeBody(Request request, BodyReader<T> reader) {
+    String expectedMd5 = request.findHeader(HttpHeaderNames.CONTENT_MD5);
+    DigestInputStream sent =
+        new DigestInputStream(
+            new UploadStream(request.getBodySource()), AttachmentUpload.createMd5());
+    sent.on(expectedMd5 != null);
+    try (InputStream body = decompress(sent, isCompressed(request))) {
+      T result = reader.readBody(body);
+      body.transferTo(OutputStream.nullOutputStream());
+      sent.transferTo(OutputStream.nullOutputStream());
+      if (expectedMd5 != null
+          && !expectedMd5.equals(
+              Base64.getEncoder().encodeToString(sent.getMessageDigest().digest()))) {
+        throw new DatabaseException(
+            400, "content_md5_mismatch", "The request body does not match its Content-MD5 header.");
+      }
+      return result;
+    } catch (IOException exception) {
+      throw DatabaseException.createBadRequest(
+          "The request body is not valid gzip or multipart data.");
+    }
+  }
+
+  private static boolean isCompressed(Request request) {
+    return AttachmentParser.isCompressed(
+        Objects.requireNonNullElse(
+            request.findHeader(HttpHeaderNames.CONTENT_ENCODING), "identity"));
   }
 
   static InputStream decompress(InputStream input, boolean isCompressed) throws IOException {

@@ -310,6 +310,39 @@ final class DocumentRoutesTest {
     assertThat(service.documents).hasSize(PurgeHandler.MAX_ID_COUNT);
   }
 
+  @Test
+  void storesBulkBodyAbove64MebibytesWhoseOptionsFollowItsDocuments() throws IOException {
+    String body =
+        "{'x':['docs'],'\\u0064ocs' : [" + formatLargeDocuments(70) + "],'new_edits':false}";
+
+    assertReply(send("POST", "/db/_bulk_docs", body), 201, "[]");
+
+    assertThat(service.documents).hasSize(70);
+    assertThat(get("/db/d69").getString("_rev")).isEqualTo(expand("1-<a>"));
+  }
+
+  @Test
+  void storesNothingOfSpooledBodyWithInvalidEnd() throws IOException {
+    String start = "{'docs':[" + formatLargeDocuments(6);
+    for (String end : List.of(",]}", ",7]}", "}}", "]} x", "", "],'docs':[]}", ",{'_x':1}]}")) {
+      assertThat(
+              send("POST", "/db/_bulk_docs", start.replace("'_rev':'1-<a>',", "") + end).status())
+          .as(end)
+          .isEqualTo(400);
+    }
+    assertThat(send("POST", "/db/_bulk_docs", start + ",x]}").getString("reason"))
+        .startsWith("docs[6]: Invalid JSON at byte " + (expand(start).length() + 1));
+    assertThat(service.documents).isEmpty();
+  }
+
+  /** Returns documents of 1 MiB whose strings hold structural characters. */
+  private static String formatLargeDocuments(int count) {
+    String text = "x".repeat(1 << 20) + "]},\\'{\\\\";
+    return IntStream.range(0, count)
+        .mapToObj(index -> "{'_id':'d" + index + "','_rev':'1-<a>','v':[1,'" + text + "']}")
+        .collect(Collectors.joining(","));
+  }
+
   private int postWithContentType(String json, String contentType) throws IOException {
     byte[] body = expand(json).getBytes(UTF_8);
     return client.sendBody("POST", "/db", body, "Content-Type: " + contentType).status();
