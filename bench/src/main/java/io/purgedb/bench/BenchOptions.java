@@ -142,6 +142,12 @@ final class BenchOptions {
   boolean omitsQueries;
 
   @Option(
+      names = "--shard-aware",
+      description =
+          "Send requests to a node with a copy. Doubles the connections of a closed loop.")
+  boolean isShardAware;
+
+  @Option(
       names = "--verify",
       paramLabel = "all|changed|none",
       description = "Documents to read back after the run. Default: all.")

@@ -59,12 +59,15 @@ final class Benchmark {
     String error = null;
     try {
       driver.prepareDatabase(options.shardCount, !options.omitsQueries);
+      if (options.isShardAware) {
+        driver.enableRouting();
+      }
       Duration timeout = Duration.ofSeconds(options.timeoutSeconds);
       try (Engine engine =
           new Engine(
               driver,
               options.threadCount,
-              options.connectionCount,
+              options.connectionCount * getConnectionsPerRequest(),
               timeout,
               options.requestsPerSecond > 0)) {
         scanDocuments(engine);
@@ -87,6 +90,11 @@ final class Benchmark {
         allPhases.getWrongAnswerCount(),
         allPhases.getWrongAnswerExamples(),
         error);
+  }
+
+  /** A closed loop can choose among endpoints only if some connections are idle. */
+  private int getConnectionsPerRequest() {
+    return options.isShardAware && options.requestsPerSecond == 0 ? 2 : 1;
   }
 
   /** Scans beyond {@code --documents} until the last range of slots is empty. */
@@ -155,7 +163,7 @@ final class Benchmark {
     try {
       engine.runPhase(
           workload,
-          engine.getConnectionCount(),
+          engine.getConnectionCount() / getConnectionsPerRequest(),
           totalSeconds,
           (secondIndex, interval) -> {
             recordRunInterval(recorder, secondIndex, interval);
@@ -194,7 +202,7 @@ final class Benchmark {
     runSweep(engine, "list", sweeps.createListVerification(), options.loadConcurrency);
     int sinceMillis = options.verification == Verification.ALL ? -1 : runStartMillis - 1;
     SlotSweep readBack = sweeps.createReadVerification(sinceMillis, !options.omitsQueries);
-    runSweep(engine, "verify", readBack, engine.getConnectionCount());
+    runSweep(engine, "verify", readBack, engine.getConnectionCount() / getConnectionsPerRequest());
     verificationRequestCount = allPhases.getSuccessCount() - previousCount;
   }
 

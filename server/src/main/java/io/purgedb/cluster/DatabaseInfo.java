@@ -1,6 +1,7 @@
 package io.purgedb.cluster;
 
 import io.purgedb.model.DocumentKey;
+import io.purgedb.model.Routing;
 import io.purgedb.model.ShardId;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -15,7 +16,7 @@ import java.util.stream.IntStream;
  * A database and the placement of its shards.
  *
  * @param id the metadata version that created the database, so it is never reused
- * @param hashKey the random, immutable key of {@link DocumentKey#compute}
+ * @param hashKey the immutable parameters of {@link Routing}
  * @param placement for each shard, the node id of each copy; the position in that list is the
  *     copy's index, and stays the same when another copy moves
  * @param generations for each shard, the number of changes of its placement
@@ -42,7 +43,11 @@ public record DatabaseInfo(
   }
 
   public DocumentKey computeKey(byte[] documentId) {
-    return DocumentKey.compute(hashKey, documentId);
+    return Routing.computeKey(hashKey, getShardCount(), documentId);
+  }
+
+  public boolean isPartitioned() {
+    return Routing.isPartitioned(hashKey);
   }
 
   public ShardId getShard(DocumentKey key) {

@@ -104,6 +104,9 @@ public final class DeletionRules {
     if (command.shardCount() != retained.getShardCount()) {
       throw createConflict(command.name(), "it needs q=" + retained.getShardCount());
     }
+    if (command.isPartitioned() != retained.isPartitioned()) {
+      throw createConflict(command.name(), "it needs partitioned=" + retained.isPartitioned());
+    }
     for (DatabaseInfo other : listByKey(state, retained.hashKey())) {
       if (!other.name().startsWith(RETAINED_PREFIX)) {
         throw createConflict(command.name(), "its backup was restored as `" + other.name() + "`");

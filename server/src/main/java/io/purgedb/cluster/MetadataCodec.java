@@ -52,6 +52,7 @@ final class MetadataCodec {
   private static final int BEGIN_DELETION = 32;
   private static final int RETAIN_REGISTRY = 33;
   private static final int FINISH_DELETION = 34;
+  private static final int CREATE_PARTITIONED_DATABASE = 40;
 
   private MetadataCodec() {}
 
@@ -77,8 +78,9 @@ final class MetadataCodec {
 
   static void writeCommand(ByteBuf buffer, MetadataCommand command) {
     switch (command) {
-      case CreateDatabase(String name, int shardCount) -> {
-        writeString(buffer.writeByte(CREATE_DATABASE), name);
+      case CreateDatabase(String name, int shardCount, boolean isPartitioned) -> {
+        writeString(
+            buffer.writeByte(isPartitioned ? CREATE_PARTITIONED_DATABASE : CREATE_DATABASE), name);
         buffer.writeInt(shardCount);
       }
       case MetadataCommand.BeginRestore begin -> {
@@ -135,6 +137,8 @@ final class MetadataCodec {
     int type = buffer.readByte();
     return switch (type) {
       case CREATE_DATABASE -> new CreateDatabase(readString(buffer), buffer.readInt());
+      case CREATE_PARTITIONED_DATABASE ->
+          new CreateDatabase(readString(buffer), buffer.readInt(), true);
       case BEGIN_RESTORE ->
           new MetadataCommand.BeginRestore(
               readString(buffer),

@@ -13,7 +13,12 @@ public sealed interface MetadataCommand {
    * Creates a database and assigns its copies to nodes. Fails with 412 {@code file_exists} if the
    * name is in use, and with 400 {@code illegal_database_name} if CouchDB does not permit it.
    */
-  record CreateDatabase(String name, int shardCount) implements MetadataCommand {}
+  record CreateDatabase(String name, int shardCount, boolean isPartitioned)
+      implements MetadataCommand {
+    public CreateDatabase(String name, int shardCount) {
+      this(name, shardCount, false);
+    }
+  }
 
   /** Creates the staging database of a restore; see {@link RestoreRules}. */
   record BeginRestore(

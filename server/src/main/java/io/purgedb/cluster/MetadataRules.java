@@ -12,6 +12,7 @@ import io.purgedb.cluster.MetadataCommand.SetRevsLimit;
 import io.purgedb.cluster.MetadataCommand.SetVoters;
 import io.purgedb.cluster.raft.Codecs;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Routing;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * pure, and a changed result needs a new operation type in the Raft log.
  */
 final class MetadataRules {
-  static final int HASH_KEY_BYTES = 16;
+  static final int HASH_KEY_BYTES = Routing.RANDOM_BYTES;
   static final int MAX_SHARD_COUNT = 1024;
   static final int MAX_COMMAND_BYTES = 64 << 10;
   static final int MAX_STATE_BYTES = 8 << 20;
@@ -154,7 +155,7 @@ final class MetadataRules {
             state,
             name,
             command.shardCount(),
-            hashKey,
+            Routing.createHashKey(hashKey, command.isPartitioned()),
             DEFAULT_REVS_LIMIT,
             Collections.emptySortedMap()));
   }

@@ -1,6 +1,7 @@
 package io.purgedb.cluster;
 
 import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Routing;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -173,8 +174,10 @@ public final class RestoreRules {
     MetadataRules.checkName(command.name());
     MetadataRules.checkRange("q", command.shardCount(), 1, MetadataRules.MAX_SHARD_COUNT);
     MetadataRules.checkRange("revs_limit", command.revsLimit(), 1, Integer.MAX_VALUE);
-    int keyBytes = MetadataRules.HASH_KEY_BYTES;
-    MetadataRules.checkRange("The hash key length", command.hashKey().length, keyBytes, keyBytes);
+    if (!Routing.isValidHashKey(command.hashKey())) {
+      throw DatabaseException.createBadRequest(
+          "The hash key has an invalid length of " + command.hashKey().length + " bytes.");
+    }
     for (DatabaseInfo other : listStagingDatabases(state)) {
       if (getTargetName(other).equals(command.name())
           || Arrays.equals(other.hashKey(), command.hashKey())) {

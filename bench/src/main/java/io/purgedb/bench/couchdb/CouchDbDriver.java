@@ -17,6 +17,7 @@ import io.purgedb.bench.data.DocumentGenerator;
 import io.purgedb.bench.data.KeySpace;
 import io.purgedb.bench.driver.Connection;
 import io.purgedb.bench.driver.Driver;
+import io.purgedb.bench.driver.Request;
 import java.io.File;
 import java.io.IOException;
 import java.net.URI;
@@ -35,6 +36,8 @@ public final class CouchDbDriver implements Driver {
   private final List<RequestEncoder> encoders;
   private final ResponseDecoder decoder;
   private final SslContext tlsContext;
+  private final KeySpace keySpace;
+  private @Nullable RoutingTable routingTable;
 
   /** {@code credentials} is {@code user:password}, used for each URL that has none. */
   public CouchDbDriver(
@@ -51,6 +54,7 @@ public final class CouchDbDriver implements Driver {
             .map(endpoint -> new RequestEncoder(endpoint, keySpace, generator))
             .toList();
     decoder = new ResponseDecoder(keySpace);
+    this.keySpace = keySpace;
     String caFile = System.getenv("PURGEDB_CA_FILE");
     tlsContext =
         SslContextBuilder.forClient()
@@ -69,6 +73,30 @@ public final class CouchDbDriver implements Driver {
       throws IOException, InterruptedException {
     DatabaseSetup.prepareDatabase(
         endpoints, ((JdkSslContext) tlsContext).context(), shardCount, withTextIndex);
+  }
+
+  @Override
+  public void enableRouting() throws IOException {
+    routingTable =
+        new RoutingTable(
+            endpoints, DatabaseSetup.createClient(((JdkSslContext) tlsContext).context()));
+  }
+
+  @Override
+  public int @Nullable [] findPreferredEndpoints(Request request) {
+    if (routingTable == null) {
+      return null;
+    }
+    String id =
+        switch (request) {
+          case Request.Read read -> keySpace.formatId(read.id());
+          case Request.Write write when write.edits().size() == 1 ->
+              keySpace.formatId(write.edits().getFirst().id());
+          case Request.Purge purge when purge.targets().size() == 1 ->
+              keySpace.formatId(purge.targets().getFirst().id());
+          default -> null;
+        };
+    return id == null ? null : routingTable.findEndpoints(id);
   }
 
   @Override

@@ -26,12 +26,7 @@ final class DatabaseSetup {
   static void prepareDatabase(
       List<Endpoint> endpoints, SSLContext tlsContext, int shardCount, boolean withTextIndex)
       throws IOException, InterruptedException {
-    try (HttpClient client =
-        HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .sslContext(tlsContext)
-            .connectTimeout(Duration.ofSeconds(5))
-            .build()) {
+    try (HttpClient client = createClient(tlsContext)) {
       DatabaseSetup setup = new DatabaseSetup(client);
       List<Endpoint> reachable = endpoints.stream().filter(setup::isReachable).toList();
       if (reachable.isEmpty()) {
@@ -51,6 +46,14 @@ final class DatabaseSetup {
         setup.awaitStatus(endpoint, "GET", probePath, "", Set.of(200));
       }
     }
+  }
+
+  static HttpClient createClient(SSLContext tlsContext) {
+    return HttpClient.newBuilder()
+        .version(HttpClient.Version.HTTP_1_1)
+        .sslContext(tlsContext)
+        .connectTimeout(Duration.ofSeconds(5))
+        .build();
   }
 
   private boolean isReachable(Endpoint endpoint) {
@@ -95,7 +98,7 @@ final class DatabaseSetup {
         : "";
   }
 
-  private static HttpRequest.Builder createRequest(
+  static HttpRequest.Builder createRequest(
       Endpoint endpoint, String method, String path, String body) {
     HttpRequest.Builder builder =
         HttpRequest.newBuilder(URI.create(endpoint.databaseUrl() + path))

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -78,7 +79,31 @@ final class ConnectionPool {
     return -1;
   }
 
-  /** {@code endpointIndex} is a result of {@link #findIdleEndpoint}. */
+  /**
+   * Returns the usable endpoint with the data of {@code operation} that has the most idle
+   * connections. If there is none, it returns {@code fallbackIndex}, whose node forwards the
+   * request.
+   */
+  int routeOperation(Operation operation, IntPredicate isUsable, int fallbackIndex) {
+    int[] candidates = driver.findPreferredEndpoints(operation.request());
+    if (candidates == null || candidates.length == 0) {
+      return fallbackIndex;
+    }
+    int bestIndex = fallbackIndex;
+    int maxIdleCount = 0;
+    int start = ThreadLocalRandom.current().nextInt(candidates.length);
+    for (int offset = 0; offset < candidates.length; offset++) {
+      int endpointIndex = candidates[(start + offset) % candidates.length];
+      int idleCount = idleByEndpoint.get(endpointIndex).size();
+      if (idleCount > maxIdleCount && isUsable.test(endpointIndex)) {
+        bestIndex = endpointIndex;
+        maxIdleCount = idleCount;
+      }
+    }
+    return bestIndex;
+  }
+
+  /** {@code endpointIndex} must have an idle connection. */
   void sendOperation(int endpointIndex, Operation operation, long scheduledNanos, long nowNanos) {
     PooledConnection connection = idleByEndpoint.get(endpointIndex).removeLast();
     nextEndpointIndex = endpointIndex + 1;

@@ -154,7 +154,11 @@ final class Worker {
       if (operation == null) {
         return;
       }
-      sender.sendOperation(endpointIndex, operation, nowNanos, nowNanos);
+      sender.sendOperation(
+          sender.pool.routeOperation(operation, _ -> true, endpointIndex),
+          operation,
+          nowNanos,
+          nowNanos);
     }
   }
 
@@ -197,7 +201,11 @@ final class Worker {
         Operation retry = requestClass == RequestClass.WRITE ? pollDueRetry(nowNanos) : null;
         Operation operation = retry != null ? retry : createArrival(nowNanos);
         if (operation != null) {
-          sendOperation(endpointIndex, operation, scheduledNanos, nowNanos);
+          sendOperation(
+              pool.routeOperation(operation, health::isAdmitted, endpointIndex),
+              operation,
+              scheduledNanos,
+              nowNanos);
         }
       }
       sendClosedLoopOperations();

@@ -5,11 +5,13 @@ import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.cluster.NodeInfo;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Routing;
 import io.purgedb.model.ShardId;
 import io.purgedb.runtime.Futures;
 import io.purgedb.transport.Method;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -47,6 +49,18 @@ public final class AdminService {
     this.workers = workers;
     this.metadata = metadata;
     workers.forEach(AdminWorker::startMonitor);
+  }
+
+  public RoutingReport describeRouting(DatabaseInfo requested) {
+    ClusterMetadata state = metadata.getCurrent();
+    DatabaseInfo database = state.getCurrentState(requested);
+    byte[] salt = Routing.findSalt(database.hashKey());
+    return new RoutingReport(
+        workers.getFirst().parts.rpc().getLocalNodeId(),
+        state.version(),
+        salt == null ? null : HexFormat.of().formatHex(salt),
+        database.isPartitioned(),
+        database.placement());
   }
 
   /** Applies {@code summarize} to the report of the cluster, on a background thread. */

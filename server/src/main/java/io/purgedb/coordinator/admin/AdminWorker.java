@@ -53,7 +53,7 @@ public final class AdminWorker {
   private static final Logger LOGGER = LoggerFactory.getLogger(AdminWorker.class);
   private static final long PROBE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  private final WorkerParts parts;
+  final WorkerParts parts;
   private final WorkerMonitor monitor;
 
   /** Registers the methods. Call it on the worker's loop. */

@@ -37,6 +37,13 @@ public final class AdminRoutes {
   }
 
   public void addTo(RouteTable routes) {
+    routes.add(
+        HttpMethod.GET,
+        "/{db}/_routing",
+        Access.MEMBER,
+        request ->
+            CompletableFuture.completedFuture(
+                Response.serializeJson(200, service.describeRouting(request.getDatabase()))));
     addRoute(
         routes,
         HttpMethod.GET,

@@ -1,0 +1,181 @@
+'use strict';
+
+// The client side of docs/routing.md.
+
+const { createHash, randomInt } = require('node:crypto');
+const querystring = require('node:querystring');
+
+/**
+ * @typedef {(url: string, init?: RequestInit) => Promise<Response>} Fetch
+ * @typedef {{node: number, version: number, salt: string | null, partitioned: boolean, shards: number[][]}} RoutingTable
+ * @typedef {{table?: RoutingTable, nextRefreshMs: number}} DatabaseState
+ * @typedef {{database: string, id?: string, partition?: string}} Target `database` is URL-encoded.
+ */
+
+const MAX_DATABASE_COUNT = 10000;
+const MAX_ATTEMPT_COUNT = 4;
+
+/** The errors that occur before a connection exists, so the server has received nothing. */
+const CONNECT_ERROR_CODES = new Set(['ECONNREFUSED', 'ENOTFOUND', 'EAI_AGAIN', 'UND_ERR_CONNECT_TIMEOUT']);
+
+/**
+ * Returns a `fetch` that sends a request for one document or partition to a node with a copy.
+ *
+ * @param {object} options
+ * @param {string[] | (() => string[])} options.urls The origins of the nodes. No other host gets a routed request.
+ * @param {Fetch} [options.fetch] Sends the requests. PouchDB needs `PouchDB.fetch`.
+ * @param {number} [options.refreshIntervalMs] The minimum time between two reads of a routing table.
+ * @param {number} [options.failoverTimeoutMs] A node that takes longer to answer for a document is avoided.
+ * @returns {(input: string | URL | Request, init?: RequestInit) => Promise<Response>}
+ */
+function createShardAwareFetch({ urls, fetch = globalThis.fetch, refreshIntervalMs = 5000, failoverTimeoutMs = 1000 }) {
+  /** @type {Map<string, number>} Has only the origins that answered since their last failure. */
+  const nodeIdsByOrigin = new Map();
+  /** @type {Map<string, DatabaseState>} */
+  const statesByDatabase = new Map();
+  const fixedOrigins = typeof urls === 'function' ? [] : urls.map(parseOrigin);
+
+  /** @param {string} origin @param {string} database @param {DatabaseState} state @param {RequestInit} init */
+  async function fetchTable(origin, database, state, init) {
+    const credentials = [...new Headers(init.headers)].filter(([name]) => name === 'authorization' || name === 'cookie');
+    try {
+      const response = await fetch(`${origin}/${database}/_routing`, {
+        headers: Object.fromEntries(credentials),
+        signal: AbortSignal.timeout(Math.max(refreshIntervalMs, failoverTimeoutMs)),
+      });
+      const table = /** @type {RoutingTable} */ (await response.json());
+      if (response.ok) {
+        nodeIdsByOrigin.set(origin, table.node);
+        if (table.version >= (state.table?.version ?? 0)) state.table = table;
+      }
+    } catch {
+      nodeIdsByOrigin.delete(origin);
+    }
+  }
+
+  /**
+   * Returns the cached table, and refreshes it in the background if that is due.
+   * @param {string} database @param {string[]} origins @param {RequestInit} init
+   * @returns {RoutingTable | undefined}
+   */
+  function getTable(database, origins, init) {
+    let state = statesByDatabase.get(database);
+    if (state === undefined) {
+      if (statesByDatabase.size === MAX_DATABASE_COUNT) statesByDatabase.clear();
+      state = { nextRefreshMs: 0 };
+      statesByDatabase.set(database, state);
+    }
+    if (performance.now() >= state.nextRefreshMs) {
+      state.nextRefreshMs = performance.now() + refreshIntervalMs;
+      const randomOrigin = origins[randomInt(origins.length)];
+      for (const origin of origins) {
+        if (origin === randomOrigin || !nodeIdsByOrigin.has(origin)) void fetchTable(origin, database, state, init);
+      }
+    }
+    return state.table;
+  }
+
+  /**
+   * Returns the origins to try: copies in random order, then other responsive nodes, then the rest.
+   * @param {string[]} origins @param {string} requestedOrigin @param {number[]} copyNodeIds
+   */
+  function rankOrigins(origins, requestedOrigin, copyNodeIds) {
+    const copies = origins.filter((origin) => copyNodeIds.includes(nodeIdsByOrigin.get(origin) ?? -1));
+    const others = [requestedOrigin, ...rotateRandomly(origins)];
+    const responsive = others.filter((origin) => nodeIdsByOrigin.has(origin));
+    return [...new Set([...rotateRandomly(copies), ...responsive, ...others])].slice(0, MAX_ATTEMPT_COUNT);
+  }
+
+  return async function fetchFromCopy(input, init = {}) {
+    // The body of a Request can be read only once.
+    if (input instanceof Request) return /** @type {typeof globalThis.fetch} */ (fetch)(input, init);
+    const url = new URL(input);
+    const origins = typeof urls === 'function' ? urls().map(parseOrigin) : fixedOrigins;
+    if (!origins.includes(url.origin) || url.username !== '') return fetch(url.href, init);
+
+    const target = parseTarget(url.pathname);
+    const routingId = target.partition ?? target.id;
+    const table = routingId === undefined ? undefined : getTable(target.database, origins, init);
+    const copyNodeIds = table?.salt && routingId ? table.shards[computeShardIndex(table, routingId)] : [];
+    const candidates = rankOrigins(origins, url.origin, copyNodeIds);
+    const isRead = ['GET', 'HEAD'].includes(init.method?.toUpperCase() ?? 'GET');
+
+    for (let index = 0; ; index++) {
+      const origin = candidates[index];
+      const isLastAttempt = index === candidates.length - 1;
+      const timeout = new AbortController();
+      const timer = target.id === undefined ? undefined : setTimeout(() => {
+        nodeIdsByOrigin.delete(origin);
+        if (isRead && !isLastAttempt) timeout.abort();
+      }, failoverTimeoutMs);
+      try {
+        const signal = init.signal ? AbortSignal.any([init.signal, timeout.signal]) : timeout.signal;
+        const response = await fetch(origin + url.pathname + url.search, { ...init, signal });
+        if (response.status === 503) nodeIdsByOrigin.delete(origin);
+        if (response.status !== 503 || !isRead || isLastAttempt) return response;
+        await response.arrayBuffer();
+      } catch (error) {
+        if (init.signal?.aborted) throw error;
+        nodeIdsByOrigin.delete(origin);
+        if (isLastAttempt || !(isRead || (isConnectError(error) && isReplayable(init.body)))) throw error;
+      } finally {
+        clearTimeout(timer);
+      }
+    }
+  };
+}
+
+/**
+ * Returns the shard of a document id or of a partition name. `table.salt` must not be null.
+ * @param {RoutingTable} table @param {string} id @returns {number}
+ */
+function computeShardIndex(table, id) {
+  const colonIndex = table.partitioned && !id.startsWith('_') ? id.indexOf(':') : -1;
+  const hash = createHash('sha256')
+    .update(table.salt ?? '', 'hex')
+    .update(colonIndex > 0 ? id.slice(0, colonIndex) : id)
+    .digest();
+  return Math.floor((hash.readUInt32BE() * table.shards.length) / 2 ** 32);
+}
+
+/** @param {string} pathname @returns {Target} */
+function parseTarget(pathname) {
+  const [, database, first, second] = pathname.split('/');
+  if (!first || (database.startsWith('_') && database !== '_users')) return { database };
+  const name = decodeSegment(first);
+  if (!name.startsWith('_') || name.startsWith('_local/')) return { database, id: name };
+  if (second && name === '_local') return { database, id: `_local/${decodeSegment(second)}` };
+  if (second && name === '_partition') return { database, partition: decodeSegment(second) };
+  return { database };
+}
+
+/** As on the server, `+` is a space. @param {string} segment @returns {string} */
+function decodeSegment(segment) {
+  return querystring.unescape(segment.replaceAll('+', ' '));
+}
+
+/** @param {string} url @returns {string} */
+function parseOrigin(url) {
+  const { origin, href } = new URL(url);
+  if (href !== `${origin}/`) throw new TypeError(`the element of urls for ${origin} must have no credentials, path or query`);
+  return origin;
+}
+
+/** @param {string[]} origins @returns {string[]} */
+function rotateRandomly(origins) {
+  const startIndex = origins.length > 1 ? randomInt(origins.length) : 0;
+  return [...origins.slice(startIndex), ...origins.slice(0, startIndex)];
+}
+
+/** @param {any} error @returns {boolean} */
+function isConnectError(error) {
+  const cause = error?.cause ?? error;
+  return CONNECT_ERROR_CODES.has(cause?.code) || cause?.syscall === 'connect';
+}
+
+/** @param {RequestInit['body']} body @returns {boolean} */
+function isReplayable(body) {
+  return body === undefined || body === null || typeof body === 'string' || ArrayBuffer.isView(body);
+}
+
+module.exports = { createShardAwareFetch, computeShardIndex };

@@ -1,0 +1,92 @@
+'use strict';
+
+// The shard-aware fetch of clients/node, against the cluster and against mock nodes.
+
+const assert = require('node:assert/strict');
+const { once } = require('node:events');
+const http = require('node:http');
+const { test } = require('node:test');
+const PouchDB = require('pouchdb').plugin(require('pouchdb-adapter-memory'));
+const { createShardAwareFetch } = require('../clients/node');
+const { createDatabase } = require('./client');
+
+const OPTIONS = { timeout: 60000 };
+
+/** Starts three mock nodes. The only shard has one copy, on node 1. */
+async function startMockCluster(context) {
+  const cluster = { table: { version: 1, salt: '00', partitioned: false, shards: [[1]] }, writeCount: 0, handlers: [], servers: [] };
+  for (const node of [0, 1, 2]) {
+    const server = http.createServer((request, response) => {
+      response.setHeader('connection', 'close');
+      if (request.url.endsWith('/_routing')) return response.end(JSON.stringify({ ...cluster.table, node }));
+      cluster.writeCount += request.method === 'PUT' ? 1 : 0;
+      return cluster.handlers[node] ? cluster.handlers[node](response) : response.end(String(node));
+    });
+    await once(server.listen(0, '127.0.0.1'), 'listening');
+    context.after(() => server.close().closeAllConnections());
+    cluster.servers.push(server);
+  }
+  const urls = cluster.servers.map((server) => `http://127.0.0.1:${server.address().port}`);
+  const fetchFromCopy = createShardAwareFetch({ urls, refreshIntervalMs: 20, failoverTimeoutMs: 200 });
+  cluster.sendRequest = (method) => fetchFromCopy(`${urls[0]}/db/doc`, { method, body: method === 'PUT' ? '{}' : undefined });
+  cluster.waitForRoute = async (node) => {
+    while ((await (await cluster.sendRequest('GET')).json()) !== node);
+  };
+  await cluster.waitForRoute(1);
+  return cluster;
+}
+
+test('routing: PouchDB syncs documents and attachments through the adapter', OPTIONS, async (context) => {
+  const database = await createDatabase(context, process.env.COUCH_URL);
+  const urls = [process.env.COUCH_URL, process.env.SECOND_NODE_URL].map((url) => new URL(url).origin);
+  const readOrigins = new Set();
+  const recordFetch = (url, init) => {
+    if (url.includes('/visit')) readOrigins.add(new URL(url).origin);
+    return PouchDB.fetch(url, init);
+  };
+  const remote = new PouchDB(database.urlWithCredentials, { fetch: createShardAwareFetch({ urls, fetch: recordFetch }) });
+  const device = new PouchDB(database.name, { adapter: 'memory' });
+  context.after(() => device.destroy());
+  await remote.put({ _id: 'visit/ä 1', _attachments: { scan: { content_type: 'a/b', data: Buffer.from('scan') } } });
+  await device.put({ _id: 'offline' });
+
+  await device.sync(remote);
+  while (readOrigins.size < urls.length) await remote.get('visit/ä 1');
+
+  assert.equal(String(await device.getAttachment('visit/ä 1', 'scan')), 'scan');
+  assert.equal((await remote.get('offline'))._id, 'offline');
+});
+
+test('routing: requests follow a move', OPTIONS, async (context) => {
+  const cluster = await startMockCluster(context);
+  cluster.table = { ...cluster.table, version: 2, shards: [[2]] };
+
+  await cluster.waitForRoute(2);
+
+  assert.equal(await (await cluster.sendRequest('PUT')).json(), 2);
+});
+
+test('routing: a write fails over if its connection is refused', OPTIONS, async (context) => {
+  const cluster = await startMockCluster(context);
+  await once(cluster.servers[1].close(), 'close');
+
+  assert.equal((await cluster.sendRequest('PUT')).status, 200);
+  assert.equal(cluster.writeCount, 1);
+});
+
+const FAULTS = {
+  'a lost connection': (response) => response.destroy(),
+  'status 503': (response) => response.writeHead(503).end(),
+  'a timeout': (response) => setTimeout(() => response.destroy(), 600),
+};
+for (const [faultName, handler] of Object.entries(FAULTS)) {
+  test(`routing: after ${faultName} a read is resent and a write is not`, OPTIONS, async (context) => {
+    const cluster = await startMockCluster(context);
+    cluster.handlers[1] = handler;
+    assert.equal((await cluster.sendRequest('GET')).status, 200);
+
+    cluster.handlers = [handler, handler, handler];
+    assert.equal(await cluster.sendRequest('PUT').then((response) => response.ok, () => false), false);
+    assert.equal(cluster.writeCount, 1);
+  });
+}
