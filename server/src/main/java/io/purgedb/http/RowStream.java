@@ -15,7 +15,7 @@ public final class RowStream implements BodySource {
   private boolean isComplete;
   private volatile boolean isClosed;
 
-  private RowStream(BatchRenderer renderer) {
+  public RowStream(BatchRenderer renderer) {
     this.renderer = renderer;
   }
 

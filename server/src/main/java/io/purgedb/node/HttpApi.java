@@ -82,7 +82,7 @@ final class HttpApi {
     new DocumentRoutes(queries.getDocumentService(), queries.getBulkDocumentService(), attachments)
         .addTo(routes);
     new CompatibilityRoutes(metadata, queries).addTo(routes);
-    new QueryRoutes(queries).addTo(routes);
+    new QueryRoutes(queries, attachments).addTo(routes);
     ErasureService erasures =
         new ErasureService(
             workers.stream().map(Worker::getErasureWorker).toList(), coordinator, queries);

@@ -1,7 +1,10 @@
 package io.purgedb.selector;
 
 import com.ibm.icu.text.Collator;
+import com.ibm.icu.text.RuleBasedCollator;
 import com.ibm.icu.text.UTF16;
+import com.ibm.icu.text.UnicodeSet;
+import com.ibm.icu.text.UnicodeSet.SpanCondition;
 import com.ibm.icu.util.ULocale;
 import com.ibm.icu.util.VersionInfo;
 import java.util.Comparator;
@@ -33,6 +36,29 @@ public enum Collation implements Comparator<JsonNode> {
   private static final List<String> TYPE_NAMES =
       List.of("null", "boolean", "number", "string", "array", "object");
 
+  /** A separate class, so that only a query with a prefix computes these sets. */
+  private static final class ContextCharacters {
+    static final UnicodeSet SURROGATES = new UnicodeSet("[:Cs:]").freeze();
+
+    /** The characters whose weight can depend on the next one, such as a Thai leading vowel. */
+    static final UnicodeSet UNSTABLE = new UnicodeSet("[:^ccc=0:]");
+
+    static {
+      UnicodeSet contractions = new UnicodeSet();
+      try {
+        ((RuleBasedCollator) COLLATOR).getContractionsAndExpansions(contractions, null, false);
+      } catch (Exception exception) {
+        throw new IllegalStateException(
+            "ICU cannot list the root collation's contractions", exception);
+      }
+      for (String contraction : contractions.strings()) {
+        UNSTABLE.addAll(
+            contraction.substring(0, contraction.offsetByCodePoints(contraction.length(), -1)));
+      }
+      UNSTABLE.freeze();
+    }
+  }
+
   /**
    * Returns bytes whose unsigned order is the {@link #UNICODE} order of {@code text}. The last
    * byte, and no other, is zero. Stored keys are valid only for one {@link #getSortKeyVersion}.
@@ -49,6 +75,24 @@ public enum Collation implements Comparator<JsonNode> {
         | (long) version.getMinor() << 16
         | (long) version.getMilli() << 8
         | version.getMicro();
+  }
+
+  /**
+   * Returns the start of {@code prefix} whose order no appended character can change. Each string
+   * that begins with {@code prefix} lies between the result, and the result followed by {@link
+   * #getMaxSuffix}.
+   */
+  public String computeStablePrefix(String prefix) {
+    String valid =
+        prefix.substring(0, ContextCharacters.SURROGATES.span(prefix, SpanCondition.NOT_CONTAINED));
+    return this == UNICODE
+        ? valid.substring(0, ContextCharacters.UNSTABLE.spanBack(valid, SpanCondition.SIMPLE))
+        : valid;
+  }
+
+  /** Returns a run of the highest character, which Unicode reserves as a noncharacter. */
+  public String getMaxSuffix() {
+    return Character.toString(this == UNICODE ? 0xFFFF : Character.MAX_CODE_POINT).repeat(16);
   }
 
   /** Returns the name that {@code $type} uses. */

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * One copy's part of a batch of changes. {@link #run} appends the documents to load to the targets
  * of the whole response, and {@link #finish} turns them into rows.
  *
- * <p>A <em>cursor</em> is the last key that was passed: its sequence, or in a sweep its ordinal.
+ * <p>A <em>cursor</em> is the last key that was passed: its sequence, or in a sweep its ordinal. In
+ * a descending scan it is the sequence below that of the key.
  */
 final class ChangeScan {
   /** A loaded document and the filter's verdict. A purged document has no row. */
@@ -37,6 +38,8 @@ final class ChangeScan {
   private final List<Target> targets;
   private final int firstTargetIndex;
   private final LongArrayList candidateCursors = new LongArrayList(0);
+  private ShardPosition start;
+  private boolean isDescending;
   private @Nullable Sweep sweep;
   private long startSequence;
   private long startCursor;
@@ -56,6 +59,7 @@ final class ChangeScan {
     this.copy = copy;
     this.copyIndex = copyIndex;
     this.range = range;
+    this.start = range.start();
     this.keys = keys;
     this.targets = targets;
     this.firstTargetIndex = targets.size();
@@ -63,13 +67,12 @@ final class ChangeScan {
 
   void run(ChangeCursors cursors, int maxHiddenCount) {
     remainingHiddenCount = maxHiddenCount;
-    startSequence = cursors.clampSequence(copy.getShard(), range.start().getSequence(copyIndex));
+    startSequence = cursors.clampSequence(copy.getShard(), start.getSequence(copyIndex));
     if (startSequence > copy.getUpdateSequence()) {
       // This copy has no such change, so only a restart is certain to skip nothing.
       startSequence = 0;
     }
-    ShardPosition head =
-        range.start().advanceToHead(copyIndex, cursors.getPeerCursors(copy.getShard()));
+    ShardPosition head = start.advanceToHead(copyIndex, cursors.getPeerCursors(copy.getShard()));
     Sweep requested = range.sweep();
     if (requested != null) {
       boolean canResume = requested.hasStartedOn(copy) && requested.end().issuer() == copyIndex;
@@ -83,6 +86,22 @@ final class ChangeScan {
             ? scanKeys(keys)
             : copy.scanChanges(startSequence, this::visitKey);
     end = reachesHead ? head : null;
+  }
+
+  /** Scans from the reader's position downward, or from the head if another copy issued that. */
+  void runDescending(ChangeCursors cursors, int maxHiddenCount) {
+    remainingHiddenCount = maxHiddenCount;
+    isDescending = true;
+    if (start.getPreferredCopy() != copyIndex) {
+      start =
+          ShardPosition.INITIAL.advanceToHead(copyIndex, cursors.getPeerCursors(copy.getShard()));
+    }
+    startCursor = start.getIssuerSequence();
+    lastCursor = startCursor;
+    boolean isComplete =
+        copy.scanChangesDescending(
+            startCursor, (sequence, ordinal) -> visitKey(sequence - 1, ordinal));
+    end = isComplete ? start.advanceTo(copyIndex, 0) : null;
   }
 
   private void runSweep(Sweep current) {
@@ -109,8 +128,7 @@ final class ChangeScan {
 
   /** Returns whether the scan continues. */
   private boolean visitKey(long cursor, int ordinal) {
-    int flags = copy.getFlags(ordinal) & (ShardStore.HAS_LEAVES | ShardStore.IS_LOCAL);
-    if (flags != ShardStore.HAS_LEAVES || (keys != null && !keys.contains(copy.getKey(ordinal)))) {
+    if (isHidden(copy, ordinal) || (keys != null && !keys.contains(copy.getKey(ordinal)))) {
       return skipKey(cursor);
     }
     if (candidateCursors.size() == range.maxCandidateCount()) {
@@ -120,6 +138,12 @@ final class ChangeScan {
     candidateCursors.add(cursor);
     targets.add(new Target(copy, copy.getKey(ordinal)));
     return true;
+  }
+
+  /** Returns whether no feed has a row for {@code ordinal}, because it is purged or local. */
+  static boolean isHidden(ShardStore copy, int ordinal) {
+    return (copy.getFlags(ordinal) & (ShardStore.HAS_LEAVES | ShardStore.IS_LOCAL))
+        != ShardStore.HAS_LEAVES;
   }
 
   private boolean skipKey(long cursor) {
@@ -150,8 +174,8 @@ final class ChangeScan {
     return new ShardChanges(
         range.shard(),
         changes,
-        range.start().advanceTo(copyIndex, sequence),
-        Math.max(1, copy.estimateChangeCount(sequence)),
+        start.advanceTo(copyIndex, sequence),
+        Math.max(1, copy.estimateChangeCount(isDescending ? 0 : sequence)),
         scannedCount,
         false,
         sweep == null ? null : sweep.resumeAt((int) lastCursor + 1));

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 /** Returns the next changes of each shard after a reader's position. */
 public final class ChangesEvaluator
     implements ShardEvaluator<ChangesEvaluator.Parameters, List<ChangesEvaluator.ShardChanges>> {
-  public record Parameters(List<ShardRange> ranges, boolean includesBodies, ChangeFilter filter) {}
+  public record Parameters(
+      List<ShardRange> ranges, boolean includesBodies, ChangeFilter filter, boolean isDescending) {}
 
   /**
    * What a reader requests of one shard.
@@ -86,6 +87,11 @@ public final class ChangesEvaluator
       int scannedCount,
       boolean isComplete,
       @Nullable Sweep sweep) {
+    ShardChanges withEnd(ShardPosition position) {
+      return new ShardChanges(
+          shard, changes, position, pendingCount, scannedCount, isComplete, sweep);
+    }
+
     static ShardChanges read(ByteBuf buffer) {
       return new ShardChanges(
           Encoding.readVarInt(buffer),
@@ -114,20 +120,24 @@ public final class ChangesEvaluator
               (buffer, parameters) -> {
                 Encoding.writeList(buffer, parameters.ranges(), ShardRange::write);
                 parameters.filter().write(buffer.writeBoolean(parameters.includesBodies()));
+                buffer.writeBoolean(parameters.isDescending());
               },
               buffer ->
                   new Parameters(
                       Encoding.readList(buffer, ShardRange::read),
                       buffer.readBoolean(),
-                      ChangeFilter.read(buffer))),
+                      ChangeFilter.read(buffer),
+                      buffer.readBoolean())),
           Codec.createForList(ShardChanges::write, ShardChanges::read));
 
   /** Bounds the purged and local keys that one request passes over, and so its event loop time. */
   private static final int MAX_HIDDEN_KEY_COUNT = 1 << 17;
 
   private final ChangeCursors cursors;
+  private final PeerPositions peerPositions;
 
-  public ChangesEvaluator(ChangeCursors cursors) {
+  public ChangesEvaluator(ChangeCursors cursors, PeerPositions peerPositions) {
+    this.peerPositions = peerPositions;
     this.cursors = cursors;
   }
 
@@ -151,7 +161,12 @@ public final class ChangesEvaluator
               ranges.get(shard),
               keysByShard.get(shard),
               targets);
-      scan.run(cursors, MAX_HIDDEN_KEY_COUNT / copies.size() + 1);
+      int maxHiddenCount = MAX_HIDDEN_KEY_COUNT / copies.size() + 1;
+      if (parameters.isDescending()) {
+        scan.runDescending(cursors, maxHiddenCount);
+      } else {
+        scan.run(cursors, maxHiddenCount);
+      }
       scans.add(scan);
     }
     return DocumentLoader.mapPrefix(
@@ -160,6 +175,11 @@ public final class ChangesEvaluator
                 new ChangeScan.Candidate(
                     DocumentLoader.project(document, parameters.includesBodies()),
                     filter.findRejectedLeaves(document)))
-        .thenApply(candidates -> scans.stream().map(scan -> scan.finish(candidates)).toList());
+        .thenApply(candidates -> scans.stream().map(scan -> scan.finish(candidates)).toList())
+        .thenCompose(
+            results ->
+                parameters.isDescending()
+                    ? CompletableFuture.completedFuture(results)
+                    : peerPositions.advancePositions(evaluation, results));
   }
 }

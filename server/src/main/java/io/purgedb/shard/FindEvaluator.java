@@ -1,11 +1,12 @@
 package io.purgedb.shard;
 
 import io.netty.buffer.ByteBuf;
+import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.index.IndexManager;
 import io.purgedb.index.analysis.JsonAnalyzer;
-import io.purgedb.index.search.IdPage;
 import io.purgedb.index.search.IdRange;
 import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Encoding;
 import io.purgedb.selector.Selector;
 import io.purgedb.shard.DocumentLoader.Target;
@@ -17,13 +18,13 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Scans the first entries of an index range, and returns the documents that match a selector. */
+/** Scans the first entries of index ranges, and returns the documents that match a selector. */
 public final class FindEvaluator
     implements ShardEvaluator<FindEvaluator.Parameters, FindEvaluator.Page> {
   public record Parameters(
       long indexId,
       List<String> fields,
-      IdRange range,
+      List<IdRange> ranges,
       Selector selector,
       int entryCountPerShard,
       int matchLimit) {
@@ -31,7 +32,7 @@ public final class FindEvaluator
       return new Parameters(
           buffer.readLong(),
           Encoding.readList(buffer, Encoding::readString),
-          IdRanges.read(buffer),
+          Encoding.readList(buffer, IdRanges::read),
           Selector.parse(Encoding.readBytes(buffer)),
           Encoding.readVarInt(buffer),
           Encoding.readVarInt(buffer));
@@ -40,7 +41,7 @@ public final class FindEvaluator
     static void write(ByteBuf buffer, Parameters parameters) {
       buffer.writeLong(parameters.indexId);
       Encoding.writeList(buffer, parameters.fields, Encoding::writeString);
-      IdRanges.write(buffer, parameters.range);
+      Encoding.writeList(buffer, parameters.ranges, IdRanges::write);
       Encoding.writeBytes(buffer, parameters.selector.getJson());
       Encoding.writeVarLong(buffer, parameters.entryCountPerShard);
       Encoding.writeVarLong(buffer, parameters.matchLimit);
@@ -63,7 +64,7 @@ public final class FindEvaluator
    * The result of one message.
    *
    * @param matches unordered: every match through {@code boundary}, and possibly later ones
-   * @param boundary the entry after which the next page begins, or null if the range is exhausted
+   * @param boundary the entry after which the next page begins, or null if the ranges are exhausted
    * @param examinedCount the number of documents that were loaded
    */
   public record Page(List<Match> matches, byte @Nullable [] boundary, int examinedCount) {
@@ -81,7 +82,8 @@ public final class FindEvaluator
     }
   }
 
-  private record CopyPage(ShardStore copy, IdPage page) {}
+  /** The first entries of one copy. {@code boundary} is null if it has no others. */
+  private record CopyPage(List<Candidate> candidates, byte @Nullable [] boundary) {}
 
   private record Candidate(byte[] entry, Target target) {}
 
@@ -103,16 +105,45 @@ public final class FindEvaluator
   @Override
   public CompletableFuture<Page> evaluate(Evaluation evaluation, Parameters parameters) {
     return evaluation
-        .<CopyPage>mapCopies(
-            copy ->
-                indexes
-                    .scanEntries(
-                        copy,
-                        parameters.indexId(),
-                        parameters.range(),
-                        parameters.entryCountPerShard())
-                    .thenApply(page -> new CopyPage(copy, page)))
+        .<CopyPage>mapCopies(copy -> scanRanges(evaluation, copy, parameters, 0, new ArrayList<>()))
         .thenCompose(pages -> new Filter(parameters, pages).loadMatches());
+  }
+
+  /** Appends the entries of the ranges from {@code rangeIndex} on to {@code candidates}. */
+  private CompletableFuture<@Nullable CopyPage> scanRanges(
+      Evaluation evaluation,
+      ShardStore copy,
+      Parameters parameters,
+      int rangeIndex,
+      List<Candidate> candidates) {
+    int limit = parameters.entryCountPerShard() - candidates.size();
+    if (rangeIndex == parameters.ranges().size()) {
+      return CompletableFuture.completedFuture(new CopyPage(candidates, null));
+    } else if (limit == 0) {
+      return CompletableFuture.completedFuture(
+          new CopyPage(candidates, candidates.getLast().entry()));
+    }
+    IdRange range = parameters.ranges().get(rangeIndex);
+    byte[] id = parameters.indexId() == IndexManager.ID_INDEX ? IdRanges.findSingleId(range) : null;
+    if (id != null) {
+      DatabaseInfo database = evaluation.getDatabase();
+      DocumentKey key = database.computeKey(id);
+      if (copy.findOrdinal(key) >= 0) {
+        candidates.add(new Candidate(id, new Target(copy, key)));
+      }
+      return scanRanges(evaluation, copy, parameters, rangeIndex + 1, candidates);
+    }
+    return indexes
+        .scanEntries(copy, parameters.indexId(), range, limit)
+        .thenCompose(
+            page -> {
+              page.rows()
+                  .forEach(
+                      row -> candidates.add(new Candidate(row.id(), new Target(copy, row.key()))));
+              int nextIndex =
+                  page.rows().size() < page.rangeRowCount() ? rangeIndex : rangeIndex + 1;
+              return scanRanges(evaluation, copy, parameters, nextIndex, candidates);
+            });
   }
 
   /** Loads the scanned documents in entry order, until a limit is reached. */
@@ -129,14 +160,10 @@ public final class FindEvaluator
     Filter(Parameters parameters, List<CopyPage> pages) {
       this.parameters = parameters;
       this.analyzer = new JsonAnalyzer(parameters.fields());
-      IdRange range = parameters.range();
+      IdRange range = parameters.ranges().getFirst();
       for (CopyPage next : pages) {
-        for (IdPage.Row row : next.page().rows()) {
-          candidates.add(new Candidate(row.id(), new Target(next.copy(), row.key())));
-        }
-        boundary =
-            IdRanges.selectEarlierBoundary(
-                range, boundary, MergedIdPage.create(next.page()).boundary());
+        candidates.addAll(next.candidates());
+        boundary = IdRanges.selectEarlierBoundary(range, boundary, next.boundary());
       }
       candidates.removeIf(next -> IdRanges.isAfterBoundary(range, next.entry(), boundary));
       candidates.sort(Comparator.comparing(Candidate::entry, IdRanges.getScanOrder(range)));
@@ -161,7 +188,7 @@ public final class FindEvaluator
       examinedBytes += document.getContentSizeBytes();
       byte[] entry = analyzer.computeEntry(document);
       if (entry != null
-          && IdRanges.isAtOrAfterStart(parameters.range(), entry)
+          && parameters.ranges().stream().anyMatch(range -> IdRanges.containsId(range, entry))
           && parameters.selector().matches(document, document.leaves().getFirst())) {
         matches.add(new Match(entry, DocumentLoader.project(document, true)));
         matchBytes += document.getContentSizeBytes();

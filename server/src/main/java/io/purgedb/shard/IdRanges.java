@@ -5,6 +5,7 @@ import io.purgedb.index.search.IdRange;
 import io.purgedb.model.Encoding;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The order and the binary form of an {@link IdRange}. */
@@ -23,6 +24,36 @@ public final class IdRanges {
     byte[] startId = range.startId();
     int order = startId == null ? 1 : getScanOrder(range).compare(id, startId);
     return order > 0 || (order == 0 && range.isStartInclusive());
+  }
+
+  static boolean containsId(IdRange range, byte[] id) {
+    return isAtOrAfterStart(range, id) && !isAfterEnd(range, id);
+  }
+
+  /** Returns the parts of {@code ranges}, which are in scan order, that follow {@code lastId}. */
+  public static List<IdRange> resumeAfter(List<IdRange> ranges, byte[] lastId) {
+    return ranges.stream()
+        .dropWhile(range -> isAfterEnd(range, lastId))
+        .map(range -> isAtOrAfterStart(range, lastId) ? range.resumeAfter(lastId) : range)
+        .toList();
+  }
+
+  /** Returns the id that a range up to, not including, its successor holds, or else null. */
+  static byte @Nullable [] findSingleId(IdRange range) {
+    byte[] lower = range.isDescending() ? range.endId() : range.startId();
+    byte[] upper = range.isDescending() ? range.startId() : range.endId();
+    return lower != null
+            && upper != null
+            && Arrays.equals(upper, Arrays.copyOf(lower, lower.length + 1))
+            && containsId(range, lower)
+            && !containsId(range, upper)
+        ? lower
+        : null;
+  }
+
+  private static boolean isAfterEnd(IdRange range, byte[] id) {
+    return isAfterBoundary(range, id, range.endId())
+        || (!range.isEndInclusive() && Arrays.equals(id, range.endId()));
   }
 
   /** A null {@code boundary} is the end of the range. */

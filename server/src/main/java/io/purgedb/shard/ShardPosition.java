@@ -42,6 +42,11 @@ public record ShardPosition(int issuer, long[] sequences) {
     return new ShardPosition(copyIndex, next);
   }
 
+  /** As {@link #advanceTo}, but keeps the issuer. */
+  ShardPosition withSequence(int copyIndex, long sequence) {
+    return new ShardPosition(issuer, advanceTo(copyIndex, sequence).sequences);
+  }
+
   /**
    * Returns the position after every change of copy {@code copyIndex}. The reader has then also
    * seen what that copy had applied of its peers, which is {@code peerCursors} of the same moment.

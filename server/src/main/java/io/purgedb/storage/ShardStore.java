@@ -113,6 +113,9 @@ public interface ShardStore {
    */
   boolean scanChanges(long afterSequence, ChangeVisitor visitor);
 
+  /** As {@link #scanChanges}, for the changes at or below {@code maxSequence}, latest first. */
+  boolean scanChangesDescending(long maxSequence, ChangeVisitor visitor);
+
   /** Returns an upper bound of the keys that {@link #scanChanges} would visit, in O(log n). */
   long estimateChangeCount(long afterSequence);
 

@@ -92,7 +92,7 @@ final class ServerRoutesTest {
         .addTo(routes);
     // No test of this class is admitted to these handlers.
     new DocumentRoutes(null, null, null).addTo(routes);
-    new QueryRoutes(null).addTo(routes);
+    new QueryRoutes(null, null).addTo(routes);
     server = new TestServer(routes, metadata, HttpLimits.DEFAULT);
     client = server.connect();
   }

@@ -8,6 +8,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpVersion;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.testing.Scheduler;
 import java.io.ByteArrayOutputStream;
 import java.util.concurrent.CompletableFuture;
@@ -38,6 +39,11 @@ public record SimulatedClient(
     Request request = new Request(head, null);
     request.database = database.get();
     request.isAdmin = true;
+    request.resources =
+        new RequestResources(
+            scheduler.createProcess("http").createLoop(),
+            WorkClass.QUERY,
+            new RequestSlots(1, "requests"));
     request.body = body.getBytes(UTF_8);
     Response response =
         scheduler.await(

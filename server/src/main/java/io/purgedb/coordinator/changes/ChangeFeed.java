@@ -36,9 +36,20 @@ public final class ChangeFeed {
    *
    * @param since {@code 0}, {@code now} or a token
    * @param tokenInterval every row at a multiple of this count carries a token
+   * @param isDescending lists the latest changes of each shard first; {@code since} must be 0
    */
   public record Options(
-      String since, long limit, int tokenInterval, boolean includesBodies, ChangeFilter filter) {
+      String since,
+      long limit,
+      int tokenInterval,
+      boolean includesBodies,
+      ChangeFilter filter,
+      boolean isDescending) {
+    public Options(
+        String since, long limit, int tokenInterval, boolean includesBodies, ChangeFilter filter) {
+      this(since, limit, tokenInterval, includesBodies, filter, false);
+    }
+
     public Options(String since, long limit, int tokenInterval, boolean includesBodies) {
       this(since, limit, tokenInterval, includesBodies, ChangeFilter.NONE);
     }
@@ -171,7 +182,8 @@ public final class ChangeFeed {
                                         startSweeps.get(shard)))
                             .toList(),
                         options.includesBodies(),
-                        options.filter().restrictTo(subset, shardCount)),
+                        options.filter().restrictTo(subset, shardCount),
+                        options.isDescending()),
                 shard -> starts[shard].getPreferredCopy()))
         .thenApply(this::applyAnswers);
   }

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -31,6 +32,8 @@ public final class DesignDocuments {
 
   /** Keeps the definitions of one design document within the size of a metadata command. */
   private static final int MAX_DEFINITION_BYTES = 16 << 10;
+
+  private static final Pattern ARRAY_INDEX = Pattern.compile("\\.[1-9]?[0-9](?=\\.|$)");
 
   private DesignDocuments() {}
 
@@ -114,6 +117,16 @@ public final class DesignDocuments {
     for (Map.Entry<String, JsonNode> index : indexes.properties()) {
       JsonNode fields = index.getValue().path("fields");
       if (!index.getKey().isEmpty() && isFieldList(fields)) {
+        // A replicated definition keeps such a path, because it may name an object's member.
+        fields
+            .valueStream()
+            .map(JsonNode::stringValue)
+            .filter(ARRAY_INDEX.asPredicate())
+            .forEach(
+                path ->
+                    reportError.accept(
+                        "The text index field `%s` has an array index. A path selects all elements of an array: use `%s`."
+                            .formatted(path, ARRAY_INDEX.matcher(path).replaceAll(""))));
         definitions.add(
             new IndexDefinition(
                 0,

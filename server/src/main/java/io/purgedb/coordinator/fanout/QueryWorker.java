@@ -11,6 +11,7 @@ import io.purgedb.shard.FetchEvaluator;
 import io.purgedb.shard.FindEvaluator;
 import io.purgedb.shard.IdScanEvaluator;
 import io.purgedb.shard.IndexInfoEvaluator;
+import io.purgedb.shard.PeerPositions;
 import io.purgedb.shard.PurgeLogEvaluator;
 import io.purgedb.shard.SearchEvaluator;
 import io.purgedb.shard.ShardQuery;
@@ -52,7 +53,9 @@ public final class QueryWorker {
     responder.register(PurgeLogEvaluator.METHOD, new PurgeLogEvaluator());
     responder.register(StateScan.METHOD, new StateScan());
     responder.register(FetchEvaluator.METHOD, new FetchEvaluator());
-    responder.register(ChangesEvaluator.METHOD, new ChangesEvaluator(cursors));
+    PeerPositions peerPositions = new PeerPositions(loop, rpc, cursors);
+    responder.register(PeerPositions.METHOD, peerPositions);
+    responder.register(ChangesEvaluator.METHOD, new ChangesEvaluator(cursors, peerPositions));
     responder.register(SummaryEvaluator.METHOD, new SummaryEvaluator(cursors));
     responder.register(IdScanEvaluator.METHOD, new IdScanEvaluator(indexes));
     responder.register(FindEvaluator.METHOD, new FindEvaluator(indexes));

@@ -8,41 +8,43 @@ import io.purgedb.selector.FieldPath;
 import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.StringNode;
 
-/** The narrowest comparisons that every match of a selector satisfies for one field. */
+/** An interval of the values of one field. A null bound is open. */
 record FieldBounds(@Nullable Comparison lower, @Nullable Comparison upper) {
-  static FieldBounds derive(Condition root, FieldPath path) {
-    List<Condition> conditions =
-        root instanceof Condition.And and ? and.conditions() : List.of(root);
-    Comparator<JsonNode> order = path.isDocumentId() ? Collation.CODE_POINT : Collation.UNICODE;
-    Comparison lower = null;
-    Comparison upper = null;
-    for (Condition condition : conditions) {
-      if (condition instanceof Condition.Field field
-          && field.path().equals(path)
-          && field.condition() instanceof Comparison next
-          && (!path.isDocumentId() || isValidId(next.operand()))) {
-        switch (next.operator()) {
-          case EQ -> {
-            return new FieldBounds(next, next);
-          }
-          case GT, GTE ->
-              lower =
-                  lower == null || order.compare(next.operand(), lower.operand()) > 0
-                      ? next
-                      : lower;
-          case LT, LTE ->
-              upper =
-                  upper == null || order.compare(next.operand(), upper.operand()) < 0
-                      ? next
-                      : upper;
-          case NE -> {}
-        }
-      }
-    }
-    return new FieldBounds(lower, upper);
+  static final FieldBounds UNBOUNDED = new FieldBounds(null, null);
+
+  /** Each interval costs an index lookup in every shard. */
+  static final int MAX_INTERVAL_COUNT = 10_000;
+
+  private static final FieldBounds ARRAYS =
+      new FieldBounds(
+          new Comparison(Operator.GTE, JsonNodeFactory.instance.arrayNode()),
+          new Comparison(Operator.LT, JsonNodeFactory.instance.objectNode()));
+
+  /** Returns intervals, one of which holds the value at {@code path} of every match. */
+  static List<FieldBounds> deriveIntervals(Condition condition, FieldPath path) {
+    List<FieldBounds> intervals =
+        switch (condition) {
+          case Condition.And and ->
+              and.conditions().stream()
+                  .map(next -> deriveIntervals(next, path))
+                  .reduce(List.of(UNBOUNDED), (left, right) -> narrowIntervals(left, right, path));
+          case Condition.Or or ->
+              or.conditions().stream()
+                  .flatMap(next -> deriveIntervals(next, path).stream())
+                  .toList();
+          case Condition.Field field when field.path().equals(path) ->
+              deriveFromOperator(field.condition(), path);
+          default -> List.of(UNBOUNDED);
+        };
+    return intervals.size() > MAX_INTERVAL_COUNT || intervals.contains(UNBOUNDED)
+        ? List.of(UNBOUNDED)
+        : intervals;
   }
 
   /** Returns whether every match of {@code condition} has a value at {@code path}. */
@@ -61,16 +63,74 @@ record FieldBounds(@Nullable Comparison lower, @Nullable Comparison upper) {
     return lower != null && lower.operator() == Operator.EQ;
   }
 
-  boolean isBounded() {
-    return lower != null || upper != null;
-  }
-
   static boolean isInclusive(@Nullable Comparison bound) {
     return bound == null || (bound.operator() != Operator.GT && bound.operator() != Operator.LT);
   }
 
-  private static boolean isValidId(JsonNode operand) {
-    return operand.isString()
-        && StandardCharsets.UTF_8.newEncoder().canEncode(operand.stringValue());
+  private static List<FieldBounds> deriveFromOperator(Condition operator, FieldPath path) {
+    return switch (operator) {
+      case Comparison comparison when isIndexable(comparison.operand(), path) ->
+          List.of(
+              switch (comparison.operator()) {
+                case EQ -> new FieldBounds(comparison, comparison);
+                case GT, GTE -> new FieldBounds(comparison, null);
+                case LT, LTE -> new FieldBounds(null, comparison);
+                case NE -> UNBOUNDED;
+              });
+      // $in tests the elements of an array, so any array may match.
+      case Condition.In in ->
+          Stream.concat(
+                  in.operands().stream()
+                      .filter(operand -> isIndexable(operand, path))
+                      .limit(MAX_INTERVAL_COUNT + 1)
+                      .map(operand -> new Comparison(Operator.EQ, operand))
+                      .map(equality -> new FieldBounds(equality, equality)),
+                  path.isDocumentId() ? Stream.empty() : Stream.of(ARRAYS))
+              .toList();
+      case Condition.BeginsWith(String prefix) -> {
+        Collation collation = getCollation(path);
+        String stablePrefix = collation.computeStablePrefix(prefix);
+        yield List.of(
+            new FieldBounds(
+                new Comparison(Operator.GTE, StringNode.valueOf(stablePrefix)),
+                new Comparison(
+                    Operator.LTE, StringNode.valueOf(stablePrefix + collation.getMaxSuffix()))));
+      }
+      default -> List.of(UNBOUNDED);
+    };
+  }
+
+  /** Returns intervals that contain the intersection of {@code left} and {@code right}. */
+  private static List<FieldBounds> narrowIntervals(
+      List<FieldBounds> left, List<FieldBounds> right, FieldPath path) {
+    if (!isSingleRange(left) || !isSingleRange(right)) {
+      return isSingleRange(left) || (!isSingleRange(right) && right.size() < left.size())
+          ? right
+          : left;
+    }
+    Comparator<Comparison> order = Comparator.comparing(Comparison::operand, getCollation(path));
+    return List.of(
+        new FieldBounds(
+            selectLaterBound(left.getFirst().lower, right.getFirst().lower, order),
+            selectLaterBound(left.getFirst().upper, right.getFirst().upper, order.reversed())));
+  }
+
+  private static boolean isSingleRange(List<FieldBounds> intervals) {
+    return intervals.size() == 1 && !intervals.getFirst().isEquality();
+  }
+
+  private static @Nullable Comparison selectLaterBound(
+      @Nullable Comparison first, @Nullable Comparison second, Comparator<Comparison> order) {
+    return first == null || (second != null && order.compare(second, first) > 0) ? second : first;
+  }
+
+  private static Collation getCollation(FieldPath path) {
+    return path.isDocumentId() ? Collation.DOCUMENT_ID : Collation.UNICODE;
+  }
+
+  private static boolean isIndexable(JsonNode operand, FieldPath path) {
+    return !path.isDocumentId()
+        || (operand.isString()
+            && StandardCharsets.UTF_8.newEncoder().canEncode(operand.stringValue()));
   }
 }

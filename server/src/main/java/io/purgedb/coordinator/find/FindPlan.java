@@ -11,12 +11,15 @@ import org.jspecify.annotations.Nullable;
  * How a {@link FindRequest} is answered.
  *
  * @param index null for the id-order index
- * @param range the index entries to scan, which include those of all matches
+ * @param ranges disjoint and in scan order; they include the entries of all matches
  * @param selector the request's selector, and the condition that every sort field exists
  * @param warning for the client, or null
  */
 public record FindPlan(
-    @Nullable IndexDefinition index, IdRange range, Selector selector, @Nullable String warning) {
+    @Nullable IndexDefinition index,
+    List<IdRange> ranges,
+    Selector selector,
+    @Nullable String warning) {
   long getIndexId() {
     return index == null ? IndexManager.ID_INDEX : index.id();
   }

@@ -17,7 +17,7 @@ import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Chooses the index and the range for one {@link FindRequest}. Immutable. */
+/** Chooses the index and the ranges for one {@link FindRequest}. Immutable. */
 final class FindPlanner {
   private static final String FULL_SCAN_WARNING =
       "No matching index found, create an index to optimize query time.";
@@ -73,12 +73,13 @@ final class FindPlanner {
     if (warning != null && !request.allowsFallback()) {
       throw new DatabaseException(400, "invalid_index", warning);
     }
-    IdRange range =
-        chosen.createRange(!sortPaths.isEmpty() && request.sort().getFirst().isDescending());
-    if (bookmark != null && IdRanges.isAtOrAfterStart(range, bookmark.entry())) {
-      range = range.resumeAfter(bookmark.entry());
-    }
-    return new FindPlan(chosen.index, range, selector, warning);
+    List<IdRange> ranges =
+        chosen.createRanges(!sortPaths.isEmpty() && request.sort().getFirst().isDescending());
+    return new FindPlan(
+        chosen.index,
+        bookmark == null ? ranges : IdRanges.resumeAfter(ranges, bookmark.entry()),
+        selector,
+        warning);
   }
 
   /** Returns whether the id-order index may answer in place of the planned index. */

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FindReader {
   private static final int MAX_PAGE_SIZE = 4096;
+  private static final int MAX_PAGE_RANGE_COUNT = 64;
   private static final int PAGE_GROWTH_FACTOR = 4;
 
   private final FanOut fanOut;
@@ -35,7 +36,7 @@ public final class FindReader {
   private final boolean isSorted;
 
   private FindPlan plan;
-  private @Nullable IdRange unscannedRange;
+  private List<IdRange> unscannedRanges;
   private @Nullable Bookmark bookmark;
   private long remainingSkipCount;
   private long remainingRowCount;
@@ -49,7 +50,7 @@ public final class FindReader {
     this.planner = new FindPlanner(request);
     this.isSorted = !request.sort().isEmpty();
     this.plan = planner.createPlan(database.indexes());
-    this.unscannedRange = plan.range();
+    this.unscannedRanges = plan.ranges();
     this.bookmark = request.bookmark();
     this.remainingSkipCount = request.skipCount();
     this.remainingRowCount = request.limit();
@@ -62,7 +63,7 @@ public final class FindReader {
   }
 
   public boolean isFinished() {
-    return remainingRowCount == 0 || unscannedRange == null;
+    return remainingRowCount == 0 || unscannedRanges.isEmpty();
   }
 
   /** Returns the position of the last match that was returned or skipped. */
@@ -76,15 +77,15 @@ public final class FindReader {
 
   /** Returns the next documents. There may be none although the reader is not finished. */
   public CompletableFuture<List<Document>> readBatch() {
-    IdRange range = unscannedRange;
-    if (range == null || remainingRowCount == 0) {
+    if (isFinished()) {
       return CompletableFuture.completedFuture(List.of());
     }
+    int rangeCount = Math.min(unscannedRanges.size(), MAX_PAGE_RANGE_COUNT);
     FindEvaluator.Parameters parameters =
         new FindEvaluator.Parameters(
             plan.getIndexId(),
             plan.getFields(),
-            range,
+            unscannedRanges.subList(0, rangeCount),
             plan.selector(),
             RangeReader.computeShardPageSize(pageSize, database.getShardCount()),
             getMatchLimit());
@@ -92,7 +93,7 @@ public final class FindReader {
         .run(
             new ShardQuery<>(
                 database, FindEvaluator.METHOD, ShardQuery.getAllShards(database), _ -> parameters))
-        .thenApply(answers -> acceptPages(answers, range))
+        .thenApply(answers -> acceptPages(answers, rangeCount))
         .exceptionallyCompose(this::fallBackToFullScan);
   }
 
@@ -111,11 +112,12 @@ public final class FindReader {
       return CompletableFuture.failedFuture(failure);
     }
     plan = planner.createPlan(List.of());
-    unscannedRange = plan.range();
+    unscannedRanges = plan.ranges();
     return readBatch();
   }
 
-  private List<Document> acceptPages(List<Answer<Page>> answers, IdRange range) {
+  private List<Document> acceptPages(List<Answer<Page>> answers, int rangeCount) {
+    IdRange range = unscannedRanges.getFirst();
     List<Match> matches = new ArrayList<>();
     byte[] boundary = null;
     for (Answer<Page> answer : answers) {
@@ -124,7 +126,10 @@ public final class FindReader {
       examinedCount += answer.result().examinedCount();
     }
     hasReadPage = true;
-    unscannedRange = boundary == null ? null : range.resumeAfter(boundary);
+    unscannedRanges =
+        boundary == null
+            ? unscannedRanges.subList(rangeCount, unscannedRanges.size())
+            : IdRanges.resumeAfter(unscannedRanges, boundary);
     pageSize = Math.min(MAX_PAGE_SIZE, pageSize * PAGE_GROWTH_FACTOR);
     matches.sort(Comparator.comparing(Match::entry, IdRanges.getScanOrder(range)));
     List<Document> documents = new ArrayList<>();

@@ -10,13 +10,17 @@ import io.purgedb.selector.FieldPath;
 import io.purgedb.selector.SortKeys;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What one index can do for one selector. */
 final class IndexCandidate {
+  /** The entries from {@code lower} up to, not including, {@code upper}. */
+  private record EntryRange(byte[] lower, byte[] upper) {}
+
   private static final FieldPath ID = FieldPath.parse("_id");
 
   /** No key or id starts with this byte, so it follows every entry with a given prefix. */
@@ -27,7 +31,9 @@ final class IndexCandidate {
 
   private final Condition condition;
   private final List<FieldPath> paths;
-  private final List<FieldBounds> bounds;
+
+  /** For each field, the intervals of its values. */
+  private final List<List<FieldBounds>> intervals;
 
   /** The number of leading fields that the selector compares for equality. */
   private final int equalityCount;
@@ -37,8 +43,9 @@ final class IndexCandidate {
     this.condition = condition;
     this.paths =
         index == null ? List.of(ID) : index.fields().stream().map(FieldPath::parse).toList();
-    this.bounds = paths.stream().map(path -> FieldBounds.derive(condition, path)).toList();
-    this.equalityCount = (int) bounds.stream().takeWhile(FieldBounds::isEquality).count();
+    this.intervals =
+        paths.stream().map(path -> FieldBounds.deriveIntervals(condition, path)).toList();
+    this.equalityCount = (int) intervals.stream().takeWhile(IndexCandidate::isSingleValue).count();
   }
 
   long getIndexId() {
@@ -53,7 +60,7 @@ final class IndexCandidate {
       FieldPath path = column < paths.size() ? paths.get(column) : ID;
       if (path.equals(sortPaths.get(sortedCount))) {
         sortedCount++;
-      } else if (column == paths.size() || !bounds.get(column).isEquality()) {
+      } else if (column == paths.size() || !isSingleValue(intervals.get(column))) {
         return false;
       }
     }
@@ -64,45 +71,93 @@ final class IndexCandidate {
 
   /** Returns a measure of how narrow the range is, which is 0 for the whole index. */
   int getScore() {
-    if (index == null && equalityCount == 1) {
+    if (index == null && intervals.getFirst().stream().allMatch(FieldBounds::isEquality)) {
       return Integer.MAX_VALUE;
     }
-    return 2 * equalityCount + (getRangeBounds().isBounded() ? 1 : 0);
+    boolean hasRange =
+        equalityCount < paths.size()
+            && !intervals.get(equalityCount).contains(FieldBounds.UNBOUNDED);
+    return 2 * equalityCount + (hasRange ? 1 : 0);
   }
 
   int getFieldCount() {
     return paths.size();
   }
 
-  IdRange createRange(boolean isDescending) {
-    FieldBounds range = index == null ? bounds.getFirst() : getRangeBounds();
-    byte[] lower = index == null ? encodeId(range.lower()) : encodeBound(range.lower(), false);
-    byte[] upper = index == null ? encodeId(range.upper()) : encodeBound(range.upper(), true);
-    // No entry equals a bound of a JSON index, so these flags matter only for ids.
-    boolean includesLower = FieldBounds.isInclusive(range.lower());
-    boolean includesUpper = FieldBounds.isInclusive(range.upper());
-    return isDescending
-        ? new IdRange(upper, includesUpper, lower, includesLower, true, false)
-        : new IdRange(lower, includesLower, upper, includesUpper, false, false);
+  /** Returns disjoint ranges in scan order. */
+  List<IdRange> createRanges(boolean isDescending) {
+    List<EntryRange> ranges = new ArrayList<>();
+    collectRanges(new byte[0], 0, 1, ranges);
+    ranges.removeIf(range -> Arrays.compareUnsigned(range.lower, range.upper) >= 0);
+    ranges.sort(Comparator.comparing(EntryRange::lower, Arrays::compareUnsigned));
+    List<EntryRange> merged = new ArrayList<>();
+    for (EntryRange range : ranges) {
+      if (merged.isEmpty() || Arrays.compareUnsigned(range.lower, merged.getLast().upper) >= 0) {
+        merged.add(range);
+      } else if (Arrays.compareUnsigned(range.upper, merged.getLast().upper) > 0) {
+        merged.add(new EntryRange(merged.removeLast().lower, range.upper));
+      }
+    }
+    return (isDescending ? merged.reversed() : merged)
+        .stream()
+            .map(
+                range ->
+                    isDescending
+                        ? new IdRange(range.upper, false, range.lower, true, true, false)
+                        : new IdRange(range.lower, true, range.upper, false, false, false))
+            .toList();
   }
 
-  private FieldBounds getRangeBounds() {
-    return equalityCount < bounds.size() ? bounds.get(equalityCount) : new FieldBounds(null, null);
+  /** Adds the ranges that start with {@code prefix}, one of {@code prefixCount} for the column. */
+  private void collectRanges(byte[] prefix, int column, int prefixCount, List<EntryRange> ranges) {
+    List<FieldBounds> alternatives =
+        column < paths.size()
+                && prefixCount * intervals.get(column).size() <= FieldBounds.MAX_INTERVAL_COUNT
+            ? intervals.get(column)
+            : List.of(FieldBounds.UNBOUNDED);
+    for (FieldBounds bounds : alternatives) {
+      if (index == null) {
+        ranges.add(new EntryRange(encodeId(bounds.lower(), false), encodeId(bounds.upper(), true)));
+      } else if (bounds.isEquality() && prefix.length < JsonAnalyzer.MAX_KEY_BYTES) {
+        collectRanges(
+            extendKey(prefix, column, bounds.lower()).toByteArray(),
+            column + 1,
+            prefixCount * alternatives.size(),
+            ranges);
+      } else {
+        ranges.add(
+            new EntryRange(
+                encodeBound(prefix, column, bounds.lower(), false),
+                encodeBound(prefix, column, bounds.upper(), true)));
+      }
+    }
   }
 
-  private static byte @Nullable [] encodeId(@Nullable Comparison bound) {
-    return bound == null ? null : bound.operand().stringValue().getBytes(StandardCharsets.UTF_8);
+  private static boolean isSingleValue(List<FieldBounds> alternatives) {
+    return alternatives.size() == 1 && alternatives.getFirst().isEquality();
   }
 
-  private byte[] encodeBound(@Nullable Comparison bound, boolean isUpper) {
+  /** An id followed by a zero byte is the lowest id above it. */
+  private static byte[] encodeId(@Nullable Comparison bound, boolean isUpper) {
+    if (bound == null) {
+      return isUpper ? new byte[] {AFTER_PREFIX} : new byte[0];
+    }
+    byte[] id = bound.operand().stringValue().getBytes(StandardCharsets.UTF_8);
+    return isUpper == FieldBounds.isInclusive(bound) ? Arrays.copyOf(id, id.length + 1) : id;
+  }
+
+  private ByteArrayOutputStream extendKey(byte[] prefix, int column, @Nullable Comparison bound) {
     ByteArrayOutputStream key = new ByteArrayOutputStream();
-    for (int column = 0; column < equalityCount; column++) {
-      Comparison equality = Objects.requireNonNull(bounds.get(column).lower());
-      SortKeys.appendKey(key, paths.get(column), equality.operand());
-    }
+    key.write(prefix, 0, Math.min(prefix.length, JsonAnalyzer.MAX_KEY_BYTES + 1));
     if (bound != null) {
-      SortKeys.appendKey(key, paths.get(equalityCount), bound.operand());
+      SortKeys.appendKey(key, paths.get(column), bound.operand());
     }
+    return key;
+  }
+
+  private byte[] encodeBound(
+      byte[] prefix, int column, @Nullable Comparison bound, boolean isUpper) {
+    ByteArrayOutputStream key = extendKey(prefix, column, bound);
     int length = Math.min(key.size(), JsonAnalyzer.MAX_KEY_BYTES);
     // A truncated key also stands for values on the other side of the bound.
     boolean isInclusive = length < key.size() || FieldBounds.isInclusive(bound);

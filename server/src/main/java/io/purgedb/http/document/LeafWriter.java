@@ -16,11 +16,12 @@ import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Renders leaves with the data of their attachments, as Base64 or as {@code multipart/related}. */
-final class LeafWriter {
+public final class LeafWriter {
   /** Passed as the known revisions, it selects the data of every attachment. */
   static final List<Revision> NO_KNOWN_REVISIONS = List.of();
 
@@ -31,7 +32,7 @@ final class LeafWriter {
   private final CompositeBody body = new CompositeBody();
   private boolean isBufferReserved;
 
-  LeafWriter(AttachmentService attachments, Request request, DocumentRenderer renderer) {
+  public LeafWriter(AttachmentService attachments, Request request, DocumentRenderer renderer) {
     this.attachments = attachments;
     this.request = request;
     this.renderer = renderer;
@@ -91,7 +92,7 @@ final class LeafWriter {
   }
 
   /** Reserves the memory of the downloads, which run one at a time. */
-  void reserveBuffer() {
+  public void reserveBuffer() {
     if (!isBufferReserved) {
       request.reserveBytes(attachments.getBufferSizeBytes());
       isBufferReserved = true;
@@ -100,8 +101,14 @@ final class LeafWriter {
 
   /** Writes {@code leaf} as JSON, with {@code data} for the attachments that the client lacks. */
   void writeJson(Document document, Leaf leaf, @Nullable List<Revision> knownRevisions) {
+    writeJson(json, document, leaf, knownRevisions);
+  }
+
+  /** As above, for the writer of a source that is passed to {@link #insertAttachments}. */
+  public void writeJson(
+      JsonWriter output, Document document, Leaf leaf, @Nullable List<Revision> knownRevisions) {
     renderLeaf(
-        json,
+        output,
         document,
         leaf,
         selectAttachments(leaf, knownRevisions),
@@ -111,10 +118,39 @@ final class LeafWriter {
             writer.writeSafeString(Base64.getEncoder().encode(bytes));
           } else {
             writer.writeRawValue(new byte[] {'"'});
-            flushJson().appendBase64(openDownload(document, leaf, attachment));
+            body.appendBytes(writer.takeBytes());
+            body.appendBase64(openDownload(document, leaf, attachment));
             body.appendText("\"");
           }
         });
+  }
+
+  /** Returns the chunks of {@code rows}, with the data of the leaves that it writes meanwhile. */
+  public BodySource insertAttachments(BodySource rows) {
+    body.setProducer(
+        () ->
+            rows.readChunk()
+                .thenApply(
+                    chunk -> {
+                      body.appendBytes(chunk);
+                      return chunk.length == 0;
+                    }));
+    return new BodySource() {
+      @Override
+      public CompletableFuture<byte[]> readChunk() {
+        return body.readChunk();
+      }
+
+      @Override
+      public void close() {
+        rows.close();
+      }
+
+      @Override
+      public boolean isFeed() {
+        return rows.isFeed();
+      }
+    };
   }
 
   /** Writes {@code leaf} as JSON in which {@code selected} follow, then a part for each of them. */

@@ -1,6 +1,7 @@
 package io.purgedb.http.query;
 
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.coordinator.attachment.AttachmentService;
 import io.purgedb.coordinator.query.QueryService;
 import io.purgedb.coordinator.range.DocumentFetcher;
 import io.purgedb.coordinator.range.RangeReader;
@@ -28,25 +29,45 @@ import tools.jackson.databind.JsonNode;
 /** {@code _all_docs}, {@code _design_docs} and {@code _local_docs}. */
 final class AllDocsHandler implements Handler {
   private final QueryService queries;
+  private final AttachmentService attachments;
   private final IdScope scope;
 
-  AllDocsHandler(QueryService queries, IdScope scope) {
+  AllDocsHandler(QueryService queries, AttachmentService attachments, IdScope scope) {
     this.queries = queries;
+    this.attachments = attachments;
     this.scope = scope;
   }
 
   @Override
   public CompletableFuture<Response> handle(Request request) {
     Parameters parameters = QueryParameters.read(request);
-    DatabaseInfo database = request.getDatabase();
+    RowDocuments renderer = new RowDocuments(request, parameters, attachments);
+    parameters.getChoice("reduce", List.of("false"));
+    parameters.getChoice("group", List.of("false"));
+    parameters.getChoice("group_level", List.of("0"));
+    // The token precedes the rows, so a feed from it has every change that they lack.
+    return parameters.getBoolean("update_seq", false)
+        ? queries
+            .readSummary(request.getDatabase())
+            .thenCompose(
+                summary ->
+                    listRows(request.getDatabase(), parameters, renderer, summary.changeToken()))
+        : listRows(request.getDatabase(), parameters, renderer, null);
+  }
+
+  private CompletableFuture<Response> listRows(
+      DatabaseInfo database,
+      Parameters parameters,
+      RowDocuments renderer,
+      byte @Nullable [] changeToken) {
     long skipCount = parameters.getLong("skip", 0, 0, Long.MAX_VALUE);
     long limit = parameters.getLong("limit", Long.MAX_VALUE, 0, Long.MAX_VALUE);
-    DocumentRenderer renderer = QueryParameters.findDocumentRenderer(parameters);
     IdRange range = parseRange(parameters);
     JsonNode keys = parameters.findJson("keys");
     if (keys == null || keys.isNull()) {
       RangeReader reader =
-          queries.openRange(database, scope.restrict(range), skipCount, limit, renderer != null);
+          queries.openRange(
+              database, scope.restrict(range), skipCount, limit, renderer.isIncluded());
       boolean startsUnbounded = range.startId() == null && range.endId() == null && skipCount == 0;
       Function<Integer, CompletableFuture<Long>> countDocuments =
           firstBatchSize -> {
@@ -58,9 +79,13 @@ final class AllDocsHandler implements Handler {
                 ? CompletableFuture.completedFuture((long) firstBatchSize)
                 : scope.countDocuments(queries, database);
           };
-      return RowStream.createResponse(
+      return renderer.createResponse(
           new RangeRenderer(
-              reader, renderer, countDocuments, scope == IdScope.LOCAL && range.isDescending()));
+              reader,
+              renderer,
+              changeToken,
+              countDocuments,
+              scope == IdScope.LOCAL && range.isDescending()));
     }
     if (!keys.isArray()) {
       throw DatabaseException.createBadRequest("`keys` member must be an array.");
@@ -72,20 +97,21 @@ final class AllDocsHandler implements Handler {
     List<JsonNode> selectedKeys =
         (range.isDescending() ? allKeys.reversed() : allKeys)
             .stream().skip(skipCount).limit(limit).toList();
-    DocumentFetcher fetcher = queries.openFetcher(database, renderer != null);
+    DocumentFetcher fetcher = queries.openFetcher(database, renderer.isIncluded());
     return scope
         .countDocuments(queries, database)
         .thenCompose(
             count ->
-                RowStream.createResponse(new KeysRenderer(fetcher, renderer, selectedKeys, count)));
+                renderer.createResponse(
+                    new KeysRenderer(fetcher, renderer, changeToken, selectedKeys, count)));
   }
 
   private static IdRange parseRange(Parameters parameters) {
     IdRange range =
         new IdRange(
-            findId(parameters, "startkey", "start_key", "key"),
+            findBound(parameters, "start"),
             true,
-            findId(parameters, "endkey", "end_key", "key"),
+            findBound(parameters, "end"),
             parameters.getBoolean("inclusive_end", true),
             parameters.getBoolean("descending", false),
             false);
@@ -101,8 +127,14 @@ final class AllDocsHandler implements Handler {
     return range;
   }
 
-  private static byte @Nullable [] findId(Parameters parameters, String... names) {
-    String id = parameters.findJsonString(names);
+  /** As in CouchDB, a bound that is not a string is open. {@code side} is "start" or "end". */
+  private static byte @Nullable [] findBound(Parameters parameters, String side) {
+    JsonNode bound = parameters.findJson(side + "key", side + "_key");
+    String id =
+        bound != null && bound.isString() ? bound.stringValue() : parameters.findJsonString("key");
+    for (String name : List.of(side + "key_docid", side + "_key_doc_id")) {
+      id = id != null ? id : parameters.findString(name);
+    }
     return id == null ? null : id.getBytes(StandardCharsets.UTF_8);
   }
 
@@ -111,18 +143,21 @@ final class AllDocsHandler implements Handler {
   }
 
   /** A negative {@code offset} is unknown. */
-  private static void writeHeader(JsonWriter writer, long documentCount, long offset) {
+  private static void writeHeader(
+      JsonWriter writer, long documentCount, long offset, byte @Nullable [] changeToken) {
     writer.beginObject().writeName("total_rows").writeNumber(documentCount).writeName("offset");
     if (offset < 0) {
       writer.writeNull();
     } else {
       writer.writeNumber(offset);
     }
+    if (changeToken != null) {
+      writer.writeName("update_seq").writeSafeString(changeToken);
+    }
     writer.writeName("rows").beginArray();
   }
 
-  private static void writeRow(
-      JsonWriter writer, Document document, @Nullable DocumentRenderer renderer) {
+  private static void writeRow(JsonWriter writer, Document document, RowDocuments renderer) {
     Leaf winner = Objects.requireNonNull(document.getWinner());
     writer.beginObject().writeName("id").writeString(document.id());
     writer.writeName("key").writeString(document.id());
@@ -132,10 +167,10 @@ final class AllDocsHandler implements Handler {
       writer.writeName("deleted").writeBoolean(true);
     }
     writer.endObject();
-    if (renderer != null && winner.isDeleted()) {
+    if (renderer.isIncluded() && winner.isDeleted()) {
       writer.writeName("doc").writeNull();
-    } else if (renderer != null) {
-      renderer.render(writer.writeName("doc"), document, winner);
+    } else {
+      renderer.writeMember(writer, document, winner);
     }
     writer.endObject();
   }
@@ -149,20 +184,23 @@ final class AllDocsHandler implements Handler {
 
   private static final class RangeRenderer implements RowStream.BatchRenderer {
     private final RangeReader reader;
-    private final @Nullable DocumentRenderer renderer;
+    private final RowDocuments renderer;
+    private final byte @Nullable [] changeToken;
     private final Function<Integer, CompletableFuture<Long>> countDocuments;
     private final boolean followsHiddenIds;
     private boolean hasHeader;
 
     RangeRenderer(
         RangeReader reader,
-        @Nullable DocumentRenderer renderer,
+        RowDocuments renderer,
+        byte @Nullable [] changeToken,
         Function<Integer, CompletableFuture<Long>> countDocuments,
         boolean followsHiddenIds) {
       this.countDocuments = countDocuments;
       this.followsHiddenIds = followsHiddenIds;
       this.reader = reader;
       this.renderer = renderer;
+      this.changeToken = changeToken;
     }
 
     @Override
@@ -178,7 +216,7 @@ final class AllDocsHandler implements Handler {
                           .thenApply(
                               count -> {
                                 hasHeader = true;
-                                writeHeader(writer, count, computeOffset(count));
+                                writeHeader(writer, count, computeOffset(count), changeToken);
                                 return writeRows(writer, documents);
                               }));
     }
@@ -196,7 +234,8 @@ final class AllDocsHandler implements Handler {
 
   private final class KeysRenderer implements RowStream.BatchRenderer {
     private final DocumentFetcher fetcher;
-    private final @Nullable DocumentRenderer renderer;
+    private final RowDocuments renderer;
+    private final byte @Nullable [] changeToken;
     private final List<JsonNode> keys;
     private final List<byte[]> ids;
     private final long documentCount;
@@ -204,11 +243,13 @@ final class AllDocsHandler implements Handler {
 
     KeysRenderer(
         DocumentFetcher fetcher,
-        @Nullable DocumentRenderer renderer,
+        RowDocuments renderer,
+        byte @Nullable [] changeToken,
         List<JsonNode> keys,
         long documentCount) {
       this.fetcher = fetcher;
       this.renderer = renderer;
+      this.changeToken = changeToken;
       this.keys = keys;
       this.documentCount = documentCount;
       // No document has the empty id, so a key that is not a string is not found.
@@ -226,7 +267,7 @@ final class AllDocsHandler implements Handler {
           .thenApply(
               documents -> {
                 if (rowCount == 0) {
-                  writeHeader(writer, documentCount, -1);
+                  writeHeader(writer, documentCount, -1, changeToken);
                 }
                 documents.forEach(document -> writeKeyRow(writer, keys.get(rowCount++), document));
                 return writeTrailer(writer, rowCount == keys.size());

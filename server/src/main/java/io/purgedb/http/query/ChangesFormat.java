@@ -1,27 +1,25 @@
 package io.purgedb.http.query;
 
 import io.purgedb.coordinator.changes.ChangeFeed;
-import io.purgedb.http.DocumentRenderer;
 import io.purgedb.http.JsonWriter;
 import io.purgedb.model.Document;
 import io.purgedb.model.Leaf;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Writes the JSON of one change feed. One thread at a time may use it. */
 final class ChangesFormat {
   private final boolean isContinuous;
   private final boolean listsAllLeaves;
-  private final @Nullable DocumentRenderer renderer;
+  private final RowDocuments renderer;
   private boolean hasHeader;
 
   /**
    * Creates the format of a feed that has no rows yet.
    *
    * @param isContinuous selects one object on each line, instead of a {@code results} array
-   * @param renderer renders each row's {@code doc}, or is null
+   * @param renderer renders each row's {@code doc}
    */
-  ChangesFormat(boolean isContinuous, boolean listsAllLeaves, @Nullable DocumentRenderer renderer) {
+  ChangesFormat(boolean isContinuous, boolean listsAllLeaves, RowDocuments renderer) {
     this.isContinuous = isContinuous;
     this.listsAllLeaves = listsAllLeaves;
     this.renderer = renderer;
@@ -60,9 +58,7 @@ final class ChangesFormat {
     if (winner.isDeleted()) {
       writer.writeName("deleted").writeBoolean(true);
     }
-    if (renderer != null) {
-      renderer.render(writer.writeName("doc"), document, winner);
-    }
+    renderer.writeMember(writer, document, winner);
     writer.endObject();
     if (isContinuous) {
       writer.endLine();

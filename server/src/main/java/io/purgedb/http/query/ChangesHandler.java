@@ -1,9 +1,9 @@
 package io.purgedb.http.query;
 
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.coordinator.attachment.AttachmentService;
 import io.purgedb.coordinator.changes.ChangeFeed;
 import io.purgedb.coordinator.query.QueryService;
-import io.purgedb.http.DocumentRenderer;
 import io.purgedb.http.Handler;
 import io.purgedb.http.JsonWriter;
 import io.purgedb.http.Parameters;
@@ -23,7 +23,7 @@ import tools.jackson.databind.JsonNode;
 /** {@code GET} and {@code POST /{db}/_changes}. */
 final class ChangesHandler implements Handler {
   private static final List<String> STYLES = List.of("main_only", "all_docs");
-  private static final List<String> FEEDS = List.of("normal", "longpoll", "continuous");
+  private static final List<String> FEEDS = List.of("normal", "longpoll", "continuous", "live");
 
   /** Only a write reveals that a client has vanished, so no feed is silent for longer. */
   private static final long MAX_SILENCE_MILLIS = 60_000;
@@ -35,47 +35,47 @@ final class ChangesHandler implements Handler {
       Selector.parse("{\"_id\":{\"$beginsWith\":\"_design/\"}}".getBytes(StandardCharsets.UTF_8));
 
   private final QueryService queries;
+  private final AttachmentService attachments;
 
-  ChangesHandler(QueryService queries) {
+  ChangesHandler(QueryService queries, AttachmentService attachments) {
     this.queries = queries;
+    this.attachments = attachments;
   }
 
   @Override
   public CompletableFuture<Response> handle(Request request) {
     Parameters parameters = QueryParameters.read(request);
-    String feedType = parameters.getChoice("feed", FEEDS);
-    parameters.getChoice("descending", List.of("false"));
+    String feedType = parameters.getChoice("feed", FEEDS).replace("live", "continuous");
+    boolean isDescending = parameters.getBoolean("descending", false);
     boolean listsAllLeaves = parameters.getChoice("style", STYLES).equals("all_docs");
-    DocumentRenderer renderer = QueryParameters.findDocumentRenderer(parameters);
+    RowDocuments renderer = new RowDocuments(request, parameters, attachments);
     ChangesFormat format =
         new ChangesFormat(feedType.equals("continuous"), listsAllLeaves, renderer);
     ChangeFeed.Options options =
         new ChangeFeed.Options(
-            parseSince(parameters),
+            isDescending ? "0" : parseSince(parameters),
             parameters.getLong("limit", Long.MAX_VALUE, 0, Long.MAX_VALUE),
             parameters.getInt("seq_interval", 1, 1, Integer.MAX_VALUE),
-            renderer != null,
-            parseFilter(parameters, request.getDatabase(), listsAllLeaves));
-    TimedFeedStream.Policy policy = parsePolicy(parameters, feedType, options.limit());
+            renderer.isIncluded(),
+            parseFilter(parameters, request.getDatabase(), listsAllLeaves),
+            isDescending);
+    TimedFeedStream.Policy policy =
+        parsePolicy(parameters, feedType, isDescending ? 0 : options.limit());
     return queries
         .openChanges(request.getDatabase(), options)
         .thenCompose(
             feed ->
                 feedType.equals("normal") && policy.heartbeatMillis() == 0
-                    ? RowStream.createResponse(new NormalFeedRenderer(feed, format))
-                    : CompletableFuture.completedFuture(
-                        Response.createStream(
-                            200,
-                            Response.JSON_CONTENT_TYPE,
-                            new TimedFeedStream(request.getLoop(), feed, format, policy))));
+                    ? renderer.createResponse(new NormalFeedRenderer(feed, format))
+                    : renderer.createStream(
+                        new TimedFeedStream(request.getLoop(), feed, format, policy)));
   }
 
   /** Some clients send the token as a JSON string. */
   private static String parseSince(Parameters parameters) {
-    String since = Objects.requireNonNullElse(parameters.findString("since"), "0");
-    return since.startsWith("\"")
-        ? Objects.requireNonNull(parameters.findJsonString("since"))
-        : since;
+    String name = parameters.findString("last-event-id") != null ? "last-event-id" : "since";
+    String since = Objects.requireNonNullElse(parameters.findString(name), "0");
+    return since.startsWith("\"") ? Objects.requireNonNull(parameters.findJsonString(name)) : since;
   }
 
   /** As in CouchDB, a heartbeat overrides the timeout. */

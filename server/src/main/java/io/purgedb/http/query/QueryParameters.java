@@ -1,13 +1,11 @@
 package io.purgedb.http.query;
 
 import io.netty.handler.codec.http.HttpMethod;
-import io.purgedb.http.DocumentRenderer;
 import io.purgedb.http.Parameters;
 import io.purgedb.http.Request;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** The parameters that the query endpoints share. */
@@ -32,19 +30,6 @@ final class QueryParameters {
       }
     }
     return request.getParameters().withDefaults(bodyValues);
-  }
-
-  /** Returns the renderer of each row's document, or null unless {@code include_docs} is true. */
-  static @Nullable DocumentRenderer findDocumentRenderer(Parameters parameters) {
-    boolean includesConflicts = parameters.getBoolean("conflicts", false);
-    if (parameters.getBoolean("attachments", false)
-        && parameters.getBoolean("include_docs", false)) {
-      throw Parameters.createError(
-          "attachments", "false, because only _bulk_get returns the data of many documents");
-    }
-    return parameters.getBoolean("include_docs", false)
-        ? new DocumentRenderer(false, false, includesConflicts, false, 0)
-        : null;
   }
 
   /** Refuses parameters that would change the result, so that none is silently ignored. */

@@ -2,6 +2,7 @@ package io.purgedb.http.query;
 
 import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.coordinator.attachment.AttachmentService;
 import io.purgedb.coordinator.query.DatabaseSummary;
 import io.purgedb.coordinator.query.QueryService;
 import io.purgedb.http.Access;
@@ -16,25 +17,36 @@ import java.util.concurrent.CompletableFuture;
 public final class QueryRoutes {
 
   private final QueryService queries;
+  private final AttachmentService attachments;
 
-  public QueryRoutes(QueryService queries) {
+  public QueryRoutes(QueryService queries, AttachmentService attachments) {
     this.queries = queries;
+    this.attachments = attachments;
   }
 
   public void addTo(RouteTable routes) {
-    new SearchRoutes(queries).addTo(routes);
+    new SearchRoutes(queries, attachments).addTo(routes);
     new FindRoutes(queries).addTo(routes);
     new IndexRoutes(queries).addTo(routes);
     routes.add(HttpMethod.GET, "/{db}", Access.MEMBER, this::getDatabaseInfo);
     routes.add(HttpMethod.POST, "/{db}/_compact", Access.DATABASE_ADMIN, this::startCompaction);
     for (HttpMethod method : List.of(HttpMethod.GET, HttpMethod.POST)) {
       routes.add(
-          method, "/{db}/_all_docs", Access.MEMBER, new AllDocsHandler(queries, IdScope.ALL));
+          method,
+          "/{db}/_all_docs",
+          Access.MEMBER,
+          new AllDocsHandler(queries, attachments, IdScope.ALL));
       routes.add(
-          method, "/{db}/_design_docs", Access.MEMBER, new AllDocsHandler(queries, IdScope.DESIGN));
+          method,
+          "/{db}/_design_docs",
+          Access.MEMBER,
+          new AllDocsHandler(queries, attachments, IdScope.DESIGN));
       routes.add(
-          method, "/{db}/_local_docs", Access.MEMBER, new AllDocsHandler(queries, IdScope.LOCAL));
-      routes.add(method, "/{db}/_changes", Access.MEMBER, new ChangesHandler(queries));
+          method,
+          "/{db}/_local_docs",
+          Access.MEMBER,
+          new AllDocsHandler(queries, attachments, IdScope.LOCAL));
+      routes.add(method, "/{db}/_changes", Access.MEMBER, new ChangesHandler(queries, attachments));
     }
   }
 

@@ -1,10 +1,10 @@
 package io.purgedb.http.query;
 
 import io.netty.handler.codec.http.HttpMethod;
+import io.purgedb.coordinator.attachment.AttachmentService;
 import io.purgedb.coordinator.query.QueryService;
 import io.purgedb.coordinator.range.DocumentFetcher;
 import io.purgedb.http.Access;
-import io.purgedb.http.DocumentRenderer;
 import io.purgedb.http.JsonWriter;
 import io.purgedb.http.Parameters;
 import io.purgedb.http.Request;
@@ -27,9 +27,11 @@ final class SearchRoutes {
   private static final int MAX_HIT_COUNT = 10_000;
 
   private final QueryService queries;
+  private final AttachmentService attachments;
 
-  SearchRoutes(QueryService queries) {
+  SearchRoutes(QueryService queries, AttachmentService attachments) {
     this.queries = queries;
+    this.attachments = attachments;
   }
 
   void addTo(RouteTable routes) {
@@ -62,8 +64,16 @@ final class SearchRoutes {
 
   private CompletableFuture<Response> searchIndex(Request request) {
     Parameters parameters = QueryParameters.read(request);
-    QueryParameters.requireAbsent(parameters, "sort", "counts", "ranges");
-    DocumentRenderer renderer = QueryParameters.findDocumentRenderer(parameters);
+    QueryParameters.requireAbsent(
+        parameters,
+        "sort",
+        "counts",
+        "ranges",
+        "drilldown",
+        "group_field",
+        "highlight_fields",
+        "include_fields");
+    RowDocuments renderer = new RowDocuments(request, parameters, attachments);
     String text = parameters.findString(parameters.findString("q") != null ? "q" : "query");
     if (text == null) {
       throw DatabaseException.createBadRequest("The parameter `q` is required.");
@@ -77,11 +87,11 @@ final class SearchRoutes {
             text,
             parameters.getInt("limit", DEFAULT_HIT_COUNT, 0, MAX_HIT_COUNT),
             Bookmark.parse(parameters.findString("bookmark")));
-    return renderer == null
+    return !renderer.isIncluded()
         ? search.thenApply(SearchRoutes::renderHits)
         : search.thenCompose(
             result ->
-                RowStream.createResponse(
+                renderer.createResponse(
                     new DocumentHitRenderer(
                         result, queries.openFetcher(request.getDatabase(), true), renderer)));
   }
@@ -108,11 +118,11 @@ final class SearchRoutes {
   private static final class DocumentHitRenderer implements RowStream.BatchRenderer {
     private final SearchHits result;
     private final DocumentFetcher fetcher;
-    private final DocumentRenderer renderer;
+    private final RowDocuments renderer;
     private final List<byte[]> ids;
     private int fetchedCount;
 
-    DocumentHitRenderer(SearchHits result, DocumentFetcher fetcher, DocumentRenderer renderer) {
+    DocumentHitRenderer(SearchHits result, DocumentFetcher fetcher, RowDocuments renderer) {
       this.result = result;
       this.fetcher = fetcher;
       this.renderer = renderer;
@@ -141,8 +151,8 @@ final class SearchRoutes {
       Leaf winner = document.getWinner();
       if (winner != null
           && (winner.revision().equals(hitRevision) || result.matcher().test(document))) {
-        beginHit(writer, document.id(), winner.revision()).writeName("doc");
-        renderer.render(writer, document, winner);
+        beginHit(writer, document.id(), winner.revision());
+        renderer.writeMember(writer, document, winner);
         writer.endObject();
       }
     }

@@ -67,8 +67,7 @@ final class TimedFeedStream implements BodySource {
     advanceFeed();
     if (!read.isDone() && policy.heartbeatMillis() > 0) {
       heartbeatTimer =
-          loop.schedule(
-              () -> sendChunk(HEARTBEAT), policy.heartbeatMillis(), TimeUnit.MILLISECONDS);
+          loop.schedule(this::sendHeartbeat, policy.heartbeatMillis(), TimeUnit.MILLISECONDS);
     }
     return read;
   }
@@ -139,6 +138,11 @@ final class TimedFeedStream implements BodySource {
     if (!rows.isEmpty()) {
       lastRowNanos = System.nanoTime();
     }
+  }
+
+  /** A row with attachments may be partly sent, so its rest replaces the heartbeat. */
+  private void sendHeartbeat() {
+    sendChunk(writer.getSizeBytes() > 0 ? writer.takeBytes() : HEARTBEAT);
   }
 
   private void sendChunk(byte[] chunk) {

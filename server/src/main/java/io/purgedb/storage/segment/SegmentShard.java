@@ -10,6 +10,7 @@ import io.purgedb.model.ShardId;
 import io.purgedb.storage.ColdPage;
 import io.purgedb.storage.Sequences;
 import io.purgedb.storage.ShardStore;
+import io.purgedb.storage.ShardStore.ChangeVisitor;
 import io.purgedb.storage.log.Log;
 import io.purgedb.storage.log.LogRecord;
 import io.purgedb.storage.log.RecordType;
@@ -172,11 +173,17 @@ final class SegmentShard implements ShardStore {
   @Override
   public boolean scanChanges(long afterSequence, ChangeVisitor visitor) {
     return afterSequence >= state.updateSequence
-        || changes.scan(
-            afterSequence,
-            (sequence, ordinal) ->
-                keys.getDigest(ordinal) == Document.ABSENT_DIGEST
-                    || visitor.visit(sequence, ordinal));
+        || changes.scan(afterSequence, skipAbsentKeys(visitor));
+  }
+
+  @Override
+  public boolean scanChangesDescending(long maxSequence, ChangeVisitor visitor) {
+    return changes.scanDescending(maxSequence, skipAbsentKeys(visitor));
+  }
+
+  private ChangeVisitor skipAbsentKeys(ChangeVisitor visitor) {
+    return (sequence, ordinal) ->
+        keys.getDigest(ordinal) == Document.ABSENT_DIGEST || visitor.visit(sequence, ordinal);
   }
 
   @Override

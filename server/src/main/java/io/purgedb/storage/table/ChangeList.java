@@ -129,6 +129,23 @@ public final class ChangeList {
     return true;
   }
 
+  /** As {@link #scan}, for the changes at or below {@code maxSequence}, latest first. */
+  public boolean scanDescending(long maxSequence, ChangeVisitor visitor) {
+    for (int blockIndex = Math.min(findBlockIndex(maxSequence), blocks.size() - 1);
+        blockIndex >= 0;
+        blockIndex--) {
+      Block block = blocks.get(blockIndex);
+      long baseSequence = baseSequences.getLong(blockIndex);
+      for (int index = block.findIndex(maxSequence - baseSequence + 1) - 1; index >= 0; index--) {
+        long entry = block.entries[index];
+        if ((int) entry != REMOVED && !visitor.visit(baseSequence + (entry >>> 32), (int) entry)) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
   /** Returns an upper bound of the changes after {@code afterSequence}. */
   public long estimateCount(long afterSequence) {
     if (blocks.isEmpty()) {

@@ -6,10 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.coordinator.changes.ChangeFeed;
 import io.purgedb.coordinator.changes.ChangeFeed.Row;
+import io.purgedb.shard.ChangeFilter;
 import io.purgedb.testing.SimulatedFileSystem;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collector;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 class ChangeFeedTest {
@@ -104,6 +109,40 @@ class ChangeFeedTest {
     List<String> receivedIds = new ArrayList<>(first.getIds());
     receivedIds.addAll(readPage(2, first.lastToken(), NO_LIMIT).getIds());
     assertThat(receivedIds).containsAll(ids);
+  }
+
+  @Test
+  void fewRowsRepeatWhenTheIssuerStopsDuringABacklog() {
+    List<String> ids = createIds("id", 4000);
+    cluster.write(ids, "{}");
+    List<String> receivedIds = new ArrayList<>();
+    String since = "0";
+    while (receivedIds.size() < 3000) {
+      Page page = readPage(1, since, 100);
+      receivedIds.addAll(page.getIds());
+      since = page.lastToken();
+    }
+    cluster.getNode(1).process().crash();
+    receivedIds.addAll(readPage(2, since, NO_LIMIT).getIds());
+    assertThat(Set.copyOf(receivedIds)).isEqualTo(Set.copyOf(ids));
+    assertThat(receivedIds.size()).isLessThan(4600);
+  }
+
+  @Test
+  void descendingFeedReversesEachShardAndItsTokenResumesAtTheListedRows() {
+    cluster.write(createIds("id", 1500), "{}");
+    Collector<Row, ?, Map<Integer, List<String>>> idsByShard =
+        Collectors.groupingBy(
+            row -> row.document().key().getShardIndex(16),
+            Collectors.mapping(row -> QueryCluster.getId(row.document()), Collectors.toList()));
+    Page all =
+        readPage(1, new ChangeFeed.Options("0", NO_LIMIT, 1, false, ChangeFilter.NONE, true));
+    assertThat(all.rows().reversed().stream().collect(idsByShard))
+        .isEqualTo(readPage(1, "0", NO_LIMIT).rows().stream().collect(idsByShard));
+    Page latest = readPage(1, new ChangeFeed.Options("0", 3, 1, false, ChangeFilter.NONE, true));
+    assertThat(readPage(1, latest.lastToken(), NO_LIMIT).getIds())
+        .hasSize(3)
+        .containsExactlyInAnyOrderElementsOf(latest.getIds());
   }
 
   @Test

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.InMemoryMetadataService;
 import io.purgedb.coordinator.admin.AdminService;
+import io.purgedb.coordinator.attachment.AttachmentService;
+import io.purgedb.coordinator.document.ChunkService;
 import io.purgedb.coordinator.document.DocumentCoordinator;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.coordinator.document.WriteRouting;
@@ -117,6 +119,13 @@ public final class QueryCluster {
   public AdminService createAdminService(int nodeId) {
     return new AdminService(
         getWorkers(nodeId).stream().map(Worker::getAdminWorker).toList(), metadata);
+  }
+
+  /** Stores attachments above 4 bytes in chunks of 7 bytes. */
+  public AttachmentService createAttachmentService(int nodeId) {
+    DocumentService documents = getNode(nodeId).documents();
+    return new AttachmentService(
+        documents, (ChunkService) documents, new AttachmentService.Sizes(4, 7));
   }
 
   public QueryService getQueries(int nodeId) {

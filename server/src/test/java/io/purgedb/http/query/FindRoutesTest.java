@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -40,7 +41,7 @@ class FindRoutesTest {
 
   @BeforeEach
   void addRoutes() {
-    new QueryRoutes(cluster.getQueries(1)).addTo(routes);
+    new QueryRoutes(cluster.getQueries(1), cluster.createAttachmentService(1)).addTo(routes);
   }
 
   @Test
@@ -68,6 +69,10 @@ class FindRoutesTest {
                       "{%2$s,%4$s}",
                       "{'$and':[{%1$s},{%5$s}]}",
                       "{'$or':[{%1$s},{%2$s}]}",
+                      "{'$or':[{%1$s},{%5$s}],%2$s}",
+                      "{'$or':[{%4$s},{'_id':{'$in':['id100003','id100140',1]}}]}",
+                      "{'a':{'$in':[1,'a',null]},%2$s}",
+                      "{'_id':{'$beginsWith':'id10001'},%4$s}",
                       "{'$not':{%1$s}}",
                       "{%1$s,'b':{'$exists':false}}"))
               .formatted(
@@ -100,6 +105,34 @@ class FindRoutesTest {
           .as(query)
           .isEqualTo(isDescending ? expectedIds.reversed() : expectedIds);
     }
+  }
+
+  @Test
+  void alternativesAndPrefixesReadOnlyTheirIndexRanges() {
+    cluster.write(QueryCluster.createIds("other", 200), "{\"name\":\"m\"}");
+    cluster.write("a", "{\"name\":\"anna\"}");
+    cluster.write("z", "{\"name\":\"zoe\"}");
+    cluster.write("thai", "{\"name\":\"สเก\"}");
+    cluster.write("cyrillic", "{\"name\":\"ми\u0306\"}");
+    createIndex("{'index':{'fields':['name']}}");
+    Map.of(
+            "'_id':{'$in':['z','a','absent']}", List.of("a", "z"),
+            "'$or':[{'_id':'a'},{'_id':'z'}]", List.of("a", "z"),
+            "'_id':{'$beginsWith':'th'}", List.of("thai"),
+            "'_id':{'$in':[]}", List.of(),
+            "'name':{'$in':['zoe','anna']}", List.of("a", "z"),
+            "'$or':[{'name':'anna'},{'name':{'$beginsWith':'z'}}]", List.of("a", "z"),
+            "'name':{'$beginsWith':'สเ'}", List.of("thai"),
+            "'name':{'$beginsWith':'ми'}", List.of("cyrillic"))
+        .forEach(
+            (selector, expectedIds) -> {
+              JsonNode result =
+                  findDocuments("{'selector':{" + selector + "},'execution_stats':true}");
+              assertThat(getIds(result)).as(selector).isEqualTo(expectedIds);
+              assertThat(result.at("/execution_stats/total_docs_examined").asInt())
+                  .as(selector)
+                  .isEqualTo(expectedIds.size());
+            });
   }
 
   @Test

@@ -2,12 +2,15 @@ package io.purgedb.http.query;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.purgedb.coordinator.attachment.AttachmentService;
 import io.purgedb.coordinator.query.QueryCluster;
 import io.purgedb.http.Json;
 import io.purgedb.http.RouteTable;
 import io.purgedb.http.SimulatedClient;
 import io.purgedb.http.SimulatedClient.Reply;
+import io.purgedb.http.document.DocumentRoutes;
 import io.purgedb.model.Edit;
 import io.purgedb.model.Revision;
 import java.net.URLEncoder;
@@ -32,7 +35,7 @@ class QueryRoutesTest {
 
   @BeforeEach
   void writeDocuments() {
-    new QueryRoutes(cluster.getQueries(1)).addTo(routes);
+    new QueryRoutes(cluster.getQueries(1), cluster.createAttachmentService(1)).addTo(routes);
     cluster.write(List.of("a", "b", "c", "d", "e"), "{\"note\":\"asthma\"}");
     cluster.delete("e");
   }
@@ -190,7 +193,7 @@ class QueryRoutesTest {
   void unsupportedSearchSyntaxGets400WithItsOffset() {
     cluster.write("_design/search", SEARCH_DESIGN);
     for (String query :
-        List.of("\"a b\"", "age:[1 TO 2]", "age:>5", "a~", "a*b", "-a", "a && b", "(a")) {
+        List.of("\"a b", "age:[1 TO 2]", "age:>5", "a~", "a*b", "-a", "a && b", "(a")) {
       Reply reply = client.sendGet(SEARCH_PATH + "?q=" + URLEncoder.encode(query, UTF_8));
       assertThat(reply.status()).as(query).isEqualTo(400);
       assertThat(reply.json().get("reason").stringValue()).startsWith("Invalid query at offset");
@@ -220,6 +223,56 @@ class QueryRoutesTest {
   }
 
   @Test
+  void allDocsAcceptsCouchDbBoundsAndReportsUpdateSequence() {
+    for (String query :
+        List.of("startkey=%22c%22&endkey=%7B%7D", "startkey=null&startkey_docid=c")) {
+      assertThat(getIds(client.sendGet("/patients/_all_docs?" + query), "rows"))
+          .containsExactly("c", "d");
+    }
+    String token =
+        client
+            .sendGet("/patients/_all_docs?update_seq=true")
+            .json()
+            .get("update_seq")
+            .stringValue();
+    cluster.write("f", "{}");
+    assertThat(getIds(client.sendGet("/patients/_changes?since=" + token), "results"))
+        .containsExactly("f");
+  }
+
+  @Test
+  void rowsIncludeTheDataOfInlineAndChunkedAttachments() {
+    AttachmentService attachments = cluster.createAttachmentService(1);
+    new DocumentRoutes(attachments, attachments, attachments).addTo(routes);
+    String data = "MDEy".repeat(20);
+    String body =
+        "{\"_id\":\"b2\",\"note\":\"scan\",\"_attachments\":{\"x\":{\"data\":\"%s\"},\"y\":{\"data\":\"YQ==\"}}}"
+            .formatted(data);
+    assertThat(client.sendPost("/patients/_bulk_docs", "{\"docs\":[" + body + "]}").status())
+        .isEqualTo(201);
+    cluster.write("_design/search", SEARCH_DESIGN);
+    for (String path :
+        List.of("/patients/_all_docs?", "/patients/_changes?", SEARCH_PATH + "?q=scan&")) {
+      assertThat(
+              client
+                  .sendGet(path + "include_docs=true&attachments=true")
+                  .json()
+                  .findValuesAsString("data"))
+          .as(path)
+          .containsExactly(data, "YQ==");
+    }
+  }
+
+  @Test
+  void textIndexOnAnArrayIndexIsRefusedWithTheValidPath() {
+    assertThatThrownBy(
+            () ->
+                cluster.write(
+                    "_design/a", "{\"nouveau\":{\"t\":{\"fields\":[\"name.0.family\"]}}}"))
+        .hasStackTraceContaining("use `name.family`");
+  }
+
+  @Test
   void invalidParametersGet400() {
     for (String suffix :
         List.of(
@@ -231,7 +284,10 @@ class QueryRoutesTest {
             "_changes?since=x",
             "_changes?seq_interval=0",
             "_changes?filter=app/patients",
-            "_changes?descending=true",
+            "_changes?feed=eventsource",
+            "_all_docs?key=1",
+            "_all_docs?reduce=true",
+            "_all_docs?group_level=1",
             "_design/search/_nouveau/text",
             "_design/search/_nouveau/text?q=a&bookmark=x",
             "_design/search/_nouveau/text?q=a&limit=10001",

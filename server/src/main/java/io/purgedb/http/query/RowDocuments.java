@@ -1,0 +1,62 @@
+package io.purgedb.http.query;
+
+import io.purgedb.coordinator.attachment.AttachmentService;
+import io.purgedb.http.BodySource;
+import io.purgedb.http.DocumentRenderer;
+import io.purgedb.http.JsonWriter;
+import io.purgedb.http.Parameters;
+import io.purgedb.http.Request;
+import io.purgedb.http.Response;
+import io.purgedb.http.RowStream;
+import io.purgedb.http.document.LeafWriter;
+import io.purgedb.model.Document;
+import io.purgedb.model.Leaf;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Writes the {@code doc} member of the rows of one response. */
+final class RowDocuments {
+  private final boolean isIncluded;
+  private final DocumentRenderer renderer;
+
+  /** Null if attachments are stubs. */
+  private final @Nullable LeafWriter leafWriter;
+
+  /** Reads {@code include_docs}, {@code conflicts} and {@code attachments}. */
+  RowDocuments(Request request, Parameters parameters, AttachmentService attachments) {
+    isIncluded = parameters.getBoolean("include_docs", false);
+    renderer =
+        new DocumentRenderer(false, false, parameters.getBoolean("conflicts", false), false, 0);
+    leafWriter =
+        parameters.getBoolean("attachments", false) && isIncluded
+            ? new LeafWriter(attachments, request, renderer)
+            : null;
+    if (leafWriter != null) {
+      leafWriter.reserveBuffer();
+    }
+  }
+
+  boolean isIncluded() {
+    return isIncluded;
+  }
+
+  /** Writes nothing unless {@link #isIncluded}. */
+  void writeMember(JsonWriter writer, Document document, Leaf leaf) {
+    if (leafWriter != null) {
+      leafWriter.writeJson(writer.writeName("doc"), document, leaf, List.of());
+    } else if (isIncluded) {
+      renderer.render(writer.writeName("doc"), document, leaf);
+    }
+  }
+
+  CompletableFuture<Response> createResponse(RowStream.BatchRenderer rows) {
+    return leafWriter == null ? RowStream.createResponse(rows) : createStream(new RowStream(rows));
+  }
+
+  CompletableFuture<Response> createStream(BodySource rows) {
+    BodySource body = leafWriter == null ? rows : leafWriter.insertAttachments(rows);
+    return CompletableFuture.completedFuture(
+        Response.createStream(200, Response.JSON_CONTENT_TYPE, body));
+  }
+}
