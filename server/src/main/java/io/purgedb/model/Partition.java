@@ -24,14 +24,12 @@ public record Partition(String name) {
     return 0;
   }
 
-  /** Throws status 400 unless a partitioned database may store a document with {@code id}. */
-  public static void checkDocumentId(byte[] id) {
+  /** Returns whether a partitioned database may store a document with {@code id}. */
+  public static boolean isValidDocumentId(byte[] id) {
     int nameLength = findNameLength(id);
-    if (!Document.isDesignId(id)
-        && !Document.isLocalId(id)
-        && (nameLength == 0 || nameLength + 1 == id.length || id[nameLength + 1] == '_')) {
-      throw new DatabaseException(400, "illegal_docid", "Doc id must be of form partition:id");
-    }
+    return Document.isDesignId(id)
+        || Document.isLocalId(id)
+        || (nameLength > 0 && nameLength + 1 < id.length && id[nameLength + 1] != '_');
   }
 
   /** Returns the prefix of all ids of the partition, which is itself no valid id. */

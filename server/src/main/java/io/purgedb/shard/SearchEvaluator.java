@@ -3,6 +3,7 @@ package io.purgedb.shard;
 import io.netty.buffer.ByteBuf;
 import io.purgedb.cluster.IndexDefinition;
 import io.purgedb.index.IndexManager;
+import io.purgedb.index.analysis.PartitionTerms;
 import io.purgedb.index.analysis.Query;
 import io.purgedb.index.search.SearchRequest;
 import io.purgedb.index.search.SearchResult;
@@ -10,6 +11,7 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.model.DocumentCodec;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Encoding;
+import io.purgedb.model.Partition;
 import io.purgedb.runtime.Futures;
 import io.purgedb.shard.DocumentLoader.Target;
 import io.purgedb.shard.SearchHits.Hit;
@@ -36,6 +38,7 @@ public final class SearchEvaluator
   public record Parameters(
       long indexId,
       String text,
+      @Nullable Partition partition,
       @Nullable Query parsedQuery,
       @Nullable DocumentKey afterKey,
       int[] hitLimits,
@@ -52,17 +55,24 @@ public final class SearchEvaluator
     static Parameters read(ByteBuf buffer) {
       long indexId = Encoding.readVarLong(buffer);
       String text = Encoding.readString(buffer);
+      Partition partition =
+          buffer.readBoolean() ? new Partition(Encoding.readString(buffer)) : null;
       DocumentKey afterKey = buffer.readBoolean() ? DocumentCodec.readKey(buffer) : null;
       int[] hitLimits = new int[Encoding.readVarInt(buffer)];
       for (int shard = 0; shard < hitLimits.length; shard++) {
         hitLimits[shard] = Encoding.readVarInt(buffer);
       }
-      return new Parameters(indexId, text, null, afterKey, hitLimits, Encoding.readVarInt(buffer));
+      return new Parameters(
+          indexId, text, partition, null, afterKey, hitLimits, Encoding.readVarInt(buffer));
     }
 
     static void write(ByteBuf buffer, Parameters parameters) {
       Encoding.writeVarLong(buffer, parameters.indexId);
       Encoding.writeString(buffer, parameters.text);
+      buffer.writeBoolean(parameters.partition != null);
+      if (parameters.partition != null) {
+        Encoding.writeString(buffer, parameters.partition.name());
+      }
       buffer.writeBoolean(parameters.afterKey != null);
       if (parameters.afterKey != null) {
         DocumentCodec.writeKey(buffer, parameters.afterKey);
@@ -133,7 +143,10 @@ public final class SearchEvaluator
         Search search =
             new Search(
                 index,
-                parsedQuery != null ? parsedQuery : Query.parse(parameters.text()),
+                parsedQuery != null
+                    ? parsedQuery
+                    : PartitionTerms.restrictQuery(
+                        Query.parse(parameters.text()), parameters.partition()),
                 parameters,
                 shardCount);
         SearchRequest request =

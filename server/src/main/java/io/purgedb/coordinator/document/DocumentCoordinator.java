@@ -6,6 +6,7 @@ import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
+import io.purgedb.model.Partition;
 import io.purgedb.model.ShardId;
 import io.purgedb.replication.Replication;
 import io.purgedb.replication.copy.QuorumContext;
@@ -37,6 +38,12 @@ public final class DocumentCoordinator implements DocumentService, ChunkService 
 
   @Override
   public CompletableFuture<EditResult> edit(DatabaseInfo database, Edit edit) {
+    if (database.isPartitioned()
+        && (edit instanceof Edit.Update || edit instanceof Edit.Replicate)
+        && !Partition.isValidDocumentId(edit.id())) {
+      return CompletableFuture.failedFuture(
+          new DatabaseException(400, "illegal_docid", "Doc id must be of form partition:id"));
+    }
     DocumentKey key = database.computeKey(edit.id());
     return runOnWorker(
         database.getShard(key),

@@ -16,9 +16,11 @@ import io.purgedb.coordinator.find.FindRequest;
 import io.purgedb.coordinator.range.DocumentFetcher;
 import io.purgedb.coordinator.range.RangeReader;
 import io.purgedb.coordinator.search.TextSearch;
+import io.purgedb.index.analysis.PartitionTerms;
 import io.purgedb.index.analysis.Query;
 import io.purgedb.index.search.IdRange;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Partition;
 import io.purgedb.runtime.Futures;
 import io.purgedb.shard.Bookmark;
 import io.purgedb.shard.ChangeToken;
@@ -110,9 +112,22 @@ public final class QueryService {
       String text,
       int limit,
       @Nullable Bookmark bookmark) {
-    Query query = Query.parse(text);
+    return search(database, null, designId, indexName, text, limit, bookmark);
+  }
+
+  /** Searches one shard for the documents of {@code partition}, or all if that is null. */
+  public CompletableFuture<SearchHits> search(
+      DatabaseInfo database,
+      @Nullable Partition partition,
+      String designId,
+      String indexName,
+      String text,
+      int limit,
+      @Nullable Bookmark bookmark) {
+    Query query = PartitionTerms.restrictQuery(Query.parse(text), partition);
     Function<IndexDefinition, CompletableFuture<SearchHits>> startSearch =
-        index -> new TextSearch(fanOut, database, index, text, query, limit, bookmark).run();
+        index ->
+            new TextSearch(fanOut, database, index, text, partition, query, limit, bookmark).run();
     CompletableFuture<IndexDefinition> resolved =
         synchronizer.resolveIndex(database, designId, indexName);
     IndexDefinition cached = IndexSynchronizer.findTextIndex(database, designId, indexName);

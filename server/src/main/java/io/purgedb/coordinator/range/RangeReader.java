@@ -4,11 +4,13 @@ import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.fanout.FanOut;
 import io.purgedb.index.search.IdRange;
 import io.purgedb.model.Document;
+import io.purgedb.model.Partition;
 import io.purgedb.shard.DocumentLoader;
 import io.purgedb.shard.IdScanEvaluator;
 import io.purgedb.shard.MergedIdPage;
 import io.purgedb.shard.ShardQuery;
 import io.purgedb.shard.ShardQuery.Answer;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -25,6 +27,7 @@ public final class RangeReader {
   private final FanOut fanOut;
   private final DatabaseInfo database;
   private final DocumentFetcher fetcher;
+  private BitSet shards;
   private @Nullable IdRange unscannedRange;
   private List<byte[]> unfetchedIds = List.of();
   private long remainingSkipCount;
@@ -43,8 +46,16 @@ public final class RangeReader {
     this.database = database;
     this.fetcher = new DocumentFetcher(fanOut, database, includesBodies);
     this.unscannedRange = range;
+    this.shards = ShardQuery.getAllShards(database);
     this.remainingSkipCount = skipCount;
     this.remainingRowCount = limit;
+  }
+
+  /** Scans, and counts in, only the shard of {@code partition}. Call it before the first read. */
+  public RangeReader restrictToShardOf(Partition partition) {
+    shards =
+        ShardQuery.getShardsOfRange(database, partition.getLowerBound(), partition.getUpperBound());
+    return this;
   }
 
   public boolean isFinished() {
@@ -87,15 +98,10 @@ public final class RangeReader {
     long neededCount =
         Math.min(remainingSkipCount, MAX_PAGE_SIZE) + Math.min(remainingRowCount, MAX_PAGE_SIZE);
     int pageSize = Math.clamp(neededCount, 1, MAX_PAGE_SIZE);
-    int shardPageSize = computeShardPageSize(pageSize, database.getShardCount());
+    int shardPageSize = computeShardPageSize(pageSize, shards.cardinality());
     IdScanEvaluator.Parameters parameters = new IdScanEvaluator.Parameters(range, shardPageSize);
     return fanOut
-        .run(
-            new ShardQuery<>(
-                database,
-                IdScanEvaluator.METHOD,
-                ShardQuery.getAllShards(database),
-                _ -> parameters))
+        .run(new ShardQuery<>(database, IdScanEvaluator.METHOD, shards, _ -> parameters))
         .thenAccept(
             answers ->
                 acceptPage(

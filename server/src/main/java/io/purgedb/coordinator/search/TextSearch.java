@@ -7,6 +7,7 @@ import io.purgedb.index.IndexManager;
 import io.purgedb.index.analysis.Query;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.DocumentKey;
+import io.purgedb.model.Partition;
 import io.purgedb.shard.Bookmark;
 import io.purgedb.shard.SearchEvaluator;
 import io.purgedb.shard.SearchEvaluator.ShardHits;
@@ -40,6 +41,7 @@ public final class TextSearch {
   private final DatabaseInfo database;
   private final IndexDefinition index;
   private final String text;
+  private final @Nullable Partition partition;
   private final Query query;
   private final int limit;
   private final @Nullable DocumentKey afterKey;
@@ -51,6 +53,7 @@ public final class TextSearch {
       DatabaseInfo database,
       IndexDefinition index,
       String text,
+      @Nullable Partition partition,
       Query query,
       int limit,
       @Nullable Bookmark bookmark) {
@@ -58,6 +61,7 @@ public final class TextSearch {
     this.database = database;
     this.index = index;
     this.text = text;
+    this.partition = partition;
     this.query = query;
     this.limit = limit;
     this.afterKey = bookmark == null ? null : bookmark.getKey(index.id());
@@ -65,6 +69,14 @@ public final class TextSearch {
   }
 
   public CompletableFuture<SearchHits> run() {
+    if (partition != null) {
+      BitSet shards =
+          ShardQuery.getShardsOfRange(
+              database, partition.getLowerBound(), partition.getUpperBound());
+      int[] shardLimits = new int[shards.length()];
+      shardLimits[shards.length() - 1] = limit;
+      return runRound(shards, shardLimits, 0);
+    }
     // The margin is two standard deviations of the number of hits in a range of keys.
     int speculationLimit = limit + (int) (2 * Math.sqrt(limit));
     int firstShard = SearchEvaluator.getFirstShard(afterKey, database.getShardCount());
@@ -89,6 +101,7 @@ public final class TextSearch {
                     new SearchEvaluator.Parameters(
                         index.id(),
                         text,
+                        partition,
                         query,
                         afterKey,
                         hitLimits,

@@ -66,6 +66,8 @@ public final class QueryMatcher {
   /** Null if the index excludes the current document. */
   private @Nullable StringValueCursor cursor;
 
+  private byte[] documentId = {};
+
   public QueryMatcher(TextAnalyzer analyzer, Query query) {
     this.analyzer = analyzer;
     this.condition = compileQuery(query);
@@ -83,6 +85,7 @@ public final class QueryMatcher {
 
   public void startDocument(Document document) {
     cursor = analyzer.openCursor(document);
+    documentId = document.id();
     activePhrases.clear();
     phrases.forEach(phrase -> phrase.isFound = false);
   }
@@ -131,6 +134,8 @@ public final class QueryMatcher {
 
   private BooleanSupplier compileQuery(Query query) {
     return switch (query) {
+      case TermQuery word when PartitionTerms.isPartitionTerm(word) ->
+          () -> PartitionTerms.matchesId(word, documentId);
       case TermQuery word -> compileQuery(new Query.Phrase(List.of(word)));
       case Query.Phrase(List<TermQuery> words) -> {
         PhraseState phrase = new PhraseState(words);

@@ -29,6 +29,9 @@ public final class TextAnalyzer implements Analyzer {
     while (cursor != null && cursor.advanceValue()) {
       cursor.readWords(terms, Integer.MAX_VALUE);
     }
+    if (cursor != null) {
+      PartitionTerms.appendTerm(document.id(), terms);
+    }
     return cursor != null;
   }
 
