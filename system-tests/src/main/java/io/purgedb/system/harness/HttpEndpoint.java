@@ -44,6 +44,10 @@ public final class HttpEndpoint {
     return new HttpEndpoint(client, url, user, password);
   }
 
+  public String getAuthorization() {
+    return authorization;
+  }
+
   public String getUrl() {
     return url;
   }

@@ -21,7 +21,7 @@ abstract class ClusterScenario implements Callable<Integer> {
   private int workerCount = 2;
 
   @Option(names = "--heap-megabytes", description = "The maximum heap of each node.")
-  private int heapMegabytes = 8192;
+  int heapMegabytes = 8192;
 
   @Option(
       names = "--set",

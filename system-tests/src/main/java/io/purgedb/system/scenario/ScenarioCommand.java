@@ -19,6 +19,7 @@ import picocli.CommandLine.ScopeType;
       FailoverScenario.class,
       SlowNodeScenario.class,
       OverloadScenario.class,
+      LimitsScenario.class,
       HotDocumentScenario.class,
       TopologyScenario.class,
       RecordCommand.class,

@@ -1,0 +1,91 @@
+package io.purgedb.system.scenario;
+
+import io.purgedb.system.harness.HttpEndpoint;
+import io.purgedb.system.harness.Polling;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.Proxy;
+import java.net.URI;
+import java.net.URLConnection;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.HdrHistogram.Histogram;
+import org.HdrHistogram.Recorder;
+
+/**
+ * Reads one document and {@code /_up} through every node, open loop. It has its own connections and
+ * platform threads, so the scenario's other clients cannot delay it.
+ */
+final class ReadProbe implements AutoCloseable {
+  /** {@code controlP99Millis} is the lateness of a thread with the same schedule and no request. */
+  record Result(
+      long readCount,
+      long failureCount,
+      double p99Millis,
+      double maxMillis,
+      double controlP99Millis) {}
+
+  private static final Duration PERIOD = Duration.ofMillis(10);
+  private static final int TIMEOUT_MILLIS = 10_000;
+  private static final int THREADS_PER_NODE = 3;
+
+  private final Recorder latencyMicros = new Recorder(2);
+  private final Recorder controlMicros = new Recorder(2);
+  private final AtomicLong failureCount = new AtomicLong();
+  private volatile boolean isClosed;
+
+  ReadProbe(List<HttpEndpoint> endpoints, String documentPath) {
+    for (HttpEndpoint endpoint : endpoints) {
+      for (int index = 0; index < THREADS_PER_NODE; index++) {
+        startThread(PERIOD, latencyMicros, () -> readPath(endpoint, documentPath));
+      }
+      startThread(PERIOD.multipliedBy(10), latencyMicros, () -> readPath(endpoint, "/_up"));
+    }
+    startThread(PERIOD, controlMicros, () -> {});
+  }
+
+  /** Returns the result since the previous call. */
+  Result takeResult() {
+    Histogram micros = latencyMicros.getIntervalHistogram();
+    return new Result(
+        micros.getTotalCount(),
+        failureCount.getAndSet(0),
+        micros.getValueAtPercentile(99) / 1e3,
+        micros.getMaxValue() / 1e3,
+        controlMicros.getIntervalHistogram().getValueAtPercentile(99) / 1e3);
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+  }
+
+  private void startThread(Duration period, Recorder recorder, Runnable operation) {
+    Thread.ofPlatform()
+        .daemon()
+        .start(
+            () -> {
+              for (long dueNanos = System.nanoTime(); !isClosed; dueNanos += period.toNanos()) {
+                Polling.sleepFor(Duration.ofNanos(dueNanos - System.nanoTime()));
+                operation.run();
+                recorder.recordValue(Math.max(0, System.nanoTime() - dueNanos) / 1_000);
+              }
+            });
+  }
+
+  private void readPath(HttpEndpoint endpoint, String path) {
+    try {
+      URLConnection connection =
+          URI.create(endpoint.getUrl() + path).toURL().openConnection(Proxy.NO_PROXY);
+      connection.setRequestProperty("Authorization", endpoint.getAuthorization());
+      connection.setConnectTimeout(TIMEOUT_MILLIS);
+      connection.setReadTimeout(TIMEOUT_MILLIS);
+      try (InputStream body = connection.getInputStream()) {
+        body.readAllBytes();
+      }
+    } catch (IOException _) {
+      failureCount.incrementAndGet();
+    }
+  }
+}
