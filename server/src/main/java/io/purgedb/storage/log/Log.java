@@ -301,12 +301,22 @@ public final class Log {
     return Arrays.asList(records);
   }
 
-  /** Durably discards and overwrites the log before the record at {@code newStartPosition}. */
+  /** Durably retires the log before the record at {@code newStartPosition}. */
   public CompletableFuture<Void> advanceStart(long newStartPosition) {
     long durablePosition = getEndPosition();
     return awaitSeal(durablePosition)
         .thenCompose(_ -> files.advanceStart(newStartPosition, durablePosition))
         .thenRun(this::adjustAllocation);
+  }
+
+  /** Completes when no file holds a byte of the log before its current start. */
+  public CompletableFuture<Void> wipeRetiredRange() {
+    return files.wipeBefore(files.getStartPosition()).thenCompose(_ -> awaitOverwrites());
+  }
+
+  /** Completes when the bytes before {@link SegmentView#getReachablePosition} are durably gone. */
+  public CompletableFuture<Void> awaitOverwrites() {
+    return files.awaitWipes().thenCompose(_ -> awaitSync(isAwaitingSpace ? syncedPosition : openBatch.position));
   }
 
   /** Measures the free disk space, and resumes allocation if a full disk had stopped it. */

@@ -48,10 +48,11 @@ public final class LogScanner {
 
   /** Returns the record at {@code position} without reading its payload, or null if invalid. */
   public @Nullable LogRecord findHeader(long position) throws IOException {
-    return findHeader(position, Integer.MAX_VALUE);
+    LogRecord record = readUnverifiedHeader(position, Integer.MAX_VALUE);
+    return record != null && RecordFormat.hasValidHeader(record, view.salt) ? record : null;
   }
 
-  private @Nullable LogRecord findHeader(long position, int maxHeaderBytes) throws IOException {
+  private @Nullable LogRecord readUnverifiedHeader(long position, int maxHeaderBytes) throws IOException {
     int prefixBytes = Math.clamp(limitPosition - position, 0, RecordFormat.MAX_PREFIX_BYTES);
     if (prefixBytes == 0) {
       return null;
@@ -63,11 +64,11 @@ public final class LogScanner {
         || record.endPosition() > limitPosition) {
       return null;
     }
-    record = extendWindow(record, record.headerSizeBytes());
-    return RecordFormat.hasValidHeader(record, view.salt) ? record : null;
+    return extendWindow(record, record.headerSizeBytes());
   }
 
-  private long findNextRecord(long fromPosition) throws IOException {
+  /** Returns the position of the first record at or after {@code fromPosition}, or the limit. */
+  public long findNextRecord(long fromPosition) throws IOException {
     long position = fromPosition;
     while (position < limitPosition) {
       int offset = loadWindow(position, 1);
@@ -76,10 +77,15 @@ public final class LogScanner {
       }
       position = windowPosition + offset;
       if (offset < window.length) {
-        if (findHeader(position, MAX_RESYNC_HEADER_BYTES) != null) {
+        LogRecord candidate = readUnverifiedHeader(position, MAX_RESYNC_HEADER_BYTES);
+        // A reused file has so many former records that one could match its new position by chance.
+        if (candidate != null && view.isFormerRecord(candidate)) {
+          position = candidate.endPosition();
+        } else if (candidate != null && RecordFormat.hasValidHeader(candidate, view.salt)) {
           return position;
+        } else {
+          position++;
         }
-        position++;
       }
     }
     return limitPosition;

@@ -126,11 +126,16 @@ public final class RecordFormat {
   }
 
   static boolean hasValidHeader(LogRecord record, long salt) {
+    return wasWrittenAt(record, salt, record.position());
+  }
+
+  /** Returns whether the header checksum of {@code record} is the one for {@code position}. */
+  static boolean wasWrittenAt(LogRecord record, long salt, long position) {
     return hasChecksum(
         record.bytes(),
         record.offset(),
         record.headerSizeBytes() - CHECKSUM_BYTES,
-        computeMask(salt, record.position()));
+        computeMask(salt, position));
   }
 
   /** Returns the intact record of exactly {@code sizeBytes} at {@code offset}, or a gap. */

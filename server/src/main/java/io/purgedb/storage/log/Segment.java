@@ -9,9 +9,11 @@ import java.util.regex.Pattern;
 
 /**
  * A file that holds one range of the log: a {@link FileHeader}, then the bytes from {@code
- * basePosition}, which the file name states in hexadecimal. Unused bytes are zero.
+ * basePosition}, which the file name states in hexadecimal. Unused bytes are zero, or in a reused file the records of its former range.
+ *
+ * @param formerBasePosition the base position before the last reuse, or {@link LogRecord#NO_POSITION}
  */
-record Segment(long basePosition, long capacityBytes, FileHandle file) {
+record Segment(long basePosition, long capacityBytes, FileHandle file, long formerBasePosition) {
 
   private static final Pattern FILE_NAME = Pattern.compile("[0-7][0-9a-f]{15}\\.segment");
 
@@ -33,18 +35,22 @@ record Segment(long basePosition, long capacityBytes, FileHandle file) {
   static Segment open(FileSystem fileSystem, Path path) throws IOException {
     long basePosition = Long.parseLong(path.getFileName().toString(), 0, 16, 16);
     long sizeBytes;
+    FileHeader header;
     try (FileHandle file = fileSystem.open(path)) {
       sizeBytes = file.getSize();
+      header = FileHeader.read(file, path, 0);
     }
     return new Segment(
         basePosition,
         Math.max(0, sizeBytes - FileHeader.SIZE_BYTES),
-        fileSystem.openMapped(path, sizeBytes));
+        fileSystem.openMapped(path, sizeBytes), header == null ? LogRecord.NO_POSITION : header.startPosition());
   }
 
-  /** Durably reassigns this wiped segment to the range from {@code newBasePosition}. */
-  Segment recycle(FileSystem fileSystem, Path directory, long newBasePosition) throws IOException {
-    Segment recycled = new Segment(newBasePosition, capacityBytes, file);
+  /** Durably reassigns this retired segment to the range from {@code newBasePosition}. */
+  Segment recycle(FileSystem fileSystem, Path directory, long salt, long newBasePosition) throws IOException {
+    Segment recycled = new Segment(newBasePosition, capacityBytes, file, basePosition);
+    new FileHeader(salt, basePosition, 0).write(file, 0);
+    file.sync();
     fileSystem.rename(getPath(directory), recycled.getPath(directory));
     fileSystem.syncDirectory(directory);
     return recycled;
@@ -63,6 +69,14 @@ record Segment(long basePosition, long capacityBytes, FileHandle file) {
     return basePosition + capacityBytes;
   }
 
+  boolean isReused() {
+    return formerBasePosition != LogRecord.NO_POSITION;
+  }
+
+  long toFormerPosition(long position) {
+    return position - basePosition + formerBasePosition;
+  }
+
   long toOffset(long position) {
     return position - basePosition + FileHeader.SIZE_BYTES;
   }
@@ -70,11 +84,9 @@ record Segment(long basePosition, long capacityBytes, FileHandle file) {
   void writeZeros(long fromPosition, long toPosition) throws IOException {
     long startOffset = toOffset(fromPosition);
     long endOffset = toOffset(toPosition);
-    long syncOffset = startOffset + ZEROS_PER_SYNC_BYTES;
     for (long offset = startOffset; offset < endOffset; ) {
-      if (offset >= syncOffset) {
+      if (offset % ZEROS_PER_SYNC_BYTES == 0) {
         file.sync();
-        syncOffset = offset + ZEROS_PER_SYNC_BYTES;
       }
       int length =
           (int)

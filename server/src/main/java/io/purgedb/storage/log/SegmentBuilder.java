@@ -46,7 +46,7 @@ final class SegmentBuilder {
     if (file == null) {
       file = fileSystem.openMapped(temporaryPath, FileHeader.SIZE_BYTES + capacityBytes);
     }
-    Segment segment = new Segment(basePosition, capacityBytes, file);
+    Segment segment = new Segment(basePosition, capacityBytes, file, LogRecord.NO_POSITION);
     try {
       if (filledBytes == 0) {
         new FileHeader(salt, 0, 0).write(file, 0);

@@ -15,8 +15,9 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The files of a log. It keeps zero-filled segments allocated beyond the end of the log, which are
- * also the reserve for a full disk, and it wipes, recycles and deletes those before the start.
+ * The files of a log. It keeps written segments allocated beyond the end of the log, which are also
+ * the reserve for a full disk. A segment before the start is <em>retired</em>. Its file is reused
+ * without a wipe, and its records stay readable and erasable until commits overwrite them.
  */
 public final class SegmentFiles {
   private static final long FIRST_POSITION = 4096;
@@ -31,7 +32,7 @@ public final class SegmentFiles {
   private static final int MIN_BLOCKS_PER_SEGMENT = 32;
 
   /**
-   * A wiped segment is reused while fewer than this many are ready beyond the reserve. They arise
+   * A retired segment is reused while fewer than this many are ready beyond the reserve. They arise
    * only when the log shrinks, so they do not raise the peak of disk use.
    */
   private static final int SURPLUS_SEGMENT_COUNT = 4;
@@ -48,28 +49,24 @@ public final class SegmentFiles {
     void run(SegmentView view) throws IOException;
   }
 
-  /** Counts the tasks that started between two removals of segments. */
-  private static final class TaskGroup {
-    final CompletableFuture<Void> completion = new CompletableFuture<>();
-    int referenceCount = 1;
-
-    void release() {
-      if (--referenceCount == 0) {
-        completion.complete(null);
-      }
-    }
-  }
-
   private final EventLoop loop;
   private final FileSystem fileSystem;
   private final Path directory;
   private final StoreConfig config;
   private final Manifest manifest;
   private final FileHeader headerAtOpen;
-  private final ArrayDeque<Segment> wipedSegments = new ArrayDeque<>();
+  private final OverwriteFence fence = new OverwriteFence();
+  private final TaskTracker tasks = new TaskTracker();
+  private final List<Segment> segments = new ArrayList<>();
+
+  /** The retired segments that may hold records, whether or not their files are reused. */
+  private final List<Segment> retiredSegments = new ArrayList<>();
+
+  /** The retired segments that await reuse or deletion, in log order. */
+  private final ArrayDeque<Segment> freeSegments = new ArrayDeque<>();
+
   private SegmentView view;
-  private TaskGroup tasks = new TaskGroup();
-  private CompletableFuture<Void> earlierTasks = CompletableFuture.completedFuture(null);
+  private CompletableFuture<Void> lastWipe = CompletableFuture.completedFuture(null);
   private @Nullable SegmentBuilder builder;
   private long startPosition;
   private long allocatedPosition;
@@ -91,14 +88,13 @@ public final class SegmentFiles {
     Path manifestPath = directory.resolve(Manifest.FILE_NAME);
     manifest = new Manifest(manifestPath, fileSystem.open(manifestPath));
     FileHeader header = manifest.read();
-    List<Segment> segments = new ArrayList<>();
     for (Path path : fileSystem.list(directory)) {
       if (Segment.isSegmentFile(path)) {
         Segment segment = Segment.open(fileSystem, path);
         segments.add(segment);
         FileHeader segmentHeader = FileHeader.read(segment.file(), path, 0);
         if (header == null && segmentHeader != null) {
-          // Without a manifest, replay reports the wiped start of the first segment as a gap.
+          // Without a manifest, replay reports the retired start of the first segment as a gap.
           header = new FileHeader(segmentHeader.salt(), segments.getFirst().basePosition(), 0);
         }
       }
@@ -106,7 +102,7 @@ public final class SegmentFiles {
     headerAtOpen =
         header != null ? header : new FileHeader(loop.getRandom().nextLong(), FIRST_POSITION, 0);
     startPosition = headerAtOpen.startPosition();
-    view = new SegmentView(segments, headerAtOpen.salt());
+    view = new SegmentView(segments, 0, fence, headerAtOpen.salt());
     largestCapacityBytes = findLargestCapacity(segments);
     freeBytes = fileSystem.getFreeBytes(directory);
   }
@@ -123,7 +119,7 @@ public final class SegmentFiles {
    * it repeats unconfirmed writes, so those segments stay cached. Blocks.
    */
   public void dropUnprovenPages(long syncedPosition) throws IOException {
-    for (Segment segment : view.segments) {
+    for (Segment segment : segments) {
       if (segment.basePosition() < startPosition || segment.getEndPosition() > syncedPosition) {
         segment.file().syncAndDropCache();
       }
@@ -139,7 +135,7 @@ public final class SegmentFiles {
     return view.salt;
   }
 
-  /** Returns the position of the first record. Earlier bytes are zero, or about to be. */
+  /** Returns the position of the first record that replay reads. */
   public long getStartPosition() {
     return startPosition;
   }
@@ -155,7 +151,7 @@ public final class SegmentFiles {
    */
   public long getReclaimEndPosition() {
     long endPosition = startPosition;
-    for (Segment segment : view.segments) {
+    for (Segment segment : segments) {
       if (endPosition > startPosition
           && segment.getEndPosition() - startPosition > largestCapacityBytes) {
         break;
@@ -167,9 +163,9 @@ public final class SegmentFiles {
 
   /** Returns the total capacity of the segments. */
   public long getSizeBytes() {
-    return view.segments.isEmpty()
+    return segments.isEmpty()
         ? 0
-        : allocatedPosition - view.segments.getFirst().basePosition();
+        : allocatedPosition - segments.getFirst().basePosition();
   }
 
   public long getFreeBytes() {
@@ -198,9 +194,7 @@ public final class SegmentFiles {
       return CompletableFuture.failedFuture(createClosedFailure());
     }
     SegmentView taskView = view;
-    TaskGroup group = tasks;
-    group.referenceCount++;
-    return loop.offload(() -> task.run(taskView)).whenComplete((_, _) -> group.release());
+    return tasks.trackTask(loop.offload(() -> task.run(taskView)));
   }
 
   /** Like {@link #call}, without a result. */
@@ -212,25 +206,34 @@ public final class SegmentFiles {
         .thenAccept(_ -> {});
   }
 
-  /**
-   * Durably moves the start of the log to the record at {@code newStartPosition}, and overwrites
-   * everything before it. One call at a time.
-   */
+  /** Durably moves the start of the log to the record at {@code newStartPosition}. One call at a time. */
   CompletableFuture<Void> advanceStart(long newStartPosition, long durablePosition) {
-    long oldStartPosition = startPosition;
     FileHeader header = new FileHeader(view.salt, newStartPosition, durablePosition);
     return run(_ -> manifest.write(header))
-        .thenCompose(
-            _ -> {
+        .thenRun(
+            () -> {
               startPosition = newStartPosition;
-              return run(
-                  taskView -> {
-                    SegmentView.Writer writer = taskView.createWriter();
-                    writer.writeZeros(oldStartPosition, newStartPosition);
-                    writer.sync();
-                  });
-            })
-        .thenCompose(_ -> removeWipedSegments());
+              retireSegments();
+            });
+  }
+
+  /** Durably zeroes what no commit has reused before {@code endPosition}, at most the start. */
+  CompletableFuture<Void> wipeBefore(long endPosition) {
+    long fromPosition = fence.beginWipe(endPosition);
+    Action wipe = taskView -> {
+      SegmentView.Writer writer = taskView.createWriter();
+      writer.writeZeros(fromPosition, endPosition);
+      writer.sync();
+    };
+    lastWipe = lastWipe.thenCompose(_ -> run(wipe)).thenRun(() -> {
+      retiredSegments.removeIf(segment -> segment.getEndPosition() <= endPosition);
+      rebuildView();
+    });
+    return lastWipe;
+  }
+
+  CompletableFuture<Void> awaitWipes() {
+    return lastWipe;
   }
 
   /** Zeroes what lies outside the recovered log, and makes all files durable. Blocks. */
@@ -243,27 +246,26 @@ public final class SegmentFiles {
     SegmentView.Writer writer = view.createWriter();
     writer.clearNonZero(0, startPosition);
     writer.clearNonZero(endPosition, view.getEndPosition());
-    for (Segment segment : view.segments) {
+    for (Segment segment : segments) {
       segment.file().sync();
     }
     deleteDetachedSegments(endPosition);
-    removeWipedSegments();
+    fence.beginWipe(startPosition);
+    retireSegments();
   }
 
   /** Deletes the unused segments that a lost or truncated file separates from the log's end. */
   private void deleteDetachedSegments(long endPosition) throws IOException {
     allocatedPosition = endPosition;
-    List<Segment> retained = new ArrayList<>();
-    for (Segment segment : view.segments) {
+    for (Segment segment : List.copyOf(segments)) {
       if (segment.basePosition() <= allocatedPosition && segment.capacityBytes() > 0) {
         allocatedPosition = Math.max(allocatedPosition, segment.getEndPosition());
-        retained.add(segment);
       } else {
+        segments.remove(segment);
         segment.delete(fileSystem, directory);
         fileSystem.syncDirectory(directory);
       }
     }
-    setSegments(retained);
   }
 
   /** Returns the position below which the log can be written. */
@@ -311,18 +313,15 @@ public final class SegmentFiles {
         basePosition
             - endPosition
             - RESERVE_SEGMENT_COUNT * Math.max(capacityBytes, largestCapacityBytes);
-    Segment wiped = wipedSegments.poll();
+    Segment retired = freeSegments.peek();
     CompletableFuture<Void> step;
-    if (wiped != null) {
+    if (retired != null) {
       boolean isReusable =
-          (wiped.capacityBytes() <= capacityBytes && wiped.capacityBytes() >= capacityBytes / 2)
+          (retired.capacityBytes() <= capacityBytes && retired.capacityBytes() >= capacityBytes / 2)
               ? surplusBytes < SURPLUS_SEGMENT_COUNT * capacityBytes
               : surplusBytes < 0 && isDiskFull;
-      step =
-          isReusable
-              ? call(_ -> wiped.recycle(fileSystem, directory, basePosition))
-                  .thenAccept(this::addSegment)
-              : run(_ -> wiped.delete(fileSystem, directory));
+      // A task with an earlier view does not know that the segment is retired.
+      step = tasks.awaitRunningTasks().thenCompose(_ -> isReusable ? reuseSegment(retired) : deleteSegment(retired)).thenRun(freeSegments::removeFirst);
     } else {
       step = continueSegment(capacityBytes, surplusBytes);
       if (step == null) {
@@ -371,16 +370,16 @@ public final class SegmentFiles {
   /** Refuses new tasks, waits for the running ones, and closes the files. */
   CompletableFuture<Void> close() {
     isClosed = true;
-    return awaitRunningTasks()
+    return tasks.awaitRunningTasks()
         .thenCompose(_ -> loop.delay(0))
         .thenCompose(
             _ -> {
-              List<Segment> segments = new ArrayList<>(view.segments);
-              segments.addAll(wipedSegments);
+              List<Segment> openSegments = new ArrayList<>(segments);
+              openSegments.addAll(freeSegments);
               SegmentBuilder unfinished = builder;
               return loop.offload(
                   () -> {
-                    for (Segment segment : segments) {
+                    for (Segment segment : openSegments) {
                       segment.file().close();
                     }
                     if (unfinished != null) {
@@ -414,30 +413,38 @@ public final class SegmentFiles {
   }
 
   private void addSegment(Segment segment) {
-    List<Segment> segments = new ArrayList<>(view.segments);
     segments.add(segment);
-    setSegments(segments);
+    rebuildView();
     allocatedPosition = segment.getEndPosition();
   }
 
-  private void setSegments(List<Segment> segments) {
-    view = new SegmentView(segments, view.salt);
+  private CompletableFuture<Void> reuseSegment(Segment segment) {
+    long basePosition = allocatedPosition;
+    return call(taskView -> segment.recycle(fileSystem, directory, taskView.salt, basePosition)).thenAccept(this::addSegment);
+  }
+
+  /** The wipe includes all earlier records, to which the links through {@code segment} lead. */
+  private CompletableFuture<Void> deleteSegment(Segment segment) {
+    return wipeBefore(segment.getEndPosition())
+        .thenCompose(_ -> tasks.awaitRunningTasks())
+        .thenCompose(_ -> run(_ -> segment.delete(fileSystem, directory)));
+  }
+
+  private void retireSegments() {
+    while (!segments.isEmpty() && segments.getFirst().getEndPosition() <= startPosition) {
+      retiredSegments.add(segments.getFirst());
+      freeSegments.add(segments.removeFirst());
+    }
+    rebuildView();
+  }
+
+  private void rebuildView() {
+    long reusedPosition = fence.getReusedPosition();
+    retiredSegments.removeIf(segment -> segment.getEndPosition() <= reusedPosition);
+    List<Segment> allSegments = new ArrayList<>(retiredSegments);
+    allSegments.addAll(segments);
+    view = new SegmentView(allSegments, retiredSegments.size(), fence, view.salt);
     largestCapacityBytes = findLargestCapacity(segments);
-  }
-
-  private CompletableFuture<Void> removeWipedSegments() {
-    List<Segment> wiped =
-        view.segments.stream().takeWhile(each -> each.getEndPosition() <= startPosition).toList();
-    setSegments(view.segments.subList(wiped.size(), view.segments.size()));
-    return awaitRunningTasks().thenRun(() -> wipedSegments.addAll(wiped));
-  }
-
-  private CompletableFuture<Void> awaitRunningTasks() {
-    TaskGroup group = tasks;
-    tasks = new TaskGroup();
-    group.release();
-    earlierTasks = CompletableFuture.allOf(earlierTasks, group.completion);
-    return earlierTasks;
   }
 
   private static long findLargestCapacity(List<Segment> segments) {

@@ -8,7 +8,8 @@ import java.util.List;
 
 /**
  * An immutable list of segments, addressed by log position. Thread-safe. A range that no segment
- * holds reads as zeros, so a lost file appears as damage.
+ * holds reads as zeros, so a lost file appears as damage. The first segments may be retired: they lie
+ * before the start of the log, and a later segment may share their file.
  */
 public final class SegmentView {
   private static final int MAX_TRANSFER_BYTES = 256 << 10;
@@ -26,9 +27,13 @@ public final class SegmentView {
       forEachRange(
           fromPosition,
           toPosition,
-          Integer.MAX_VALUE,
+          MAX_TRANSFER_BYTES,
           (index, from, to) -> {
-            segments.get(index).writeZeros(from, to);
+            if (index < retiredCount) {
+              fence.writeZeros(segments.get(index), from, to);
+            } else {
+              segments.get(index).writeZeros(from, to);
+            }
             dirtyIndexes.set(index);
           });
     }
@@ -65,6 +70,8 @@ public final class SegmentView {
 
   final List<Segment> segments;
   final long salt;
+  private final int retiredCount;
+  private final OverwriteFence fence;
   private final long[] basePositions;
 
   /** The segment that holds the start of each equal range of positions. Replaces a search. */
@@ -72,7 +79,9 @@ public final class SegmentView {
 
   private final int bucketBits;
 
-  SegmentView(List<Segment> segments, long salt) {
+  SegmentView(List<Segment> segments, int retiredCount, OverwriteFence fence, long salt) {
+    this.retiredCount = retiredCount;
+    this.fence = fence;
     this.segments = List.copyOf(segments);
     this.salt = salt;
     this.basePositions = segments.stream().mapToLong(Segment::basePosition).toArray();
@@ -92,7 +101,7 @@ public final class SegmentView {
 
   /**
    * Makes the writes of {@code writers}, which belong to this or earlier views, durable. A segment
-   * that has left the view was wiped and synced as a whole.
+   * that has left the view was wiped or reused as a whole.
    */
   public void syncWrites(List<Writer> writers) throws IOException {
     for (Segment segment : segments) {
@@ -100,6 +109,20 @@ public final class SegmentView {
         segment.file().sync();
       }
     }
+  }
+
+  /**
+   * Returns the position from which records may remain in the files. It only grows, and may lie
+   * inside a record. The bytes before it are gone once {@link Log#awaitOverwrites} completes.
+   */
+  public long getReachablePosition() {
+    return fence.getReachablePosition();
+  }
+
+  /** Returns whether {@code candidate} is a record of the former range of a reused file. */
+  boolean isFormerRecord(LogRecord candidate) {
+    Segment segment = segments.get(findIndex(candidate.position()));
+    return segment.isReused() && RecordFormat.wasWrittenAt(candidate, salt, segment.toFormerPosition(candidate.position()));
   }
 
   /** Returns the position after the last segment, or 0 if there is none. */
@@ -121,6 +144,9 @@ public final class SegmentView {
         staging.capacity(),
         (index, from, to) -> {
           Segment segment = segments.get(index);
+          if (segment.isReused()) {
+            fence.reserveForCommit(segment.toFormerPosition(to));
+          }
           staging.clear().put(source, (int) (from - position), (int) (to - from)).flip();
           segment.file().writeDurably(staging, segment.toOffset(from));
         });

@@ -108,7 +108,7 @@ final class ChainEraser {
         .thenCompose(
             task -> {
               applyResult(task);
-              // Each finished chain earns its share of the time, less a step's share as a margin.
+              // The delay is proportional to the finished chains, less one step as a margin.
               long shareNanos =
                   (deadlineNanos - startNanos)
                       * (chainCount - chains.size())
@@ -176,7 +176,7 @@ final class ChainEraser {
   }
 
   private void applyResult(Task task) {
-    if (task.brokenPosition >= log.getFiles().getStartPosition()) {
+    if (task.brokenPosition != LogRecord.NO_POSITION) {
       store.reportDamage(task.brokenPosition + 1);
     }
     for (Chain chain : task.unfinishedChains) {
@@ -202,12 +202,17 @@ final class ChainEraser {
     long brokenPosition = LogRecord.NO_POSITION;
 
     private final LogScanner scanner;
+    private final SegmentView view;
     private final long startPosition;
 
+    /** No byte remains of the records that start before this position. */
+    private long clearedPosition = LogRecord.NO_POSITION + 1;
+
     Task(SegmentView view, long startPosition, long limitPosition) {
+ this.startPosition = startPosition;
       this.scanner = LogScanner.createForHeaders(view, limitPosition);
       this.writer = view.createWriter();
-      this.startPosition = startPosition;
+      this.view = view;
     }
 
     /** Adds one of {@code partCount} parts of each group to {@code chains}, which tasks share. */
@@ -222,7 +227,7 @@ final class ChainEraser {
             position =
                 purge == null ? LogRecord.NO_POSITION : DataRecords.readSupersededPosition(purge);
           }
-          if (position >= startPosition) {
+          if (position >= clearedPosition) {
             heads.add(new Chain(group, position, 0));
           }
         }
@@ -281,16 +286,24 @@ final class ChainEraser {
         writer.writeZeros(record.getPayloadPosition(), record.endPosition());
         position = record.previousPosition();
       }
-      return position < startPosition
+      return position < clearedPosition
           ? null
           : new Chain(chain.group, position, chain.zeroedCount + maxRecordCount);
     }
 
     private @Nullable LogRecord findHeader(long position) throws IOException {
-      if (position < startPosition) {
+      if (position < clearedPosition) {
         return null;
       }
-      LogRecord record = scanner.findHeader(position);
+      LogRecord record = position < view.getReachablePosition() ? null : scanner.findHeader(position);
+      // A commit or a wipe may have reached the record during the read.
+      long reachablePosition = view.getReachablePosition();
+      if (position < reachablePosition) {
+        // The oldest record may have lost its header and kept a part of its payload.
+        writer.writeZeros(reachablePosition, Math.min(startPosition, scanner.findNextRecord(reachablePosition)));
+        clearedPosition = reachablePosition;
+        return null;
+      }
       if (record == null) {
         brokenPosition = Math.max(brokenPosition, position);
       }

@@ -1,5 +1,6 @@
 package io.purgedb.storage.segment;
 
+import java.util.concurrent.TimeUnit;
 import io.netty.buffer.ByteBuf;
 import io.purgedb.model.Encoding;
 import io.purgedb.storage.StoreConfig;
@@ -23,14 +24,19 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Reclaims space by copying the live records at the start of the log to its end. A round covers the
  * first segments in small steps, and then moves the start past them. Because the oldest bytes
- * always go first, a record outlives every record that it supersedes.
+ * always go first, a record outlives every record that it supersedes. Commits overwrite the retired bytes; only the end of a requested rewrite wipes them.
  */
 final class Compactor {
   /** These two limits bound the time for which a step occupies the event loop. */
-  private static final int STEP_BYTES = 256 << 10;
+  private static final int STEP_BYTES = 128 << 10;
 
-  private static final int MAX_STEP_RECORD_COUNT = 512;
+  private static final int MAX_STEP_RECORD_COUNT = 256;
+
+  /** At the highest pressure. At the lowest, a commit holds the copies of only one step. */
   private static final int MAX_UNSYNCED_STEP_COUNT = 16;
+
+  /** The share of the configured scan rate at the lowest pressure. */
+  private static final double MIN_RATE_SHARE = 0.125;
 
   private static final int WINDOW_BYTES = 256 << 10;
   private static final int STEP_OVERREAD_BYTES = 8 << 10;
@@ -53,7 +59,6 @@ final class Compactor {
   private final StoreConfig config;
   private final TreeMap<Long, List<CompletableFuture<Void>>> wipeWaiters = new TreeMap<>();
   private final LongArrayFIFOQueue stepEndPositions = new LongArrayFIFOQueue();
-  private final CompactionPacer pacer;
   private long wipedPosition;
 
   private long nextCheckPosition;
@@ -69,7 +74,6 @@ final class Compactor {
     this.files = log.getFiles();
     this.config = config;
     this.wipedPosition = files.getStartPosition();
-    this.pacer = new CompactionPacer(store.loop, log, config.compactionBytesPerSecond());
   }
 
   boolean isRunning() {
@@ -117,9 +121,9 @@ final class Compactor {
     }
   }
 
-  /** Starts a round if one is requested or the log holds too many obsolete bytes. */
+  /** Updates the pressure, and starts a round if one is requested or the log holds too many obsolete bytes. */
   void startRound() {
-    if (isRunning || store.isClosing()) {
+    if (store.isClosing()) {
       return;
     }
     long startPosition = files.getStartPosition();
@@ -133,16 +137,16 @@ final class Compactor {
         files.hasFreeSpace()
             ? diskBytes > liveBytes * START_RATIO
             : sizeBytes > liveBytes * FULL_DISK_RATIO;
-    if (!isOversized && store.state.compactionTarget <= startPosition) {
-      return;
-    }
-    isRunning = true;
     pressure =
         Math.clamp(
             ((double) diskBytes / Math.max(1, liveBytes) - START_RATIO)
                 / (UNTHROTTLED_RATIO - START_RATIO),
             0,
             1);
+    if (isRunning || (!isOversized && !isRewriting())) {
+      return;
+    }
+    isRunning = true;
     long endPosition =
         Math.min(
             Math.max(startPosition + 1, files.getReclaimEndPosition()),
@@ -161,6 +165,7 @@ final class Compactor {
       finishRound(position);
       return;
     }
+    long stepStartNanos = store.loop.getNanos();
     long stepEndPosition = Math.min(roundEndPosition, position + STEP_BYTES);
     long cachedEndPosition = moveCachedRecords(position, stepEndPosition);
     CompletableFuture<Long> step =
@@ -170,7 +175,7 @@ final class Compactor {
     log.haltOnFailure(
         step.thenCompose(
             nextPosition ->
-                awaitBudget(nextPosition - position)
+                awaitNextStep(nextPosition - position, stepStartNanos)
                     .thenRun(() -> runStep(nextPosition, roundEndPosition))));
   }
 
@@ -296,7 +301,6 @@ final class Compactor {
     }
     long position = appendCopy(record);
     int sizeBytes = log.getSizeBytesFrom(position);
-    pacer.recordCopy(sizeBytes);
     tableUpdate.setLocation(position, sizeBytes);
     return true;
   }
@@ -313,16 +317,21 @@ final class Compactor {
         record.getPayload());
   }
 
-  /** Bounds the unsynced steps and a throttled round's scan rate, and yields to other tasks. */
-  private CompletableFuture<Void> awaitBudget(long scannedBytes) {
+  /** Bounds the copies in one commit and the scan rate. Both bounds grow with the pressure. */
+  private CompletableFuture<Void> awaitNextStep(long scannedBytes, long stepStartNanos) {
     stepEndPositions.enqueue(log.getEndPosition());
-    long requiredPosition =
-        stepEndPositions.size() < MAX_UNSYNCED_STEP_COUNT
-            ? LogRecord.NO_POSITION
-            : stepEndPositions.dequeueLong();
-    boolean isUrgent = isRewriting() || !files.hasFreeSpace();
-    return log.awaitSync(requiredPosition)
-        .thenCompose(_ -> pacer.awaitTurn(scannedBytes, pressure, isUrgent));
+    long requiredPosition = LogRecord.NO_POSITION;
+    while (stepEndPositions.size() > pressure * MAX_UNSYNCED_STEP_COUNT + (isRewriting() ? 1 : 0)) {
+      requiredPosition = stepEndPositions.dequeueLong();
+    }
+    double rateShare = isRewriting() || !files.hasFreeSpace() ? 1 : Math.max(MIN_RATE_SHARE, pressure);
+    double stepSeconds = pressure >= 1 ? 0 : scannedBytes / (rateShare * config.compactionBytesPerSecond());
+    long nextStepNanos = stepStartNanos + (long) (stepSeconds * TimeUnit.SECONDS.toNanos(1));
+    return log.awaitSync(requiredPosition).thenCompose(_ -> {
+      long delayNanos = nextStepNanos - store.loop.getNanos();
+      // A timer would allow only one step in each iteration of a busy loop.
+      return delayNanos > 0 ? store.loop.delay(delayNanos) : CompletableFuture.runAsync(() -> {}, store.loop);
+    });
   }
 
   private void finishRound(long newStartPosition) {
@@ -332,13 +341,20 @@ final class Compactor {
     log.haltOnFailure(
         log.advanceStart(newStartPosition)
             .thenCompose(_ -> store.snapshotter.deleteIfObsolete())
+            .thenCompose(_ -> wipeIfAwaited(newStartPosition))
             .thenRun(
                 () -> {
-                  wipedPosition = newStartPosition;
                   isRunning = false;
                   completeWaiters();
                   startRound();
                 }));
+  }
+
+  private CompletableFuture<Void> wipeIfAwaited(long startPosition) {
+    long awaitedPosition = wipeWaiters.isEmpty() ? store.state.compactionTarget : wipeWaiters.firstKey();
+    return hasWiped(awaitedPosition) || awaitedPosition > startPosition
+        ? CompletableFuture.completedFuture(null)
+        : log.wipeRetiredRange().thenRun(() -> wipedPosition = startPosition);
   }
 
   private void completeWaiters() {

@@ -155,12 +155,9 @@ final class Eraser {
     purgeLog.lastProgress =
         log.haltOnFailure(
             CompletableFuture.allOf(group.completion, purgeLog.lastProgress)
-                // Records before the start or behind damage were skipped; compaction wipes them.
-                .thenCompose(
-                    _ ->
-                        store.compactor.awaitWipe(
-                            Math.max(
-                                log.getFiles().getStartPosition(), store.state.damagedPosition)))
+                // The chains ended at records that are being overwritten, or behind damage.
+                .thenCompose(_ -> log.awaitOverwrites())
+                .thenCompose(_ -> store.compactor.awaitWipe(store.state.damagedPosition))
                 .thenRun(saver));
   }
 }
