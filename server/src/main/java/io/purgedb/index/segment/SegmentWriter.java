@@ -5,6 +5,7 @@ import io.purgedb.index.postings.ByteBuilder;
 import io.purgedb.index.postings.Bytes;
 import io.purgedb.index.postings.PostingList;
 import io.purgedb.index.segment.Segment.Section;
+import io.purgedb.runtime.io.FileEraser;
 import io.purgedb.runtime.io.FileHandle;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -14,9 +15,6 @@ import java.util.List;
 
 /** Writes a {@link Segment} file from terms in ascending order. Blocks. */
 final class SegmentWriter {
-  /** A commit of the store may have to wait for a sync of an index, so each is small. */
-  static final int SYNC_INTERVAL_BYTES = 4 << 20;
-
   private static final int WRITE_SIZE_BYTES = 128 << 10;
 
   private final FileHandle file;
@@ -89,7 +87,10 @@ final class SegmentWriter {
     }
   }
 
-  /** Writes the remaining regions, syncs the file and returns the metadata. */
+  /**
+   * Writes the remaining regions, erases the rest of a reused file, syncs the file and returns the
+   * metadata.
+   */
   byte[] finishSegment(int[] ordinals, ByteBuilder keys, List<Section> sections)
       throws IOException {
     if (block.size > 0) {
@@ -117,6 +118,7 @@ final class SegmentWriter {
     footer.appendInt(metadata.size);
     writeRegion(footer);
     writeOutput();
+    FileEraser.eraseTail(file, writtenBytes);
     file.sync();
     return metadata.bytes;
   }
@@ -140,9 +142,6 @@ final class SegmentWriter {
 
   private void writeOutput() throws IOException {
     file.write(ByteBuffer.wrap(output.bytes, 0, output.size), writtenBytes);
-    if ((writtenBytes + output.size) / SYNC_INTERVAL_BYTES > writtenBytes / SYNC_INTERVAL_BYTES) {
-      file.sync();
-    }
     writtenBytes += output.size;
     output.size = 0;
   }

@@ -8,9 +8,6 @@ import java.nio.file.Path;
 public final class FileEraser {
   private static final int ZEROS_PER_WRITE_BYTES = 256 << 10;
 
-  /** Limits the dirty pages, behind which the syncs of commits would queue. */
-  private static final int ZEROS_PER_SYNC_BYTES = 4 << 20;
-
   /** Freeing a large file at once holds up every sync on a file system that discards blocks. */
   private static final int RELEASE_STEP_BYTES = 16 << 20;
 
@@ -24,22 +21,25 @@ public final class FileEraser {
       return;
     }
     try (FileHandle file = fileSystem.open(path)) {
-      long sizeBytes = file.getSize();
-      for (long offset = 0; offset < sizeBytes; offset += ZEROS_PER_WRITE_BYTES) {
-        int length = (int) Math.min(ZEROS_PER_WRITE_BYTES, sizeBytes - offset);
-        file.write(ZEROS.slice(0, length), offset);
-        if ((offset + ZEROS_PER_WRITE_BYTES) % ZEROS_PER_SYNC_BYTES == 0) {
-          file.sync();
-        }
-      }
-      file.sync();
-      for (long end = sizeBytes - RELEASE_STEP_BYTES; end > 0; end -= RELEASE_STEP_BYTES) {
-        file.truncate(end);
-        file.sync();
-      }
+      eraseTail(file, 0);
     } catch (DiskFullException _) {
       // Only a copy-on-write file system needs space to overwrite, and there it erases nothing.
     }
     fileSystem.delete(path);
+  }
+
+  /**
+   * Durably overwrites the bytes of {@code file} from {@code newSizeBytes}, and truncates it.
+   * Blocks.
+   */
+  public static void eraseTail(FileHandle file, long newSizeBytes) throws IOException {
+    long sizeBytes = file.getSize();
+    for (long offset = newSizeBytes; offset < sizeBytes; offset += ZEROS_PER_WRITE_BYTES) {
+      file.write(ZEROS.slice(0, (int) Math.min(ZEROS_PER_WRITE_BYTES, sizeBytes - offset)), offset);
+    }
+    for (long endOffset = sizeBytes; endOffset > newSizeBytes; endOffset -= RELEASE_STEP_BYTES) {
+      file.sync();
+      file.truncate(Math.max(newSizeBytes, endOffset - RELEASE_STEP_BYTES));
+    }
   }
 }

@@ -39,6 +39,7 @@ final class Libc {
   private static final long MAP_FAILED = -1;
   private static final int MADV_RANDOM = 1;
   private static final int POSIX_FADV_DONTNEED = 4;
+  private static final int SYNC_FILE_RANGE_WRITE_AND_WAIT = 7;
   private static final int PR_SET_DUMPABLE = 4;
   private static final long FS_IOC_GETFLAGS = 0x80086601L;
   private static final int RUSAGE_THREAD = 1;
@@ -68,6 +69,8 @@ final class Libc {
   private static final MethodHandle CLOSE = linkWithErrno("close", JAVA_INT, JAVA_INT);
   private static final MethodHandle FSYNC = linkWithErrno("fsync", JAVA_INT, JAVA_INT);
   private static final MethodHandle FDATASYNC = linkWithErrno("fdatasync", JAVA_INT, JAVA_INT);
+  private static final MethodHandle SYNC_FILE_RANGE =
+      linkWithErrno("sync_file_range", JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
   private static final MethodHandle PREAD =
       linkWithErrno("pread", JAVA_LONG, JAVA_INT, ADDRESS, JAVA_LONG, JAVA_LONG);
   private static final MethodHandle PWRITE =
@@ -154,6 +157,17 @@ final class Libc {
 
   static void fdatasync(int descriptor, Path path) throws IOException {
     callChecked("fdatasync", path, state -> (int) FDATASYNC.invokeExact(state, descriptor));
+  }
+
+  /** Writes the dirty pages of a file to the device, without flushing its cache or any metadata. */
+  static void writeBackPages(int descriptor, Path path) throws IOException {
+    callChecked(
+        "sync_file_range",
+        path,
+        state ->
+            (int)
+                SYNC_FILE_RANGE.invokeExact(
+                    state, descriptor, 0L, 0L, SYNC_FILE_RANGE_WRITE_AND_WAIT));
   }
 
   /** Drops the pages of a file from the page cache, except dirty and mapped ones. */

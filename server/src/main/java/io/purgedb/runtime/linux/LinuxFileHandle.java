@@ -1,6 +1,8 @@
 package io.purgedb.runtime.linux;
 
 import io.purgedb.runtime.io.FileHandle;
+import io.purgedb.runtime.scheduler.DiskScheduler;
+import io.purgedb.runtime.scheduler.DiskScheduler.Operation;
 import java.io.EOFException;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -10,24 +12,44 @@ import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 
-/** One file descriptor. Heap buffers are copied through native memory in bounded chunks. */
+/**
+ * One file descriptor, whose device operations pass the {@link DiskScheduler}. Heap buffers are
+ * copied through native memory in bounded chunks.
+ */
 sealed class LinuxFileHandle implements FileHandle permits MappedFileHandle {
   private static final int CLOSED = -1;
+  private static final int PAGE_BYTES = 4096;
   private static final int MAX_CHUNK_BYTES = 64 * 1024;
   private static final ThreadLocal<MemorySegment> STAGING_BUFFER =
       ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(MAX_CHUNK_BYTES));
 
   private final Path path;
   private final AtomicInteger descriptor;
+  private final DiskScheduler scheduler;
 
-  LinuxFileHandle(Path path) throws IOException {
+  /**
+   * Linux reports a failed write-back once to each open file description. A durable write has its
+   * own, or a concurrent sync could consume its error.
+   */
+  private int commitDescriptor = CLOSED;
+
+  /** The size of the pages that were written since the last write-back. */
+  private final AtomicLong dirtyBytes = new AtomicLong();
+
+  LinuxFileHandle(Path path, DiskScheduler scheduler) throws IOException {
+    this.scheduler = scheduler;
     this.path = path;
     descriptor = new AtomicInteger(Libc.open(path, Libc.O_RDWR | Libc.O_CREAT));
   }
 
   @Override
   public void read(ByteBuffer target, long offset) throws IOException {
+    scheduler.runOperation(Operation.READ, target.remaining(), () -> fillBuffer(target, offset));
+  }
+
+  private void fillBuffer(ByteBuffer target, long offset) throws IOException {
     MemorySegment segment = MemorySegment.ofBuffer(target);
     if (segment.isNative()) {
       readFully(segment, offset);
@@ -77,16 +99,23 @@ sealed class LinuxFileHandle implements FileHandle permits MappedFileHandle {
       throw new IllegalArgumentException("source must be a direct buffer: " + source);
     }
     MemorySegment segment = MemorySegment.ofBuffer(source);
-    for (long start = 0; start < segment.byteSize(); ) {
-      start +=
-          Libc.pwriteAndSync(getOpenDescriptor(), segment.asSlice(start), offset + start, path);
-    }
+    scheduler.runOperation(
+        Operation.COMMIT,
+        segment.byteSize(),
+        () -> {
+          for (long start = 0; start < segment.byteSize(); ) {
+            start +=
+                Libc.pwriteAndSync(
+                    openCommitDescriptor(), segment.asSlice(start), offset + start, path);
+          }
+        });
     source.position(source.limit());
   }
 
   @Override
   public void sync() throws IOException {
-    Libc.fdatasync(getOpenDescriptor(), path);
+    scheduler.runOperation(
+        Operation.SYNC, dirtyBytes.getAndSet(0), () -> Libc.fdatasync(getOpenDescriptor(), path));
   }
 
   @Override
@@ -106,11 +135,26 @@ sealed class LinuxFileHandle implements FileHandle permits MappedFileHandle {
   }
 
   @Override
-  public void close() throws IOException {
+  public synchronized void close() throws IOException {
     int openDescriptor = descriptor.getAndSet(CLOSED);
     if (openDescriptor != CLOSED) {
-      Libc.close(openDescriptor, path);
+      try {
+        Libc.close(openDescriptor, path);
+      } finally {
+        if (commitDescriptor != CLOSED) {
+          Libc.close(commitDescriptor, path);
+        }
+      }
     }
+  }
+
+  private synchronized int openCommitDescriptor() throws IOException {
+    int openDescriptor = getOpenDescriptor();
+    if (commitDescriptor == CLOSED) {
+      // The file may have been renamed.
+      commitDescriptor = Libc.open(Path.of("/proc/self/fd/" + openDescriptor), Libc.O_RDWR);
+    }
+    return commitDescriptor;
   }
 
   private void readFully(MemorySegment target, long offset) throws IOException {
@@ -125,7 +169,17 @@ sealed class LinuxFileHandle implements FileHandle permits MappedFileHandle {
 
   private void writeFully(MemorySegment source, long offset) throws IOException {
     for (long start = 0; start < source.byteSize(); ) {
-      start += Libc.pwrite(getOpenDescriptor(), source.asSlice(start), offset + start, path);
+      if (dirtyBytes.get() >= DiskScheduler.WRITE_BACK_BYTES) {
+        scheduler.runOperation(
+            Operation.WRITE_BACK,
+            dirtyBytes.getAndSet(0),
+            () -> Libc.writeBackPages(getOpenDescriptor(), path));
+      }
+      long length = Math.min(source.byteSize() - start, DiskScheduler.WRITE_BACK_BYTES);
+      long firstPage = (offset + start) / PAGE_BYTES;
+      start +=
+          Libc.pwrite(getOpenDescriptor(), source.asSlice(start, length), offset + start, path);
+      dirtyBytes.addAndGet((Math.ceilDiv(offset + start, PAGE_BYTES) - firstPage) * PAGE_BYTES);
     }
   }
 

@@ -3,6 +3,8 @@ package io.purgedb.runtime.linux;
 import io.purgedb.runtime.io.FileHandle;
 import io.purgedb.runtime.io.FileSystem;
 import io.purgedb.runtime.io.Marker;
+import io.purgedb.runtime.scheduler.DiskScheduler;
+import io.purgedb.runtime.scheduler.DiskStatistics;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class LinuxFileSystem implements FileSystem {
   private final PageFaultGuard pageFaultGuard =
       new PageFaultGuard(Libc::getMajorFaultCount, System.nanoTime());
+  private final DiskScheduler scheduler = new DiskScheduler(System::nanoTime);
   private final @Nullable Path dataDirectory;
   private final @Nullable Path markerDirectory;
 
@@ -34,14 +37,18 @@ public final class LinuxFileSystem implements FileSystem {
     this.markerDirectory = markerDirectory;
   }
 
+  public DiskStatistics getStatistics() {
+    return scheduler.getStatistics();
+  }
+
   @Override
   public FileHandle openMapped(Path path, long sizeBytes) throws IOException {
-    return MappedFileHandle.open(path, sizeBytes, pageFaultGuard);
+    return MappedFileHandle.open(path, sizeBytes, pageFaultGuard, scheduler);
   }
 
   @Override
   public FileHandle open(Path path) throws IOException {
-    return new LinuxFileHandle(path);
+    return new LinuxFileHandle(path, scheduler);
   }
 
   @Override

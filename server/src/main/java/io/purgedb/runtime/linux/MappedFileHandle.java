@@ -1,6 +1,7 @@
 package io.purgedb.runtime.linux;
 
 import io.purgedb.runtime.io.FileHandle;
+import io.purgedb.runtime.scheduler.DiskScheduler;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -14,15 +15,17 @@ final class MappedFileHandle extends LinuxFileHandle {
   private final PageFaultGuard guard;
   private MemorySegment mapping;
 
-  private MappedFileHandle(Path path, PageFaultGuard guard) throws IOException {
-    super(path);
+  private MappedFileHandle(Path path, PageFaultGuard guard, DiskScheduler scheduler)
+      throws IOException {
+    super(path, scheduler);
     this.guard = guard;
     this.mapping = MemorySegment.NULL;
   }
 
   /** Opens {@code path} and maps its first {@code sizeBytes}, which may not be written yet. */
-  static FileHandle open(Path path, long sizeBytes, PageFaultGuard guard) throws IOException {
-    MappedFileHandle file = new MappedFileHandle(path, guard);
+  static FileHandle open(Path path, long sizeBytes, PageFaultGuard guard, DiskScheduler scheduler)
+      throws IOException {
+    MappedFileHandle file = new MappedFileHandle(path, guard, scheduler);
     file.mapping = Libc.mapForRandomReads(file.getOpenDescriptor(), sizeBytes);
     return file;
   }
@@ -44,7 +47,7 @@ final class MappedFileHandle extends LinuxFileHandle {
   }
 
   @Override
-  public void close() throws IOException {
+  public synchronized void close() throws IOException {
     MemorySegment closedMapping = mapping;
     mapping = MemorySegment.NULL;
     Libc.unmap(closedMapping);

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * version.
  *
  * @param salt a random number that identifies the log
- * @param startPosition in a manifest or snapshot, where replay starts; in a reused segment, its former base position; otherwise 0
+ * @param startPosition in a manifest or snapshot, where replay starts; in a reused segment, its
+ *     former base position; otherwise 0
  * @param durablePosition in a manifest or snapshot, a position that the log is known to reach; 0 in
  *     a segment
  */

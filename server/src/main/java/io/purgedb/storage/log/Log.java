@@ -8,6 +8,7 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Encoding;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.TaskLimiter;
+import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.storage.StoreConfig;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -34,9 +35,12 @@ public final class Log {
   /** The records of one purge. A batch with no more, and no successor, indicates a lone client. */
   private static final int IDLE_RECORD_COUNT = 2;
 
+  /** A future that completes in the class of the work that waits for it. */
+  private record Waiter(WorkClass workClass, CompletableFuture<Void> future) {}
+
   /** The records from {@code position} that are not yet synced, and those who wait for them. */
   private static final class Batch {
-    final ArrayDeque<CompletableFuture<Void>> waiters = new ArrayDeque<>();
+    final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
     ByteBuf buffer = createBuffer();
     long position;
     int recordCount;
@@ -53,7 +57,7 @@ public final class Log {
 
     CompletableFuture<Void> addWaiter() {
       CompletableFuture<Void> waiter = new CompletableFuture<>();
-      waiters.add(waiter);
+      waiters.add(new Waiter(WorkClass.getCurrent(), waiter));
       return waiter;
     }
   }
@@ -316,7 +320,9 @@ public final class Log {
 
   /** Completes when the bytes before {@link SegmentView#getReachablePosition} are durably gone. */
   public CompletableFuture<Void> awaitOverwrites() {
-    return files.awaitWipes().thenCompose(_ -> awaitSync(isAwaitingSpace ? syncedPosition : openBatch.position));
+    return files
+        .awaitWipes()
+        .thenCompose(_ -> awaitSync(isAwaitingSpace ? syncedPosition : openBatch.position));
   }
 
   /** Measures the free disk space, and resumes allocation if a full disk had stopped it. */
@@ -349,7 +355,11 @@ public final class Log {
             () -> {
               for (Batch batch : List.of(closedBatch, openBatch)) {
                 while (!batch.waiters.isEmpty()) {
-                  batch.waiters.remove().completeExceptionally(SegmentFiles.createClosedFailure());
+                  batch
+                      .waiters
+                      .remove()
+                      .future
+                      .completeExceptionally(SegmentFiles.createClosedFailure());
                 }
               }
             });
@@ -362,9 +372,9 @@ public final class Log {
     isCommitPending = true;
     long delayNanos = isIdle ? 0 : nextCommitNanos - loop.getNanos();
     if (delayNanos > 0) {
-      loop.schedule(delayNanos, this::closeBatch);
+      loop.schedule(WorkClass.WRITE, delayNanos, this::closeBatch);
     } else {
-      loop.execute(this::closeBatch);
+      loop.execute(WorkClass.WRITE, this::closeBatch);
     }
   }
 
@@ -435,7 +445,8 @@ public final class Log {
     marker.setSyncedPosition(syncedPosition);
     isIdle = openBatch.recordCount == 0 && closedBatch.recordCount - 1 <= IDLE_RECORD_COUNT;
     while (!closedBatch.waiters.isEmpty()) {
-      closedBatch.waiters.remove().complete(null);
+      Waiter waiter = closedBatch.waiters.remove();
+      loop.runAs(waiter.workClass, () -> waiter.future.complete(null));
     }
     isCommitPending = false;
     scheduleCommit();

@@ -52,7 +52,8 @@ public final class LogScanner {
     return record != null && RecordFormat.hasValidHeader(record, view.salt) ? record : null;
   }
 
-  private @Nullable LogRecord readUnverifiedHeader(long position, int maxHeaderBytes) throws IOException {
+  private @Nullable LogRecord readUnverifiedHeader(long position, int maxHeaderBytes)
+      throws IOException {
     int prefixBytes = Math.clamp(limitPosition - position, 0, RecordFormat.MAX_PREFIX_BYTES);
     if (prefixBytes == 0) {
       return null;

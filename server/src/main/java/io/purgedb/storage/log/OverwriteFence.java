@@ -34,7 +34,9 @@ final class OverwriteFence {
     return startPosition;
   }
 
-  /** Gives the bytes before {@code position} to a commit. Blocks while zeros are written to them. */
+  /**
+   * Gives the bytes before {@code position} to a commit. Blocks while zeros are written to them.
+   */
   synchronized void reserveForCommit(long position) throws InterruptedIOException {
     reusedPosition = Math.max(reusedPosition, position);
     try {
@@ -42,7 +44,6 @@ final class OverwriteFence {
         wait();
       }
     } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted before reusing log position " + position);
     }
   }

@@ -9,9 +9,11 @@ import java.util.regex.Pattern;
 
 /**
  * A file that holds one range of the log: a {@link FileHeader}, then the bytes from {@code
- * basePosition}, which the file name states in hexadecimal. Unused bytes are zero, or in a reused file the records of its former range.
+ * basePosition}, which the file name states in hexadecimal. Unused bytes are zero, or in a reused
+ * file the records of its former range.
  *
- * @param formerBasePosition the base position before the last reuse, or {@link LogRecord#NO_POSITION}
+ * @param formerBasePosition the base position before the last reuse, or {@link
+ *     LogRecord#NO_POSITION}
  */
 record Segment(long basePosition, long capacityBytes, FileHandle file, long formerBasePosition) {
 
@@ -24,9 +26,6 @@ record Segment(long basePosition, long capacityBytes, FileHandle file, long form
   static final int ZEROS_PER_WRITE_BYTES = 64 << 10;
 
   private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(ZEROS_PER_WRITE_BYTES);
-
-  /** Limits the dirty pages, behind which the syncs of commits would queue. */
-  private static final int ZEROS_PER_SYNC_BYTES = 4 << 20;
 
   static boolean isSegmentFile(Path path) {
     return FILE_NAME.matcher(path.getFileName().toString()).matches();
@@ -43,11 +42,13 @@ record Segment(long basePosition, long capacityBytes, FileHandle file, long form
     return new Segment(
         basePosition,
         Math.max(0, sizeBytes - FileHeader.SIZE_BYTES),
-        fileSystem.openMapped(path, sizeBytes), header == null ? LogRecord.NO_POSITION : header.startPosition());
+        fileSystem.openMapped(path, sizeBytes),
+        header == null ? LogRecord.NO_POSITION : header.startPosition());
   }
 
   /** Durably reassigns this retired segment to the range from {@code newBasePosition}. */
-  Segment recycle(FileSystem fileSystem, Path directory, long salt, long newBasePosition) throws IOException {
+  Segment recycle(FileSystem fileSystem, Path directory, long salt, long newBasePosition)
+      throws IOException {
     Segment recycled = new Segment(newBasePosition, capacityBytes, file, basePosition);
     new FileHeader(salt, basePosition, 0).write(file, 0);
     file.sync();
@@ -85,9 +86,6 @@ record Segment(long basePosition, long capacityBytes, FileHandle file, long form
     long startOffset = toOffset(fromPosition);
     long endOffset = toOffset(toPosition);
     for (long offset = startOffset; offset < endOffset; ) {
-      if (offset % ZEROS_PER_SYNC_BYTES == 0) {
-        file.sync();
-      }
       int length =
           (int)
               Math.min(ZEROS_PER_WRITE_BYTES - offset % ZEROS_PER_WRITE_BYTES, endOffset - offset);

@@ -163,9 +163,7 @@ public final class SegmentFiles {
 
   /** Returns the total capacity of the segments. */
   public long getSizeBytes() {
-    return segments.isEmpty()
-        ? 0
-        : allocatedPosition - segments.getFirst().basePosition();
+    return segments.isEmpty() ? 0 : allocatedPosition - segments.getFirst().basePosition();
   }
 
   public long getFreeBytes() {
@@ -206,7 +204,10 @@ public final class SegmentFiles {
         .thenAccept(_ -> {});
   }
 
-  /** Durably moves the start of the log to the record at {@code newStartPosition}. One call at a time. */
+  /**
+   * Durably moves the start of the log to the record at {@code newStartPosition}. One call at a
+   * time.
+   */
   CompletableFuture<Void> advanceStart(long newStartPosition, long durablePosition) {
     FileHeader header = new FileHeader(view.salt, newStartPosition, durablePosition);
     return run(_ -> manifest.write(header))
@@ -220,15 +221,20 @@ public final class SegmentFiles {
   /** Durably zeroes what no commit has reused before {@code endPosition}, at most the start. */
   CompletableFuture<Void> wipeBefore(long endPosition) {
     long fromPosition = fence.beginWipe(endPosition);
-    Action wipe = taskView -> {
-      SegmentView.Writer writer = taskView.createWriter();
-      writer.writeZeros(fromPosition, endPosition);
-      writer.sync();
-    };
-    lastWipe = lastWipe.thenCompose(_ -> run(wipe)).thenRun(() -> {
-      retiredSegments.removeIf(segment -> segment.getEndPosition() <= endPosition);
-      rebuildView();
-    });
+    Action wipe =
+        taskView -> {
+          SegmentView.Writer writer = taskView.createWriter();
+          writer.writeZeros(fromPosition, endPosition);
+          writer.sync();
+        };
+    lastWipe =
+        lastWipe
+            .thenCompose(_ -> run(wipe))
+            .thenRun(
+                () -> {
+                  retiredSegments.removeIf(segment -> segment.getEndPosition() <= endPosition);
+                  rebuildView();
+                });
     return lastWipe;
   }
 
@@ -321,7 +327,11 @@ public final class SegmentFiles {
               ? surplusBytes < SURPLUS_SEGMENT_COUNT * capacityBytes
               : surplusBytes < 0 && isDiskFull;
       // A task with an earlier view does not know that the segment is retired.
-      step = tasks.awaitRunningTasks().thenCompose(_ -> isReusable ? reuseSegment(retired) : deleteSegment(retired)).thenRun(freeSegments::removeFirst);
+      step =
+          tasks
+              .awaitRunningTasks()
+              .thenCompose(_ -> isReusable ? reuseSegment(retired) : deleteSegment(retired))
+              .thenRun(freeSegments::removeFirst);
     } else {
       step = continueSegment(capacityBytes, surplusBytes);
       if (step == null) {
@@ -370,7 +380,8 @@ public final class SegmentFiles {
   /** Refuses new tasks, waits for the running ones, and closes the files. */
   CompletableFuture<Void> close() {
     isClosed = true;
-    return tasks.awaitRunningTasks()
+    return tasks
+        .awaitRunningTasks()
         .thenCompose(_ -> loop.delay(0))
         .thenCompose(
             _ -> {
@@ -420,7 +431,8 @@ public final class SegmentFiles {
 
   private CompletableFuture<Void> reuseSegment(Segment segment) {
     long basePosition = allocatedPosition;
-    return call(taskView -> segment.recycle(fileSystem, directory, taskView.salt, basePosition)).thenAccept(this::addSegment);
+    return call(taskView -> segment.recycle(fileSystem, directory, taskView.salt, basePosition))
+        .thenAccept(this::addSegment);
   }
 
   /** The wipe includes all earlier records, to which the links through {@code segment} lead. */

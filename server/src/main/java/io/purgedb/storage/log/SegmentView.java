@@ -8,8 +8,8 @@ import java.util.List;
 
 /**
  * An immutable list of segments, addressed by log position. Thread-safe. A range that no segment
- * holds reads as zeros, so a lost file appears as damage. The first segments may be retired: they lie
- * before the start of the log, and a later segment may share their file.
+ * holds reads as zeros, so a lost file appears as damage. The first segments may be retired: they
+ * lie before the start of the log, and a later segment may share their file.
  */
 public final class SegmentView {
   private static final int MAX_TRANSFER_BYTES = 256 << 10;
@@ -122,7 +122,9 @@ public final class SegmentView {
   /** Returns whether {@code candidate} is a record of the former range of a reused file. */
   boolean isFormerRecord(LogRecord candidate) {
     Segment segment = segments.get(findIndex(candidate.position()));
-    return segment.isReused() && RecordFormat.wasWrittenAt(candidate, salt, segment.toFormerPosition(candidate.position()));
+    return segment.isReused()
+        && RecordFormat.wasWrittenAt(
+            candidate, salt, segment.toFormerPosition(candidate.position()));
   }
 
   /** Returns the position after the last segment, or 0 if there is none. */

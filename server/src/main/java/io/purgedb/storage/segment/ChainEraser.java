@@ -209,7 +209,7 @@ final class ChainEraser {
     private long clearedPosition = LogRecord.NO_POSITION + 1;
 
     Task(SegmentView view, long startPosition, long limitPosition) {
- this.startPosition = startPosition;
+      this.startPosition = startPosition;
       this.scanner = LogScanner.createForHeaders(view, limitPosition);
       this.writer = view.createWriter();
       this.view = view;
@@ -295,12 +295,14 @@ final class ChainEraser {
       if (position < clearedPosition) {
         return null;
       }
-      LogRecord record = position < view.getReachablePosition() ? null : scanner.findHeader(position);
+      LogRecord record =
+          position < view.getReachablePosition() ? null : scanner.findHeader(position);
       // A commit or a wipe may have reached the record during the read.
       long reachablePosition = view.getReachablePosition();
       if (position < reachablePosition) {
         // The oldest record may have lost its header and kept a part of its payload.
-        writer.writeZeros(reachablePosition, Math.min(startPosition, scanner.findNextRecord(reachablePosition)));
+        writer.writeZeros(
+            reachablePosition, Math.min(startPosition, scanner.findNextRecord(reachablePosition)));
         clearedPosition = reachablePosition;
         return null;
       }

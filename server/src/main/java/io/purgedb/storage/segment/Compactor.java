@@ -1,8 +1,8 @@
 package io.purgedb.storage.segment;
 
-import java.util.concurrent.TimeUnit;
 import io.netty.buffer.ByteBuf;
 import io.purgedb.model.Encoding;
+import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.storage.StoreConfig;
 import io.purgedb.storage.log.Log;
 import io.purgedb.storage.log.LogRecord;
@@ -20,11 +20,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Reclaims space by copying the live records at the start of the log to its end. A round covers the
  * first segments in small steps, and then moves the start past them. Because the oldest bytes
- * always go first, a record outlives every record that it supersedes. Commits overwrite the retired bytes; only the end of a requested rewrite wipes them.
+ * always go first, a record outlives every record that it supersedes. Commits overwrite the retired
+ * bytes; only the end of a requested rewrite wipes them.
  */
 final class Compactor {
   /** These two limits bound the time for which a step occupies the event loop. */
@@ -121,7 +123,10 @@ final class Compactor {
     }
   }
 
-  /** Updates the pressure, and starts a round if one is requested or the log holds too many obsolete bytes. */
+  /**
+   * Updates the pressure, and starts a round if one is requested or the log holds too many obsolete
+   * bytes.
+   */
   void startRound() {
     if (store.isClosing()) {
       return;
@@ -154,7 +159,7 @@ final class Compactor {
                 ? log.getEndPosition()
                 : Math.min(log.getEndPosition(), store.state.compactionTarget));
     log.haltOnFailure(
-        log.awaitSync(endPosition).thenRun(() -> runStep(startPosition, endPosition)));
+        log.awaitSync(endPosition).thenRun(() -> scheduleStep(startPosition, endPosition, 0)));
   }
 
   private void runStep(long position, long roundEndPosition) {
@@ -175,8 +180,27 @@ final class Compactor {
     log.haltOnFailure(
         step.thenCompose(
             nextPosition ->
-                awaitNextStep(nextPosition - position, stepStartNanos)
-                    .thenRun(() -> runStep(nextPosition, roundEndPosition))));
+                awaitEarlierSteps()
+                    .thenRun(
+                        () ->
+                            scheduleStep(
+                                nextPosition,
+                                roundEndPosition,
+                                stepStartNanos
+                                    + computeStepNanos(nextPosition - position)
+                                    - store.loop.getNanos()))));
+  }
+
+  /** At the highest pressure, compaction competes with the writers, which slows them. */
+  private void scheduleStep(long position, long roundEndPosition, long delayNanos) {
+    WorkClass workClass = pressure >= 1 ? WorkClass.WRITE : WorkClass.MAINTENANCE;
+    Runnable step = () -> runStep(position, roundEndPosition);
+    // A timer would allow only one step in each iteration of a busy loop.
+    if (delayNanos > 0) {
+      store.loop.schedule(workClass, delayNanos, step);
+    } else {
+      store.loop.execute(workClass, step);
+    }
   }
 
   /** Returns the position of the first record that is left for a later step. */
@@ -317,21 +341,23 @@ final class Compactor {
         record.getPayload());
   }
 
-  /** Bounds the copies in one commit and the scan rate. Both bounds grow with the pressure. */
-  private CompletableFuture<Void> awaitNextStep(long scannedBytes, long stepStartNanos) {
+  /** Bounds the copies that a client's commit may have to include. */
+  private CompletableFuture<Void> awaitEarlierSteps() {
     stepEndPositions.enqueue(log.getEndPosition());
     long requiredPosition = LogRecord.NO_POSITION;
     while (stepEndPositions.size() > pressure * MAX_UNSYNCED_STEP_COUNT + (isRewriting() ? 1 : 0)) {
       requiredPosition = stepEndPositions.dequeueLong();
     }
-    double rateShare = isRewriting() || !files.hasFreeSpace() ? 1 : Math.max(MIN_RATE_SHARE, pressure);
-    double stepSeconds = pressure >= 1 ? 0 : scannedBytes / (rateShare * config.compactionBytesPerSecond());
-    long nextStepNanos = stepStartNanos + (long) (stepSeconds * TimeUnit.SECONDS.toNanos(1));
-    return log.awaitSync(requiredPosition).thenCompose(_ -> {
-      long delayNanos = nextStepNanos - store.loop.getNanos();
-      // A timer would allow only one step in each iteration of a busy loop.
-      return delayNanos > 0 ? store.loop.delay(delayNanos) : CompletableFuture.runAsync(() -> {}, store.loop);
-    });
+    return log.awaitSync(requiredPosition);
+  }
+
+  /** Returns the least duration of a step, which falls as the pressure rises. */
+  private long computeStepNanos(long scannedBytes) {
+    double rateShare =
+        isRewriting() || !files.hasFreeSpace() ? 1 : Math.max(MIN_RATE_SHARE, pressure);
+    double stepSeconds =
+        pressure >= 1 ? 0 : scannedBytes / (rateShare * config.compactionBytesPerSecond());
+    return (long) (stepSeconds * TimeUnit.SECONDS.toNanos(1));
   }
 
   private void finishRound(long newStartPosition) {
@@ -351,7 +377,8 @@ final class Compactor {
   }
 
   private CompletableFuture<Void> wipeIfAwaited(long startPosition) {
-    long awaitedPosition = wipeWaiters.isEmpty() ? store.state.compactionTarget : wipeWaiters.firstKey();
+    long awaitedPosition =
+        wipeWaiters.isEmpty() ? store.state.compactionTarget : wipeWaiters.firstKey();
     return hasWiped(awaitedPosition) || awaitedPosition > startPosition
         ? CompletableFuture.completedFuture(null)
         : log.wipeRetiredRange().thenRun(() -> wipedPosition = startPosition);

@@ -1,5 +1,6 @@
 package io.purgedb.storage.segment;
 
+import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.storage.PurgeCheckpoint;
 import io.purgedb.storage.log.Log;
 import io.purgedb.storage.segment.ChainEraser.ChainGroup;
@@ -64,7 +65,8 @@ final class Eraser {
                 hasBacklog -> {
                   isRunning = false;
                   if (hasBacklog) {
-                    store.loop.execute(this::startRound);
+                    // The erasure deadline outranks new writes.
+                    store.loop.execute(WorkClass.WRITE, this::startRound);
                   }
                 }));
   }

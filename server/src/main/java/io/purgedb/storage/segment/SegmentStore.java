@@ -3,6 +3,7 @@ package io.purgedb.storage.segment;
 import io.purgedb.model.ShardId;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.io.FileSystem;
+import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.storage.PurgeCheckpoint;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.storage.Store;
@@ -369,7 +370,7 @@ public final class SegmentStore implements Store {
 
   private void start() {
     log.start(compactor::checkGrowth);
-    runMaintenance();
+    loop.runAs(WorkClass.MAINTENANCE, this::runMaintenance);
   }
 
   private void runMaintenance() {

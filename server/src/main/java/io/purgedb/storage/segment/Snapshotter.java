@@ -24,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Snapshotter {
   private static final int ENTRIES_PER_BLOCK = 4096;
-  private static final int BLOCKS_PER_SYNC = 32;
   private static final int SEAL_RECORD_COUNT = 2;
 
   /** Replay spends as much time on a record as on this many payload bytes. */
@@ -201,7 +200,6 @@ final class Snapshotter {
     private final ArrayDeque<ShardCursor> cursors = new ArrayDeque<>();
     private final FileHandle file;
     private long offset = FileHeader.SIZE_BYTES;
-    private int blockCount;
 
     Copy(FileHandle file) {
       this.file = file;
@@ -211,15 +209,8 @@ final class Snapshotter {
     void writeNextBlock() {
       ByteBuf block = encodeNextBlock();
       long blockOffset = offset;
-      boolean needsSync = ++blockCount % BLOCKS_PER_SYNC == 0;
       files
-          .call(
-              _ -> {
-                if (needsSync) {
-                  file.sync();
-                }
-                return SnapshotFormat.writeBlock(file, blockOffset, block);
-              })
+          .call(_ -> SnapshotFormat.writeBlock(file, blockOffset, block))
           .thenAccept(
               nextOffset -> {
                 offset = nextOffset;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.runtime.FileSystemContract;
 import io.purgedb.runtime.io.FileHandle;
+import io.purgedb.runtime.scheduler.DiskScheduler;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -61,7 +62,9 @@ class LinuxFileSystemTest extends FileSystemContract {
     PageFaultGuard guard = new PageFaultGuard(new AtomicLong()::incrementAndGet, 0);
     guard.recordRead(System.nanoTime() - 1_000_000_000, System.nanoTime());
     int sizeBytes = 256 << 20;
-    try (FileHandle file = MappedFileHandle.open(directory.resolve("file"), sizeBytes, guard)) {
+    try (FileHandle file =
+        MappedFileHandle.open(
+            directory.resolve("file"), sizeBytes, guard, new DiskScheduler(System::nanoTime))) {
       file.truncate(sizeBytes);
       file.write(ByteBuffer.wrap(new byte[] {1, 2, 3, 4}), 4094);
       file.read(ByteBuffer.allocate(4), 4094);

@@ -28,10 +28,13 @@ class SegmentReuseTest {
       }
       retiredRangeCount += getRetiredBytes(fixture) > 0 ? 1 : 0;
       int index = random.nextInt(DOCUMENT_COUNT);
-      fixture.fileSystem.setUnerasedReleaseListener("body", () -> fail("a deleted segment has a body"));
+      fixture.fileSystem.setUnerasedReleaseListener(
+          "body", () -> fail("a deleted segment has a body"));
       fixture.purge("id" + index);
       PurgeLog purgeLog = fixture.getShard().getPurgeLog();
-      fixture.scheduler.runUntil(() -> purgeLog.findCheckpoint(PurgeCheckpoint.ERASER).sequence() == purgeLog.getSequence());
+      fixture.scheduler.runUntil(
+          () ->
+              purgeLog.findCheckpoint(PurgeCheckpoint.ERASER).sequence() == purgeLog.getSequence());
       assertThat(fixture.fileSystem.hasSyncedText("body" + index)).isFalse();
     }
     assertThat(retiredRangeCount).isGreaterThan(15);
@@ -48,10 +51,12 @@ class SegmentReuseTest {
     assertThat(fixture.fileSystem.hasSyncedText("body0")).isFalse();
   }
 
-  private static void updateDocuments(StoreFixture fixture, SplittableRandom random, int updateCount) {
+  private static void updateDocuments(
+      StoreFixture fixture, SplittableRandom random, int updateCount) {
     for (int update = 0; update < updateCount; update++) {
       int index = random.nextInt(DOCUMENT_COUNT);
-      fixture.write("id" + index, ("body" + index).repeat(random.nextInt(1, 1 << random.nextInt(4, 11))));
+      fixture.write(
+          "id" + index, ("body" + index).repeat(random.nextInt(1, 1 << random.nextInt(4, 11))));
       fixture.sync();
       fixture.scheduler.runUntil(() -> !fixture.store.isCompacting());
     }
