@@ -59,12 +59,11 @@ public final class DatabaseRoutes {
 
   private CompletableFuture<Response> createDatabase(Request request) {
     Parameters parameters = request.getParameters();
-    if (parameters.getBoolean("partitioned", false)) {
-      throw DatabaseException.createBadRequest("Partitioned databases are not supported.");
-    }
+    boolean isPartitioned = parameters.getBoolean("partitioned", false);
     String name = request.getSegments().getFirst();
-    return metadata
-        .readLatest()
+if (isPartitioned && name.startsWith("_")) { throw DatabaseException.createBadRequest("A system database cannot be partitioned."); }
+if (parameters.findString("placement") != null) { throw DatabaseException.createBadRequest("`placement` is not supported; copies are spread over all zones."); }
+return metadata.readLatest()
         .thenCompose(
             cluster -> {
               int copyCount = Placement.getCopyCount(cluster.nodes().size());
@@ -79,7 +78,7 @@ public final class DatabaseRoutes {
               CompletableFuture<?> preparation =
                   retained != null ? registryPreparer.apply(retained) : completedFuture(null);
               return preparation.thenCompose(
-                  _ -> metadata.submit(new MetadataCommand.CreateDatabase(name, shardCount)));
+                  _ -> metadata.submit(new MetadataCommand.CreateDatabase(name, shardCount, isPartitioned)));
             })
         .thenApply(_ -> Response.createOk(201));
   }

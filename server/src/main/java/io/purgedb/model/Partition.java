@@ -32,7 +32,9 @@ public record Partition(String name) {
         || (nameLength > 0 && nameLength + 1 < id.length && id[nameLength + 1] != '_');
   }
 
-  /** Returns the prefix of all ids of the partition, which is itself no valid id. */
+  public boolean containsId(byte[] id) { return Document.hasPrefix(id, getLowerBound()); }
+
+/** Returns the prefix of all ids of the partition, which is itself no valid id. */
   public byte[] getLowerBound() {
     return (name + ":").getBytes(UTF_8);
   }

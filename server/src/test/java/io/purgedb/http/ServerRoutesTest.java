@@ -181,7 +181,7 @@ final class ServerRoutesTest {
 
     assertThat(client.sendRequest("PUT", "/a").getError()).isEqualTo("412 file_exists");
     assertThat(client.sendRequest("PUT", "/A").getError()).isEqualTo("400 illegal_database_name");
-    for (String query : List.of("q=0", "q=x", "q=99999", "n=1", "partitioned=true")) {
+    for (String query : List.of("q=0", "q=x", "q=99999", "n=1", "partitioned=x", "placement=a:3")) {
       assertThat(client.sendRequest("PUT", "/b?" + query).status()).as(query).isEqualTo(400);
     }
     assertThat(client.sendRequest("DELETE", "/a/?rev=1-a").status()).isEqualTo(400);

@@ -1,5 +1,6 @@
 package io.purgedb.coordinator.backup;
 
+import io.purgedb.coordinator.suppression.BackupNumbers;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.cluster.ClusterMetadata;
@@ -158,7 +159,7 @@ public final class RegistryRetention {
   private CompletableFuture<Boolean> retainPurges(DatabaseInfo deleting, List<Source> sources) {
     return scanSources(
             sources,
-            states -> completedFuture(states.stream().noneMatch(RegistryRetention::isPurgeRecord)))
+            states -> completedFuture(states.stream().noneMatch(state -> isPurgeRecord(state) && !BackupNumbers.isCounter(deleting, state))))
         .thenCompose(
             hasNoPurges ->
                 hasNoPurges

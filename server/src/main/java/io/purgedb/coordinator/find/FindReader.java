@@ -1,5 +1,7 @@
 package io.purgedb.coordinator.find;
 
+import java.util.BitSet;
+import io.purgedb.model.Partition;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.fanout.FanOut;
 import io.purgedb.coordinator.range.RangeReader;
@@ -34,6 +36,7 @@ public final class FindReader {
   private final DatabaseInfo database;
   private final FindPlanner planner;
   private final boolean isSorted;
+private final BitSet shards;
 
   private FindPlan plan;
   private List<IdRange> unscannedRanges;
@@ -47,7 +50,9 @@ public final class FindReader {
   public FindReader(FanOut fanOut, DatabaseInfo database, FindRequest request) {
     this.fanOut = fanOut;
     this.database = database;
-    this.planner = new FindPlanner(request);
+    Partition partition = request.partition();
+this.shards = partition == null ? ShardQuery.getAllShards(database) : ShardQuery.getShardsOfRange(database, partition.getLowerBound(), partition.getUpperBound());
+this.planner = new FindPlanner(request);
     this.isSorted = !request.sort().isEmpty();
     this.plan = planner.createPlan(database.indexes());
     this.unscannedRanges = plan.ranges();
@@ -87,12 +92,12 @@ public final class FindReader {
             plan.getFields(),
             unscannedRanges.subList(0, rangeCount),
             plan.selector(),
-            RangeReader.computeShardPageSize(pageSize, database.getShardCount()),
+            RangeReader.computeShardPageSize(pageSize, shards.cardinality()),
             getMatchLimit());
     return fanOut
         .run(
             new ShardQuery<>(
-                database, FindEvaluator.METHOD, ShardQuery.getAllShards(database), _ -> parameters))
+                database, FindEvaluator.METHOD, shards, _ -> parameters))
         .thenApply(answers -> acceptPages(answers, rangeCount))
         .exceptionallyCompose(this::fallBackToFullScan);
   }

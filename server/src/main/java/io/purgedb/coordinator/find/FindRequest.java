@@ -1,5 +1,6 @@
 package io.purgedb.coordinator.find;
 
+import io.purgedb.model.Partition;
 import io.purgedb.selector.Selector;
 import io.purgedb.selector.SortField;
 import io.purgedb.shard.Bookmark;
@@ -9,11 +10,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * A {@code _find} query.
  *
+ * @param partition null, or the partition to whose ids {@code selector} is restricted
  * @param requestedIndex {@code use_index}: empty, a design document id, or that and an index name
  * @param allowsFallback whether another index or a full scan may answer
  */
 public record FindRequest(
-    Selector selector,
+    @Nullable Partition partition, Selector selector,
     List<SortField> sort,
     List<String> requestedIndex,
     boolean allowsFallback,

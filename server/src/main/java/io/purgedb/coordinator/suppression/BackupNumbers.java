@@ -1,5 +1,6 @@
 package io.purgedb.coordinator.suppression;
 
+import io.purgedb.model.Document;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.model.Edit;
@@ -48,7 +49,9 @@ public final class BackupNumbers {
         .thenApply(counter -> counter.covers().getRootEpoch());
   }
 
-  static Edit createCounterEdit(int number) {
+  public static boolean isCounter(DatabaseInfo database, Document state) { return state.key().equals(database.computeKey(COUNTER_ID)); }
+
+static Edit createCounterEdit(int number) {
     return new Edit.PurgeAll(COUNTER_ID, number - 1);
   }
 }

@@ -1,5 +1,7 @@
 package io.purgedb.http.query;
 
+import java.util.function.LongUnaryOperator;
+import io.purgedb.model.Partition;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.attachment.AttachmentService;
 import io.purgedb.coordinator.query.QueryService;
@@ -45,19 +47,19 @@ final class AllDocsHandler implements Handler {
     parameters.getChoice("reduce", List.of("false"));
     parameters.getChoice("group", List.of("false"));
     parameters.getChoice("group_level", List.of("0"));
-    // The token precedes the rows, so a feed from it has every change that they lack.
+    Partition partition = PartitionScope.findPartition(request);
+// The token precedes the rows, so a feed from it has every change that they lack.
     return parameters.getBoolean("update_seq", false)
         ? queries
             .readSummary(request.getDatabase())
             .thenCompose(
                 summary ->
-                    listRows(request.getDatabase(), parameters, renderer, summary.changeToken()))
-        : listRows(request.getDatabase(), parameters, renderer, null);
+                    listRows(request.getDatabase(), partition, parameters, renderer, summary.changeToken()))
+        : listRows(request.getDatabase(), partition, parameters, renderer, null);
   }
 
   private CompletableFuture<Response> listRows(
-      DatabaseInfo database,
-      Parameters parameters,
+      DatabaseInfo database, @Nullable Partition partition, Parameters parameters,
       RowDocuments renderer,
       byte @Nullable [] changeToken) {
     long skipCount = parameters.getLong("skip", 0, 0, Long.MAX_VALUE);
@@ -65,6 +67,12 @@ final class AllDocsHandler implements Handler {
     IdRange range = parseRange(parameters);
     JsonNode keys = parameters.findJson("keys");
     if (keys == null || keys.isNull()) {
+if (partition != null) {
+ IdRange clamped = IdScope.clampRange(range, partition.getLowerBound(), partition.getUpperBound(), false);
+ RangeReader reader = queries.openRange(database, clamped, skipCount, limit, renderer.isIncluded()).restrictToShardOf(partition);
+ CompletableFuture<PartitionScope.Extent> extent = PartitionScope.readExtent(queries, database, partition, range.isDescending());
+ return renderer.createResponse(new RangeRenderer(reader, renderer, changeToken, _ -> extent.thenApply(PartitionScope.Extent::documentCount), _ -> extent.resultNow().offset()));
+}
       RangeReader reader =
           queries.openRange(
               database, scope.restrict(range), skipCount, limit, renderer.isIncluded());
@@ -85,7 +93,7 @@ final class AllDocsHandler implements Handler {
               renderer,
               changeToken,
               countDocuments,
-              scope == IdScope.LOCAL && range.isDescending()));
+              rowCount -> scope == IdScope.LOCAL && range.isDescending() ? reader.getDocumentCount() - rowCount : 0));
     }
     if (!keys.isArray()) {
       throw DatabaseException.createBadRequest("`keys` member must be an array.");
@@ -98,12 +106,11 @@ final class AllDocsHandler implements Handler {
         (range.isDescending() ? allKeys.reversed() : allKeys)
             .stream().skip(skipCount).limit(limit).toList();
     DocumentFetcher fetcher = queries.openFetcher(database, renderer.isIncluded());
-    return scope
-        .countDocuments(queries, database)
-        .thenCompose(
+    CompletableFuture<Long> documentCount = partition == null ? scope.countDocuments(queries, database) : PartitionScope.readExtent(queries, database, partition, false).thenApply(PartitionScope.Extent::documentCount);
+return documentCount.thenCompose(
             count ->
                 renderer.createResponse(
-                    new KeysRenderer(fetcher, renderer, changeToken, selectedKeys, count)));
+                    new KeysRenderer(fetcher, partition, renderer, changeToken, selectedKeys, count)));
   }
 
   private static IdRange parseRange(Parameters parameters) {
@@ -187,7 +194,10 @@ final class AllDocsHandler implements Handler {
     private final RowDocuments renderer;
     private final byte @Nullable [] changeToken;
     private final Function<Integer, CompletableFuture<Long>> countDocuments;
-    private final boolean followsHiddenIds;
+    
+/** Maps {@code total_rows} to the number of ids that the reader counts before the scope. */
+private final LongUnaryOperator countPrecedingIds;
+
     private boolean hasHeader;
 
     RangeRenderer(
@@ -195,9 +205,9 @@ final class AllDocsHandler implements Handler {
         RowDocuments renderer,
         byte @Nullable [] changeToken,
         Function<Integer, CompletableFuture<Long>> countDocuments,
-        boolean followsHiddenIds) {
+        LongUnaryOperator countPrecedingIds) {
       this.countDocuments = countDocuments;
-      this.followsHiddenIds = followsHiddenIds;
+      this.countPrecedingIds = countPrecedingIds;
       this.reader = reader;
       this.renderer = renderer;
       this.changeToken = changeToken;
@@ -222,8 +232,7 @@ final class AllDocsHandler implements Handler {
     }
 
     private long computeOffset(long totalRowCount) {
-      long hiddenCount = followsHiddenIds ? reader.getDocumentCount() - totalRowCount : 0;
-      return Math.max(0, reader.getOffset() - hiddenCount);
+      return Math.max(0, reader.getOffset() - countPrecedingIds.applyAsLong(totalRowCount));
     }
 
     private boolean writeRows(JsonWriter writer, List<Document> documents) {
@@ -234,6 +243,7 @@ final class AllDocsHandler implements Handler {
 
   private final class KeysRenderer implements RowStream.BatchRenderer {
     private final DocumentFetcher fetcher;
+private final @Nullable Partition partition;
     private final RowDocuments renderer;
     private final byte @Nullable [] changeToken;
     private final List<JsonNode> keys;
@@ -242,12 +252,13 @@ final class AllDocsHandler implements Handler {
     private int rowCount;
 
     KeysRenderer(
-        DocumentFetcher fetcher,
+        DocumentFetcher fetcher, @Nullable Partition partition,
         RowDocuments renderer,
         byte @Nullable [] changeToken,
         List<JsonNode> keys,
         long documentCount) {
       this.fetcher = fetcher;
+this.partition = partition;
       this.renderer = renderer;
       this.changeToken = changeToken;
       this.keys = keys;
@@ -275,7 +286,7 @@ final class AllDocsHandler implements Handler {
     }
 
     private void writeKeyRow(JsonWriter writer, JsonNode key, Document document) {
-      if (!scope.contains(document)) {
+      if (!scope.contains(document) || (partition != null && !partition.containsId(document.id()))) {
         writer.beginObject().writeName("key").writeRawValue(Json.serialize(key));
         writer.writeName("error").writeString("not_found").endObject();
       } else {

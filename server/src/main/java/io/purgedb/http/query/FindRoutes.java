@@ -1,5 +1,6 @@
 package io.purgedb.http.query;
 
+import io.purgedb.model.Partition;
 import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.cluster.IndexDefinition;
 import io.purgedb.coordinator.find.FindReader;
@@ -56,15 +57,17 @@ final class FindRoutes {
   }
 
   void addTo(RouteTable routes) {
-    routes.add(HttpMethod.POST, "/{db}/_find", Access.MEMBER, this::findDocuments);
-    routes.add(HttpMethod.POST, "/{db}/_explain", Access.MEMBER, this::explainQuery);
+    for (String prefix : List.of("/{db}", PartitionScope.PATH)) {
+routes.add(HttpMethod.POST, prefix + "/_find", Access.MEMBER, this::findDocuments);
+routes.add(HttpMethod.POST, prefix + "/_explain", Access.MEMBER, this::explainQuery);
+}
   }
 
   private CompletableFuture<Response> findDocuments(Request request) {
     MangoOptions options = MangoOptions.readBody(request, OPTION_NAMES);
     ResultRenderer renderer = new ResultRenderer(options);
     return queries
-        .openFind(request.getDatabase(), parseRequest(options))
+        .openFind(request.getDatabase(), parseRequest(request, options))
         .thenCompose(
             reader ->
                 RowStream.createResponse(
@@ -77,7 +80,7 @@ final class FindRoutes {
 
   private CompletableFuture<Response> explainQuery(Request request) {
     MangoOptions options = MangoOptions.readBody(request, OPTION_NAMES);
-    FindRequest query = parseRequest(options);
+    FindRequest query = parseRequest(request, options);
     return queries
         .openFind(request.getDatabase(), query)
         .thenApply(
@@ -103,10 +106,11 @@ final class FindRoutes {
             });
   }
 
-  private static FindRequest parseRequest(MangoOptions options) {
+  private static FindRequest parseRequest(Request request, MangoOptions options) {
+Partition partition = PartitionScope.findPartition(request);
     JsonNode sort = options.object().get("sort");
     return new FindRequest(
-        Selector.parse(options.getRequired("selector")),
+        partition, Selector.parse(PartitionScope.restrictSelector(options.getRequired("selector"), partition)),
         sort == null ? List.of() : SortField.parseList(sort),
         parseRequestedIndex(options.object().path("use_index")),
         options.getBoolean("allow_fallback", true),

@@ -43,7 +43,10 @@ enum IdScope {
         this == LOCAL
             ? HiddenIds.createId("")
             : Objects.requireNonNull(DesignDocuments.RANGE.endId());
-    boolean isDescending = range.isDescending();
+    return clampRange(range, lowest, highest, this == LOCAL); }
+
+static IdRange clampRange(IdRange range, byte[] lowest, byte[] highest, boolean isLocal) {
+boolean isDescending = range.isDescending();
     return new IdRange(
         clampId(
             Objects.requireNonNullElse(range.startId(), isDescending ? highest : lowest),
@@ -55,8 +58,7 @@ enum IdScope {
             lowest,
             highest),
         range.isEndInclusive(),
-        isDescending,
-        this == LOCAL);
+        isDescending, isLocal);
   }
 
   CompletableFuture<Long> countDocuments(QueryService queries, DatabaseInfo database) {

@@ -104,7 +104,7 @@ final class IndexRoutes {
       throw MangoOptions.createError(
           "invalid_index", "type", "\"json\"; define a text index under `nouveau`");
     }
-    if (options.getBoolean("partitioned", false)) {
+    if (options.getBoolean("partitioned", false) && !request.getDatabase().isPartitioned()) {
       throw MangoOptions.createError("invalid_index", "partitioned", "false");
     }
     MangoOptions definition = MangoOptions.parse(options.getRequired("index"), DEFINITION_NAMES);

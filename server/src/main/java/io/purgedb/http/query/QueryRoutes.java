@@ -1,5 +1,8 @@
 package io.purgedb.http.query;
 
+import java.util.Objects;
+import java.util.Map;
+import io.purgedb.model.Partition;
 import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.attachment.AttachmentService;
@@ -30,7 +33,9 @@ public final class QueryRoutes {
     new IndexRoutes(queries).addTo(routes);
     routes.add(HttpMethod.GET, "/{db}", Access.MEMBER, this::getDatabaseInfo);
     routes.add(HttpMethod.POST, "/{db}/_compact", Access.DATABASE_ADMIN, this::startCompaction);
+routes.add(HttpMethod.GET, PartitionScope.PATH, Access.MEMBER, this::getPartitionInfo);
     for (HttpMethod method : List.of(HttpMethod.GET, HttpMethod.POST)) {
+routes.add(method, PartitionScope.PATH + "/_all_docs", Access.MEMBER, new AllDocsHandler(queries, attachments, IdScope.ALL));
       routes.add(
           method,
           "/{db}/_all_docs",
@@ -76,12 +81,20 @@ public final class QueryRoutes {
     writer.writeName("q").writeNumber(database.getShardCount());
     writer.writeName("n").writeNumber(copyCount);
     writer.writeName("w").writeNumber(quorum).writeName("r").writeNumber(quorum).endObject();
-    writer.writeName("props").beginObject().endObject();
+    writer.writeName("props").beginObject();
+if (database.isPartitioned()) { writer.writeName("partitioned").writeBoolean(true); }
+writer.endObject();
     writer.writeName("instance_start_time").writeString(queries.computeInstanceStartTime(database));
     return Response.createJson(200, writer.endObject());
   }
 
-  private CompletableFuture<Response> startCompaction(Request request) {
+  private CompletableFuture<Response> getPartitionInfo(Request request) {
+ DatabaseInfo database = request.getDatabase();
+ Partition partition = Objects.requireNonNull(PartitionScope.findPartition(request));
+ return PartitionScope.readExtent(queries, database, partition, false).thenApply(extent -> Response.serializeJson(200, Map.of("db_name", database.name(), "partition", partition.name(), "doc_count", extent.documentCount())));
+}
+
+private CompletableFuture<Response> startCompaction(Request request) {
     request.requireJsonContentType();
     return queries.startCompaction(request.getDatabase()).thenApply(_ -> Response.createOk(202));
   }

@@ -37,6 +37,7 @@ final class SearchRoutes {
   void addTo(RouteTable routes) {
     for (HttpMethod method : List.of(HttpMethod.GET, HttpMethod.POST)) {
       routes.add(method, "/{db}/_design/{name}/_nouveau/{index}", Access.MEMBER, this::searchIndex);
+routes.add(method, PartitionScope.PATH + "/_design/{name}/_nouveau/{index}", Access.MEMBER, this::searchIndex);
     }
     routes.add(
         HttpMethod.GET,
@@ -82,8 +83,7 @@ final class SearchRoutes {
     CompletableFuture<SearchHits> search =
         queries.search(
             request.getDatabase(),
-            Document.DESIGN_PREFIX + segments.get(2),
-            segments.get(4),
+            PartitionScope.findPartition(request), Document.DESIGN_PREFIX + segments.get(segments.size() - 3), segments.getLast(),
             text,
             parameters.getInt("limit", DEFAULT_HIT_COUNT, 0, MAX_HIT_COUNT),
             Bookmark.parse(parameters.findString("bookmark")));

@@ -1,0 +1,61 @@
+package io.purgedb.http.query;
+
+import java.util.stream.Stream;
+import io.purgedb.index.search.IdRange;
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.coordinator.query.QueryService;
+import io.purgedb.http.Request;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Partition;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Restricts the queries under {@code /{db}/_partition/{partition}} to that partition. */
+final class PartitionScope {
+  static final String PATH = "/{db}/_partition/{partition}";
+
+  private PartitionScope() {}
+
+  /** Returns null for a global query. Throws status 400 if the partition cannot exist. */
+  static @Nullable Partition findPartition(Request request) {
+    List<String> segments = request.getSegments();
+    if (!segments.get(1).equals("_partition")) {
+      return null;
+    }
+    if (!request.getDatabase().isPartitioned()) {
+      throw DatabaseException.createBadRequest("The database is not partitioned.");
+    }
+    return new Partition(segments.get(2));
+  }
+
+  static JsonNode restrictSelector(JsonNode selector, @Nullable Partition partition) {
+    if (partition == null || !selector.isObject()) {
+      return selector;
+    }
+    ObjectNode root = JsonNodeFactory.instance.objectNode();
+    // The semicolon is the character after the colon.
+    root.putArray("$and").add(selector).addObject().putObject("_id").put("$gt", partition.name() + ":").put("$lt", partition.name() + ";");
+    return root;
+  }
+
+  /**
+   * Returns the position of the partition among the live documents of its shard.
+   *
+   * @return the number of documents before the partition in scan order, and the number in it
+   */
+  static CompletableFuture<Extent> readExtent(QueryService queries, DatabaseInfo database, Partition partition, boolean isDescending) {
+    List<CompletableFuture<Long>> offsets =
+        Stream.of(partition.getLowerBound(), partition.getUpperBound())
+            .map(bound -> new IdRange(bound, true, null, true, isDescending, false))
+            .map(range -> queries.openRange(database, range, 0, 0, false).restrictToShardOf(partition))
+            .map(reader -> reader.readBatch().thenApply(_ -> reader.getOffset()))
+            .toList();
+    return offsets.getFirst().thenCombine(offsets.getLast(), (lower, upper) -> new Extent(Math.min(lower, upper), Math.abs(upper - lower)));
+  }
+
+  record Extent(long offset, long documentCount) {}
+}
