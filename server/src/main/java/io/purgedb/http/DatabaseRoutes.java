@@ -61,9 +61,15 @@ public final class DatabaseRoutes {
     Parameters parameters = request.getParameters();
     boolean isPartitioned = parameters.getBoolean("partitioned", false);
     String name = request.getSegments().getFirst();
-if (isPartitioned && name.startsWith("_")) { throw DatabaseException.createBadRequest("A system database cannot be partitioned."); }
-if (parameters.findString("placement") != null) { throw DatabaseException.createBadRequest("`placement` is not supported; copies are spread over all zones."); }
-return metadata.readLatest()
+    if (isPartitioned && name.startsWith("_")) {
+      throw DatabaseException.createBadRequest("A system database cannot be partitioned.");
+    }
+    if (parameters.findString("placement") != null) {
+      throw DatabaseException.createBadRequest(
+          "`placement` is not supported; copies are spread over all zones.");
+    }
+    return metadata
+        .readLatest()
         .thenCompose(
             cluster -> {
               int copyCount = Placement.getCopyCount(cluster.nodes().size());
@@ -78,7 +84,9 @@ return metadata.readLatest()
               CompletableFuture<?> preparation =
                   retained != null ? registryPreparer.apply(retained) : completedFuture(null);
               return preparation.thenCompose(
-                  _ -> metadata.submit(new MetadataCommand.CreateDatabase(name, shardCount, isPartitioned)));
+                  _ ->
+                      metadata.submit(
+                          new MetadataCommand.CreateDatabase(name, shardCount, isPartitioned)));
             })
         .thenApply(_ -> Response.createOk(201));
   }

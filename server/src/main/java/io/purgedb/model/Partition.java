@@ -32,9 +32,11 @@ public record Partition(String name) {
         || (nameLength > 0 && nameLength + 1 < id.length && id[nameLength + 1] != '_');
   }
 
-  public boolean containsId(byte[] id) { return Document.hasPrefix(id, getLowerBound()); }
+  public boolean containsId(byte[] id) {
+    return Document.hasPrefix(id, getLowerBound());
+  }
 
-/** Returns the prefix of all ids of the partition, which is itself no valid id. */
+  /** Returns the prefix of all ids of the partition, which is itself no valid id. */
   public byte[] getLowerBound() {
     return (name + ":").getBytes(UTF_8);
   }

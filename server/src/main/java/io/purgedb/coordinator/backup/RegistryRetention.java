@@ -1,6 +1,5 @@
 package io.purgedb.coordinator.backup;
 
-import io.purgedb.coordinator.suppression.BackupNumbers;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.cluster.ClusterMetadata;
@@ -9,6 +8,7 @@ import io.purgedb.cluster.DeletionRules;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.coordinator.query.QueryService;
+import io.purgedb.coordinator.suppression.BackupNumbers;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.HiddenIds;
@@ -159,7 +159,12 @@ public final class RegistryRetention {
   private CompletableFuture<Boolean> retainPurges(DatabaseInfo deleting, List<Source> sources) {
     return scanSources(
             sources,
-            states -> completedFuture(states.stream().noneMatch(state -> isPurgeRecord(state) && !BackupNumbers.isCounter(deleting, state))))
+            states ->
+                completedFuture(
+                    states.stream()
+                        .noneMatch(
+                            state ->
+                                isPurgeRecord(state) && !BackupNumbers.isCounter(deleting, state))))
         .thenCompose(
             hasNoPurges ->
                 hasNoPurges

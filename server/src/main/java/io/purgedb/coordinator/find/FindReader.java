@@ -1,7 +1,5 @@
 package io.purgedb.coordinator.find;
 
-import java.util.BitSet;
-import io.purgedb.model.Partition;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.fanout.FanOut;
 import io.purgedb.coordinator.range.RangeReader;
@@ -9,6 +7,7 @@ import io.purgedb.index.analysis.JsonAnalyzer;
 import io.purgedb.index.search.IdRange;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
+import io.purgedb.model.Partition;
 import io.purgedb.shard.Bookmark;
 import io.purgedb.shard.FindEvaluator;
 import io.purgedb.shard.FindEvaluator.Match;
@@ -18,6 +17,7 @@ import io.purgedb.shard.ShardQuery;
 import io.purgedb.shard.ShardQuery.Answer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -36,7 +36,7 @@ public final class FindReader {
   private final DatabaseInfo database;
   private final FindPlanner planner;
   private final boolean isSorted;
-private final BitSet shards;
+  private final BitSet shards;
 
   private FindPlan plan;
   private List<IdRange> unscannedRanges;
@@ -51,8 +51,12 @@ private final BitSet shards;
     this.fanOut = fanOut;
     this.database = database;
     Partition partition = request.partition();
-this.shards = partition == null ? ShardQuery.getAllShards(database) : ShardQuery.getShardsOfRange(database, partition.getLowerBound(), partition.getUpperBound());
-this.planner = new FindPlanner(request);
+    this.shards =
+        partition == null
+            ? ShardQuery.getAllShards(database)
+            : ShardQuery.getShardsOfRange(
+                database, partition.getLowerBound(), partition.getUpperBound());
+    this.planner = new FindPlanner(request);
     this.isSorted = !request.sort().isEmpty();
     this.plan = planner.createPlan(database.indexes());
     this.unscannedRanges = plan.ranges();
@@ -95,9 +99,7 @@ this.planner = new FindPlanner(request);
             RangeReader.computeShardPageSize(pageSize, shards.cardinality()),
             getMatchLimit());
     return fanOut
-        .run(
-            new ShardQuery<>(
-                database, FindEvaluator.METHOD, shards, _ -> parameters))
+        .run(new ShardQuery<>(database, FindEvaluator.METHOD, shards, _ -> parameters))
         .thenApply(answers -> acceptPages(answers, rangeCount))
         .exceptionallyCompose(this::fallBackToFullScan);
   }

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param allowsFallback whether another index or a full scan may answer
  */
 public record FindRequest(
-    @Nullable Partition partition, Selector selector,
+    @Nullable Partition partition,
+    Selector selector,
     List<SortField> sort,
     List<String> requestedIndex,
     boolean allowsFallback,

@@ -24,6 +24,7 @@ import io.purgedb.model.Partition;
 import io.purgedb.runtime.Futures;
 import io.purgedb.shard.Bookmark;
 import io.purgedb.shard.ChangeToken;
+import io.purgedb.shard.ConflictScan;
 import io.purgedb.shard.IndexInfo;
 import io.purgedb.shard.IndexInfoEvaluator;
 import io.purgedb.shard.PurgeInfo;
@@ -204,6 +205,21 @@ public final class QueryService {
         .thenApply(
             answers ->
                 answers.stream().flatMap(answer -> answer.result().stream()).limit(limit).toList());
+  }
+
+  /** Returns a page for each of {@code shards}, from the copy that {@code parameters} names. */
+  public CompletableFuture<List<ConflictScan.Page>> readConflicts(
+      DatabaseInfo database, BitSet shards, ConflictScan.Parameters parameters) {
+    return fanOut
+        .run(
+            new ShardQuery<>(
+                database,
+                ConflictScan.METHOD,
+                shards,
+                _ -> parameters,
+                _ -> parameters.copyIndex()))
+        .thenApply(
+            answers -> answers.stream().flatMap(answer -> answer.result().stream()).toList());
   }
 
   /** Returns the next page of the stored states of one shard. */

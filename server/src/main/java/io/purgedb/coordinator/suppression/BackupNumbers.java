@@ -1,8 +1,8 @@
 package io.purgedb.coordinator.suppression;
 
-import io.purgedb.model.Document;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.document.DocumentService;
+import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
 import io.purgedb.runtime.EventLoop;
 import java.time.Instant;
@@ -49,9 +49,11 @@ public final class BackupNumbers {
         .thenApply(counter -> counter.covers().getRootEpoch());
   }
 
-  public static boolean isCounter(DatabaseInfo database, Document state) { return state.key().equals(database.computeKey(COUNTER_ID)); }
+  public static boolean isCounter(DatabaseInfo database, Document state) {
+    return state.key().equals(database.computeKey(COUNTER_ID));
+  }
 
-static Edit createCounterEdit(int number) {
+  static Edit createCounterEdit(int number) {
     return new Edit.PurgeAll(COUNTER_ID, number - 1);
   }
 }

@@ -1,7 +1,5 @@
 package io.purgedb.http.query;
 
-import java.util.function.LongUnaryOperator;
-import io.purgedb.model.Partition;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.attachment.AttachmentService;
 import io.purgedb.coordinator.query.QueryService;
@@ -19,12 +17,14 @@ import io.purgedb.index.search.IdRange;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.Leaf;
+import io.purgedb.model.Partition;
 import io.purgedb.shard.IdRanges;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -48,18 +48,25 @@ final class AllDocsHandler implements Handler {
     parameters.getChoice("group", List.of("false"));
     parameters.getChoice("group_level", List.of("0"));
     Partition partition = PartitionScope.findPartition(request);
-// The token precedes the rows, so a feed from it has every change that they lack.
+    // The token precedes the rows, so a feed from it has every change that they lack.
     return parameters.getBoolean("update_seq", false)
         ? queries
             .readSummary(request.getDatabase())
             .thenCompose(
                 summary ->
-                    listRows(request.getDatabase(), partition, parameters, renderer, summary.changeToken()))
+                    listRows(
+                        request.getDatabase(),
+                        partition,
+                        parameters,
+                        renderer,
+                        summary.changeToken()))
         : listRows(request.getDatabase(), partition, parameters, renderer, null);
   }
 
   private CompletableFuture<Response> listRows(
-      DatabaseInfo database, @Nullable Partition partition, Parameters parameters,
+      DatabaseInfo database,
+      @Nullable Partition partition,
+      Parameters parameters,
       RowDocuments renderer,
       byte @Nullable [] changeToken) {
     long skipCount = parameters.getLong("skip", 0, 0, Long.MAX_VALUE);
@@ -67,12 +74,23 @@ final class AllDocsHandler implements Handler {
     IdRange range = parseRange(parameters);
     JsonNode keys = parameters.findJson("keys");
     if (keys == null || keys.isNull()) {
-if (partition != null) {
- IdRange clamped = IdScope.clampRange(range, partition.getLowerBound(), partition.getUpperBound(), false);
- RangeReader reader = queries.openRange(database, clamped, skipCount, limit, renderer.isIncluded()).restrictToShardOf(partition);
- CompletableFuture<PartitionScope.Extent> extent = PartitionScope.readExtent(queries, database, partition, range.isDescending());
- return renderer.createResponse(new RangeRenderer(reader, renderer, changeToken, _ -> extent.thenApply(PartitionScope.Extent::documentCount), _ -> extent.resultNow().offset()));
-}
+      if (partition != null) {
+        IdRange clamped =
+            IdScope.clampRange(range, partition.getLowerBound(), partition.getUpperBound(), false);
+        RangeReader reader =
+            queries
+                .openRange(database, clamped, skipCount, limit, renderer.isIncluded())
+                .restrictToShardOf(partition);
+        CompletableFuture<PartitionScope.Extent> extent =
+            PartitionScope.readExtent(queries, database, partition, range.isDescending());
+        return renderer.createResponse(
+            new RangeRenderer(
+                reader,
+                renderer,
+                changeToken,
+                _ -> extent.thenApply(PartitionScope.Extent::documentCount),
+                _ -> extent.resultNow().offset()));
+      }
       RangeReader reader =
           queries.openRange(
               database, scope.restrict(range), skipCount, limit, renderer.isIncluded());
@@ -93,7 +111,10 @@ if (partition != null) {
               renderer,
               changeToken,
               countDocuments,
-              rowCount -> scope == IdScope.LOCAL && range.isDescending() ? reader.getDocumentCount() - rowCount : 0));
+              rowCount ->
+                  scope == IdScope.LOCAL && range.isDescending()
+                      ? reader.getDocumentCount() - rowCount
+                      : 0));
     }
     if (!keys.isArray()) {
       throw DatabaseException.createBadRequest("`keys` member must be an array.");
@@ -106,11 +127,15 @@ if (partition != null) {
         (range.isDescending() ? allKeys.reversed() : allKeys)
             .stream().skip(skipCount).limit(limit).toList();
     DocumentFetcher fetcher = queries.openFetcher(database, renderer.isIncluded());
-    CompletableFuture<Long> documentCount = partition == null ? scope.countDocuments(queries, database) : PartitionScope.readExtent(queries, database, partition, false).thenApply(PartitionScope.Extent::documentCount);
-return documentCount.thenCompose(
-            count ->
-                renderer.createResponse(
-                    new KeysRenderer(fetcher, partition, renderer, changeToken, selectedKeys, count)));
+    CompletableFuture<Long> documentCount =
+        partition == null
+            ? scope.countDocuments(queries, database)
+            : PartitionScope.readExtent(queries, database, partition, false)
+                .thenApply(PartitionScope.Extent::documentCount);
+    return documentCount.thenCompose(
+        count ->
+            renderer.createResponse(
+                new KeysRenderer(fetcher, partition, renderer, changeToken, selectedKeys, count)));
   }
 
   private static IdRange parseRange(Parameters parameters) {
@@ -194,9 +219,9 @@ return documentCount.thenCompose(
     private final RowDocuments renderer;
     private final byte @Nullable [] changeToken;
     private final Function<Integer, CompletableFuture<Long>> countDocuments;
-    
-/** Maps {@code total_rows} to the number of ids that the reader counts before the scope. */
-private final LongUnaryOperator countPrecedingIds;
+
+    /** Maps {@code total_rows} to the number of ids that the reader counts before the scope. */
+    private final LongUnaryOperator countPrecedingIds;
 
     private boolean hasHeader;
 
@@ -243,7 +268,7 @@ private final LongUnaryOperator countPrecedingIds;
 
   private final class KeysRenderer implements RowStream.BatchRenderer {
     private final DocumentFetcher fetcher;
-private final @Nullable Partition partition;
+    private final @Nullable Partition partition;
     private final RowDocuments renderer;
     private final byte @Nullable [] changeToken;
     private final List<JsonNode> keys;
@@ -252,13 +277,14 @@ private final @Nullable Partition partition;
     private int rowCount;
 
     KeysRenderer(
-        DocumentFetcher fetcher, @Nullable Partition partition,
+        DocumentFetcher fetcher,
+        @Nullable Partition partition,
         RowDocuments renderer,
         byte @Nullable [] changeToken,
         List<JsonNode> keys,
         long documentCount) {
       this.fetcher = fetcher;
-this.partition = partition;
+      this.partition = partition;
       this.renderer = renderer;
       this.changeToken = changeToken;
       this.keys = keys;
@@ -286,7 +312,8 @@ this.partition = partition;
     }
 
     private void writeKeyRow(JsonWriter writer, JsonNode key, Document document) {
-      if (!scope.contains(document) || (partition != null && !partition.containsId(document.id()))) {
+      if (!scope.contains(document)
+          || (partition != null && !partition.containsId(document.id()))) {
         writer.beginObject().writeName("key").writeRawValue(Json.serialize(key));
         writer.writeName("error").writeString("not_found").endObject();
       } else {

@@ -1,6 +1,5 @@
 package io.purgedb.http.query;
 
-import io.purgedb.model.Partition;
 import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.cluster.IndexDefinition;
 import io.purgedb.coordinator.find.FindReader;
@@ -14,6 +13,7 @@ import io.purgedb.http.Response;
 import io.purgedb.http.RouteTable;
 import io.purgedb.http.RowStream;
 import io.purgedb.model.Document;
+import io.purgedb.model.Partition;
 import io.purgedb.selector.FieldPath;
 import io.purgedb.selector.Projection;
 import io.purgedb.selector.Selector;
@@ -58,9 +58,9 @@ final class FindRoutes {
 
   void addTo(RouteTable routes) {
     for (String prefix : List.of("/{db}", PartitionScope.PATH)) {
-routes.add(HttpMethod.POST, prefix + "/_find", Access.MEMBER, this::findDocuments);
-routes.add(HttpMethod.POST, prefix + "/_explain", Access.MEMBER, this::explainQuery);
-}
+      routes.add(HttpMethod.POST, prefix + "/_find", Access.MEMBER, this::findDocuments);
+      routes.add(HttpMethod.POST, prefix + "/_explain", Access.MEMBER, this::explainQuery);
+    }
   }
 
   private CompletableFuture<Response> findDocuments(Request request) {
@@ -107,10 +107,11 @@ routes.add(HttpMethod.POST, prefix + "/_explain", Access.MEMBER, this::explainQu
   }
 
   private static FindRequest parseRequest(Request request, MangoOptions options) {
-Partition partition = PartitionScope.findPartition(request);
+    Partition partition = PartitionScope.findPartition(request);
     JsonNode sort = options.object().get("sort");
     return new FindRequest(
-        partition, Selector.parse(PartitionScope.restrictSelector(options.getRequired("selector"), partition)),
+        partition,
+        Selector.parse(PartitionScope.restrictSelector(options.getRequired("selector"), partition)),
         sort == null ? List.of() : SortField.parseList(sort),
         parseRequestedIndex(options.object().path("use_index")),
         options.getBoolean("allow_fallback", true),

@@ -43,10 +43,11 @@ enum IdScope {
         this == LOCAL
             ? HiddenIds.createId("")
             : Objects.requireNonNull(DesignDocuments.RANGE.endId());
-    return clampRange(range, lowest, highest, this == LOCAL); }
+    return clampRange(range, lowest, highest, this == LOCAL);
+  }
 
-static IdRange clampRange(IdRange range, byte[] lowest, byte[] highest, boolean isLocal) {
-boolean isDescending = range.isDescending();
+  static IdRange clampRange(IdRange range, byte[] lowest, byte[] highest, boolean isLocal) {
+    boolean isDescending = range.isDescending();
     return new IdRange(
         clampId(
             Objects.requireNonNullElse(range.startId(), isDescending ? highest : lowest),
@@ -58,7 +59,8 @@ boolean isDescending = range.isDescending();
             lowest,
             highest),
         range.isEndInclusive(),
-        isDescending, isLocal);
+        isDescending,
+        isLocal);
   }
 
   CompletableFuture<Long> countDocuments(QueryService queries, DatabaseInfo database) {

@@ -1,14 +1,14 @@
 package io.purgedb.http.query;
 
-import java.util.stream.Stream;
-import io.purgedb.index.search.IdRange;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.query.QueryService;
 import io.purgedb.http.Request;
+import io.purgedb.index.search.IdRange;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Partition;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.JsonNodeFactory;
@@ -38,7 +38,12 @@ final class PartitionScope {
     }
     ObjectNode root = JsonNodeFactory.instance.objectNode();
     // The semicolon is the character after the colon.
-    root.putArray("$and").add(selector).addObject().putObject("_id").put("$gt", partition.name() + ":").put("$lt", partition.name() + ";");
+    root.putArray("$and")
+        .add(selector)
+        .addObject()
+        .putObject("_id")
+        .put("$gt", partition.name() + ":")
+        .put("$lt", partition.name() + ";");
     return root;
   }
 
@@ -47,14 +52,21 @@ final class PartitionScope {
    *
    * @return the number of documents before the partition in scan order, and the number in it
    */
-  static CompletableFuture<Extent> readExtent(QueryService queries, DatabaseInfo database, Partition partition, boolean isDescending) {
+  static CompletableFuture<Extent> readExtent(
+      QueryService queries, DatabaseInfo database, Partition partition, boolean isDescending) {
     List<CompletableFuture<Long>> offsets =
         Stream.of(partition.getLowerBound(), partition.getUpperBound())
             .map(bound -> new IdRange(bound, true, null, true, isDescending, false))
-            .map(range -> queries.openRange(database, range, 0, 0, false).restrictToShardOf(partition))
+            .map(
+                range ->
+                    queries.openRange(database, range, 0, 0, false).restrictToShardOf(partition))
             .map(reader -> reader.readBatch().thenApply(_ -> reader.getOffset()))
             .toList();
-    return offsets.getFirst().thenCombine(offsets.getLast(), (lower, upper) -> new Extent(Math.min(lower, upper), Math.abs(upper - lower)));
+    return offsets
+        .getFirst()
+        .thenCombine(
+            offsets.getLast(),
+            (lower, upper) -> new Extent(Math.min(lower, upper), Math.abs(upper - lower)));
   }
 
   record Extent(long offset, long documentCount) {}

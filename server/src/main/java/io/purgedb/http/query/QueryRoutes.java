@@ -1,8 +1,5 @@
 package io.purgedb.http.query;
 
-import java.util.Objects;
-import java.util.Map;
-import io.purgedb.model.Partition;
 import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.attachment.AttachmentService;
@@ -13,7 +10,10 @@ import io.purgedb.http.JsonWriter;
 import io.purgedb.http.Request;
 import io.purgedb.http.Response;
 import io.purgedb.http.RouteTable;
+import io.purgedb.model.Partition;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /** The routes of database information, compaction, search, {@code _all_docs} and the feed. */
@@ -33,9 +33,13 @@ public final class QueryRoutes {
     new IndexRoutes(queries).addTo(routes);
     routes.add(HttpMethod.GET, "/{db}", Access.MEMBER, this::getDatabaseInfo);
     routes.add(HttpMethod.POST, "/{db}/_compact", Access.DATABASE_ADMIN, this::startCompaction);
-routes.add(HttpMethod.GET, PartitionScope.PATH, Access.MEMBER, this::getPartitionInfo);
+    routes.add(HttpMethod.GET, PartitionScope.PATH, Access.MEMBER, this::getPartitionInfo);
     for (HttpMethod method : List.of(HttpMethod.GET, HttpMethod.POST)) {
-routes.add(method, PartitionScope.PATH + "/_all_docs", Access.MEMBER, new AllDocsHandler(queries, attachments, IdScope.ALL));
+      routes.add(
+          method,
+          PartitionScope.PATH + "/_all_docs",
+          Access.MEMBER,
+          new AllDocsHandler(queries, attachments, IdScope.ALL));
       routes.add(
           method,
           "/{db}/_all_docs",
@@ -82,19 +86,32 @@ routes.add(method, PartitionScope.PATH + "/_all_docs", Access.MEMBER, new AllDoc
     writer.writeName("n").writeNumber(copyCount);
     writer.writeName("w").writeNumber(quorum).writeName("r").writeNumber(quorum).endObject();
     writer.writeName("props").beginObject();
-if (database.isPartitioned()) { writer.writeName("partitioned").writeBoolean(true); }
-writer.endObject();
+    if (database.isPartitioned()) {
+      writer.writeName("partitioned").writeBoolean(true);
+    }
+    writer.endObject();
     writer.writeName("instance_start_time").writeString(queries.computeInstanceStartTime(database));
     return Response.createJson(200, writer.endObject());
   }
 
   private CompletableFuture<Response> getPartitionInfo(Request request) {
- DatabaseInfo database = request.getDatabase();
- Partition partition = Objects.requireNonNull(PartitionScope.findPartition(request));
- return PartitionScope.readExtent(queries, database, partition, false).thenApply(extent -> Response.serializeJson(200, Map.of("db_name", database.name(), "partition", partition.name(), "doc_count", extent.documentCount())));
-}
+    DatabaseInfo database = request.getDatabase();
+    Partition partition = Objects.requireNonNull(PartitionScope.findPartition(request));
+    return PartitionScope.readExtent(queries, database, partition, false)
+        .thenApply(
+            extent ->
+                Response.serializeJson(
+                    200,
+                    Map.of(
+                        "db_name",
+                        database.name(),
+                        "partition",
+                        partition.name(),
+                        "doc_count",
+                        extent.documentCount())));
+  }
 
-private CompletableFuture<Response> startCompaction(Request request) {
+  private CompletableFuture<Response> startCompaction(Request request) {
     request.requireJsonContentType();
     return queries.startCompaction(request.getDatabase()).thenApply(_ -> Response.createOk(202));
   }

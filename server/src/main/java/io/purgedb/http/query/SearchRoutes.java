@@ -37,7 +37,11 @@ final class SearchRoutes {
   void addTo(RouteTable routes) {
     for (HttpMethod method : List.of(HttpMethod.GET, HttpMethod.POST)) {
       routes.add(method, "/{db}/_design/{name}/_nouveau/{index}", Access.MEMBER, this::searchIndex);
-routes.add(method, PartitionScope.PATH + "/_design/{name}/_nouveau/{index}", Access.MEMBER, this::searchIndex);
+      routes.add(
+          method,
+          PartitionScope.PATH + "/_design/{name}/_nouveau/{index}",
+          Access.MEMBER,
+          this::searchIndex);
     }
     routes.add(
         HttpMethod.GET,
@@ -83,7 +87,9 @@ routes.add(method, PartitionScope.PATH + "/_design/{name}/_nouveau/{index}", Acc
     CompletableFuture<SearchHits> search =
         queries.search(
             request.getDatabase(),
-            PartitionScope.findPartition(request), Document.DESIGN_PREFIX + segments.get(segments.size() - 3), segments.getLast(),
+            PartitionScope.findPartition(request),
+            Document.DESIGN_PREFIX + segments.get(segments.size() - 3),
+            segments.getLast(),
             text,
             parameters.getInt("limit", DEFAULT_HIT_COUNT, 0, MAX_HIT_COUNT),
             Bookmark.parse(parameters.findString("bookmark")));
