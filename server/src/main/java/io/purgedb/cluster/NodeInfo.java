@@ -31,7 +31,7 @@ public record NodeInfo(int id, String zone, String host, int port, boolean isVot
   }
 
   /** A node without a zone shares none. */
-  boolean sharesZoneWith(NodeInfo other) {
+  public boolean sharesZoneWith(NodeInfo other) {
     return !zone.isEmpty() && zone.equals(other.zone);
   }
 

@@ -6,24 +6,59 @@ import io.purgedb.model.Leaf;
 import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** A parsed Mango selector. */
 public final class Selector {
-  private final byte[] json;
-  private final Condition condition;
-  private final boolean isExact;
+  /** {@code memberNames} are the top-level members that it reads; a match parses no others. */
+  private record Program(Condition condition, Set<String> memberNames) {
+    static Program compileSource(JsonNode source) {
+      Program program = new Program(SelectorParser.parse(source), new HashSet<>());
+      program.collectMemberNames(program.condition);
+      return program;
+    }
 
-  /** The top-level members that the condition reads; a match parses no others. */
-  private final Set<String> memberNames = new HashSet<>();
+    private void collectMemberNames(Condition next) {
+      switch (next) {
+        case Condition.And and -> and.conditions().forEach(this::collectMemberNames);
+        case Condition.Or or -> or.conditions().forEach(this::collectMemberNames);
+        case Condition.Field field -> memberNames.add(field.path().names().getFirst());
+        default -> throw new IllegalStateException("a top-level condition has no field");
+      }
+    }
+  }
+
+  private static final int MAX_INEXPENSIVE_BYTES = 8 << 10;
+
+  private final byte[] json;
+  private final boolean isExact;
+  private final boolean isExpensive;
+  private volatile @Nullable Program program;
 
   private Selector(JsonNode source, boolean isExact) {
+    this(Program.compileSource(source), JsonTrees.serialize(source), isExact);
+  }
+
+  private Selector(@Nullable Program program, byte[] json, boolean isExact) {
+    this.program = program;
+    this.json = json;
     this.isExact = isExact;
-    this.condition = SelectorParser.parse(source);
-    this.json = JsonTrees.serialize(source);
-    collectMemberNames(condition);
+    this.isExpensive =
+        json.length > MAX_INEXPENSIVE_BYTES
+            || new String(json, StandardCharsets.UTF_8).contains("\"$regex\"");
+  }
+
+  /** Takes the valid results of {@link #getJson} and {@link #isExact}, and parses at first use. */
+  public static Selector parseLazily(byte[] json, boolean isExact) {
+    return new Selector(null, json, isExact);
+  }
+
+  /** Returns whether parsing it, or testing one small document, can take milliseconds. */
+  public boolean isExpensive() {
+    return isExpensive;
   }
 
   /** Throws a {@link DatabaseException} with status 400 and CouchDB's error name if invalid. */
@@ -51,7 +86,7 @@ public final class Selector {
 
   /** Returns the top-level members that a match reads. Do not modify the set. */
   public Set<String> getMemberNames() {
-    return memberNames;
+    return getProgram().memberNames;
   }
 
   public boolean isExact() {
@@ -65,7 +100,7 @@ public final class Selector {
 
   /** Returns the normalized tree, from which a query planner derives index ranges. */
   public Condition getCondition() {
-    return condition;
+    return getProgram().condition;
   }
 
   /**
@@ -75,13 +110,13 @@ public final class Selector {
    */
   public boolean matches(JsonNode document) {
     return isExact
-        ? condition.matches(NfcTrees.normalize(document), Collation.CODE_POINT)
-        : condition.matches(document, Collation.UNICODE);
+        ? getCondition().matches(NfcTrees.normalize(document), Collation.CODE_POINT)
+        : getCondition().matches(document, Collation.UNICODE);
   }
 
   /** Tests the body of {@code leaf} with {@code _id, _rev, _deleted} and {@code _conflicts}. */
   public boolean matches(Document document, Leaf leaf) {
-    return matches(createTree(document, leaf, memberNames));
+    return matches(createTree(document, leaf, getProgram().memberNames));
   }
 
   /** Returns {@code leaf} as a selector sees it, with at least the members {@code memberNames}. */
@@ -106,12 +141,15 @@ public final class Selector {
     return tree;
   }
 
-  private void collectMemberNames(Condition next) {
-    switch (next) {
-      case Condition.And and -> and.conditions().forEach(this::collectMemberNames);
-      case Condition.Or or -> or.conditions().forEach(this::collectMemberNames);
-      case Condition.Field field -> memberNames.add(field.path().names().getFirst());
-      default -> throw new IllegalStateException("a top-level condition has no field");
+  private Program getProgram() {
+    Program current = program;
+    return current != null ? current : compileProgram();
+  }
+
+  private synchronized Program compileProgram() {
+    if (program == null) {
+      program = Program.compileSource(JsonTrees.parse(json));
     }
+    return program;
   }
 }

@@ -14,7 +14,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -87,9 +86,8 @@ public record ChangeFilter(
     List<DocumentKey> keys =
         buffer.readBoolean() ? Encoding.readList(buffer, DocumentCodec::readKey) : null;
     byte[] json = Encoding.readBytes(buffer);
-    Function<byte[], Selector> parser =
-        buffer.readBoolean() ? Selector::parseExact : Selector::parse;
+    boolean isExact = buffer.readBoolean();
     return new ChangeFilter(
-        keys, json.length > 0 ? parser.apply(json) : null, buffer.readBoolean());
+        keys, json.length > 0 ? Selector.parseLazily(json, isExact) : null, buffer.readBoolean());
   }
 }

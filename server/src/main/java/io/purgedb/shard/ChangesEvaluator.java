@@ -115,20 +115,21 @@ public final class ChangesEvaluator
 
   public static final ShardMethod<Parameters, List<ShardChanges>> METHOD =
       ShardMethod.create(
-          33,
-          new Codec<>(
-              (buffer, parameters) -> {
-                Encoding.writeList(buffer, parameters.ranges(), ShardRange::write);
-                parameters.filter().write(buffer.writeBoolean(parameters.includesBodies()));
-                buffer.writeBoolean(parameters.isDescending());
-              },
-              buffer ->
-                  new Parameters(
-                      Encoding.readList(buffer, ShardRange::read),
-                      buffer.readBoolean(),
-                      ChangeFilter.read(buffer),
-                      buffer.readBoolean())),
-          Codec.createForList(ShardChanges::write, ShardChanges::read));
+              33,
+              new Codec<>(
+                  (buffer, parameters) -> {
+                    Encoding.writeList(buffer, parameters.ranges(), ShardRange::write);
+                    parameters.filter().write(buffer.writeBoolean(parameters.includesBodies()));
+                    buffer.writeBoolean(parameters.isDescending());
+                  },
+                  buffer ->
+                      new Parameters(
+                          Encoding.readList(buffer, ShardRange::read),
+                          buffer.readBoolean(),
+                          ChangeFilter.read(buffer),
+                          buffer.readBoolean())),
+              Codec.createForList(ShardChanges::write, ShardChanges::read))
+          .withAffinity(ShardMethod.CopyAffinity.WEAK);
 
   /** Bounds the purged and local keys that one request passes over, and so its event loop time. */
   private static final int MAX_HIDDEN_KEY_COUNT = 1 << 17;
@@ -169,8 +170,11 @@ public final class ChangesEvaluator
       }
       scans.add(scan);
     }
-    return DocumentLoader.mapPrefix(
+    return evaluation
+        .getLoader()
+        .mapPrefix(
             targets,
+            filter.selector(),
             document ->
                 new ChangeScan.Candidate(
                     DocumentLoader.project(document, parameters.includesBodies()),

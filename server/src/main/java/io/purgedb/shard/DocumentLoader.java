@@ -8,77 +8,91 @@ import io.purgedb.model.Document;
 import io.purgedb.model.DocumentCodec;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Leaf;
+import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
+import io.purgedb.runtime.TaskLimiter;
+import io.purgedb.runtime.memory.MemoryPool;
+import io.purgedb.selector.Selector;
 import io.purgedb.storage.ShardStore;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
-/** Loads documents in order, several at a time, in bounded memory. */
+/** Loads the documents of one {@link Evaluation} in order, in bounded memory and short tasks. */
 public final class DocumentLoader {
   /** A document and the local copy that holds it. */
   record Target(ShardStore copy, DocumentKey key) {}
 
-  /** A response exceeds this by one document at most. */
-  static final int MAX_RESPONSE_BYTES = 1 << 20;
+  /** The size of the responses of all workers to one query. Each adds one document at most. */
+  private static final int MAX_QUERY_BYTES = 2 << 20;
 
-  private static final int FIRST_GROUP_SIZE = 8;
+  private static final int MAX_GROUP_BYTES = 1 << 20;
+  private static final int ESTIMATED_DOCUMENT_BYTES = 8 << 10;
+  private static final int FIRST_GROUP_SIZE = 2;
   private static final int MAX_GROUP_SIZE = 64;
+
+  /** A selector parses a larger document on another thread. */
+  private static final int MAX_INLINE_BYTES = 64 << 10;
+
   private static final long[] NO_HASHES = {};
   private static final Content EMPTY_CONTENT =
       new Content(false, Content.TOMBSTONE.body(), Content.TOMBSTONE.attachments());
 
-  private final List<Target> targets;
-  private final Predicate<Document> visitor;
-  private final boolean needsFullHistory;
-  private final CompletableFuture<Void> completion = new CompletableFuture<>();
-  private int visitedCount;
+  private final EventLoop loop;
+  private final TaskLimiter expensiveScans;
+  private final long maxResponseBytes;
   private long visitedBytes;
 
-  private DocumentLoader(
-      List<Target> targets, Predicate<Document> visitor, boolean needsFullHistory) {
-    this.needsFullHistory = needsFullHistory;
-    this.targets = targets;
-    this.visitor = visitor;
+  /** {@code queryFraction} is the evaluation's share of the shards of its query. */
+  DocumentLoader(EventLoop loop, TaskLimiter expensiveScans, double queryFraction) {
+    this.loop = loop;
+    this.expensiveScans = expensiveScans;
+    this.maxResponseBytes = Math.min(MAX_GROUP_BYTES, (long) (MAX_QUERY_BYTES * queryFraction));
   }
 
-  /** Passes the document of each target to {@code visitor}, until that returns false. */
-  static CompletableFuture<Void> visitDocuments(List<Target> targets, Predicate<Document> visitor) {
-    return new DocumentLoader(targets, visitor, false).startLoading();
+  long getMaxResponseBytes() {
+    return maxResponseBytes;
   }
 
-  /** As {@link #visitDocuments}, with the full history of each document. */
-  static CompletableFuture<Void> visitHistories(List<Target> targets, Predicate<Document> visitor) {
-    return new DocumentLoader(targets, visitor, true).startLoading();
-  }
-
-  private CompletableFuture<Void> startLoading() {
-    loadGroups();
-    return completion;
+  long getVisitedBytes() {
+    return visitedBytes;
   }
 
   /**
-   * Returns the documents of the prefix of {@code targets} that fits in a response, at least the
-   * first, in the form of {@link #project}.
+   * Passes the document of each target to {@code visitor}, until that returns false.
+   *
+   * @param selector if not null, the visitor evaluates it, and may run on another thread
    */
-  static CompletableFuture<List<Document>> loadPrefix(
-      List<Target> targets, boolean includesBodies) {
-    return mapPrefix(targets, document -> project(document, includesBodies));
+  CompletableFuture<Void> visitDocuments(
+      List<Target> targets, @Nullable Selector selector, Predicate<Document> visitor) {
+    Scan scan = new Scan(targets, selector, visitor, false);
+    return selector != null && selector.isExpensive() && !targets.isEmpty()
+        ? expensiveScans.submitTask(scan::startScan)
+        : scan.startScan();
   }
 
-  /** As {@link #loadPrefix}, but returns the result of {@code mapper} for each whole document. */
-  static <T> CompletableFuture<List<T>> mapPrefix(
-      List<Target> targets, Function<Document, T> mapper) {
+  /** As {@link #visitDocuments}, with the full history of each document. */
+  CompletableFuture<Void> visitHistories(List<Target> targets, Predicate<Document> visitor) {
+    return new Scan(targets, null, visitor, true).startScan();
+  }
+
+  /** Maps the prefix of {@code targets} that fits in a response, at least the first. */
+  <T> CompletableFuture<List<T>> mapPrefix(
+      List<Target> targets, @Nullable Selector selector, Function<Document, T> mapper) {
     List<T> results = new ArrayList<>();
     long[] sizeBytes = {0};
     return visitDocuments(
             targets,
+            selector,
             document -> {
               results.add(mapper.apply(document));
               sizeBytes[0] += document.getContentSizeBytes();
-              return sizeBytes[0] < MAX_RESPONSE_BYTES;
+              return sizeBytes[0] < maxResponseBytes;
             })
         .thenApply(_ -> results);
   }
@@ -115,45 +129,100 @@ public final class DocumentLoader {
     return DocumentCodec.readDocument(buffer, DocumentCodec.readKey(buffer));
   }
 
-  /** Iterates while the records are cached, because a recursion could overflow the stack. */
-  private void loadGroups() {
-    while (!completion.isDone()) {
-      CompletableFuture<Void> group = loadGroup().thenAccept(this::visitGroup);
-      if (!group.isDone() || group.isCompletedExceptionally()) {
-        group
-            .thenRun(this::loadGroups)
-            .whenComplete(
-                (_, failure) -> {
-                  if (failure != null) {
-                    completion.completeExceptionally(failure);
-                  }
-                });
-        return;
+  /** One pass over a list of targets. */
+  private final class Scan {
+    private final List<Target> targets;
+    private final @Nullable Selector selector;
+    private final Predicate<Document> visitor;
+    private final boolean needsFullHistory;
+    private final ArrayDeque<Document> loadedDocuments = new ArrayDeque<>();
+    private final CompletableFuture<Void> completion = new CompletableFuture<>();
+    private int loadedCount;
+    private long loadedBytes;
+    private boolean isStopped;
+
+    Scan(
+        List<Target> targets,
+        @Nullable Selector selector,
+        Predicate<Document> visitor,
+        boolean needsFullHistory) {
+      this.targets = targets;
+      this.selector = selector;
+      this.visitor = visitor;
+      this.needsFullHistory = needsFullHistory;
+    }
+
+    CompletableFuture<Void> startScan() {
+      if (targets.isEmpty()) {
+        return CompletableFuture.completedFuture(null);
       }
+      long estimatedBytes =
+          Math.min(
+              (long) targets.size() * ESTIMATED_DOCUMENT_BYTES, MAX_GROUP_BYTES + maxResponseBytes);
+      return loop.runWithMemory(
+          MemoryPool.BATCH,
+          estimatedBytes,
+          () -> {
+            runSteps();
+            return completion;
+          });
     }
-  }
 
-  private CompletableFuture<List<Document>> loadGroup() {
-    long fittingCount = (long) MAX_RESPONSE_BYTES * visitedCount / (visitedBytes + 1);
-    int groupSize =
-        visitedCount == 0 ? FIRST_GROUP_SIZE : Math.clamp(fittingCount, 1, MAX_GROUP_SIZE);
-    List<CompletableFuture<Document>> loads = new ArrayList<>(groupSize);
-    int end = Math.min(targets.size(), visitedCount + groupSize);
-    for (Target target : targets.subList(visitedCount, end)) {
-      loads.add(target.copy().load(target.key(), needsFullHistory));
-    }
-    return Futures.collectAll(loads);
-  }
-
-  private void visitGroup(List<Document> documents) {
-    boolean continues = true;
-    for (int index = 0; continues && index < documents.size(); index++) {
-      visitedCount++;
-      visitedBytes += documents.get(index).getContentSizeBytes();
-      continues = visitor.test(documents.get(index));
-    }
-    if (!continues || visitedCount == targets.size()) {
+    /** Iterates while the records are cached, because a recursion could overflow the stack. */
+    private void runSteps() {
+      while (!isStopped && (loadedCount < targets.size() || !loadedDocuments.isEmpty())) {
+        CompletableFuture<?> step = loadedDocuments.isEmpty() ? loadGroup() : visitGroup();
+        if (step.state() != Future.State.SUCCESS || loop.shouldYield()) {
+          step.thenRunAsync(this::runSteps, loop)
+              .exceptionally(
+                  failure -> {
+                    completion.completeExceptionally(failure);
+                    return null;
+                  });
+          return;
+        }
+      }
+      visitedBytes +=
+          loadedBytes - loadedDocuments.stream().mapToLong(Document::getContentSizeBytes).sum();
       completion.complete(null);
+    }
+
+    private CompletableFuture<Void> loadGroup() {
+      long fittingCount = (long) MAX_GROUP_BYTES * loadedCount / (loadedBytes + 1);
+      int groupSize =
+          loadedCount == 0 ? FIRST_GROUP_SIZE : Math.clamp(fittingCount, 1, MAX_GROUP_SIZE);
+      List<CompletableFuture<Document>> loads = new ArrayList<>(groupSize);
+      for (Target target :
+          targets.subList(loadedCount, Math.min(targets.size(), loadedCount + groupSize))) {
+        loads.add(target.copy().load(target.key(), needsFullHistory));
+      }
+      loadedCount += loads.size();
+      return Futures.collectAll(loads)
+          .thenAccept(
+              documents -> {
+                documents.forEach(document -> loadedBytes += document.getContentSizeBytes());
+                loadedDocuments.addAll(documents);
+              });
+    }
+
+    private CompletableFuture<?> visitGroup() {
+      if (selector != null
+          && (selector.isExpensive()
+              || loadedDocuments.element().getContentSizeBytes() > MAX_INLINE_BYTES)) {
+        return loop.offload(
+            () -> {
+              while (!isStopped && !loadedDocuments.isEmpty()) {
+                visitDocument();
+              }
+              return isStopped;
+            });
+      }
+      visitDocument();
+      return CompletableFuture.completedFuture(null);
+    }
+
+    private void visitDocument() {
+      isStopped = !visitor.test(loadedDocuments.remove());
     }
   }
 }

@@ -15,9 +15,12 @@ public final class Evaluation {
   private final DatabaseInfo database;
   private final int localNodeId;
   private final List<ShardStore> copies;
+  private final DocumentLoader loader;
   private final BitSet answeredShards;
 
-  Evaluation(DatabaseInfo database, int localNodeId, List<ShardStore> copies) {
+  Evaluation(
+      DatabaseInfo database, int localNodeId, List<ShardStore> copies, DocumentLoader loader) {
+    this.loader = loader;
     this.database = database;
     this.localNodeId = localNodeId;
     this.copies = copies;
@@ -31,6 +34,10 @@ public final class Evaluation {
 
   public List<ShardStore> getCopies() {
     return copies;
+  }
+
+  DocumentLoader getLoader() {
+    return loader;
   }
 
   int getCopyIndex(ShardStore copy) {

@@ -44,6 +44,11 @@ public final class FetchEvaluator
         targets.add(new Target(copy, key));
       }
     }
-    return DocumentLoader.loadPrefix(targets, parameters.includesBodies());
+    return evaluation
+        .getLoader()
+        .mapPrefix(
+            targets,
+            null,
+            document -> DocumentLoader.project(document, parameters.includesBodies()));
   }
 }

@@ -33,7 +33,7 @@ public final class FindEvaluator
           buffer.readLong(),
           Encoding.readList(buffer, Encoding::readString),
           Encoding.readList(buffer, IdRanges::read),
-          Selector.parse(Encoding.readBytes(buffer)),
+          Selector.parseLazily(Encoding.readBytes(buffer), false),
           Encoding.readVarInt(buffer),
           Encoding.readVarInt(buffer));
     }
@@ -93,7 +93,7 @@ public final class FindEvaluator
           new Codec<>(Parameters::write, Parameters::read),
           new Codec<>(Page::write, Page::read));
 
-  /** Bounds the time for which one message occupies the event loop. */
+  /** Bounds the duration of one message. */
   private static final int MAX_EXAMINED_BYTES = 2 << 20;
 
   private final IndexManager indexes;
@@ -106,7 +106,7 @@ public final class FindEvaluator
   public CompletableFuture<Page> evaluate(Evaluation evaluation, Parameters parameters) {
     return evaluation
         .<CopyPage>mapCopies(copy -> scanRanges(evaluation, copy, parameters, 0, new ArrayList<>()))
-        .thenCompose(pages -> new Filter(parameters, pages).loadMatches());
+        .thenCompose(pages -> new Filter(evaluation.getLoader(), parameters, pages).loadMatches());
   }
 
   /** Appends the entries of the ranges from {@code rangeIndex} on to {@code candidates}. */
@@ -149,6 +149,7 @@ public final class FindEvaluator
   /** Loads the scanned documents in entry order, until a limit is reached. */
   private static final class Filter {
     private final Parameters parameters;
+    private final DocumentLoader loader;
     private final JsonAnalyzer analyzer;
     private final List<Candidate> candidates = new ArrayList<>();
     private final List<Match> matches = new ArrayList<>();
@@ -157,7 +158,8 @@ public final class FindEvaluator
     private long examinedBytes;
     private long matchBytes;
 
-    Filter(Parameters parameters, List<CopyPage> pages) {
+    Filter(DocumentLoader loader, Parameters parameters, List<CopyPage> pages) {
+      this.loader = loader;
       this.parameters = parameters;
       this.analyzer = new JsonAnalyzer(parameters.fields());
       IdRange range = parameters.ranges().getFirst();
@@ -170,8 +172,11 @@ public final class FindEvaluator
     }
 
     CompletableFuture<Page> loadMatches() {
-      return DocumentLoader.visitDocuments(
-              candidates.stream().map(Candidate::target).toList(), this::examineDocument)
+      return loader
+          .visitDocuments(
+              candidates.stream().map(Candidate::target).toList(),
+              parameters.selector(),
+              this::examineDocument)
           .thenApply(
               _ ->
                   new Page(
@@ -194,7 +199,7 @@ public final class FindEvaluator
         matchBytes += document.getContentSizeBytes();
       }
       return matches.size() < parameters.matchLimit()
-          && matchBytes < DocumentLoader.MAX_RESPONSE_BYTES
+          && matchBytes < loader.getMaxResponseBytes()
           && examinedBytes < MAX_EXAMINED_BYTES;
     }
   }

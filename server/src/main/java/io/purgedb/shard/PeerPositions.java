@@ -164,13 +164,15 @@ public final class PeerPositions
     return rpc.call(
             nodeId,
             METHOD.method(),
-            new Request<>(database.name(), database.id(), shards, ranges),
+            new Request<>(database.name(), database.id(), shards, ranges.size(), ranges),
             TimeUnit.SECONDS.toNanos(5))
         .handle(
             (response, _) ->
                 response == null
                     ? List.of()
-                    : Objects.requireNonNullElse(response.result(), List.of()));
+                    : response.answers().stream()
+                        .flatMap(answer -> answer.result().stream())
+                        .toList());
   }
 
   private static ShardChanges applyListings(

@@ -32,7 +32,7 @@ public final class SearchEvaluator
    * @param parsedQuery saves the local node from parsing {@code text} again; it is not sent
    * @param afterKey only matches above it are hits, but all are counted
    * @param hitLimits by shard index, the number of hits to load; a missing element is 0
-   * @param speculationLimit the lowest shards that are expected to hold this many of the message's
+   * @param speculationLimit the lowest shards that are expected to hold this many of the database's
    *     matches load as many hits as the first shard that can have hits
    */
   public record Parameters(
@@ -43,11 +43,13 @@ public final class SearchEvaluator
       @Nullable DocumentKey afterKey,
       int[] hitLimits,
       int speculationLimit) {
-    int getHitLimit(int shard, long matchCount, int shardCount) {
+    /** {@code matchCount} is that of {@code searchedCount} of the {@code shardCount} shards. */
+    int getHitLimit(int shard, long matchCount, int searchedCount, int shardCount) {
       int firstShard = getFirstShard(afterKey, shardCount);
       boolean isSpeculated =
           shard > firstShard
-              && (shard - firstShard) * matchCount < (long) shardCount * speculationLimit;
+              && (shard - firstShard) * matchCount
+                  < shardCount * Math.ceilDiv((long) speculationLimit * searchedCount, shardCount);
       int index = isSpeculated ? firstShard : shard;
       return index < hitLimits.length ? hitLimits[index] : 0;
     }
@@ -154,7 +156,9 @@ public final class SearchEvaluator
                 index.id(),
                 search.query,
                 parameters.afterKey(),
-                (shard, matchCount) -> parameters.getHitLimit(shard, matchCount, shardCount));
+                (shard, matchCount) ->
+                    parameters.getHitLimit(
+                        shard, matchCount, evaluation.getCopies().size(), shardCount));
         return indexes
             .search(evaluation.getCopies(), request)
             .thenCompose(results -> search.loadHits(evaluation, results));
@@ -192,7 +196,7 @@ public final class SearchEvaluator
         if (result == null) {
           evaluation.declineCopy(copy);
         } else if (!result.keys().isEmpty()) {
-          loads.add(loadShardHits(copy, result));
+          loads.add(loadShardHits(evaluation.getLoader(), copy, result));
         } else if (result.totalHitCount() > 0) {
           countedShards.add(createShardHits(copy, result, List.of()));
         }
@@ -206,13 +210,16 @@ public final class SearchEvaluator
     }
 
     /** Leaves out, and does not count, a document that has stopped matching since the search. */
-    private CompletableFuture<ShardHits> loadShardHits(ShardStore copy, SearchResult result) {
+    private CompletableFuture<ShardHits> loadShardHits(
+        DocumentLoader loader, ShardStore copy, SearchResult result) {
       List<Target> targets = new ArrayList<>(result.keys().size());
       result.keys().forEach(key -> targets.add(new Target(copy, key)));
       List<Hit> hits = new ArrayList<>(targets.size());
       long[] maxSequence = {0};
-      return DocumentLoader.visitDocuments(
+      return loader
+          .visitDocuments(
               targets,
+              null,
               document -> {
                 int ordinal = copy.findOrdinal(document.key());
                 long sequence = ordinal < 0 ? Long.MAX_VALUE : copy.getUpdateSequence(ordinal);
@@ -241,7 +248,7 @@ public final class SearchEvaluator
         return new ShardHits(shard, totalCount, totalCount, hits);
       }
       // If the limit ended the search, another round must replace a hit that was left out.
-      boolean isExhausted = keyCount < parameters.getHitLimit(shard, totalCount, shardCount);
+      boolean isExhausted = keyCount < parameters.getHitLimit(shard, totalCount, 1, shardCount);
       return new ShardHits(shard, totalCount, isExhausted ? hits.size() : keyCount, hits);
     }
   }

@@ -2,31 +2,49 @@ package io.purgedb.shard;
 
 import io.netty.buffer.ByteBuf;
 import io.purgedb.model.Encoding;
+import io.purgedb.shard.ShardQuery.Answer;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
 import java.util.BitSet;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
- * A remote procedure that evaluates parameters {@code Q} on several shards of one database, and
- * returns one result {@code R} for all that the node can answer for.
+ * A remote procedure that evaluates parameters {@code Q} on several shards of one database. Any
+ * worker of a node accepts it, and returns one result {@code R} for each worker that owns a shard.
  *
- * @param hedgeDelayNanos how long a responsive node gets before other copies are asked too
+ * @param hedgeDelayNanos the longest time that a responsive node gets before other copies are asked
  */
-public record ShardMethod<Q, R>(Method<Request<Q>, Response<R>> method, long hedgeDelayNanos) {
+public record ShardMethod<Q, R>(
+    Method<Request<Q>, Response<R>> method, long hedgeDelayNanos, CopyAffinity affinity) {
+  /** What it costs if a copy other than the preferred one answers. */
+  public enum CopyAffinity {
+    /** Nothing, so a late call is hedged. */
+    NONE,
+    /** Repeated rows, so only a node that is persistently slow is avoided. */
+    WEAK,
+    /** A restart of the request, so latency is ignored. */
+    STRONG
+  }
+
   /** So long that a load peak does not multiply the load. */
   private static final long DEFAULT_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  public record Request<Q>(String databaseName, long databaseId, BitSet shards, Q parameters) {}
+  /** {@code queryShardCount} counts the shards of the query's messages to all nodes. */
+  public record Request<Q>(
+      String databaseName, long databaseId, BitSet shards, int queryShardCount, Q parameters) {}
 
   /**
-   * A node's answer.
+   * A node's answers, for disjoint shards. It declines the requested shards that neither member
+   * has.
    *
-   * @param shards the requested shards that {@code result} covers; the node declines the others
-   * @param result null exactly if {@code shards} is empty
+   * @param deferredShards those whose answers did not fit, and that the caller must request again
    */
-  public record Response<R>(BitSet shards, @Nullable R result) {}
+  public record Response<R>(List<Answer<R>> answers, BitSet deferredShards) {
+    public Response(List<Answer<R>> answers) {
+      this(answers, new BitSet());
+    }
+  }
 
   public static <Q, R> ShardMethod<Q, R> create(
       int id, Codec<Q> parameterCodec, Codec<R> resultCodec) {
@@ -36,6 +54,7 @@ public record ShardMethod<Q, R>(Method<Request<Q>, Response<R>> method, long hed
               Encoding.writeString(buffer, request.databaseName());
               Encoding.writeVarLong(buffer, request.databaseId());
               writeShards(buffer, request.shards());
+              Encoding.writeVarLong(buffer, request.queryShardCount());
               parameterCodec.writer().accept(buffer, request.parameters());
             },
             buffer ->
@@ -43,27 +62,39 @@ public record ShardMethod<Q, R>(Method<Request<Q>, Response<R>> method, long hed
                     Encoding.readString(buffer),
                     Encoding.readVarLong(buffer),
                     readShards(buffer),
+                    Encoding.readVarInt(buffer),
                     parameterCodec.reader().apply(buffer)));
     Codec<Response<R>> responseCodec =
         new Codec<>(
             (buffer, response) -> {
-              writeShards(buffer, response.shards());
-              R result = response.result();
-              if (result != null) {
-                resultCodec.writer().accept(buffer, result);
-              }
+              Encoding.writeList(
+                  buffer,
+                  response.answers(),
+                  (output, answer) -> {
+                    writeShards(output, answer.shards());
+                    resultCodec.writer().accept(output, answer.result());
+                  });
+              writeShards(buffer, response.deferredShards());
             },
-            buffer -> {
-              BitSet shards = readShards(buffer);
-              return new Response<>(
-                  shards, shards.isEmpty() ? null : resultCodec.reader().apply(buffer));
-            });
+            buffer ->
+                new Response<>(
+                    Encoding.readList(
+                        buffer,
+                        input ->
+                            new Answer<>(readShards(input), resultCodec.reader().apply(input))),
+                    readShards(buffer)));
     return new ShardMethod<>(
-        new Method<>(id, requestCodec, responseCodec), DEFAULT_HEDGE_DELAY_NANOS);
+        new Method<>(id, requestCodec, responseCodec).asSheddable(),
+        DEFAULT_HEDGE_DELAY_NANOS,
+        CopyAffinity.NONE);
   }
 
   ShardMethod<Q, R> withHedgeDelayNanos(long delayNanos) {
-    return new ShardMethod<>(method, delayNanos);
+    return new ShardMethod<>(method, delayNanos, affinity);
+  }
+
+  public ShardMethod<Q, R> withAffinity(CopyAffinity newAffinity) {
+    return new ShardMethod<>(method, hedgeDelayNanos, newAffinity);
   }
 
   private static void writeShards(ByteBuf buffer, BitSet shards) {

@@ -4,73 +4,140 @@ import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.model.ShardId;
 import io.purgedb.replication.sync.Barrier;
+import io.purgedb.runtime.EventLoop;
+import io.purgedb.runtime.Futures;
+import io.purgedb.runtime.TaskLimiter;
 import io.purgedb.shard.ShardMethod.Request;
 import io.purgedb.shard.ShardMethod.Response;
+import io.purgedb.shard.ShardQuery.Answer;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.storage.Store;
 import io.purgedb.transport.Rpc;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the steps that let one copy answer alone. The barrier gives it every saved write and purge,
- * the evaluator catches up its indexes and reads, and the final sync keeps state that a crash could
- * undo from leaving the node.
+ * Divides a request among the workers of the node, and on each runs the steps that let one copy
+ * answer alone. The barrier gives it every saved write and purge, the evaluator catches up its
+ * indexes and reads, and the final sync keeps state that a crash could undo from leaving the node.
  */
 public final class ShardResponder {
-  private record LocalShards(
-      long databaseId, List<List<Integer>> placement, BitSet indexes, List<ShardId> shards) {}
+  private record Registration<Q, R>(ShardEvaluator<Q, R> evaluator, Barrier barrier) {}
 
+  /** The answer of one worker, or null if it declines, and a bound of its documents' size. */
+  private record WorkerResult<R>(@Nullable Answer<R> answer, long sizeBytes) {}
+
+  /** A response exceeds this by the answer of one worker at most. */
+  private static final long MAX_MESSAGE_BYTES = 16 << 20;
+
+  private final EventLoop loop;
   private final Rpc rpc;
   private final Store store;
   private final Barrier barrier;
   private final MetadataService metadata;
-  private @Nullable LocalShards last;
+  private final Map<Integer, Registration<?, ?>> registrationsByMethodId = new HashMap<>();
 
-  public ShardResponder(Rpc rpc, Store store, Barrier barrier, MetadataService metadata) {
+  /** Limits the threads that expensive selectors take from the event loops. */
+  private final TaskLimiter expensiveScans = new TaskLimiter(2);
+
+  /** The responders of the node, in worker order. Empty until the node has started. */
+  private volatile List<ShardResponder> responders = List.of();
+
+  public ShardResponder(
+      EventLoop loop, Rpc rpc, Store store, Barrier barrier, MetadataService metadata) {
+    this.loop = loop;
     this.rpc = rpc;
     this.store = store;
     this.barrier = barrier;
     this.metadata = metadata;
   }
 
+  /** Sets the responders of all workers of the node, in worker order. Thread-safe. */
+  public void setResponders(List<ShardResponder> nodeResponders) {
+    responders = nodeResponders;
+  }
+
   public <Q, R> void register(ShardMethod<Q, R> method, ShardEvaluator<Q, R> evaluator) {
-    rpc.register(method.method(), request -> serveRequest(request, evaluator));
+    register(method, evaluator, barrier);
   }
 
-  private <Q, R> CompletableFuture<Response<R>> serveRequest(
-      Request<Q> request, ShardEvaluator<Q, R> evaluator) {
+  /** Registers a method that waits for {@code methodBarrier} instead of the worker's barrier. */
+  public <Q, R> void register(
+      ShardMethod<Q, R> method, ShardEvaluator<Q, R> evaluator, Barrier methodBarrier) {
+    registrationsByMethodId.put(method.method().id(), new Registration<>(evaluator, methodBarrier));
+    rpc.register(method.method(), request -> dispatchRequest(method, request));
+  }
+
+  private <Q, R> CompletableFuture<Response<R>> dispatchRequest(
+      ShardMethod<Q, R> method, Request<Q> request) {
     DatabaseInfo database = metadata.getCurrent().databases().get(request.databaseName());
-    if (database == null || database.id() != request.databaseId()) {
-      return declineShards();
+    List<ShardResponder> owners = responders;
+    if (database == null || database.id() != request.databaseId() || owners.isEmpty()) {
+      return CompletableFuture.completedFuture(new Response<>(List.of()));
     }
-    return barrier
-        .await(listLocalShards(database, request.shards()))
-        .thenCompose(currentShards -> evaluateShards(database, currentShards, evaluator, request));
+    List<List<ShardId>> shardsByWorker = new ArrayList<>(owners.size());
+    owners.forEach(_ -> shardsByWorker.add(new ArrayList<>()));
+    Integer localNodeId = rpc.getLocalNodeId();
+    BitSet requested = request.shards();
+    for (int index = requested.nextSetBit(0); index >= 0; index = requested.nextSetBit(index + 1)) {
+      if (database.placement().get(index).contains(localNodeId)) {
+        ShardId shard = new ShardId(database.id(), index);
+        shardsByWorker.get(shard.getWorkerIndex(owners.size())).add(shard);
+      }
+    }
+    List<CompletableFuture<WorkerResult<R>>> results = new ArrayList<>(owners.size());
+    for (int workerIndex = 0; workerIndex < owners.size(); workerIndex++) {
+      ShardResponder owner = owners.get(workerIndex);
+      List<ShardId> shards = shardsByWorker.get(workerIndex);
+      if (!shards.isEmpty()) {
+        results.add(
+            CompletableFuture.completedFuture(shards)
+                .thenComposeAsync(
+                    _ -> owner.serveShards(method, request, database, shards), owner.loop));
+      }
+    }
+    return Futures.collectAll(results)
+        .whenCompleteAsync((_, _) -> {}, loop)
+        .thenApply(ShardResponder::createResponse);
   }
 
-  /** Consecutive searches name the same shards, so the last result is kept. */
-  @SuppressWarnings("ReferenceEquality") // Changed metadata has a new instance.
-  private List<ShardId> listLocalShards(DatabaseInfo database, BitSet indexes) {
-    if (last == null
-        || last.placement != database.placement()
-        || last.databaseId != database.id()
-        || !last.indexes.equals(indexes)) {
-      List<ShardId> shards =
-          indexes.stream()
-              .filter(index -> database.placement().get(index).contains(rpc.getLocalNodeId()))
-              .mapToObj(index -> new ShardId(database.id(), index))
-              .toList();
-      last = new LocalShards(database.id(), database.placement(), indexes, shards);
+  private static <R> Response<R> createResponse(List<WorkerResult<R>> results) {
+    Response<R> response = new Response<>(new ArrayList<>(results.size()));
+    long sizeBytes = 0;
+    for (WorkerResult<R> result : results) {
+      Answer<R> answer = result.answer;
+      if (answer != null && sizeBytes < MAX_MESSAGE_BYTES) {
+        response.answers().add(answer);
+        sizeBytes += result.sizeBytes;
+      } else if (answer != null) {
+        response.deferredShards().or(answer.shards());
+      }
     }
-    return last.shards;
+    return response;
   }
 
-  private <Q, R> CompletableFuture<Response<R>> evaluateShards(
+  private <Q, R> CompletableFuture<WorkerResult<R>> serveShards(
+      ShardMethod<Q, R> method, Request<Q> request, DatabaseInfo database, List<ShardId> shards) {
+    @SuppressWarnings("unchecked") // A method id has one pair of types.
+    Registration<Q, R> registration =
+        (Registration<Q, R>)
+            Objects.requireNonNull(registrationsByMethodId.get(method.method().id()));
+    return registration
+        .barrier
+        .await(shards)
+        .thenCompose(
+            currentShards ->
+                evaluateShards(database, currentShards, registration.evaluator, request));
+  }
+
+  private <Q, R> CompletableFuture<WorkerResult<R>> evaluateShards(
       DatabaseInfo database,
       List<ShardId> shards,
       ShardEvaluator<Q, R> evaluator,
@@ -85,7 +152,10 @@ public final class ShardResponder {
     if (copies.isEmpty()) {
       return declineShards();
     }
-    Evaluation evaluation = new Evaluation(database, rpc.getLocalNodeId(), copies);
+    DocumentLoader loader =
+        new DocumentLoader(
+            loop, expensiveScans, (double) copies.size() / request.queryShardCount());
+    Evaluation evaluation = new Evaluation(database, rpc.getLocalNodeId(), copies, loader);
     long[] integrityIds = getIntegrityIds(copies);
     return evaluator
         .evaluate(evaluation, request.parameters())
@@ -97,7 +167,11 @@ public final class ShardResponder {
                     : (evaluator.awaitsSync()
                             ? CompletableFuture.<Void>completedFuture(null)
                             : store.awaitSync())
-                        .thenApply(_ -> new Response<>(evaluation.getAnsweredShards(), result)));
+                        .thenApply(
+                            _ ->
+                                new WorkerResult<>(
+                                    new Answer<>(evaluation.getAnsweredShards(), result),
+                                    loader.getVisitedBytes())));
   }
 
   /** A copy that finds a damaged record forgets its key, so a concurrent result may lack a row. */
@@ -107,7 +181,7 @@ public final class ShardResponder {
     return integrityIds;
   }
 
-  private static <R> CompletableFuture<Response<R>> declineShards() {
-    return CompletableFuture.completedFuture(new Response<>(new BitSet(), null));
+  private static <R> CompletableFuture<WorkerResult<R>> declineShards() {
+    return CompletableFuture.completedFuture(new WorkerResult<>(null, 0));
   }
 }

@@ -87,7 +87,8 @@ public final class StateScan implements ShardEvaluator<StateScan.Request, StateS
       Codec.createForList(DocumentCodec::writeKeyedDocument, DocumentCodec::readKeyedDocument);
 
   public static final ShardMethod<Request, Page> METHOD =
-      ShardMethod.create(122, Request.CODEC, Page.CODEC);
+      ShardMethod.create(122, Request.CODEC, Page.CODEC)
+          .withAffinity(ShardMethod.CopyAffinity.STRONG);
 
   // Both bound the event loop time of one page.
   private static final int MAX_DOCUMENT_COUNT = 512;
@@ -113,7 +114,7 @@ public final class StateScan implements ShardEvaluator<StateScan.Request, StateS
       return completedFuture(new Page(start, List.of()));
     }
     return start.nextOrdinal() < start.endOrdinal()
-        ? readOrdinals(copy, request.scope(), start)
+        ? readOrdinals(evaluation.getLoader(), copy, request.scope(), start)
         : readColdEntries(copy, start);
   }
 
@@ -127,7 +128,8 @@ public final class StateScan implements ShardEvaluator<StateScan.Request, StateS
                     page.entries().stream().map(ColdEntry::state).toList()));
   }
 
-  private static CompletableFuture<Page> readOrdinals(ShardStore copy, Scope scope, Cursor start) {
+  private static CompletableFuture<Page> readOrdinals(
+      DocumentLoader loader, ShardStore copy, Scope scope, Cursor start) {
     long endColdSequence = copy.getColdSequence();
     List<DocumentLoader.Target> targets = new ArrayList<>();
     IntArrayList ordinals = new IntArrayList();
@@ -145,12 +147,13 @@ public final class StateScan implements ShardEvaluator<StateScan.Request, StateS
     ordinals.add(ordinal);
     List<Document> documents = new ArrayList<>();
     long[] sizeBytes = {0};
-    return DocumentLoader.visitHistories(
+    return loader
+        .visitHistories(
             targets,
             document -> {
               documents.add(document);
               sizeBytes[0] += estimateSizeBytes(document);
-              return sizeBytes[0] < DocumentLoader.MAX_RESPONSE_BYTES;
+              return sizeBytes[0] < loader.getMaxResponseBytes();
             })
         .thenApply(
             _ ->

@@ -33,9 +33,10 @@ public final class BulkThrottle implements DocumentService {
   /** Returns whether the indexes of the copies have a backlog. */
   public static final ShardMethod<Parameters, Boolean> METHOD =
       ShardMethod.create(
-          58,
-          Codec.createForConstant(new Parameters()),
-          new Codec<>(ByteBuf::writeBoolean, ByteBuf::readBoolean));
+              58,
+              Codec.createForConstant(new Parameters()),
+              new Codec<>(ByteBuf::writeBoolean, ByteBuf::readBoolean))
+          .withAffinity(ShardMethod.CopyAffinity.STRONG);
 
   public static final int CHECK_INTERVAL_BYTES = 4 << 20;
   public static final long MAX_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);

@@ -9,15 +9,17 @@ import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Assigns shards to nodes. A shard goes to its preferred copy, else to the local copy, else to the
- * node that holds most of the unassigned shards (a greedy set cover). A node that is not responsive
- * is chosen only for a shard that has no other candidate.
+ * Assigns shards to nodes. A shard goes to its preferred copy, else to the local copy, else to that
+ * in the local zone, else to the node that holds most of the unassigned shards (a greedy set
+ * cover). A node that is not responsive is chosen only for a shard that has no other candidate.
  */
 final class CopySelector {
   private final int localNodeId;
   private final IntPredicate isResponsive;
+  private final IntPredicate isInLocalZone;
 
-  CopySelector(int localNodeId, IntPredicate isResponsive) {
+  CopySelector(int localNodeId, IntPredicate isResponsive, IntPredicate isInLocalZone) {
+    this.isInLocalZone = isInLocalZone;
     this.localNodeId = localNodeId;
     this.isResponsive = isResponsive;
   }
@@ -41,8 +43,11 @@ final class CopySelector {
           && (assignment.containsKey((int) nodeIds.get(copyIndex))
               || isAvailable(nodeIds.get(copyIndex), excludedNodes))) {
         addShard(assignment, nodeIds.get(copyIndex), shard);
-      } else if (!excludedNodes.get(localNodeId) && nodeIds.contains(localNodeId)) {
-        addShard(assignment, localNodeId, shard);
+        continue;
+      }
+      int nearNodeId = findNearNode(nodeIds, excludedNodes);
+      if (nearNodeId >= 0) {
+        addShard(assignment, nearNodeId, shard);
       } else if (!addCandidates(candidates, nodeIds, shard, excludedNodes)) {
         return null;
       }
@@ -55,6 +60,19 @@ final class CopySelector {
       candidates.values().removeIf(BitSet::isEmpty);
     }
     return assignment;
+  }
+
+  /** Returns the local node, else a node of its zone, if that is available; or else -1. */
+  private int findNearNode(List<Integer> nodeIds, BitSet excludedNodes) {
+    if (nodeIds.contains(localNodeId) && isAvailable(localNodeId, excludedNodes)) {
+      return localNodeId;
+    }
+    for (int nodeId : nodeIds) {
+      if (isInLocalZone.test(nodeId) && isAvailable(nodeId, excludedNodes)) {
+        return nodeId;
+      }
+    }
+    return -1;
   }
 
   private boolean isAvailable(int nodeId, BitSet excludedNodes) {

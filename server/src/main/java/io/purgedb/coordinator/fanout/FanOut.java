@@ -2,28 +2,31 @@ package io.purgedb.coordinator.fanout;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.model.ShardId;
-import io.purgedb.runtime.Futures;
 import io.purgedb.shard.ShardQuery;
 import io.purgedb.shard.ShardQuery.Answer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 
-/** Splits a request among the local workers that own its shards. Thread-safe. */
+/** Sends the queries of one node, through its workers in turn. Thread-safe. */
 public final class FanOut {
   private final List<QueryWorker> workers;
+  private final SlowNodes slowNodes = new SlowNodes();
+  private final AtomicInteger queryCount = new AtomicInteger();
 
   public FanOut(List<QueryWorker> workers) {
     this.workers = workers;
+    QueryWorker.connectWorkers(workers);
   }
 
   /** Returns answers whose shards partition those of {@code query}, or fails with status 503. */
   public <Q, R> CompletableFuture<List<Answer<R>>> run(ShardQuery<Q, R> query) {
-    return Futures.concatenateAll(
-        mapWorkers(
-            query.database(), query.shards(), (worker, shards) -> worker.route(query, shards)));
+    return workers
+        .get(Math.floorMod(queryCount.getAndIncrement(), workers.size()))
+        .route(query, slowNodes);
   }
 
   /**

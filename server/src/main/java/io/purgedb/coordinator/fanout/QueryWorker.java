@@ -2,6 +2,7 @@ package io.purgedb.coordinator.fanout;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataService;
+import io.purgedb.cluster.NodeInfo;
 import io.purgedb.index.IndexManager;
 import io.purgedb.replication.sync.Barrier;
 import io.purgedb.replication.sync.ChangeCursors;
@@ -23,6 +24,7 @@ import io.purgedb.storage.Store;
 import io.purgedb.transport.Rpc;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -35,6 +37,7 @@ public final class QueryWorker {
   private final EventLoop loop;
   private final int localNodeId;
   private final ShardRouter router;
+  private final ShardResponder responder;
   private final CompactionService compactions;
 
   public QueryWorker(
@@ -47,9 +50,9 @@ public final class QueryWorker {
       MetadataService metadata) {
     this.loop = loop;
     this.localNodeId = rpc.getLocalNodeId();
-    this.router = new ShardRouter(loop, rpc);
+    this.router = new ShardRouter(loop, rpc, nodeId -> isInLocalZone(metadata, nodeId));
     this.compactions = new CompactionService(rpc, store, barrier, indexes);
-    ShardResponder responder = new ShardResponder(rpc, store, barrier, metadata);
+    this.responder = new ShardResponder(loop, rpc, store, barrier, metadata);
     responder.register(PurgeLogEvaluator.METHOD, new PurgeLogEvaluator());
     responder.register(StateScan.METHOD, new StateScan());
     responder.register(FetchEvaluator.METHOD, new FetchEvaluator());
@@ -61,12 +64,24 @@ public final class QueryWorker {
     responder.register(FindEvaluator.METHOD, new FindEvaluator(indexes));
     responder.register(IndexInfoEvaluator.METHOD, new IndexInfoEvaluator(indexes));
     responder.register(SearchEvaluator.METHOD, new SearchEvaluator(indexes));
-    ShardResponder responderWithoutBarrier =
-        new ShardResponder(rpc, store, CompletableFuture::completedFuture, metadata);
-    responderWithoutBarrier.register(
+    responder.register(
         BulkThrottle.METHOD,
         (evaluation, _) ->
-            CompletableFuture.completedFuture(indexes.hasBacklog(evaluation.getCopies())));
+            CompletableFuture.completedFuture(indexes.hasBacklog(evaluation.getCopies())),
+        CompletableFuture::completedFuture);
+  }
+
+  /** Lets each of the node's {@code workers} accept requests for the shards of all. */
+  static void connectWorkers(List<QueryWorker> workers) {
+    List<ShardResponder> responders = workers.stream().map(worker -> worker.responder).toList();
+    responders.forEach(responder -> responder.setResponders(responders));
+  }
+
+  private boolean isInLocalZone(MetadataService metadata, int nodeId) {
+    Map<Integer, NodeInfo> nodes = metadata.getCurrent().nodes();
+    NodeInfo local = nodes.get(localNodeId);
+    NodeInfo other = nodes.get(nodeId);
+    return local != null && other != null && local.sharesZoneWith(other);
   }
 
   public EventLoop getLoop() {
@@ -77,8 +92,8 @@ public final class QueryWorker {
     return localNodeId;
   }
 
-  <Q, R> CompletableFuture<List<Answer<R>>> route(ShardQuery<Q, R> query, BitSet shards) {
-    return runOnLoop(() -> router.route(query, shards));
+  <Q, R> CompletableFuture<List<Answer<R>>> route(ShardQuery<Q, R> query, SlowNodes slowNodes) {
+    return runOnLoop(() -> router.route(query, slowNodes));
   }
 
   public CompletableFuture<Boolean> callCompactors(

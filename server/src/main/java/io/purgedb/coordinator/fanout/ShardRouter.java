@@ -3,6 +3,8 @@ package io.purgedb.coordinator.fanout;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
+import io.purgedb.runtime.scheduler.WorkClass;
+import io.purgedb.shard.ShardMethod.CopyAffinity;
 import io.purgedb.shard.ShardMethod.Request;
 import io.purgedb.shard.ShardMethod.Response;
 import io.purgedb.shard.ShardQuery;
@@ -14,15 +16,21 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Obtains exactly one answer for each shard that one worker owns. Shards that a node declines,
- * fails or is slow on go to their other copies.
+ * Obtains exactly one answer for each shard of a query, with one message for each node. Shards that
+ * a node declines, fails or is slow on go to their other copies.
  */
 public final class ShardRouter {
-  /** How often a pending call checks whether its node has become unresponsive. */
-  private static final long CHECK_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  /** How often a pending call checks whether it is late, or its node has become unresponsive. */
+  private static final long CHECK_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  /** A call is late after this multiple of the latency of other copies, plus the margin. */
+  private static final int LATE_FACTOR = 3;
+
+  private static final long LATE_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   /** A query may have to wait for the first build of an index. */
   private static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
@@ -37,54 +45,43 @@ public final class ShardRouter {
 
   private final EventLoop loop;
   private final Rpc rpc;
-  private final CopySelector selector;
+  private final IntPredicate isInLocalZone;
   private final List<Call<?, ?>> watchedCalls = new ArrayList<>();
   private boolean isCheckScheduled;
 
-  public ShardRouter(EventLoop loop, Rpc rpc) {
+  public ShardRouter(EventLoop loop, Rpc rpc, IntPredicate isInLocalZone) {
     this.loop = loop;
     this.rpc = rpc;
-    this.selector = new CopySelector(rpc.getLocalNodeId(), rpc::isResponsive);
+    this.isInLocalZone = isInLocalZone;
   }
 
-  /** Returns answers whose shards partition {@code shards}, or fails with status 503. */
-  public <Q, R> CompletableFuture<List<Answer<R>>> route(ShardQuery<Q, R> query, BitSet shards) {
+  /** Returns answers whose shards partition those of {@code query}, or fails with status 503. */
+  public <Q, R> CompletableFuture<List<Answer<R>>> route(
+      ShardQuery<Q, R> query, SlowNodes slowNodes) {
     return routeWithRetries(
-        query, shards, loop.getNanos() + RETRY_WINDOW_NANOS, FIRST_RETRY_DELAY_NANOS);
+        query, slowNodes, loop.getNanos() + RETRY_WINDOW_NANOS, FIRST_RETRY_DELAY_NANOS);
   }
 
   private <Q, R> CompletableFuture<List<Answer<R>>> routeWithRetries(
-      ShardQuery<Q, R> query, BitSet shards, long deadlineNanos, long delayNanos) {
-    return callNodes(query, shards, new BitSet())
+      ShardQuery<Q, R> query, SlowNodes slowNodes, long deadlineNanos, long delayNanos) {
+    Attempt<Q, R> attempt = new Attempt<>(query, slowNodes);
+    return attempt
+        .callNodes(query.shards(), new BitSet())
         .exceptionallyCompose(
             failure ->
                 DatabaseException.hasStatus(failure, 503)
+                        && !attempt.isShed
                         && deadlineNanos - loop.getNanos() > delayNanos
                     ? loop.delay(delayNanos)
                         .thenCompose(
-                            _ -> routeWithRetries(query, shards, deadlineNanos, 2 * delayNanos))
+                            _ -> routeWithRetries(query, slowNodes, deadlineNanos, 2 * delayNanos))
                     : CompletableFuture.failedFuture(failure));
-  }
-
-  private <Q, R> CompletableFuture<List<Answer<R>>> callNodes(
-      ShardQuery<Q, R> query, BitSet shards, BitSet excludedNodes) {
-    Int2ObjectMap<BitSet> assignment =
-        selector.assignShards(
-            query.database().placement(), shards, query.getPreferredCopy(), excludedNodes);
-    if (assignment == null) {
-      return CompletableFuture.failedFuture(createUnavailableError());
-    }
-    List<CompletableFuture<List<Answer<R>>>> futures = new ArrayList<>(assignment.size());
-    assignment.forEach(
-        (nodeId, nodeShards) ->
-            futures.add(new Call<>(query, nodeId, nodeShards, excludedNodes).start()));
-    return Futures.concatenateAll(futures);
   }
 
   private void scheduleCheck() {
     if (!isCheckScheduled && !watchedCalls.isEmpty()) {
       isCheckScheduled = true;
-      loop.schedule(CHECK_PERIOD_NANOS, this::checkCalls);
+      loop.schedule(WorkClass.QUERY, CHECK_PERIOD_NANOS, this::checkCalls);
     }
   }
 
@@ -102,9 +99,72 @@ public final class ShardRouter {
     scheduleCheck();
   }
 
-  private static DatabaseException createUnavailableError() {
-    return DatabaseException.createUnavailable(
-        "At least one shard has no copy that can answer: it lacks a quorum, or its index is building.");
+  private static long computeLateDelay(long referenceLatencyNanos) {
+    return LATE_FACTOR * referenceLatencyNanos + LATE_MARGIN_NANOS;
+  }
+
+  /**
+   * One attempt to answer a query. Its calls do similar work, so their latencies are comparable.
+   */
+  private final class Attempt<Q, R> {
+    final ShardQuery<Q, R> query;
+    final SlowNodes slowNodes;
+    final CopyAffinity affinity;
+    final WorkClass workClass = loop.getWorkClass();
+    final int shardCount;
+    boolean isShed;
+
+    /** The age from which a call is late. It is known once half of the shards have an answer. */
+    long lateDelayNanos = Long.MAX_VALUE;
+
+    private final long startNanos = loop.getNanos();
+    private final CopySelector selector;
+    private int answeredShardCount;
+
+    Attempt(ShardQuery<Q, R> query, SlowNodes slowNodes) {
+      this.query = query;
+      this.slowNodes = slowNodes;
+      affinity = query.method().affinity();
+      shardCount = query.shards().cardinality();
+      int probedNodeId = affinity == CopyAffinity.STRONG ? -1 : slowNodes.acquireProbe(startNanos);
+      selector =
+          new CopySelector(
+              rpc.getLocalNodeId(),
+              nodeId -> rpc.isResponsive(nodeId) && (nodeId == probedNodeId || !isSlow(nodeId)),
+              isInLocalZone);
+    }
+
+    boolean isSlow(int nodeId) {
+      return affinity != CopyAffinity.STRONG && slowNodes.isSlow(nodeId);
+    }
+
+    CompletableFuture<List<Answer<R>>> callNodes(BitSet shards, BitSet excludedNodes) {
+      Int2ObjectMap<BitSet> assignment =
+          selector.assignShards(
+              query.database().placement(), shards, query.getPreferredCopy(), excludedNodes);
+      if (assignment == null) {
+        return CompletableFuture.failedFuture(createUnavailableError());
+      }
+      List<CompletableFuture<List<Answer<R>>>> futures = new ArrayList<>(assignment.size());
+      assignment.forEach(
+          (nodeId, nodeShards) ->
+              futures.add(new Call<>(this, nodeId, nodeShards, excludedNodes).start()));
+      return Futures.concatenateAll(futures);
+    }
+
+    void countAnswer(Answer<R> answer) {
+      answeredShardCount += answer.shards().cardinality();
+      if (lateDelayNanos == Long.MAX_VALUE && 2 * answeredShardCount >= shardCount) {
+        lateDelayNanos = computeLateDelay(loop.getNanos() - startNanos);
+      }
+    }
+
+    DatabaseException createUnavailableError() {
+      return DatabaseException.createUnavailable(
+          isShed
+              ? "The copies of at least one shard are overloaded."
+              : "At least one shard has no copy that can answer: it lacks a quorum, or its index is building.");
+    }
   }
 
   /**
@@ -112,6 +172,7 @@ public final class ShardRouter {
    * cannot be split by shard, so the first of the two that covers every shard wins.
    */
   private final class Call<Q, R> {
+    private final Attempt<Q, R> attempt;
     private final ShardQuery<Q, R> query;
     private final int nodeId;
     private final BitSet shards;
@@ -121,10 +182,12 @@ public final class ShardRouter {
     private long lastResponsiveNanos = startNanos;
     private boolean hasResponse;
     private boolean hasFallback;
+    private boolean isLatencyRecorded;
     private int pendingBranchCount = 1;
 
-    Call(ShardQuery<Q, R> query, int nodeId, BitSet shards, BitSet excludedNodes) {
-      this.query = query;
+    Call(Attempt<Q, R> attempt, int nodeId, BitSet shards, BitSet excludedNodes) {
+      this.attempt = attempt;
+      this.query = attempt.query;
       this.nodeId = nodeId;
       this.shards = shards;
       this.excludedNodes = excludedNodes;
@@ -136,17 +199,27 @@ public final class ShardRouter {
               query.database().name(),
               query.database().id(),
               shards,
+              attempt.shardCount,
               query.createParameters().apply(shards));
       rpc.call(nodeId, query.method().method(), request, CALL_TIMEOUT_NANOS)
           .whenComplete(this::receiveResponse);
       if (isPending()) {
         watchedCalls.add(this);
         scheduleCheck();
+        if (attempt.isSlow(nodeId)) {
+          startHedge();
+        }
       }
       return result;
     }
 
     private void receiveResponse(@Nullable Response<R> response, @Nullable Throwable failure) {
+      if (response != null && !response.answers().isEmpty() && !isLatencyRecorded) {
+        isLatencyRecorded = true;
+        if (loop.getNanos() - startNanos < attempt.lateDelayNanos) {
+          attempt.slowNodes.recordTimelyAnswer(nodeId);
+        }
+      }
       if (!isPending()) {
         return;
       }
@@ -155,22 +228,29 @@ public final class ShardRouter {
         result.completeExceptionally(failure);
         return;
       }
-      R value = response == null ? null : response.result();
+      attempt.isShed |=
+          failure != null
+              && DatabaseException.unwrap(failure) instanceof DatabaseException error
+              && Rpc.isShed(error);
+      List<Answer<R>> answers = response == null ? List.of() : response.answers();
+      BitSet deferredShards = response == null ? new BitSet() : response.deferredShards();
       BitSet declinedShards = (BitSet) shards.clone();
-      List<Answer<R>> answers = new ArrayList<>(1);
-      if (response != null && value != null) {
-        declinedShards.andNot(response.shards());
-        answers.add(new Answer<>(response.shards(), value));
+      for (Answer<R> answer : answers) {
+        declinedShards.andNot(answer.shards());
+        attempt.countAnswer(answer);
       }
       if (declinedShards.isEmpty()) {
         result.complete(answers);
       } else if (hasFallback && answers.isEmpty()) {
-        finishBranch(CompletableFuture.failedFuture(createUnavailableError()));
+        finishBranch(CompletableFuture.failedFuture(attempt.createUnavailableError()));
       } else {
+        declinedShards.andNot(deferredShards);
         finishBranch(
             Futures.concatenateAll(
                 List.of(
-                    CompletableFuture.completedFuture(answers), callOtherNodes(declinedShards))));
+                    CompletableFuture.completedFuture(answers),
+                    attempt.callNodes(deferredShards, excludedNodes),
+                    callOtherNodes(declinedShards))));
       }
     }
 
@@ -181,21 +261,50 @@ public final class ShardRouter {
     void checkProgress(long nowNanos) {
       boolean isResponsive = rpc.isResponsive(nodeId);
       lastResponsiveNanos = isResponsive ? nowNanos : lastResponsiveNanos;
-      if (!hasFallback
-          && (!isResponsive || nowNanos - startNanos >= query.method().hedgeDelayNanos())) {
-        hasFallback = true;
-        pendingBranchCount++;
-        finishBranch(callOtherNodes(shards));
+      if (!hasFallback && (!isResponsive || tryAcquireHedge(nowNanos - startNanos))) {
+        loop.runAs(attempt.workClass, this::startHedge);
       } else if (nowNanos - lastResponsiveNanos >= SILENCE_TIMEOUT_NANOS
           || nowNanos - startNanos >= CALL_TIMEOUT_NANOS) {
-        receiveResponse(null, createUnavailableError());
+        loop.runAs(
+            attempt.workClass, () -> receiveResponse(null, attempt.createUnavailableError()));
+      }
+    }
+
+    private boolean tryAcquireHedge(long ageNanos) {
+      return ageNanos >= query.method().hedgeDelayNanos()
+          || attempt.isSlow(nodeId)
+          || (attempt.affinity == CopyAffinity.NONE
+              && ageNanos >= attempt.lateDelayNanos
+              && attempt.slowNodes.tryAcquireHedge());
+    }
+
+    /** The node loses if its call is still pending when the hedge's latency makes it late. */
+    private void startHedge() {
+      hasFallback = true;
+      pendingBranchCount++;
+      long hedgeStartNanos = loop.getNanos();
+      CompletableFuture<List<Answer<R>>> hedge = callOtherNodes(shards);
+      hedge.thenRun(
+          () -> {
+            long nowNanos = loop.getNanos();
+            long lateDelayNanos =
+                Math.min(attempt.lateDelayNanos, computeLateDelay(nowNanos - hedgeStartNanos));
+            loop.schedule(Math.max(0, startNanos + lateDelayNanos - nowNanos), this::recordLoss);
+          });
+      finishBranch(hedge);
+    }
+
+    private void recordLoss() {
+      if (!isLatencyRecorded && rpc.isResponsive(nodeId)) {
+        isLatencyRecorded = true;
+        attempt.slowNodes.recordLoss(nodeId, loop.getNanos());
       }
     }
 
     private CompletableFuture<List<Answer<R>>> callOtherNodes(BitSet remainingShards) {
       BitSet triedNodes = (BitSet) excludedNodes.clone();
       triedNodes.set(nodeId);
-      return callNodes(query, remainingShards, triedNodes);
+      return attempt.callNodes(remainingShards, triedNodes);
     }
 
     private void finishBranch(CompletableFuture<List<Answer<R>>> branch) {

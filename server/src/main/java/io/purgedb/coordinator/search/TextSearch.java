@@ -26,16 +26,13 @@ import org.jspecify.annotations.Nullable;
  * One text query. Hits are ordered by key, and so by shard, which lets it load little more than the
  * hits that it returns.
  *
- * <p>The first round counts in every shard. Keys are uniform, so each message can tell from its own
+ * <p>The first round counts in every shard. Keys are uniform, so each worker can tell from its own
  * count which shards probably hold the first hits, and loads theirs. A further round asks only the
  * shards whose hits are still missing.
  */
 public final class TextSearch {
   /** A third round needs a hit that changes between the search of its index and its load. */
   private static final int MAX_ROUND_COUNT = 16;
-
-  /** Every coordinator prefers the same copy, so that the others can index in large batches. */
-  private static final int QUERIED_COPY = 0;
 
   private final FanOut fanOut;
   private final DatabaseInfo database;
@@ -90,23 +87,22 @@ public final class TextSearch {
     if (++roundCount > MAX_ROUND_COUNT) {
       throw DatabaseException.createUnavailable("The matching documents keep changing.");
     }
-    int shardCount = database.getShardCount();
+    // On one replica set, all searches use the first copies, so the others index in large batches.
+    // On several, that would take a message to every node instead of one to each set.
+    int preferredCopy =
+        database.placement().getFirst().containsAll(database.placement().getLast())
+            ? 0
+            : ShardQuery.ANY_COPY;
     return fanOut
         .run(
             new ShardQuery<>(
                 database,
                 SearchEvaluator.METHOD,
                 shards,
-                subset ->
+                _ ->
                     new SearchEvaluator.Parameters(
-                        index.id(),
-                        text,
-                        partition,
-                        query,
-                        afterKey,
-                        hitLimits,
-                        Math.ceilDiv(speculationLimit * subset.cardinality(), shardCount)),
-                _ -> QUERIED_COPY))
+                        index.id(), text, partition, query, afterKey, hitLimits, speculationLimit),
+                _ -> preferredCopy))
         .thenCompose(
             answers -> {
               for (int shard = shards.nextSetBit(0);

@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.InMemoryMetadataService;
 import io.purgedb.coordinator.fanout.ShardRouter;
+import io.purgedb.coordinator.fanout.SlowNodes;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.shard.ShardMethod;
 import io.purgedb.shard.ShardMethod.Response;
@@ -26,6 +27,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -45,7 +47,10 @@ class ShardRouterTest {
   private final List<Integer> calledNodeIds = new ArrayList<>();
   private BiFunction<Integer, BitSet, CompletableFuture<Response<Integer>>> responder =
       ShardRouterTest::answerRequest;
+  private final List<Integer> zoneNodeIds = new ArrayList<>();
+  private final SlowNodes slowNodes = new SlowNodes();
   private SimulatedEventLoop routerLoop;
+  private Rpc routerRpc;
   private ShardRouter router;
 
   @BeforeEach
@@ -63,7 +68,8 @@ class ShardRouterTest {
           });
       if (nodeId == 0) {
         routerLoop = loop;
-        router = new ShardRouter(loop, rpc);
+        routerRpc = rpc;
+        router = new ShardRouter(loop, rpc, zoneNodeIds::contains);
       }
     }
   }
@@ -75,6 +81,56 @@ class ShardRouterTest {
         (shard, nodeId) ->
             assertThat(nodeId == 0).isEqualTo(database.placement().get(shard).contains(0)));
     assertThat(calledNodeIds).doesNotHaveDuplicates().hasSizeLessThan(CLUSTER_SIZE);
+  }
+
+  @Test
+  void prefersTheCopyInTheLocalZone() {
+    int shard =
+        IntStream.range(0, SHARD_COUNT)
+            .filter(next -> !database.placement().get(next).contains(0))
+            .findFirst()
+            .orElseThrow();
+    for (int nodeId : database.placement().get(shard)) {
+      zoneNodeIds.clear();
+      zoneNodeIds.add(nodeId);
+      assertThat(routeAll(_ -> ShardQuery.ANY_COPY)).containsEntry(shard, nodeId);
+    }
+  }
+
+  @Test
+  void slowNodeIsHedgedThenAvoidedAndUsedAgainAfterItRecovers() {
+    responder =
+        (nodeId, shards) ->
+            nodeId == 0
+                ? routerLoop
+                    .delay(Duration.ofMillis(300).toNanos())
+                    .thenCompose(_ -> answerRequest(0, shards))
+                : answerRequest(nodeId, shards);
+    for (int count = 0; count < 4; count++) {
+      assertThat(routeAll(_ -> 0).values()).doesNotContain(0);
+    }
+    calledNodeIds.clear();
+    routeAll(_ -> 0);
+    assertThat(calledNodeIds).doesNotContain(0);
+    responder = ShardRouterTest::answerRequest;
+    for (int count = 0; count < 3; count++) {
+      scheduler.runFor(Duration.ofSeconds(1));
+      routeAll(_ -> 0);
+    }
+    assertThat(routeAll(_ -> 0).values()).contains(0);
+  }
+
+  @Test
+  void requestsDeferredShardsAgainFromTheSameNode() {
+    responder =
+        (nodeId, shards) -> {
+          BitSet answered = shards.get(0, shards.nextSetBit(0) + 1);
+          BitSet deferred = (BitSet) shards.clone();
+          deferred.andNot(answered);
+          return CompletableFuture.completedFuture(
+              new Response<>(List.of(new Answer<>(answered, nodeId)), deferred));
+        };
+    routeAll(_ -> 1).forEach((shard, nodeId) -> assertThat(nodeId).isEqualTo(getNodeId(shard, 1)));
   }
 
   @Test
@@ -90,6 +146,8 @@ class ShardRouterTest {
     processes.get(1).crash();
     processes.get(2).pause();
     assertThat(routeAll(_ -> 0).values()).doesNotContain(1, 2);
+    // A hedge can answer before the failure detector has noticed the pause.
+    scheduler.runUntil(() -> !routerRpc.isResponsive(2));
     calledNodeIds.clear();
     routeAll(_ -> 0);
     assertThat(calledNodeIds).doesNotHaveDuplicates();
@@ -111,7 +169,8 @@ class ShardRouterTest {
             return answerRequest(nodeId, shards);
           }
           routerLoop.schedule(
-              Duration.ofSeconds(1).toNanos(), () -> response.complete(new Response<>(shards, 0)));
+              Duration.ofSeconds(1).toNanos(),
+              () -> response.complete(answerRequest(0, shards).join()));
           return response;
         };
     assertThat(routeAll(_ -> ShardQuery.ANY_COPY).values()).doesNotContain(0);
@@ -172,14 +231,14 @@ class ShardRouterTest {
 
   private static CompletableFuture<Response<Integer>> answerRequest(int nodeId, BitSet shards) {
     return CompletableFuture.completedFuture(
-        new Response<>(shards, shards.isEmpty() ? null : nodeId));
+        new Response<>(shards.isEmpty() ? List.of() : List.of(new Answer<>(shards, nodeId))));
   }
 
   private CompletableFuture<List<Answer<Integer>>> startQuery(IntUnaryOperator getPreferredCopy) {
     BitSet shards = ShardQuery.getAllShards(database);
     ShardQuery<Integer, Integer> query =
         new ShardQuery<>(database, METHOD, shards, _ -> 0, getPreferredCopy);
-    return CompletableFuture.supplyAsync(() -> router.route(query, shards), routerLoop)
+    return CompletableFuture.supplyAsync(() -> router.route(query, slowNodes), routerLoop)
         .thenCompose(future -> future);
   }
 
