@@ -26,25 +26,26 @@ public final class ConflictScan
 
   public static final ShardMethod<Parameters, List<Page>> METHOD =
       ShardMethod.create(
-          125,
-          new Codec<>(
-              (buffer, parameters) ->
-                  Encoding.writeLongs(
-                      buffer.writeByte(parameters.copyIndex()), parameters.startSequences()),
-              buffer -> new Parameters(buffer.readByte(), Encoding.readLongs(buffer))),
-          Codec.createForList(
-              (buffer, page) -> {
-                buffer.writeInt(page.shard()).writeBoolean(page.isComplete());
-                StateScan.DOCUMENTS
-                    .writer()
-                    .accept(buffer.writeLong(page.lastSequence()), page.documents());
-              },
-              buffer ->
-                  new Page(
-                      buffer.readInt(),
-                      buffer.readBoolean(),
-                      buffer.readLong(),
-                      StateScan.DOCUMENTS.reader().apply(buffer))));
+              125,
+              new Codec<>(
+                  (buffer, parameters) ->
+                      Encoding.writeLongs(
+                          buffer.writeByte(parameters.copyIndex()), parameters.startSequences()),
+                  buffer -> new Parameters(buffer.readByte(), Encoding.readLongs(buffer))),
+              Codec.createForList(
+                  (buffer, page) -> {
+                    buffer.writeInt(page.shard()).writeBoolean(page.isComplete());
+                    StateScan.DOCUMENTS
+                        .writer()
+                        .accept(buffer.writeLong(page.lastSequence()), page.documents());
+                  },
+                  buffer ->
+                      new Page(
+                          buffer.readInt(),
+                          buffer.readBoolean(),
+                          buffer.readLong(),
+                          StateScan.DOCUMENTS.reader().apply(buffer))))
+          .withAffinity(ShardMethod.CopyAffinity.STRONG);
 
   // Both bound the event loop time of one page.
   private static final int MAX_CHANGE_COUNT = 8192;
@@ -62,7 +63,9 @@ public final class ConflictScan
         copy ->
             evaluation.getCopyIndex(copy) == parameters.copyIndex()
                 ? new PageReader(copy)
-                    .readPage(parameters.startSequences()[copy.getShard().index()])
+                    .readPage(
+                        evaluation.getLoader(),
+                        parameters.startSequences()[copy.getShard().index()])
                 : CompletableFuture.failedFuture(
                     DatabaseException.createUnavailable("The scan needs another copy.")));
   }
@@ -80,13 +83,14 @@ public final class ConflictScan
       this.copy = copy;
     }
 
-    CompletableFuture<@Nullable Page> readPage(long requestedSequence) {
+    CompletableFuture<@Nullable Page> readPage(DocumentLoader loader, long requestedSequence) {
       long startSequence = cursors.clampSequence(copy.getShard(), requestedSequence);
       boolean reachesHead =
           copy.scanChanges(
               startSequence > copy.getUpdateSequence() ? 0 : startSequence, this::visitChange);
       int shard = copy.getShard().index();
-      return DocumentLoader.visitHistories(targets, this::addDocument)
+      return loader
+          .visitHistories(targets, document -> addDocument(document) < loader.getMaxResponseBytes())
           .thenApply(
               _ ->
                   documents.size() < targets.size()
@@ -105,10 +109,11 @@ public final class ConflictScan
       return ++changeCount < MAX_CHANGE_COUNT && targets.size() < MAX_DOCUMENT_COUNT;
     }
 
-    private boolean addDocument(Document document) {
+    /** Returns the size of the documents so far. */
+    private long addDocument(Document document) {
       documents.add(document);
       sizeBytes += document.getContentSizeBytes();
-      return sizeBytes < DocumentLoader.MAX_RESPONSE_BYTES;
+      return sizeBytes;
     }
   }
 }
