@@ -42,6 +42,7 @@ import io.purgedb.replication.Replication;
 import io.purgedb.runtime.linux.EpollEventLoop;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
@@ -58,6 +59,7 @@ final class HttpApi {
       InetSocketAddress address,
       @Nullable SslContext tls,
       NodeConfig config,
+      Path spoolPath,
       MetadataService metadata,
       List<EpollEventLoop> loops,
       List<Worker> workers,
@@ -79,7 +81,8 @@ final class HttpApi {
             workers.stream().map(Worker::getQueryWorker).toList(), documents, metadata);
     RouteTable routes = new RouteTable();
     new ServerRoutes(metadata, () -> findUnavailabilityReason(workers, isWarmingUp)).addTo(routes);
-    new DocumentRoutes(queries.getDocumentService(), queries.getBulkDocumentService(), attachments)
+    new DocumentRoutes(
+            queries.getDocumentService(), queries.getBulkDocumentService(), attachments, spoolPath)
         .addTo(routes);
     new CompatibilityRoutes(metadata, queries).addTo(routes);
     new QueryRoutes(queries, attachments).addTo(routes);

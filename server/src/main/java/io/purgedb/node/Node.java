@@ -135,6 +135,7 @@ public final class Node implements AutoCloseable {
             resolveAddress(config.http()),
             tls.http(),
             config,
+            directory.getPath(),
             metadata,
             workerLoops,
             workers,

@@ -68,7 +68,8 @@ final class ChangesHandler implements Handler {
                 feedType.equals("normal") && policy.heartbeatMillis() == 0
                     ? renderer.createResponse(new NormalFeedRenderer(feed, format))
                     : renderer.createStream(
-                        new TimedFeedStream(request.getLoop(), feed, format, policy)));
+                        new TimedFeedStream(
+                            request.getLoop(), request.getResources(), feed, format, policy)));
   }
 
   /** Some clients send the token as a JSON string. */

@@ -3,6 +3,7 @@ package io.purgedb.http.query;
 import io.purgedb.coordinator.changes.ChangeFeed;
 import io.purgedb.http.BodySource;
 import io.purgedb.http.JsonWriter;
+import io.purgedb.http.RequestResources;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -28,6 +29,7 @@ final class TimedFeedStream implements BodySource {
   private static final byte[] HEARTBEAT = {'\n'};
 
   private final ScheduledExecutorService loop;
+  private final RequestResources resources;
   private final ChangeFeed feed;
   private final ChangesFormat format;
   private final Policy policy;
@@ -48,8 +50,13 @@ final class TimedFeedStream implements BodySource {
   private boolean isComplete;
 
   TimedFeedStream(
-      ScheduledExecutorService loop, ChangeFeed feed, ChangesFormat format, Policy policy) {
+      ScheduledExecutorService loop,
+      RequestResources resources,
+      ChangeFeed feed,
+      ChangesFormat format,
+      Policy policy) {
     this.loop = loop;
+    this.resources = resources;
     this.feed = feed;
     this.format = format;
     this.policy = policy;
@@ -93,7 +100,9 @@ final class TimedFeedStream implements BodySource {
         writer = new JsonWriter(0);
       }
     } else if (operation == null && !feed.isFinished()) {
-      startOperation(feed.readBatch(), this::writeRows);
+      startOperation(
+          resources.reserveBatch().thenComposeAsync(_ -> feed.readBatch(), resources),
+          this::writeRows);
     } else if (operation == null) {
       waitOrFinish();
     }
@@ -122,7 +131,7 @@ final class TimedFeedStream implements BodySource {
   private <T> void startOperation(CompletableFuture<T> future, Consumer<T> onResult) {
     operation = future;
     future
-        .thenAcceptAsync(onResult, loop)
+        .thenAcceptAsync(onResult, resources)
         .whenCompleteAsync(
             (_, cause) -> {
               operation = null;
@@ -130,11 +139,12 @@ final class TimedFeedStream implements BodySource {
               cancelFuture(timeoutTimer);
               advanceFeed();
             },
-            loop);
+            resources);
   }
 
   private void writeRows(List<ChangeFeed.Row> rows) {
     format.writeRows(writer, rows);
+    resources.releaseBatch();
     if (!rows.isEmpty()) {
       lastRowNanos = System.nanoTime();
     }

@@ -96,6 +96,11 @@ final class SegmentShard implements ShardStore {
 
   @Override
   public CompletableFuture<Document> load(DocumentKey key, boolean needsFullHistory) {
+    return loadDocument(key, needsFullHistory, /* isReserved= */ false);
+  }
+
+  private CompletableFuture<Document> loadDocument(
+      DocumentKey key, boolean needsFullHistory, boolean isReserved) {
     if (isDropped) {
       return CompletableFuture.failedFuture(createDroppedFailure());
     }
@@ -104,10 +109,20 @@ final class SegmentShard implements ShardStore {
       Document cold = registry.tryFindState(key);
       return cold != null
           ? CompletableFuture.completedFuture(cold)
-          : registry.fetchState(key).thenCompose(_ -> load(key, needsFullHistory));
+          : registry
+              .fetchState(key)
+              .thenCompose(_ -> loadDocument(key, needsFullHistory, isReserved));
     }
     if (keys.getDigest(ordinal) == Document.ABSENT_DIGEST) {
       return CompletableFuture.completedFuture(Document.createAbsent(key));
+    }
+    if (!isReserved && keys.getSizeBytes(ordinal) >= LargeRecordLoader.MIN_SIZE_BYTES) {
+      return LargeRecordLoader.loadDocument(
+          store.loop,
+          this,
+          key,
+          keys.getSizeBytes(ordinal),
+          () -> loadDocument(key, needsFullHistory, /* isReserved= */ true));
     }
     List<ArchiveTable.Entry> archives = getNeededArchives(ordinal, needsFullHistory);
     long position = keys.getPosition(ordinal);
@@ -131,7 +146,7 @@ final class SegmentShard implements ShardStore {
                 isDropped
                         || keys.getPosition(ordinal) != position
                         || !getNeededArchives(ordinal, needsFullHistory).equals(archives)
-                    ? load(key, needsFullHistory)
+                    ? loadDocument(key, needsFullHistory, isReserved)
                     : decodeDocument(ordinal, key, needsFullHistory, archives, records));
   }
 
