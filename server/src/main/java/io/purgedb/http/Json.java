@@ -2,6 +2,7 @@ package io.purgedb.http;
 
 import io.purgedb.model.DatabaseException;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.DeserializationFeature;
@@ -10,11 +11,16 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Converts between bytes and object trees, for values that are not documents. */
 public final class Json {
+  /** Bounds a tree at about 100 MB. An empty object takes 3 bytes as text and 80 as a node. */
+  private static final int MAX_TOKEN_COUNT = 2_000_000;
+
   /** Names are not cached, because they can be the ids of purged documents. */
   private static final JsonMapper MAPPER =
       JsonMapper.builder(
               JsonFactory.builder()
                   .disable(JsonFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
+                  .streamReadConstraints(
+                      StreamReadConstraints.builder().maxTokenCount(MAX_TOKEN_COUNT).build())
                   .build())
           .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
           .build();
@@ -45,7 +51,8 @@ public final class Json {
     try {
       return MAPPER.readValue(bytes, start, end - start, JsonNode.class);
     } catch (JacksonException | NumberFormatException exception) {
-      throw DatabaseException.createBadRequest("A JSON name or number is too long.");
+      throw DatabaseException.createBadRequest(
+          "A JSON name or number is too long, or the text exceeds " + MAX_TOKEN_COUNT + " tokens.");
     }
   }
 

@@ -184,7 +184,7 @@ final class LimitCases {
         "/small/_find",
         Map.of(
             "selector", Map.of("notes", Map.of("$in", createList(700_000, index -> "v" + index)))));
-    Object emptyObjects = Map.of("keys", Collections.nCopies(2_700_000, Map.of()), "limit", 1);
+    Object emptyObjects = Map.of("keys", Collections.nCopies(999_990, Map.of()), "limit", 1);
     addCase(
         "largest-trees",
         setup,

@@ -9,6 +9,7 @@ import java.net.URI;
 import java.net.URLConnection;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
@@ -26,9 +27,11 @@ final class ReadProbe implements AutoCloseable {
       double maxMillis,
       double controlP99Millis) {}
 
-  private static final Duration PERIOD = Duration.ofMillis(10);
+  private static final Duration PERIOD = Duration.ofMillis(100);
   private static final int TIMEOUT_MILLIS = 10_000;
-  private static final int THREADS_PER_NODE = 3;
+
+  /** A thread delays its next read only after one that took twice the latency limit. */
+  private static final int THREADS_PER_NODE = 30;
 
   private final Recorder latencyMicros = new Recorder(2);
   private final Recorder controlMicros = new Recorder(2);
@@ -36,13 +39,16 @@ final class ReadProbe implements AutoCloseable {
   private volatile boolean isClosed;
 
   ReadProbe(List<HttpEndpoint> endpoints, String documentPath) {
+    System.setProperty("http.maxConnections", Integer.toString(THREADS_PER_NODE + 1));
     for (HttpEndpoint endpoint : endpoints) {
       for (int index = 0; index < THREADS_PER_NODE; index++) {
-        startThread(PERIOD, latencyMicros, () -> readPath(endpoint, documentPath));
+        startThread(latencyMicros, () -> readPath(endpoint, documentPath));
       }
-      startThread(PERIOD.multipliedBy(10), latencyMicros, () -> readPath(endpoint, "/_up"));
+      startThread(latencyMicros, () -> readPath(endpoint, "/_up"));
     }
-    startThread(PERIOD, controlMicros, () -> {});
+    for (int index = 0; index < THREADS_PER_NODE; index++) {
+      startThread(controlMicros, () -> {});
+    }
   }
 
   /** Returns the result since the previous call. */
@@ -61,12 +67,15 @@ final class ReadProbe implements AutoCloseable {
     isClosed = true;
   }
 
-  private void startThread(Duration period, Recorder recorder, Runnable operation) {
+  private void startThread(Recorder recorder, Runnable operation) {
     Thread.ofPlatform()
         .daemon()
         .start(
             () -> {
-              for (long dueNanos = System.nanoTime(); !isClosed; dueNanos += period.toNanos()) {
+              long offsetNanos = ThreadLocalRandom.current().nextLong(PERIOD.toNanos());
+              for (long dueNanos = System.nanoTime() + offsetNanos;
+                  !isClosed;
+                  dueNanos += PERIOD.toNanos()) {
                 Polling.sleepFor(Duration.ofNanos(dueNanos - System.nanoTime()));
                 operation.run();
                 recorder.recordValue(Math.max(0, System.nanoTime() - dueNanos) / 1_000);
