@@ -131,8 +131,24 @@ final class Proposal implements HedgeTimer.Operation {
 
   @Override
   public void onHedgeDelay() {
+    withdrawIfContended();
     failIfStalled();
     context.hedgeTimer().watch(this, context.loop().getNanos());
+  }
+
+  /**
+   * Two copies that refused each other's proposal both wait for the third, whose disk may be slow.
+   * After its refusal they can retry, and neither outcome is unknown.
+   */
+  private void withdrawIfContended() {
+    if (!isLocked || stalePeers.isEmpty()) {
+      return;
+    }
+    for (PeerLink link : copy.links) {
+      if (isPending(link.peerIndex)) {
+        context.rpc().call(link.nodeId, QuorumProtocol.WITHDRAW, key, QuorumProtocol.TIMEOUT_NANOS);
+      }
+    }
   }
 
   private void sendTo(PeerLink link, ProposeRequest request) {

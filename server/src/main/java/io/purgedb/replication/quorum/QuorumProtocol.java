@@ -1,5 +1,7 @@
 package io.purgedb.replication.quorum;
 
+import io.purgedb.model.DocumentCodec;
+import io.netty.buffer.ByteBuf;
 import static io.purgedb.model.DocumentCodec.readKey;
 import static io.purgedb.model.DocumentCodec.readKeyedDocument;
 import static io.purgedb.model.DocumentCodec.readShard;
@@ -113,6 +115,13 @@ public final class QuorumProtocol {
                       buffer.readLong(),
                       EditCodec.readMutation(buffer))),
           STORE_RESPONSE);
+
+  /** Makes a copy refuse the proposals for a key that still wait for its disk. */
+  static final Method<DocumentKey, Boolean> WITHDRAW =
+      new Method<>(
+          14,
+          new Codec<>(DocumentCodec::writeKey, DocumentCodec::readKey),
+          new Codec<>(ByteBuf::writeBoolean, ByteBuf::readBoolean));
 
   static final Method<MergeRequest, StoreResponse> MERGE =
       new Method<>(

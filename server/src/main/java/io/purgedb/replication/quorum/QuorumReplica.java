@@ -1,5 +1,10 @@
 package io.purgedb.replication.quorum;
 
+import io.purgedb.replication.copy.Refusals;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Mutation;
@@ -29,6 +34,9 @@ public final class QuorumReplica {
   private final ProposalLocks locks;
   private final EditGate gate;
 
+  /** The unfinished loads of the states that received proposals expect. */
+  private final Map<DocumentKey, List<CompletableFuture<Document>>> pendingLoads = new HashMap<>();
+
   public QuorumReplica(LocalCopies copies, CopyWriter writer, ProposalLocks locks, EditGate gate) {
     this.copies = copies;
     this.writer = writer;
@@ -41,6 +49,7 @@ public final class QuorumReplica {
     rpc.register(
         QuorumProtocol.PROPOSE,
         (_, request, sendInterim) -> serveProposeRequest(request, false, sendInterim));
+    rpc.register(QuorumProtocol.WITHDRAW, this::refuseWaitingProposals);
     rpc.register(QuorumProtocol.MERGE, this::serveMergeRequest);
   }
 
@@ -88,8 +97,7 @@ public final class QuorumReplica {
     if (digest != request.expectedDigest() && digest != ShardStore.UNKNOWN_DIGEST) {
       return CompletableFuture.completedFuture(createResponse(copy, false));
     }
-    return writer
-        .loadSynced(copy, request.key(), needsFullHistory)
+    return loadUnlessWithdrawn(copy, request.key(), needsFullHistory)
         .thenCompose(
             document -> {
               // A copy with its own proposal in flight refuses, so that only one of the two wins.
@@ -111,6 +119,30 @@ public final class QuorumReplica {
               sendInterim.accept(response);
               return respondAfterSync(copy, request.key(), response);
             });
+  }
+
+  private CompletableFuture<Document> loadUnlessWithdrawn(
+      ShardCopy copy, DocumentKey key, boolean needsFullHistory) {
+    CompletableFuture<Document> load = writer.loadSynced(copy, key, needsFullHistory);
+    if (!load.isDone()) {
+      List<CompletableFuture<Document>> loads = pendingLoads.computeIfAbsent(key, _ -> new ArrayList<>(1));
+      loads.add(load);
+      load.whenComplete(
+          (_, _) -> {
+            loads.remove(load);
+            if (loads.isEmpty()) {
+              pendingLoads.remove(key);
+            }
+          });
+    }
+    return load;
+  }
+
+  /** Returns whether a proposal was waiting. */
+  private CompletableFuture<Boolean> refuseWaitingProposals(DocumentKey key) {
+    List<CompletableFuture<Document>> loads = List.copyOf(pendingLoads.getOrDefault(key, List.of()));
+    loads.forEach(load -> load.completeExceptionally(Refusals.createMismatch()));
+    return CompletableFuture.completedFuture(!loads.isEmpty());
   }
 
   private CompletableFuture<StoreResponse> serveMergeRequest(MergeRequest request) {
