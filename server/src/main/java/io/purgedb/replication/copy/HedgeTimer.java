@@ -23,8 +23,10 @@ public final class HedgeTimer {
   static final int MAX_HEDGE_BURST_COUNT = 512;
   static final int OPERATIONS_PER_HEDGE = 8;
 
-  private static final long MIN_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
-  private static final long MIN_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(6);
+  /** Ticks are at multiples of this period, so that the timers of a loop share their wake-ups. */
+  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+
+  private static final long MIN_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
   private static final double DELAY_QUANTILE = 0.95;
 
   /** The relative step of the stochastic approximation of {@link #DELAY_QUANTILE}. */
@@ -49,7 +51,7 @@ public final class HedgeTimer {
     entries.add(new Entry(operation, nowNanos));
     if (!isTickScheduled) {
       isTickScheduled = true;
-      loop.schedule(delayNanos, this::handleTick);
+      scheduleTick(nowNanos, delayNanos);
     }
   }
 
@@ -70,13 +72,18 @@ public final class HedgeTimer {
     return true;
   }
 
+  private void scheduleTick(long nowNanos, long minDelayNanos) {
+    long tickNanos = Math.ceilDiv(nowNanos + minDelayNanos, TICK_NANOS) * TICK_NANOS;
+    loop.schedule(Math.max(0, tickNanos - loop.getNanos()), this::handleTick);
+  }
+
   private void handleTick() {
     long nowNanos = loop.getNanos();
     for (Entry entry = entries.peek(); entry != null; entry = entries.peek()) {
       boolean isFinished = entry.operation().isFinished();
       long remainingNanos = delayNanos - (nowNanos - entry.startNanos());
       if (!isFinished && remainingNanos > 0) {
-        loop.schedule(Math.max(remainingNanos, MIN_TICK_NANOS), this::handleTick);
+        scheduleTick(nowNanos, remainingNanos);
         return;
       }
       entries.remove();

@@ -17,9 +17,9 @@ public final class QuorumContext {
   public record Hop(HedgeTimer timer, ResponseTimes responseTimes) {}
 
   /** With these bounds, a read that is hedged on either hop can still finish within 50 ms. */
-  private static final long MAX_QUORUM_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(16);
+  private static final long MAX_QUORUM_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(14);
 
-  private static final long MAX_FORWARDING_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(26);
+  private static final long MAX_FORWARDING_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(22);
 
   /** The other work classes have no latency limit, and queue for longer. */
   private static final long MAX_NON_READ_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);

@@ -1,7 +1,5 @@
 package io.purgedb.replication.quorum;
 
-import io.purgedb.model.DocumentCodec;
-import io.netty.buffer.ByteBuf;
 import static io.purgedb.model.DocumentCodec.readKey;
 import static io.purgedb.model.DocumentCodec.readKeyedDocument;
 import static io.purgedb.model.DocumentCodec.readShard;
@@ -9,7 +7,9 @@ import static io.purgedb.model.DocumentCodec.writeKey;
 import static io.purgedb.model.DocumentCodec.writeKeyedDocument;
 import static io.purgedb.model.DocumentCodec.writeShard;
 
+import io.netty.buffer.ByteBuf;
 import io.purgedb.model.Document;
+import io.purgedb.model.DocumentCodec;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.EditCodec;
 import io.purgedb.model.Encoding;

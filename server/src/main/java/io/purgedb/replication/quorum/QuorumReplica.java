@@ -1,16 +1,12 @@
 package io.purgedb.replication.quorum;
 
-import io.purgedb.replication.copy.Refusals;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.HashMap;
-import java.util.Map;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Mutation;
 import io.purgedb.model.ShardId;
 import io.purgedb.replication.copy.CopyWriter;
 import io.purgedb.replication.copy.LocalCopies;
+import io.purgedb.replication.copy.Refusals;
 import io.purgedb.replication.copy.ShardCopy;
 import io.purgedb.replication.quorum.QuorumProtocol.Detail;
 import io.purgedb.replication.quorum.QuorumProtocol.MergeRequest;
@@ -20,6 +16,10 @@ import io.purgedb.replication.quorum.QuorumProtocol.ReadResponse;
 import io.purgedb.replication.quorum.QuorumProtocol.StoreResponse;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.transport.Rpc;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -125,7 +125,8 @@ public final class QuorumReplica {
       ShardCopy copy, DocumentKey key, boolean needsFullHistory) {
     CompletableFuture<Document> load = writer.loadSynced(copy, key, needsFullHistory);
     if (!load.isDone()) {
-      List<CompletableFuture<Document>> loads = pendingLoads.computeIfAbsent(key, _ -> new ArrayList<>(1));
+      List<CompletableFuture<Document>> loads =
+          pendingLoads.computeIfAbsent(key, _ -> new ArrayList<>(1));
       loads.add(load);
       load.whenComplete(
           (_, _) -> {
@@ -140,7 +141,8 @@ public final class QuorumReplica {
 
   /** Returns whether a proposal was waiting. */
   private CompletableFuture<Boolean> refuseWaitingProposals(DocumentKey key) {
-    List<CompletableFuture<Document>> loads = List.copyOf(pendingLoads.getOrDefault(key, List.of()));
+    List<CompletableFuture<Document>> loads =
+        List.copyOf(pendingLoads.getOrDefault(key, List.of()));
     loads.forEach(load -> load.completeExceptionally(Refusals.createMismatch()));
     return CompletableFuture.completedFuture(!loads.isEmpty());
   }

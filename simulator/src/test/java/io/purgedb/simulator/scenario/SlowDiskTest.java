@@ -28,7 +28,8 @@ class SlowDiskTest {
       KnownRevision root = checkLatency(() -> scenario.saveUpdate(node, null));
       KnownRevision child = checkLatency(() -> scenario.saveUpdate(node, root));
       assertThat(checkLatency(() -> scenario.readLeaves(node))).containsExactly(child);
-      EditRequest conflict = checkLatency(() -> scenario.sendEdit(node, scenario.createUpdate(ID, root)));
+      EditRequest conflict =
+          checkLatency(() -> scenario.sendEdit(node, scenario.createUpdate(ID, root)));
       assertThat(conflict.status).isEqualTo(409);
       checkLatency(() -> scenario.saveEdit(node, createPurge(child)));
     }
@@ -60,7 +61,8 @@ class SlowDiskTest {
   private <T> T checkLatency(Supplier<T> request) {
     long startNanos = scenario.scheduler.getNanos();
     T result = request.get();
-    assertThat(Duration.ofNanos(scenario.scheduler.getNanos() - startNanos)).isLessThan(MAX_SIMULATED_LATENCY);
+    assertThat(Duration.ofNanos(scenario.scheduler.getNanos() - startNanos))
+        .isLessThan(MAX_SIMULATED_LATENCY);
     return result;
   }
 }
