@@ -33,8 +33,17 @@ public final class QuorumProtocol {
     FULL_HISTORY
   }
 
-  /** With {@code acceptsPriorState}, a copy need not wait for the sync of an edit in progress. */
-  record ReadRequest(ShardId shard, DocumentKey key, Detail detail, boolean acceptsPriorState) {}
+  /**
+   * Asks for a synced state. While an edit awaits its sync, {@code acceptsPriorState} lets a copy
+   * answer at once with the state before it.
+   *
+   * @param priorDigest the digest that such a prior state must have, or {@link #ANY_DIGEST}
+   */
+  record ReadRequest(
+      ShardId shard, DocumentKey key, Detail detail, boolean acceptsPriorState, long priorDigest) {
+    /** A prior state has leaves, so it never has this digest. */
+    static final long ANY_DIGEST = Document.ABSENT_DIGEST;
+  }
 
   /** A synced state. {@code document} is null for {@link Detail#DIGEST}. */
   record ReadResponse(Vote vote, boolean isStale, long digest, @Nullable Document document) {}
@@ -74,13 +83,15 @@ public final class QuorumProtocol {
                 buffer
                     .writeByte(DETAILS.indexOf(request.detail()))
                     .writeBoolean(request.acceptsPriorState());
+                Encoding.writeVarLong(buffer, request.priorDigest());
               },
               buffer ->
                   new ReadRequest(
                       readShard(buffer),
                       readKey(buffer),
                       DETAILS.get(buffer.readByte()),
-                      buffer.readBoolean())),
+                      buffer.readBoolean(),
+                      Encoding.readVarLong(buffer))),
           new Codec<>(
               (buffer, response) -> {
                 Vote.write(buffer, response.vote());

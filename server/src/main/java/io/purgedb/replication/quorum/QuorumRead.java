@@ -15,7 +15,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a document from one copy and its digest from a second. The third is asked if one of them is
- * slow, fails or differs. If no two copies agree, a {@link ReadRepair} takes over.
+ * slow, fails or differs.
+ *
+ * <p>Two copies sync an edit at different times. So if no two agree, each of the first two is asked
+ * for the other's state, which it returns after its sync. Only then a {@link ReadRepair} takes
+ * over.
  */
 final class QuorumRead implements HedgeTimer.Operation {
   private static final long MAX_BUSY_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
@@ -27,11 +31,14 @@ final class QuorumRead implements HedgeTimer.Operation {
   private final Detail detail;
   private final long startNanos;
   private final int[] order;
-  private final boolean acceptsPriorState;
   private final CompletableFuture<Document> result = new CompletableFuture<>();
+
+  /** The response of each rank in {@code order}, followed by the two of the second round. */
   private final @Nullable ReadResponse[] responses;
+
   private int requestCount;
-  private int outcomeCount;
+  private int pendingCount;
+  private boolean isSecondRoundStarted;
   private boolean isRepairing;
 
   /**
@@ -47,9 +54,7 @@ final class QuorumRead implements HedgeTimer.Operation {
     this.detail = request.needsFullHistory() ? Detail.FULL_HISTORY : Detail.LEAVES;
     this.startNanos = startNanos;
     this.order = order;
-    // Two copies sync an edit at different times, so prior states need a third copy to agree with.
-    this.acceptsPriorState = detail == Detail.LEAVES && isPreferred(order.length - 1, startNanos);
-    this.responses = new ReadResponse[order.length];
+    this.responses = new ReadResponse[order.length + 2];
   }
 
   /** Returns a state that is durable on a quorum. */
@@ -67,9 +72,10 @@ final class QuorumRead implements HedgeTimer.Operation {
       return result;
     }
     requestCount = Math.min(2, order.length);
-    askCopy(0, detail, nowNanos);
+    pendingCount = requestCount;
+    sendRequest(0, detail, ReadRequest.ANY_DIGEST, nowNanos);
     if (order.length > 1) {
-      askCopy(1, Detail.DIGEST, nowNanos);
+      sendRequest(1, Detail.DIGEST, ReadRequest.ANY_DIGEST, nowNanos);
       hop.timer().watch(this, nowNanos);
     }
     return result;
@@ -87,7 +93,7 @@ final class QuorumRead implements HedgeTimer.Operation {
       if (!replicaSet.isResponsive(order[0])
           || !replicaSet.isResponsive(order[1])
           || hop.timer().tryAcquireHedge()) {
-        askCopy(requestCount++, detail, nowNanos);
+        askNextCopy(nowNanos);
       }
     } else if (countResponses() >= 2 && !isAwaitingResponsiveCopy()) {
       startRepair();
@@ -99,19 +105,26 @@ final class QuorumRead implements HedgeTimer.Operation {
     return replicaSet.isPreferred(order[rank], hop.responseTimes(), nowNanos);
   }
 
-  private void askCopy(int rank, Detail requestedDetail, long requestNanos) {
-    int copyIndex = order[rank];
+  private void askNextCopy(long nowNanos) {
+    pendingCount++;
+    sendRequest(requestCount++, detail, ReadRequest.ANY_DIGEST, nowNanos);
+  }
+
+  private void sendRequest(
+      int responseIndex, Detail requestedDetail, long priorDigest, long requestNanos) {
+    int copyIndex = order[responseIndex % order.length];
     int nodeId = replicaSet.getNodeId(copyIndex);
-    boolean isRemote = nodeId != context.rpc().getLocalNodeId();
-    if (isRemote) {
+    boolean isTimed = responseIndex < order.length && nodeId != context.rpc().getLocalNodeId();
+    if (isTimed) {
       hop.responseTimes().recordRequest(nodeId, requestNanos);
     }
     ReadRequest message =
-        new ReadRequest(request.shard(), request.key(), requestedDetail, acceptsPriorState);
+        new ReadRequest(
+            request.shard(), request.key(), requestedDetail, detail == Detail.LEAVES, priorDigest);
     context.handleOutcome(
         context.rpc().call(nodeId, QuorumProtocol.READ, message, QuorumProtocol.TIMEOUT_NANOS),
         response -> {
-          if (isRemote) {
+          if (isTimed) {
             long nowNanos = context.loop().getNanos();
             hop.responseTimes().recordResponse(nodeId, requestNanos, nowNanos);
             hop.timer().recordLatency(nowNanos - requestNanos);
@@ -120,7 +133,7 @@ final class QuorumRead implements HedgeTimer.Operation {
             replicaSet.avoidCopy(copyIndex, context.loop().getNanos());
           }
           completeIfAgreed(response);
-          responses[rank] = response;
+          responses[responseIndex] = response;
           handleOutcome();
         },
         _ -> {
@@ -143,26 +156,46 @@ final class QuorumRead implements HedgeTimer.Operation {
   }
 
   private void handleOutcome() {
-    outcomeCount++;
-    if (isFinished() || outcomeCount < requestCount) {
+    if (--pendingCount > 0 || isFinished()) {
       return;
     }
-    // A mismatch is usually a write that one copy has yet to receive, so the third copy settles it.
-    if (requestCount < order.length && isPreferred(requestCount, context.loop().getNanos())) {
-      askCopy(requestCount++, detail, context.loop().getNanos());
+    long nowNanos = context.loop().getNanos();
+    ReadResponse first = responses[0];
+    ReadResponse second = responses[1];
+    // A mismatch is usually a write that one copy has yet to sync, so the third copy settles it.
+    if (requestCount < order.length && isPreferred(requestCount, nowNanos)) {
+      askNextCopy(nowNanos);
+    } else if (!isSecondRoundStarted
+        && detail == Detail.LEAVES
+        && first != null
+        && second != null) {
+      isSecondRoundStarted = true;
+      pendingCount = 2;
+      sendRequest(order.length, detail, second.digest(), nowNanos);
+      if (!isFinished()) {
+        sendRequest(order.length + 1, Detail.DIGEST, first.digest(), nowNanos);
+      }
     } else {
       startRepair();
     }
   }
 
-  /** A repair costs several reads, so a merely busy copy does not start one. */
+  /**
+   * A repair costs several reads, so a merely busy copy does not start one. Without a third copy,
+   * nor does the second round, because a repair would wait for the same sync.
+   */
   private boolean isAwaitingResponsiveCopy() {
+    boolean isAwaiting = false;
     for (int rank = 0; rank < requestCount; rank++) {
-      if (responses[rank] == null && replicaSet.isResponsive(order[rank])) {
-        return context.loop().getNanos() - startNanos < MAX_BUSY_WAIT_NANOS;
-      }
+      isAwaiting |= responses[rank] == null && replicaSet.isResponsive(order[rank]);
     }
-    return false;
+    boolean isAwaitingSync =
+        isSecondRoundStarted
+            && replicaSet.isResponsive(order[0])
+            && replicaSet.isResponsive(order[1]);
+    return (isAwaitingSync && requestCount < order.length)
+        || ((isAwaiting || isAwaitingSync)
+            && context.loop().getNanos() - startNanos < MAX_BUSY_WAIT_NANOS);
   }
 
   private int countResponses() {

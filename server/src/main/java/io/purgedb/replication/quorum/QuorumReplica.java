@@ -57,7 +57,9 @@ public final class QuorumReplica {
     ShardCopy copy = getServingCopy(request.shard());
     DocumentKey key = request.key();
     Document synced = request.acceptsPriorState() ? copy.syncedStates.get(key) : null;
-    if (synced != null) {
+    if (synced != null
+        && (request.priorDigest() == ReadRequest.ANY_DIGEST
+            || request.priorDigest() == synced.computeDigest())) {
       return CompletableFuture.completedFuture(
           new ReadResponse(
               copy.getVote(),
@@ -130,9 +132,9 @@ public final class QuorumReplica {
       loads.add(load);
       load.whenComplete(
           (_, _) -> {
-            loads.remove(load);
+            loads.removeIf(CompletableFuture::isDone);
             if (loads.isEmpty()) {
-              pendingLoads.remove(key);
+              pendingLoads.remove(key, loads);
             }
           });
     }

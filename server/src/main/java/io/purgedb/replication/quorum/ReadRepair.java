@@ -87,7 +87,9 @@ final class ReadRepair implements HedgeTimer.Operation {
     if (givenRequest != null) {
       storeMerged(givenRequest, List.of());
     } else {
-      ReadRequest request = new ReadRequest(replicaSet.getShard(), key, Detail.FULL_HISTORY, false);
+      ReadRequest request =
+          new ReadRequest(
+              replicaSet.getShard(), key, Detail.FULL_HISTORY, false, ReadRequest.ANY_DIGEST);
       callCopies(QuorumProtocol.READ, request, this::receiveState);
     }
     context.hedgeTimer().watch(this, context.loop().getNanos());

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
-/** Requests for one hot document through two copies, while the disk of the third is slow. */
+/** Requests for a hot document that must not wait for a slow disk. */
 class SlowDiskTest {
   private static final Duration MAX_DISK_DELAY = Duration.ofSeconds(2);
   private static final Duration MAX_SIMULATED_LATENCY = Duration.ofMillis(100);
@@ -49,6 +49,23 @@ class SlowDiskTest {
           .extracting(request -> request.status)
           .containsExactlyInAnyOrder(201, 409);
     }
+  }
+
+  @SeededTest
+  void readOfTwoCopiesDoesNotWaitForAnEditThatNeitherHasSynced(long seed) {
+    startCluster(seed);
+    scenario.network.isolate(scenario.third.id);
+    KnownRevision parent = scenario.saveUpdate(scenario.first, null);
+    scenario.runForSeconds(3);
+    healthyNodes.forEach(node -> node.getProcess().setMaxOffloadDelay(Duration.ofMinutes(10)));
+    CompletableFuture<EditRequest> update =
+        scenario.client.sendEdit(scenario.first, scenario.createUpdate(ID, parent));
+    scenario.scheduler.runFor(Duration.ofMillis(2));
+
+    CompletableFuture<Boolean> read =
+        scenario.client.readDocument(scenario.first, parent.request.document, false);
+    assertThat(checkLatency(() -> scenario.scheduler.await(read))).isTrue();
+    assertThat(update).isNotDone();
   }
 
   private void startCluster(long seed) {
