@@ -63,7 +63,8 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    KeySpace keySpace = new KeySpace(options.partition, options.meanBodyBytes);
+    KeySpace keySpace =
+        new KeySpace(options.partition, options.meanBodyBytes, options.isDatabasePartitioned);
     DocumentGenerator generator = new DocumentGenerator(keySpace);
     Driver driver;
     try {

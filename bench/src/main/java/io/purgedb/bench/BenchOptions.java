@@ -148,6 +148,11 @@ final class BenchOptions {
   boolean isShardAware;
 
   @Option(
+      names = "--partitioned",
+      description = "Use a partitioned database, and search in partitions of 1,000 documents.")
+  boolean isDatabasePartitioned;
+
+  @Option(
       names = "--verify",
       paramLabel = "all|changed|none",
       description = "Documents to read back after the run. Default: all.")

@@ -12,6 +12,7 @@ import io.purgedb.bench.driver.Request;
 import io.purgedb.bench.driver.Response;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -55,7 +56,7 @@ public final class ReadOperations {
     int minGeneration = state.getMinGeneration(id);
     return new Operation(
         OperationKind.QUERY,
-        new Request.Query(List.of(keySpace.formatUniqueTerm(id)), QUERY_LIMIT),
+        new Request.Query(List.of(keySpace.formatUniqueTerm(id)), QUERY_LIMIT, id.slot()),
         (response, context) -> {
           if (!(response instanceof Response.Hits hits)) {
             return;
@@ -79,7 +80,10 @@ public final class ReadOperations {
     int sentMillis = state.getNowMillis();
     return new Operation(
         OperationKind.QUERY,
-        new Request.Query(words, QUERY_LIMIT),
+        new Request.Query(
+            words,
+            QUERY_LIMIT,
+            ThreadLocalRandom.current().nextInt(Math.max(1, state.getSlotCount()))),
         (response, context) -> {
           if (!(response instanceof Response.Hits hits)) {
             return;

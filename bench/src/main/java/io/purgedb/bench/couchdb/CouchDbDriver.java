@@ -72,7 +72,10 @@ public final class CouchDbDriver implements Driver {
   public void prepareDatabase(int shardCount, boolean withTextIndex)
       throws IOException, InterruptedException {
     DatabaseSetup.prepareDatabase(
-        endpoints, ((JdkSslContext) tlsContext).context(), shardCount, withTextIndex);
+        endpoints,
+        ((JdkSslContext) tlsContext).context(),
+        "?q=" + shardCount + (keySpace.isDatabasePartitioned() ? "&partitioned=true" : ""),
+        withTextIndex);
   }
 
   @Override
@@ -94,6 +97,8 @@ public final class CouchDbDriver implements Driver {
               keySpace.formatId(write.edits().getFirst().id());
           case Request.Purge purge when purge.targets().size() == 1 ->
               keySpace.formatId(purge.targets().getFirst().id());
+          case Request.Query query when keySpace.isDatabasePartitioned() ->
+              keySpace.formatDatabasePartition(query.slot());
           default -> null;
         };
     return id == null ? null : routingTable.findEndpoints(id);

@@ -24,7 +24,7 @@ final class DatabaseSetup {
   }
 
   static void prepareDatabase(
-      List<Endpoint> endpoints, SSLContext tlsContext, int shardCount, boolean withTextIndex)
+      List<Endpoint> endpoints, SSLContext tlsContext, String creationQuery, boolean withTextIndex)
       throws IOException, InterruptedException {
     try (HttpClient client = createClient(tlsContext)) {
       DatabaseSetup setup = new DatabaseSetup(client);
@@ -32,7 +32,7 @@ final class DatabaseSetup {
       if (reachable.isEmpty()) {
         throw new IOException("no URL is reachable; first: " + endpoints.getFirst().databaseUrl());
       }
-      setup.awaitStatus(reachable.getFirst(), "PUT", "?q=" + shardCount, "", Set.of(201, 202, 412));
+      setup.awaitStatus(reachable.getFirst(), "PUT", creationQuery, "", Set.of(201, 202, 412));
       if (withTextIndex) {
         setup.awaitStatus(
             reachable.getFirst(),

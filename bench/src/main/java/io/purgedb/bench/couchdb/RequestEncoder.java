@@ -49,7 +49,10 @@ final class RequestEncoder {
       case Request.Query query ->
           encodeGet(
               allocator,
-              QUERY_PATH
+              (keySpace.isDatabasePartitioned()
+                      ? "/_partition/" + keySpace.formatDatabasePartition(query.slot())
+                      : "")
+                  + QUERY_PATH
                   + ("?q=" + escapeComponent(String.join(" AND ", query.terms())))
                   + ("&limit=" + query.limit()));
       case Request.ReadChanges changes ->

@@ -5,20 +5,29 @@ import org.jspecify.annotations.Nullable;
 /**
  * The ids that one generator process owns: {@code p<partition>-<body size>-<slot>-<incarnation>}.
  * The slot has nine digits, so id order is slot order. The body size is part of the id because the
- * expected body depends on it.
+ * expected body depends on it. In a partitioned database, a colon precedes the last three digits of
+ * the slot.
  */
 public final class KeySpace {
   /** The exclusive upper bound of slots. */
   public static final int SLOT_LIMIT = 999_999_999;
 
   private static final int SLOT_DIGIT_COUNT = 9;
+  private static final int UPPER_DIGIT_COUNT = 6;
+  private static final int LOWER_SLOT_COUNT = 1000;
   private static final String ZEROS = "0".repeat(SLOT_DIGIT_COUNT);
 
   private final int partition;
   private final int meanBodyBytes;
   private final String prefix;
+  private final String separator;
 
   public KeySpace(int partition, int meanBodyBytes) {
+    this(partition, meanBodyBytes, false);
+  }
+
+  public KeySpace(int partition, int meanBodyBytes, boolean isDatabasePartitioned) {
+    this.separator = isDatabasePartitioned ? ":" : "";
     this.partition = partition;
     this.meanBodyBytes = meanBodyBytes;
     this.prefix = "p" + partition + "-" + meanBodyBytes + "-";
@@ -32,24 +41,39 @@ public final class KeySpace {
     return meanBodyBytes;
   }
 
+  public boolean isDatabasePartitioned() {
+    return !separator.isEmpty();
+  }
+
+  /** Returns the part before the colon of the ids of {@code slot}. */
+  public String formatDatabasePartition(int slot) {
+    return formatLowerBound(slot).substring(0, prefix.length() + UPPER_DIGIT_COUNT);
+  }
+
   public String formatId(DocumentId id) {
-    String slot = Integer.toString(id.slot());
-    return prefix + ZEROS.substring(slot.length()) + slot + "-" + id.incarnation();
+    return formatLowerBound(id.slot()) + "-" + id.incarnation();
   }
 
   /** Returns a key that sorts before every id of {@code slot} and after every id of lower slots. */
   public String formatLowerBound(int slot) {
-    return formatId(new DocumentId(slot, 0)).substring(0, prefix.length() + SLOT_DIGIT_COUNT);
+    String digits = Integer.toString(slot);
+    return new StringBuilder(prefix)
+        .append(ZEROS, digits.length(), SLOT_DIGIT_COUNT)
+        .append(digits)
+        .insert(prefix.length() + UPPER_DIGIT_COUNT, separator)
+        .toString();
   }
 
   /** Returns null for an id outside this key space. */
   public @Nullable DocumentId parseId(String text) {
-    int slotEnd = prefix.length() + SLOT_DIGIT_COUNT;
+    int upperEnd = prefix.length() + UPPER_DIGIT_COUNT;
+    int slotEnd = prefix.length() + SLOT_DIGIT_COUNT + separator.length();
     if (!text.startsWith(prefix) || text.length() < slotEnd + 2) {
       return null;
     }
     return new DocumentId(
-        Integer.parseInt(text, prefix.length(), slotEnd, 10),
+        Integer.parseInt(text, prefix.length(), upperEnd, 10) * LOWER_SLOT_COUNT
+            + Integer.parseInt(text, upperEnd + separator.length(), slotEnd, 10),
         Integer.parseInt(text, slotEnd + 1, text.length(), 10));
   }
 

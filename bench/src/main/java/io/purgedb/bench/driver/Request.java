@@ -16,8 +16,11 @@ public sealed interface Request {
   /** Answered by Purged. */
   record Purge(List<DocumentRevision> targets) implements Request {}
 
-  /** Finds the documents that contain all {@code terms}. Answered by Hits. */
-  record Query(List<String> terms, int limit) implements Request {}
+  /**
+   * Finds the documents that contain all {@code terms}. Answered by Hits. A partitioned database
+   * searches only the partition of {@code slot}.
+   */
+  record Query(List<String> terms, int limit, int slot) implements Request {}
 
   /** Reads the change feed after {@code cursor}, or from now if null. Answered by Changes. */
   record ReadChanges(@Nullable String cursor, int limit) implements Request {}
