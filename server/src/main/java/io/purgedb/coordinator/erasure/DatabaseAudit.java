@@ -3,12 +3,15 @@ package io.purgedb.coordinator.erasure;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.coordinator.erasure.ErasureAuditor.Cohort;
+import io.purgedb.coordinator.suppression.LateBranchSearch;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
+import io.purgedb.runtime.Futures;
 import io.purgedb.runtime.scheduler.WorkClass;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -38,9 +41,12 @@ final class DatabaseAudit {
 
     int storedOwedHash;
     boolean isWriting;
+    final boolean hasSuppressionEntry;
+    @Nullable String error;
 
     SavedOrder(Receipt receipt) {
       id = receipt.id();
+      hasSuppressionEntry = Objects.equals(receipt.leavesOnly(), false);
       receipt.shards().forEach(shards::set);
     }
 
@@ -186,8 +192,8 @@ final class DatabaseAudit {
     storeProgress();
     return cleanOrders.isEmpty()
         ? completedFuture(null)
-        : audit
-            .findChangedShards(round, findings)
+        : searchLateBranches(cleanOrders)
+            .thenCompose(_ -> audit.findChangedShards(round, findings))
             .thenAcceptAsync(
                 changedShards -> {
                   List<UnerasedDisk> disks = audit.listUnerasedDisks();
@@ -196,6 +202,36 @@ final class DatabaseAudit {
                       .forEach(order -> writeReceipt(order, List.of(), disks));
                 },
                 task -> loop.execute(WorkClass.QUERY, task));
+  }
+
+  /** Sets the error of each element of {@code orders} that must fail instead of becoming erased. */
+  private CompletableFuture<?> searchLateBranches(List<SavedOrder> orders) {
+    Map<SavedOrder, LateBranchSearch.ScanPosition> positions = new LinkedHashMap<>();
+    return Futures.collectAll(
+            orders.stream()
+                .filter(order -> order.hasSuppressionEntry)
+                .map(
+                    order ->
+                        writeLimiter
+                            .submitStep(() -> records.readScanPositions(order.id))
+                            .thenAccept(
+                                found -> found.forEach(position -> positions.put(order, position))))
+                .toList())
+        .thenCompose(
+            _ ->
+                new LateBranchSearch(
+                        loop,
+                        records.queries(),
+                        audit.metadata().getCurrent().getCurrentState(records.database()))
+                    .findEntryIds(
+                        List.copyOf(positions.values()), audit.metadata().listFencedNodeIds()))
+        .thenAcceptAsync(
+            entryIds ->
+                positions.forEach(
+                    (order, position) ->
+                        order.error =
+                            entryIds.contains(position.entryId()) ? LateBranchSearch.ERROR : null),
+            loop);
   }
 
   /** Visits the next few orders in a cycle, and stores their obligations if those have changed. */
@@ -222,7 +258,8 @@ final class DatabaseAudit {
     }
     order.isWriting = true;
     writeLimiter
-        .submitStep(() -> records.storeAudit(order.id, owed, disks, Receipt.formatTime(loop)))
+        .submitStep(
+            () -> records.storeAudit(order.id, owed, disks, Receipt.formatTime(loop), order.error))
         .whenComplete(
             (receipt, failure) -> {
               if (failure == null

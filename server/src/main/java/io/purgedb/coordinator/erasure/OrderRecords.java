@@ -7,6 +7,8 @@ import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.coordinator.proof.DigestKey;
 import io.purgedb.coordinator.query.QueryService;
+import io.purgedb.coordinator.suppression.LateBranchSearch;
+import io.purgedb.coordinator.suppression.SuppressionEntries;
 import io.purgedb.index.search.IdRange;
 import io.purgedb.model.Content;
 import io.purgedb.model.DatabaseException;
@@ -18,6 +20,8 @@ import io.purgedb.model.Leaf;
 import io.purgedb.model.RegistryRecords;
 import io.purgedb.model.Revision;
 import io.purgedb.runtime.Futures;
+import io.purgedb.selector.Selector;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -32,7 +36,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>{@code erasure/open/<id>/order}: the {@link Order}, until it is saved.
- *   <li>{@code erasure/open/<id>/marker}: no content; keeps a saved order open until it is erased.
+ *   <li>{@code erasure/open/<id>/marker}: a scan position or nothing; keeps a saved order open
+ *       until it is erased.
  *   <li>{@code erasure/receipt/<id>}: the {@link Receipt}, for as long as the database exists.
  * </ul>
  *
@@ -76,9 +81,15 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
    * Applies {@link Receipt#withAudit} to a saved receipt, and closes the order if that is final.
    */
   CompletableFuture<Receipt> storeAudit(
-      String orderId, List<Obligation> owed, List<UnerasedDisk> disks, String time) {
+      String orderId,
+      List<Obligation> owed,
+      List<UnerasedDisk> disks,
+      String time,
+      @Nullable String auditError) {
     return updateReceipt(
-            orderId, Receipt.State.SAVED, current -> current.withAudit(owed, disks, time))
+            orderId,
+            Receipt.State.SAVED,
+            current -> current.withAudit(owed, disks, time, auditError))
         .thenCompose(
             receipt ->
                 receipt.erasedAt() == null
@@ -103,12 +114,42 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
 
   /** Fails with status 409 if another coordinator has replaced or purged {@code previous}. */
   CompletableFuture<StoredOrder> replaceOrder(StoredOrder previous, Order next) {
-    return documents
-        .edit(
-            database,
-            new Edit.Update(
-                createOrderId(next.receipt().id()), previous.revision(), createContent(next)))
+    return saveScanPosition(previous.order(), next)
+        .thenCompose(
+            _ ->
+                documents.edit(
+                    database,
+                    new Edit.Update(
+                        createOrderId(next.receipt().id()),
+                        previous.revision(),
+                        createContent(next))))
         .thenApply(result -> new StoredOrder(next, result.revisions().getFirst()));
+  }
+
+  /** Before {@code next} drops the selector, stores in the marker what the final search needs. */
+  private CompletableFuture<?> saveScanPosition(Order previous, Order next) {
+    String selector = previous.selector();
+    if (selector == null || next.selector() != null || !previous.needsSuppressionEntry()) {
+      return completedFuture(null);
+    }
+    String entryId =
+        SuppressionEntries.computeEntryId(
+            database, Selector.parseExact(selector.getBytes(StandardCharsets.UTF_8)));
+    return createDocument(
+        createMarkerId(next.receipt().id()),
+        new LateBranchSearch.ScanPosition(entryId, previous.since()));
+  }
+
+  /** Returns no position unless the order has a suppression entry and is still open. */
+  CompletableFuture<List<LateBranchSearch.ScanPosition>> readScanPositions(String orderId) {
+    return documents
+        .read(database, createMarkerId(orderId), false)
+        .thenApply(
+            marker ->
+                marker.leaves().stream()
+                    .filter(leaf -> !parseBody(leaf, Map.class).isEmpty())
+                    .map(leaf -> parseBody(leaf, LateBranchSearch.ScanPosition.class))
+                    .toList());
   }
 
   /** Purges the ids and the selector of a saved order, which stays open. */

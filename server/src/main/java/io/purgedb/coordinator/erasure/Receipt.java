@@ -123,7 +123,16 @@ public record Receipt(
 
   /** Returns the receipt after an audit at {@code time}, which is final if nothing is owed. */
   Receipt withAudit(List<Obligation> newOwed, List<UnerasedDisk> newDisks, String time) {
-    State finalState = error == null ? State.ERASED : State.FAILED;
+    return withAudit(newOwed, newDisks, time, null);
+  }
+
+  Receipt withAudit(
+      List<Obligation> newOwed,
+      List<UnerasedDisk> newDisks,
+      String time,
+      @Nullable String auditError) {
+    String newError = error != null ? error : auditError;
+    State finalState = newError == null ? State.ERASED : State.FAILED;
     boolean isFinal = newOwed.isEmpty();
     return new Receipt(
         id,
@@ -144,7 +153,7 @@ public record Receipt(
         shards,
         newOwed,
         newDisks,
-        error);
+        newError);
   }
 
   static String formatTime(EventLoop loop) {

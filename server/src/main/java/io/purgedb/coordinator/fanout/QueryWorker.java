@@ -8,6 +8,7 @@ import io.purgedb.replication.sync.Barrier;
 import io.purgedb.replication.sync.ChangeCursors;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.shard.ChangesEvaluator;
+import io.purgedb.shard.ConflictScan;
 import io.purgedb.shard.FetchEvaluator;
 import io.purgedb.shard.FindEvaluator;
 import io.purgedb.shard.IdScanEvaluator;
@@ -55,6 +56,7 @@ public final class QueryWorker {
     this.responder = new ShardResponder(loop, rpc, store, barrier, metadata);
     responder.register(PurgeLogEvaluator.METHOD, new PurgeLogEvaluator());
     responder.register(StateScan.METHOD, new StateScan());
+    responder.register(ConflictScan.METHOD, new ConflictScan(cursors));
     responder.register(FetchEvaluator.METHOD, new FetchEvaluator());
     PeerPositions peerPositions = new PeerPositions(loop, rpc, cursors);
     responder.register(PeerPositions.METHOD, peerPositions);

@@ -73,6 +73,19 @@ public final class SuppressionEntries {
     return hashSelector(selector).thenCompose(this::writeEntry);
   }
 
+  /** Returns the id of the entry of {@code selector}. */
+  public static String computeEntryId(DatabaseInfo database, Selector selector) {
+    return hashEntry(
+            database.hashKey(),
+            new JsonHasher(database.hashKey()).hashCondition(selector.getCondition()))
+        .formatHash();
+  }
+
+  private static Revision hashEntry(byte[] hashKey, JsonNode hashedSelector) {
+    DocumentKey hash = DocumentKey.compute(hashKey, hashedSelector.toString().getBytes(UTF_8));
+    return new Revision(1, hash.high(), hash.low());
+  }
+
   private CompletableFuture<HashedSelector> hashSelector(Selector selector) {
     byte[] hashKey = records.database().hashKey();
     return records.offloadTask(
@@ -89,9 +102,8 @@ public final class SuppressionEntries {
           if (terms.size() > MAX_TERM_COUNT) {
             throw JsonHasher.createInexpressibleError("more than " + MAX_TERM_COUNT + " values");
           }
-          DocumentKey hash = DocumentKey.compute(hashKey, json.toString().getBytes(UTF_8));
-          return new HashedSelector(
-              new Revision(1, hash.high(), hash.low()), json, condition, terms);
+
+          return new HashedSelector(hashEntry(hashKey, json), json, condition, terms);
         });
   }
 

@@ -3,6 +3,7 @@ package io.purgedb.simulator.scenario;
 import static io.purgedb.simulator.scenario.SuppressionFixture.createContent;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.purgedb.coordinator.erasure.Receipt;
 import io.purgedb.model.Content;
 import io.purgedb.model.Revision;
 import io.purgedb.simulator.cluster.ClusterConfig;
@@ -18,6 +19,7 @@ class RandomSuppressionTest {
   private record Patient(
       String id, String body, Revision oldRevision, Revision leaf, boolean isErased) {}
 
+  private final List<String> orderIds = new ArrayList<>();
   private SuppressionFixture fixture;
   private boolean haveFaultsStopped;
 
@@ -44,6 +46,9 @@ class RandomSuppressionTest {
       scheduler.runFor(Duration.ofMillis(fixture.random.nextInt(500)));
     }
     patients.forEach(this::pushOldEdit);
+    assertThat(orderIds)
+        .map(id -> fixture.waitForState(id, Receipt.State.ERASED).state())
+        .allMatch(Receipt.State.ERASED::equals);
   }
 
   private Patient createPatient(String id) {
@@ -54,7 +59,7 @@ class RandomSuppressionTest {
     Revision leaf = fixture.pushRevision(id, replacement, oldRevision);
     boolean isErased = fixture.random.nextInt(4) > 0;
     if (isErased) {
-      fixture.saveOrder(body);
+      orderIds.add(fixture.saveOrder(body));
     }
     return new Patient(id, body, oldRevision, leaf, isErased);
   }

@@ -86,8 +86,8 @@ final class SuppressionFixture {
     return document;
   }
 
-  /** Returns once an order with {@code selectorJson} is saved. */
-  void saveOrder(String selectorJson) {
+  /** Returns the id of an order with {@code selectorJson} once it is saved. */
+  String saveOrder(String selectorJson) {
     Selector selector = Selector.parseExact(selectorJson.getBytes(UTF_8));
     ErasedContentDoesNotReturn.Order order = checker.startOrder(selector);
     ErasureService.Scope scope = new ErasureService.SelectorScope(selector);
@@ -95,14 +95,21 @@ final class SuppressionFixture {
         callAnyNode(
             node ->
                 getErasures(node).submitOrder(cluster.getDatabase(), scope, "case 18", "admin"));
-    String orderId = receipt.id();
-    for (int pollCount = 0; receipt.state() == Receipt.State.RUNNING; pollCount++) {
-      assertThat(pollCount).as("polls of the running order").isLessThan(6000);
-      cluster.scheduler.runFor(Duration.ofMillis(100));
-      receipt = callAnyNode(node -> getErasures(node).readReceipt(cluster.getDatabase(), orderId));
-    }
-    assertThat(receipt.error()).isNull();
+    assertThat(waitForState(receipt.id(), Receipt.State.SAVED).error()).isNull();
     checker.recordSaved(order);
+    return receipt.id();
+  }
+
+  Receipt waitForState(String orderId, Receipt.State minState) {
+    for (int pollCount = 0; pollCount < 6000; pollCount++) {
+      cluster.scheduler.runFor(Duration.ofMillis(100));
+      Receipt receipt =
+          callAnyNode(node -> getErasures(node).readReceipt(cluster.getDatabase(), orderId));
+      if (receipt.state().compareTo(minState) >= 0) {
+        return receipt;
+      }
+    }
+    throw new AssertionError("the order does not reach the state " + minState);
   }
 
   /** Repeats {@code request} after a 5xx status, and throws any other failure. */

@@ -17,10 +17,12 @@ import io.purgedb.model.Content;
 import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
+import io.purgedb.model.EditRules;
 import io.purgedb.model.HiddenIds;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.RegistryRecords;
 import io.purgedb.model.Revision;
+import io.purgedb.model.Verdict;
 import io.purgedb.node.Worker;
 import io.purgedb.shard.StateScan;
 import io.purgedb.simulator.cluster.ClusterConfig;
@@ -106,6 +108,35 @@ class SuppressionTest {
     cluster.scheduler.await(push);
 
     assertThat(fixture.readDocument(ID).leaves()).map(Leaf::revision).containsExactly(leaf);
+  }
+
+  @SeededTest
+  void orderIsNotErasedWhileAnUnsavedBranchFromBeforeItRemains(long seed) {
+    startCluster(seed);
+    Revision old = fixture.pushRevision(ID, MATCHING);
+    Document parent = fixture.readDocument(ID);
+    Verdict verdict = EditRules.evaluate(parent, fixture.createExternalEdit(ID, MATCHING, old), 4);
+    List<Document> unsaved = List.of(((Verdict.Admitted) verdict).mutation().applyTo(parent));
+    SimulatedNode holder = cluster.nodes.getLast();
+    cluster.network.isolate(holder.id);
+    CompletableFuture<?> write =
+        holder.call(() -> createBackups(holder).storeDocuments(cluster.getDatabase(), unsaved));
+    cluster.scheduler.runUntil(write::isCompletedExceptionally);
+    holder.crashProcess();
+    cluster.network.heal();
+    fixture.pushRevision(ID, Content.TOMBSTONE, old);
+    String orderId = fixture.saveOrder(SELECTOR);
+    String unrelatedId = fixture.saveOrder("{\"qzfield\":\"other\"}");
+
+    holder.start();
+
+    Receipt receipt = fixture.waitForState(orderId, Receipt.State.ERASED);
+    assertThat(receipt.state()).isEqualTo(Receipt.State.FAILED);
+    assertThat(receipt.error()).contains("submit the order again");
+    assertThat(fixture.waitForState(unrelatedId, Receipt.State.ERASED).error()).isNull();
+    assertThat(fixture.waitForState(fixture.saveOrder(SELECTOR), Receipt.State.ERASED).error())
+        .isNull();
+    assertThat(fixture.readDocument(ID).leaves()).isEmpty();
   }
 
   @SeededTest
@@ -253,12 +284,13 @@ class SuppressionTest {
   }
 
   private <T> T callBackups(Function<BackupService, CompletableFuture<T>> request) {
-    return fixture.callAnyNode(
-        node ->
-            request.apply(
-                new BackupService(
-                    node.getWorkers().stream().map(Worker::getReplication).toList(),
-                    fixture.createCoordinator(node),
-                    cluster.metadata)));
+    return fixture.callAnyNode(node -> request.apply(createBackups(node)));
+  }
+
+  private BackupService createBackups(SimulatedNode node) {
+    return new BackupService(
+        node.getWorkers().stream().map(Worker::getReplication).toList(),
+        fixture.createCoordinator(node),
+        cluster.metadata);
   }
 }
