@@ -15,6 +15,7 @@ import io.purgedb.http.Access;
 import io.purgedb.http.Response;
 import io.purgedb.http.RouteTable;
 import io.purgedb.runtime.EventLoop;
+import io.purgedb.transport.Rpc;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
@@ -28,12 +29,17 @@ public final class MetricsRoute {
 
   /** Each scrape is rendered on one of the background threads of the first of {@code loops}. */
   public MetricsRoute(
-      AdminService admin, ErasureService erasures, List<? extends EventLoop> loops) {
+      AdminService admin,
+      ErasureService erasures,
+      List<? extends EventLoop> loops,
+      List<Rpc> workerRpcs) {
     this.admin = admin;
     this.erasures = erasures;
     this.loop = loops.getFirst();
     new SchedulerMetrics(registry, loops).registerCounters();
     new MemoryMetrics(registry, loop.getMemoryBudget()).registerMetrics();
+
+    new TransportMetrics(registry, workerRpcs).registerCounters();
     JvmGarbageCollectorMetrics.builder().register(registry);
     JvmMemoryMetrics.builder().register(registry);
     ProcessMetrics.builder().register(registry);

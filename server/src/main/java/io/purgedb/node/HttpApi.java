@@ -107,7 +107,12 @@ final class HttpApi {
     new SecurityRoutes(metadata, documents, authenticator).addTo(routes);
     StatusPageRoutes.addTo(routes);
     AuditLog.attachTo(routes);
-    new MetricsRoute(admin, erasures, loops).addTo(routes);
+    new MetricsRoute(
+            admin,
+            erasures,
+            loops,
+            workers.stream().map(worker -> worker.getParts().rpc()).toList())
+        .addTo(routes);
     return HttpServer.start(
         address,
         loops,

@@ -122,7 +122,12 @@ public final class Node implements AutoCloseable {
     }
     TcpTransport transport =
         new TcpTransport(
-            config.nodeId(), config.cluster().secret(), tls.cluster(), workerLoops, metadataLoop);
+            config.nodeId(),
+            config.cluster().secret(),
+            tls.cluster(),
+            workerLoops,
+            metadataLoop,
+            startLoop("network"));
     transport.listen(resolveAddress(config.cluster().listen()));
     RaftMetadataService metadata =
         startMetadataService(metadataLoop, transport, fileSystem, directory);

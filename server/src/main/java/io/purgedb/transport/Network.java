@@ -1,6 +1,7 @@
 package io.purgedb.transport;
 
 import io.netty.buffer.ByteBuf;
+import io.purgedb.runtime.scheduler.WorkClass;
 import java.util.function.Consumer;
 
 /**
@@ -26,8 +27,14 @@ public interface Network {
   /**
    * Queues the message that {@code encoder} appends to the given buffer, and connects if needed.
    * The encoder runs at most once, during this call. {@code targetNodeId} is not the local node.
+   * Messages of different work classes may overtake each other by any distance.
    *
    * @return false if the message was dropped because the node is unknown or its queue is full
    */
-  boolean send(int targetNodeId, Consumer<ByteBuf> encoder);
+  boolean send(int targetNodeId, WorkClass workClass, Consumer<ByteBuf> encoder);
+
+  /** Returns how often the whole node has written messages to a socket. Thread-safe. */
+  default long countSocketWrites() {
+    return 0;
+  }
 }

@@ -1,5 +1,9 @@
 package io.purgedb.transport;
 
+import io.purgedb.runtime.scheduler.WorkClass;
+import java.util.EnumMap;
+import java.util.Map;
+
 /** What one worker's {@link Rpc} knows about another node. */
 final class PeerState {
   private static final int REPLAY_SLOT_COUNT = 256;
@@ -12,7 +16,9 @@ final class PeerState {
 
   final int nodeId;
   final RoundTripProbe probe;
-  private final long[] latestCallIds = new long[REPLAY_SLOT_COUNT];
+
+  /** By work class, because the classes use different connections. */
+  private final Map<WorkClass, long[]> latestCallIdsByClass = new EnumMap<>(WorkClass.class);
 
   /** Whether a message was sent since the last one was received. */
   boolean isAwaitingMessage;
@@ -43,7 +49,9 @@ final class PeerState {
    * Returns false for a request that was served before, and for some that were overtaken by
    * hundreds of later ones. A refusal is only definite if no duplicate of the request can run.
    */
-  boolean admitRequest(long callId) {
+  boolean admitRequest(WorkClass workClass, long callId) {
+    long[] latestCallIds =
+        latestCallIdsByClass.computeIfAbsent(workClass, _ -> new long[REPLAY_SLOT_COUNT]);
     int slot = (int) callId & (REPLAY_SLOT_COUNT - 1);
     long distance = latestCallIds[slot] - callId;
     if (distance >= 0 && distance < MAX_CALL_ID_DISTANCE) {

@@ -54,6 +54,9 @@ public final class Rpc implements Network.Listener {
     }
   }
 
+  /** A request that this node has received. */
+  private record IncomingCall(PeerState peer, long callId, int methodId, WorkClass workClass) {}
+
   private static final String SHED_ERROR = "node_overloaded";
   private static final Logger LOGGER = LoggerFactory.getLogger(Rpc.class);
   private static final int REQUEST = 0;
@@ -68,6 +71,7 @@ public final class Rpc implements Network.Listener {
   private final Network network;
   private final FailureDetector detector;
   private final int localNodeId;
+  private final MessageCounters counters = new MessageCounters();
   private final @Nullable Registration<?, ?>[] registrations = new Registration<?, ?>[256];
   private final Long2ObjectMap<PendingCall<?>> pendingCalls = new Long2ObjectLinkedOpenHashMap<>();
   private final Int2ObjectMap<PeerState> peers = new Int2ObjectOpenHashMap<>();
@@ -93,6 +97,15 @@ public final class Rpc implements Network.Listener {
   /** Returns whether {@code error} proves that an overloaded node did not run the handler. */
   public static boolean isShed(DatabaseException error) {
     return error.getError().equals(SHED_ERROR);
+  }
+
+  public MessageCounters getCounters() {
+    return counters;
+  }
+
+  /** See {@link Network#countSocketWrites}. */
+  public long countSocketWrites() {
+    return network.countSocketWrites();
   }
 
   public int getLocalNodeId() {
@@ -131,8 +144,10 @@ public final class Rpc implements Network.Listener {
     WorkClass workClass = loop.getWorkClass();
     boolean isQueued =
         !peer.isFenced
-            && network.send(
+            && sendMessage(
                 nodeId,
+                method.id(),
+                workClass,
                 buffer -> {
                   buffer.writeByte(REQUEST).writeLong(callId).writeByte(method.id());
                   buffer
@@ -199,8 +214,13 @@ public final class Rpc implements Network.Listener {
     long callId = message.readLong();
     switch (kind) {
       case REQUEST -> {
-        if (peer.admitRequest(callId)) {
-          serve(getRegistration(message.readUnsignedByte()), peer, callId, message);
+        int methodId = message.readUnsignedByte();
+        WorkClass workClass = WorkClass.fromIndex(message.readByte());
+        if (peer.admitRequest(workClass, callId)) {
+          serve(
+              getRegistration(methodId),
+              new IncomingCall(peer, callId, methodId, workClass),
+              message);
         }
       }
       case PING -> sendEmpty(sourceNodeId, PONG);
@@ -246,54 +266,49 @@ public final class Rpc implements Network.Listener {
     }
   }
 
-  private <Q, R> void serve(
-      Registration<Q, R> registration, PeerState peer, long callId, ByteBuf message) {
-    WorkClass workClass = WorkClass.fromIndex(message.readByte());
+  private <Q, R> void serve(Registration<Q, R> registration, IncomingCall call, ByteBuf message) {
+    WorkClass workClass = call.workClass();
     long timeoutNanos = TimeUnit.MILLISECONDS.toNanos(message.readUnsignedShort());
     Q request = registration.method().requestCodec().reader().apply(message);
     if (!registration.method().isSheddable() || workClass.runsOnArrival()) {
-      dispatchTask(workClass, () -> runHandler(registration, peer, callId, request));
+      dispatchTask(workClass, () -> runHandler(registration, call, request));
     } else if (loop.isOverloaded(workClass)) {
-      shedRequest(peer, callId);
+      shedRequest(call);
     } else {
       long deadlineNanos = loop.getNanos() + timeoutNanos;
       loop.executeRequest(
           workClass,
           () -> {
             if (loop.getNanos() - deadlineNanos >= 0) {
-              shedRequest(peer, callId);
+              shedRequest(call);
             } else {
-              runHandler(registration, peer, callId, request);
+              runHandler(registration, call, request);
             }
           });
     }
   }
 
-  private void shedRequest(PeerState peer, long callId) {
+  private void shedRequest(IncomingCall call) {
     sendFailure(
-        peer.nodeId,
-        callId,
-        new DatabaseException(503, SHED_ERROR, "Node " + localNodeId + " is overloaded."));
+        call, new DatabaseException(503, SHED_ERROR, "Node " + localNodeId + " is overloaded."));
   }
 
-  private <Q, R> void runHandler(
-      Registration<Q, R> registration, PeerState peer, long callId, Q request) {
-    if (peer.isFenced) {
+  private <Q, R> void runHandler(Registration<Q, R> registration, IncomingCall call, Q request) {
+    if (call.peer().isFenced) {
       return;
     }
     Codec<R> codec = registration.method().responseCodec();
-    int nodeId = peer.nodeId;
     invoke(
             registration,
-            nodeId,
+            call.peer().nodeId,
             request,
-            interim -> sendResponse(nodeId, INTERIM_RESPONSE, callId, codec, interim))
+            interim -> sendResponse(call, INTERIM_RESPONSE, codec, interim))
         .whenComplete(
             (response, failure) -> {
               if (failure == null) {
-                sendResponse(nodeId, RESPONSE, callId, codec, response);
+                sendResponse(call, RESPONSE, codec, response);
               } else {
-                sendFailure(nodeId, callId, DatabaseException.unwrap(failure));
+                sendFailure(call, DatabaseException.unwrap(failure));
               }
             });
   }
@@ -307,29 +322,49 @@ public final class Rpc implements Network.Listener {
     }
   }
 
-  private <R> void sendResponse(int nodeId, int kind, long callId, Codec<R> codec, R response) {
-    network.send(
-        nodeId,
-        buffer -> codec.writer().accept(buffer.writeByte(kind).writeLong(callId), response));
+  private <R> void sendResponse(IncomingCall call, int kind, Codec<R> codec, R response) {
+    sendMessage(
+        call.peer().nodeId,
+        call.methodId(),
+        call.workClass(),
+        buffer -> codec.writer().accept(buffer.writeByte(kind).writeLong(call.callId()), response));
   }
 
-  private void sendFailure(int nodeId, long callId, Throwable failure) {
+  private void sendFailure(IncomingCall call, Throwable failure) {
     if (!(failure instanceof DatabaseException exception)) {
       LOGGER.error("A handler failed", failure);
       loop.halt(failure);
       return;
     }
-    network.send(
-        nodeId,
+    sendMessage(
+        call.peer().nodeId,
+        call.methodId(),
+        call.workClass(),
         buffer -> {
-          buffer.writeByte(FAILURE).writeLong(callId).writeShort(exception.getStatus());
+          buffer.writeByte(FAILURE).writeLong(call.callId()).writeShort(exception.getStatus());
           Encoding.writeString(buffer, exception.getError());
           Encoding.writeString(buffer, exception.getReason());
         });
   }
 
   private void sendEmpty(int nodeId, int kind) {
-    network.send(nodeId, buffer -> buffer.writeByte(kind).writeLong(0));
+    sendMessage(
+        nodeId,
+        MessageCounters.PING_ID,
+        WorkClass.CONTROL,
+        buffer -> buffer.writeByte(kind).writeLong(0));
+  }
+
+  private boolean sendMessage(
+      int nodeId, int methodId, WorkClass workClass, Consumer<ByteBuf> encoder) {
+    return network.send(
+        nodeId,
+        workClass,
+        buffer -> {
+          int startIndex = buffer.writerIndex();
+          encoder.accept(buffer);
+          counters.recordMessage(methodId, buffer.writerIndex() - startIndex);
+        });
   }
 
   private Registration<?, ?> getRegistration(int methodId) {

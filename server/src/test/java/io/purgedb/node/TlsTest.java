@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
 import io.purgedb.runtime.linux.EpollEventLoop;
+import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.transport.Network;
 import io.purgedb.transport.tcp.TcpTransport;
 import java.net.InetAddress;
@@ -169,13 +170,16 @@ final class TlsTest {
           () -> {
             source.getWorkerNetwork(0).setListener(listener);
             target.getWorkerNetwork(0).setListener(listener);
-            source.getWorkerNetwork(0).send(targetNodeId, buffer -> buffer.writeByte(1));
+            source
+                .getWorkerNetwork(0)
+                .send(targetNodeId, WorkClass.READ, buffer -> buffer.writeByte(1));
           });
       return result.join();
     }
   }
 
   private TcpTransport createTransport(int nodeId, EpollEventLoop loop) throws Exception {
-    return new TcpTransport(nodeId, "secret", loadContexts(nodeId).cluster(), List.of(loop), loop);
+    return new TcpTransport(
+        nodeId, "secret", loadContexts(nodeId).cluster(), List.of(loop), loop, loop);
   }
 }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.transport.Network;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -189,7 +190,7 @@ public final class SimulatedNetwork {
     }
 
     @Override
-    public boolean send(int targetNodeId, Consumer<ByteBuf> encoder) {
+    public boolean send(int targetNodeId, WorkClass workClass, Consumer<ByteBuf> encoder) {
       if (targetNodeId == address.nodeId()) {
         throw new IllegalArgumentException("targetNodeId " + targetNodeId + " is the local node");
       }

@@ -2,6 +2,7 @@ package io.purgedb.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.purgedb.runtime.scheduler.WorkClass;
 import org.junit.jupiter.api.Test;
 
 class PeerStateTest {
@@ -12,14 +13,24 @@ class PeerStateTest {
   @Test
   void refusesADuplicateAfterAMillionLaterCalls() {
     for (int index = 0; index < 1_000_000; index++) {
-      assertThat(peer.admitRequest(CALL_ID + index)).isTrue();
+      assertThat(peer.admitRequest(WorkClass.READ, CALL_ID + index)).isTrue();
     }
-    assertThat(peer.admitRequest(CALL_ID)).isFalse();
+    assertThat(peer.admitRequest(WorkClass.READ, CALL_ID)).isFalse();
   }
 
   @Test
   void admitsAProcessWhoseCallIdsStartABillionLower() {
-    peer.admitRequest(CALL_ID);
-    assertThat(peer.admitRequest(CALL_ID - (1L << 30))).isTrue();
+    peer.admitRequest(WorkClass.READ, CALL_ID);
+    assertThat(peer.admitRequest(WorkClass.READ, CALL_ID - (1L << 30))).isTrue();
+  }
+
+  @Test
+  void admitsARequestThatOtherWorkClassesOvertook() {
+    PeerState state = new PeerState(1, 0);
+    for (long callId = 2; callId < 1000; callId++) {
+      state.admitRequest(WorkClass.READ, callId);
+    }
+    assertThat(state.admitRequest(WorkClass.CATCH_UP, 1)).isTrue();
+    assertThat(state.admitRequest(WorkClass.CATCH_UP, 1)).isFalse();
   }
 }

@@ -21,31 +21,29 @@ final class ClientHandshake extends Handshake {
   private final Peer peer;
   private final ClusterFence clusterFence;
   private final int peerNodeId;
-  private final Greeting greeting;
+  private final HandshakeMessage localMessage;
   private final InetSocketAddress address;
   private final @Nullable MutualTls tls;
 
-  private ClientHandshake(
-      TcpNetwork network, Peer peer, int peerNodeId, InetSocketAddress address) {
-    super(network.getTransport().getSecret(), true);
+  private ClientHandshake(Lane lane, Peer peer, int peerNodeId, InetSocketAddress address) {
+    super(lane.transport.getSecret(), true);
     this.peer = peer;
     this.peerNodeId = peerNodeId;
     this.address = address;
-    clusterFence = network.getTransport().getClusterFence();
-    tls = network.getTransport().findTls();
-    greeting = Greeting.create(network.getTransport(), network.getChannelIndex());
+    clusterFence = lane.transport.getClusterFence();
+    tls = lane.transport.findTls();
+    localMessage = HandshakeMessage.create(lane.transport, lane.index);
   }
 
   /** Starts one attempt, and reports its result to {@code peer} after this call has returned. */
-  static void connect(TcpNetwork network, Peer peer, int peerNodeId, InetSocketAddress address) {
-    ClientHandshake handshake = new ClientHandshake(network, peer, peerNodeId, address);
-    network
-        .getLoop()
+  static void connect(Lane lane, Peer peer, int peerNodeId, InetSocketAddress address) {
+    ClientHandshake handshake = new ClientHandshake(lane, peer, peerNodeId, address);
+    lane.loop
         .offload(() -> InetAddress.getAllByName(address.getHostString())[0])
         .thenAccept(
             host ->
                 new Bootstrap()
-                    .group(network.getLoop().getNettyLoop())
+                    .group(lane.loop.getNettyLoop())
                     .channel(EpollSocketChannel.class)
                     .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
                     .handler(new ChannelInboundHandlerAdapter())
@@ -69,18 +67,18 @@ final class ClientHandshake extends Handshake {
     if (tls != null) {
       tls.addClientHandler(socket, address);
     }
-    socket.writeAndFlush(greeting.encode());
+    socket.writeAndFlush(localMessage.encode());
   }
 
   @Override
-  Greeting handleGreeting(Channel socket, Greeting remote) {
-    Greeting.checkEqual("node_id", remote.nodeId(), peerNodeId);
+  HandshakeMessage handleMessage(Channel socket, HandshakeMessage remote) {
+    HandshakeMessage.checkEqual("node_id", remote.nodeId(), peerNodeId);
     clusterFence.admitSocket(socket, remote.clusterHash());
-    return greeting;
+    return localMessage;
   }
 
   @Override
-  void handleSuccess(Channel socket, Greeting remote, byte[] localProof) {
+  void handleSuccess(Channel socket, HandshakeMessage remote, byte[] localProof) {
     peer.attachOpenedSocket(socket);
   }
 

@@ -4,8 +4,10 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.purgedb.runtime.scheduler.WorkClass;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * One authenticated socket. It decodes frames and detects a peer that has stopped responding.
@@ -19,7 +21,11 @@ final class Connection extends ByteToMessageDecoder {
 
   private static final int MAX_UNANSWERED_CHECK_COUNT = 8;
 
+  /** Reading pauses while other loops have yet to handle this much of what the socket delivered. */
+  private static final int MAX_UNDELIVERED_BYTES = 16 << 20;
+
   private final Peer peer;
+  private final AtomicLong undeliveredBytes = new AtomicLong();
   private final Channel socket;
   private String closeReason = "closed by the peer";
   private boolean isHeartbeatDue;
@@ -31,9 +37,9 @@ final class Connection extends ByteToMessageDecoder {
     this.socket = socket;
   }
 
-  /** Takes ownership of {@code frame}, and queues it until {@link #flush}. */
+  /** Takes ownership of the finished {@code frame}, and queues it until {@link #flush}. */
   void write(ByteBuf frame) {
-    socket.write(Frame.finish(frame), socket.voidPromise());
+    socket.write(frame, socket.voidPromise());
     isHeartbeatDue = false;
     isAwaitingResponse = true;
   }
@@ -50,12 +56,14 @@ final class Connection extends ByteToMessageDecoder {
   }
 
   void checkProgress() {
-    if (isAwaitingResponse && ++unansweredCheckCount > MAX_UNANSWERED_CHECK_COUNT) {
+    // A full queue refuses the messages that would set isAwaitingResponse.
+    if ((isAwaitingResponse || getFreeQueueBytes() < Peer.MAX_QUEUED_BYTES / 2)
+        && ++unansweredCheckCount > MAX_UNANSWERED_CHECK_COUNT) {
       long timeoutNanos = MAX_UNANSWERED_CHECK_COUNT * PROGRESS_CHECK_PERIOD_NANOS;
       close("no response within " + TimeUnit.NANOSECONDS.toMillis(timeoutNanos) + " ms");
     } else if (isHeartbeatDue && socket.isWritable()) {
       isHeartbeatDue = false;
-      socket.writeAndFlush(Frame.finish(Frame.allocate()), socket.voidPromise());
+      socket.writeAndFlush(Frame.finish(Frame.allocate(0)), socket.voidPromise());
     }
   }
 
@@ -73,10 +81,48 @@ final class Connection extends ByteToMessageDecoder {
       return;
     }
     ByteBuf payload = Frame.readPayload(input);
-    isHeartbeatDue |= payload == null || payload.isReadable();
-    while (payload != null && payload.isReadable()) {
-      peer.deliverMessage(Frame.readMessage(payload));
+    if (payload == null) {
+      isHeartbeatDue = true;
+      return;
     }
+    TcpNetwork network = peer.lane.transport.getNetwork(payload.readUnsignedByte());
+    if (payload.isReadable()) {
+      isHeartbeatDue = true;
+      if (network.loop.getNettyLoop().inEventLoop()) {
+        network.deliverMessages(peer.nodeId, payload);
+      } else {
+        // A slice would share memory that the decoder may reallocate.
+        deliverOnOtherLoop(network, payload.copy());
+      }
+    }
+  }
+
+  private void deliverOnOtherLoop(TcpNetwork network, ByteBuf messages) {
+    int sizeBytes = messages.readableBytes();
+    if (undeliveredBytes.addAndGet(sizeBytes) >= MAX_UNDELIVERED_BYTES) {
+      updateAutoRead();
+    }
+    network.loop.execute(
+        WorkClass.CONTROL,
+        () -> {
+          network.deliverMessages(peer.nodeId, messages);
+          messages.release();
+          if (undeliveredBytes.getAndAdd(-sizeBytes) >= MAX_UNDELIVERED_BYTES) {
+            peer.lane.loop.execute(this::updateAutoRead);
+          }
+        });
+  }
+
+  /** The superclass would request another read although reading is paused. */
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) throws Exception {
+    if (socket.config().isAutoRead()) {
+      super.channelReadComplete(context);
+    }
+  }
+
+  private void updateAutoRead() {
+    socket.config().setAutoRead(undeliveredBytes.get() < MAX_UNDELIVERED_BYTES);
   }
 
   @Override

@@ -9,12 +9,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The unit of transmission after the handshake. Integers are big-endian, and the format version is
- * {@link Greeting#PROTOCOL_VERSION}.
+ * {@link HandshakeMessage#PROTOCOL_VERSION}.
  *
  * <pre>
  * int32  payload length
  * int32  CRC32C of the payload
- * payload: any number of (int32 message length, message); none in a heartbeat
+ * payload: int8 channel index, and any number of (int32 length, message); none in a heartbeat
  * </pre>
  */
 final class Frame {
@@ -27,8 +27,11 @@ final class Frame {
 
   private Frame() {}
 
-  static ByteBuf allocate() {
-    return ByteBufAllocator.DEFAULT.directBuffer(INITIAL_CAPACITY_BYTES).writerIndex(HEADER_BYTES);
+  static ByteBuf allocate(int channelIndex) {
+    return ByteBufAllocator.DEFAULT
+        .directBuffer(INITIAL_CAPACITY_BYTES)
+        .writerIndex(HEADER_BYTES)
+        .writeByte(channelIndex);
   }
 
   /** Returns whether the next message must start a new frame. */

@@ -17,8 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Mutual challenge-response authentication by the cluster secret. The messages are, in order: the
- * client's {@link Greeting}, the server's greeting, the client's proof, the server's proof. The
- * client proves first, so an unauthenticated client obtains nothing derived from the secret.
+ * client's {@link HandshakeMessage}, the server's handshake message, the client's proof, the
+ * server's proof. The client proves first, so an unauthenticated client obtains nothing derived
+ * from the secret.
  */
 abstract class Handshake extends ByteToMessageDecoder {
   private static final long TIMEOUT_MILLIS = 4000;
@@ -27,7 +28,7 @@ abstract class Handshake extends ByteToMessageDecoder {
   private final boolean isClient;
   private byte @Nullable [] localProof;
   private byte @Nullable [] expectedProof;
-  private @Nullable Greeting remoteGreeting;
+  private @Nullable HandshakeMessage remoteMessage;
   private @Nullable Future<?> timeout;
   private boolean isFinished;
 
@@ -36,11 +37,11 @@ abstract class Handshake extends ByteToMessageDecoder {
     this.isClient = isClient;
   }
 
-  /** Validates {@code remote}, and returns the greeting that this side has sent. */
-  abstract Greeting handleGreeting(Channel socket, Greeting remote);
+  /** Validates {@code remote}, and returns the handshake message that this side has sent. */
+  abstract HandshakeMessage handleMessage(Channel socket, HandshakeMessage remote);
 
   /** Takes over {@code socket}. This handler is removed when the call returns. */
-  abstract void handleSuccess(Channel socket, Greeting remote, byte[] localProof);
+  abstract void handleSuccess(Channel socket, HandshakeMessage remote, byte[] localProof);
 
   abstract void handleFailure(Channel socket, String reason);
 
@@ -66,17 +67,17 @@ abstract class Handshake extends ByteToMessageDecoder {
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unusedOutput) {
     if (isFinished) {
       input.skipBytes(input.readableBytes());
-    } else if (remoteGreeting == null || localProof == null) {
-      if (input.readableBytes() >= Greeting.SIZE_BYTES) {
-        readGreeting(context.channel(), input);
+    } else if (remoteMessage == null || localProof == null) {
+      if (input.readableBytes() >= HandshakeMessage.SIZE_BYTES) {
+        readMessage(context.channel(), input);
       }
-    } else if (input.readableBytes() >= Greeting.PROOF_BYTES) {
-      byte[] proof = ByteBufUtil.getBytes(input.readSlice(Greeting.PROOF_BYTES));
+    } else if (input.readableBytes() >= HandshakeMessage.PROOF_BYTES) {
+      byte[] proof = ByteBufUtil.getBytes(input.readSlice(HandshakeMessage.PROOF_BYTES));
       if (!MessageDigest.isEqual(proof, expectedProof)) {
         throw new DecoderException("the peer has a different cluster.secret");
       }
       isFinished = true;
-      handleSuccess(context.channel(), remoteGreeting, localProof);
+      handleSuccess(context.channel(), remoteMessage, localProof);
       context.pipeline().remove(this);
     }
   }
@@ -101,11 +102,11 @@ abstract class Handshake extends ByteToMessageDecoder {
     abort(context, describeEarlyClose());
   }
 
-  private void readGreeting(Channel socket, ByteBuf input) {
-    Greeting remote = Greeting.read(input);
-    Greeting local = handleGreeting(socket, remote);
+  private void readMessage(Channel socket, ByteBuf input) {
+    HandshakeMessage remote = HandshakeMessage.read(input);
+    HandshakeMessage local = handleMessage(socket, remote);
     local.checkCompatibility(remote);
-    remoteGreeting = remote;
+    remoteMessage = remote;
     localProof = local.computeProof(secret, isClient, remote);
     expectedProof = remote.computeProof(secret, !isClient, local);
     if (isClient) {
@@ -114,8 +115,8 @@ abstract class Handshake extends ByteToMessageDecoder {
   }
 
   private String describeEarlyClose() {
-    return remoteGreeting == null
-        ? "the peer closed the connection before its greeting: it is stopping, or has a different security.cluster_tls"
+    return remoteMessage == null
+        ? "the peer closed the connection before its handshake message: it is stopping, or has a different security.cluster_tls"
         : "the peer closed the connection during authentication: it is starting, or has a different"
             + " cluster.secret";
   }

@@ -3,21 +3,24 @@ package io.purgedb.transport.tcp;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import java.net.InetSocketAddress;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The outbound queue and the connections of one channel to one other node.
+ * The outbound queue and the connections of one lane to one other node. Other threads may only send
+ * and read the counter.
  *
  * <ul>
  *   <li>Without a connection, the first message starts a connection attempt and waits for it.
- *   <li>After a failed attempt the node is unreachable: {@link #send} refuses messages at once,
- *       while attempts repeat until either side has connected.
+ *   <li>After a failed attempt the node is unreachable: messages are refused at once, while
+ *       attempts repeat until either side has connected.
  *   <li>If both sides connect at the same time, both send on the connection that the lower node id
  *       opened, so that TCP acknowledgements travel with the replies. The other one stays idle.
  * </ul>
@@ -29,56 +32,68 @@ final class Peer {
   private static final long RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final Logger LOGGER = LoggerFactory.getLogger(Peer.class);
 
-  private final TcpNetwork network;
-  private final int nodeId;
-  private final Deque<ByteBuf> frames = new ArrayDeque<>();
-  private long queuedBytes;
-  private @Nullable Connection openedConnection;
-  private @Nullable Connection acceptedConnection;
-  private boolean isFlushRequested;
+  final Lane lane;
+  final int nodeId;
+  private final Queue<ByteBuf> frames = new ConcurrentLinkedQueue<>();
+  private final AtomicLong queuedBytes = new AtomicLong();
+  private final AtomicBoolean isFlushRequested = new AtomicBoolean();
+  private volatile @Nullable Connection openedConnection;
+  private volatile @Nullable Connection acceptedConnection;
+  private volatile @Nullable String unreachableReason;
+  private long socketWriteCount;
 
   /** True during a connection attempt and the delay before the next one. */
   private boolean isConnecting;
 
-  private @Nullable String unreachableReason;
-
-  Peer(TcpNetwork network, int nodeId) {
-    this.network = network;
+  Peer(Lane lane, int nodeId) {
+    this.lane = lane;
     this.nodeId = nodeId;
   }
 
-  boolean send(Consumer<ByteBuf> encoder) {
+  boolean acceptsMessages() {
     Connection connection = findConnection();
-    if (connection == null && !isConnecting) {
-      connect();
-    }
     long freeBytes = connection == null ? MAX_QUEUED_BYTES : connection.getFreeQueueBytes();
-    if (unreachableReason != null || queuedBytes >= freeBytes) {
-      return false;
-    }
-    if (frames.isEmpty() || Frame.isFull(frames.getLast())) {
-      frames.add(Frame.allocate());
-    }
-    if (!isFlushRequested) {
-      isFlushRequested = true;
-      network.requestFlush(this);
-    }
-    ByteBuf frame = frames.getLast();
-    int startIndex = frame.writerIndex();
-    boolean isAppended = Frame.appendMessage(frame, encoder);
-    queuedBytes += frame.writerIndex() - startIndex;
-    return isAppended;
+    return unreachableReason == null && queuedBytes.get() < freeBytes;
   }
 
-  void flush() {
-    isFlushRequested = false;
+  /** Takes ownership of the finished {@code frame}. */
+  void sendFrame(ByteBuf frame) {
+    queuedBytes.addAndGet(frame.readableBytes());
+    frames.add(frame);
+    if (isFlushRequested.compareAndSet(false, true)) {
+      lane.requestFlush(this);
+    }
+  }
+
+  long getSocketWriteCount() {
+    return socketWriteCount;
+  }
+
+  /** Returns the number of frames that were queued. */
+  int flush() {
+    isFlushRequested.set(false);
+    int frameCount = frames.size();
+    if (frameCount == 0) {
+      return 0;
+    }
     Connection connection = findConnection();
-    if (connection != null && !frames.isEmpty()) {
-      queuedBytes = 0;
-      while (!frames.isEmpty()) {
-        connection.write(frames.remove());
-      }
+    if (connection != null) {
+      drainFrames(connection::write);
+      socketWriteCount++;
       connection.flush();
+    } else if (unreachableReason != null) {
+      reportMessageLoss();
+    } else if (!isConnecting) {
+      connect();
+    }
+    return frameCount;
+  }
+
+  private void drainFrames(Consumer<ByteBuf> consumer) {
+    for (ByteBuf frame = frames.poll(); frame != null; frame = frames.poll()) {
+      int sizeBytes = frame.readableBytes();
+      consumer.accept(frame);
+      queuedBytes.addAndGet(-sizeBytes);
     }
   }
 
@@ -88,14 +103,6 @@ final class Peer {
     }
     if (acceptedConnection != null) {
       acceptedConnection.checkProgress();
-    }
-  }
-
-  void deliverMessage(ByteBuf message) {
-    try {
-      network.getListener().onMessage(nodeId, message);
-    } catch (Throwable failure) {
-      network.getLoop().halt(failure);
     }
   }
 
@@ -131,14 +138,18 @@ final class Peer {
       if (!reason.equals(unreachableReason)) {
         logEvent("unreachable: " + reason);
       }
+      boolean wasReachable = unreachableReason == null;
       unreachableReason = reason;
-      reportMessageLoss();
+      // A later attempt loses no message, and must not fail the calls on another lane.
+      if (wasReachable) {
+        reportMessageLoss();
+      }
     }
-    network.getLoop().schedule(RECONNECT_DELAY_NANOS, this::reconnect);
+    lane.loop.schedule(RECONNECT_DELAY_NANOS, this::reconnect);
   }
 
   private @Nullable Connection findConnection() {
-    boolean isOpenedPreferred = network.getLocalNodeId() < nodeId;
+    boolean isOpenedPreferred = lane.transport.getNodeId() < nodeId;
     return acceptedConnection == null || (isOpenedPreferred && openedConnection != null)
         ? openedConnection
         : acceptedConnection;
@@ -152,12 +163,12 @@ final class Peer {
   }
 
   private void connect() {
-    InetSocketAddress address = network.getTransport().findAddress(nodeId);
+    InetSocketAddress address = lane.transport.findAddress(nodeId);
+    isConnecting = true;
     if (address == null) {
-      unreachableReason = "no address";
+      handleConnectFailure("no address");
     } else {
-      isConnecting = true;
-      ClientHandshake.connect(network, this, nodeId, address);
+      ClientHandshake.connect(lane, this, nodeId, address);
     }
   }
 
@@ -172,15 +183,12 @@ final class Peer {
 
   private void reportMessageLoss() {
     if (findConnection() == null) {
-      queuedBytes = 0;
-      while (!frames.isEmpty()) {
-        frames.remove().release();
-      }
+      drainFrames(ByteBuf::release);
     }
-    network.getLoop().execute(() -> network.getListener().onDisconnect(nodeId));
+    lane.transport.listNetworks(lane).forEach(channel -> channel.reportDisconnect(nodeId));
   }
 
   private void logEvent(String event) {
-    LOGGER.info("node {}, channel {}: {}", nodeId, network.getChannelIndex(), event);
+    LOGGER.info("node {}, lane {}: {}", nodeId, lane.index, event);
   }
 }

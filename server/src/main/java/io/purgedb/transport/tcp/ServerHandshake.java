@@ -7,7 +7,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs the server's side of the {@link Handshake} on the accepting loop, and moves the socket to
- * its channel's loop. The server's proof is sent after the move, so no frame can arrive during it.
+ * its lane's loop. The server's proof is sent after the move, so no frame can arrive during it.
  */
 final class ServerHandshake extends Handshake {
   private static final Logger LOGGER = LoggerFactory.getLogger(ServerHandshake.class);
@@ -20,29 +20,28 @@ final class ServerHandshake extends Handshake {
   }
 
   @Override
-  Greeting handleGreeting(Channel socket, Greeting remote) {
+  HandshakeMessage handleMessage(Channel socket, HandshakeMessage remote) {
     // Also sent to an incompatible client, which then logs the difference.
-    Greeting local =
-        Greeting.create(
-            transport, Math.clamp(remote.channelIndex(), 0, transport.getWorkerCount()));
+    HandshakeMessage local =
+        HandshakeMessage.create(
+            transport, Math.clamp(remote.laneIndex(), 0, transport.getSharedLane().index));
     socket.writeAndFlush(local.encode());
     transport.getClusterFence().admitSocket(socket, remote.clusterHash());
     return local;
   }
 
   @Override
-  void handleSuccess(Channel socket, Greeting remote, byte[] localProof) {
-    TcpNetwork network = transport.getNetwork(remote.channelIndex());
+  void handleSuccess(Channel socket, HandshakeMessage remote, byte[] localProof) {
+    Lane lane = transport.getLane(remote.laneIndex());
     // Netty deregisters in a later task, after the current read has finished.
     socket
         .deregister()
         .addListener(
             _ ->
-                network
-                    .getLoop()
+                lane.loop
                     .getNettyLoop()
                     .register(socket)
-                    .addListener(_ -> attachSocket(network, socket, remote, localProof)));
+                    .addListener(_ -> attachSocket(lane, socket, remote, localProof)));
   }
 
   @Override
@@ -52,13 +51,14 @@ final class ServerHandshake extends Handshake {
   }
 
   private static void attachSocket(
-      TcpNetwork network, Channel socket, Greeting remote, byte[] localProof) {
-    if (!socket.isActive() || !network.hasListener()) {
+      Lane lane, Channel socket, HandshakeMessage remote, byte[] localProof) {
+    if (!socket.isActive()
+        || !lane.transport.listNetworks(lane).stream().allMatch(TcpNetwork::hasListener)) {
       socket.close();
       return;
     }
     socket.write(Unpooled.wrappedBuffer(localProof));
-    network.acceptConnection(remote.nodeId(), socket);
+    lane.getOrCreatePeer(remote.nodeId()).attachAcceptedSocket(socket);
     socket.flush();
   }
 }

@@ -1,33 +1,48 @@
 package io.purgedb.transport.tcp;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.channel.Channel;
 import io.purgedb.runtime.linux.EpollEventLoop;
+import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.transport.Network;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
-import java.util.List;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One channel of a node. It makes one system call per peer for all messages of a loop iteration.
- */
+/** One channel of a node. The messages of a loop iteration form one frame per node and lane. */
 final class TcpNetwork implements Network {
-  private final TcpTransport transport;
-  private final int channelIndex;
-  private final EpollEventLoop loop;
-  private final Int2ObjectMap<Peer> peers = new Int2ObjectOpenHashMap<>();
-  private final Queue<Peer> unflushedPeers = new ArrayDeque<>();
-  private @Nullable Listener listener;
+  /** The frame that this channel is filling for one peer. */
+  private static final class Outbox {
+    final Peer peer;
+    @Nullable ByteBuf frame;
 
-  TcpNetwork(TcpTransport transport, int channelIndex, EpollEventLoop loop) {
-    this.transport = transport;
-    this.channelIndex = channelIndex;
-    this.loop = loop;
+    Outbox(Peer peer) {
+      this.peer = peer;
+    }
+
+    void submitFrame() {
+      ByteBuf finished = frame;
+      if (finished != null) {
+        frame = null;
+        peer.sendFrame(Frame.finish(finished));
+      }
+    }
+  }
+
+  final EpollEventLoop loop;
+  private final TcpTransport transport;
+  private final Lane ownLane;
+  private final Int2ObjectMap<Outbox> ownOutboxes = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectMap<Outbox> sharedOutboxes = new Int2ObjectOpenHashMap<>();
+  private final Queue<Outbox> openOutboxes = new ArrayDeque<>();
+  private volatile @Nullable Listener listener;
+
+  TcpNetwork(Lane ownLane) {
+    this.ownLane = ownLane;
+    this.transport = ownLane.transport;
+    this.loop = ownLane.loop;
   }
 
   @Override
@@ -37,65 +52,77 @@ final class TcpNetwork implements Network {
 
   @Override
   public void setListener(Listener listener) {
-    if (this.listener == null) {
-      loop.scheduleRepeatedly(
-          Connection.PROGRESS_CHECK_PERIOD_NANOS,
-          () -> List.copyOf(peers.values()).forEach(Peer::checkProgress));
-    }
     this.listener = listener;
   }
 
   @Override
-  public boolean send(int targetNodeId, Consumer<ByteBuf> encoder) {
-    Peer peer = peers.get(targetNodeId);
-    if (peer == null) {
-      if (transport.findAddress(targetNodeId) == null) {
-        return false;
+  public boolean send(int targetNodeId, WorkClass workClass, Consumer<ByteBuf> encoder) {
+    Outbox outbox = findOutbox(targetNodeId, workClass);
+    if (outbox == null || !outbox.peer.acceptsMessages()) {
+      return false;
+    }
+    ByteBuf frame = outbox.frame;
+    if (frame == null) {
+      frame = Frame.allocate(ownLane.index);
+      outbox.frame = frame;
+      if (openOutboxes.isEmpty()) {
+        loop.executeAfterIteration(this::submitFrames);
       }
-      peer = getOrCreatePeer(targetNodeId);
+      openOutboxes.add(outbox);
     }
-    return peer.send(encoder);
+    boolean isAppended = Frame.appendMessage(frame, encoder);
+    if (Frame.isFull(frame)) {
+      outbox.submitFrame();
+    }
+    return isAppended;
   }
 
-  /** Takes over {@code socket}, which {@code nodeId} opened and which has passed its handshake. */
-  void acceptConnection(int nodeId, Channel socket) {
-    getOrCreatePeer(nodeId).attachAcceptedSocket(socket);
-  }
-
-  void requestFlush(Peer peer) {
-    if (unflushedPeers.isEmpty()) {
-      loop.executeAfterIteration(this::flushPeers);
-    }
-    unflushedPeers.add(peer);
+  @Override
+  public long countSocketWrites() {
+    return transport.countSocketWrites();
   }
 
   boolean hasListener() {
     return listener != null;
   }
 
-  Listener getListener() {
-    return Objects.requireNonNull(listener, "setListener must precede send");
+  /** Call it on this channel's loop. */
+  void deliverMessages(int sourceNodeId, ByteBuf messages) {
+    Listener current = listener;
+    try {
+      while (current != null && messages.isReadable()) {
+        current.onMessage(sourceNodeId, Frame.readMessage(messages));
+      }
+    } catch (Throwable failure) {
+      loop.halt(failure);
+    }
   }
 
-  TcpTransport getTransport() {
-    return transport;
+  /** Thread-safe. */
+  void reportDisconnect(int nodeId) {
+    Listener current = listener;
+    if (current != null) {
+      loop.execute(WorkClass.CONTROL, () -> current.onDisconnect(nodeId));
+    }
   }
 
-  int getChannelIndex() {
-    return channelIndex;
+  private @Nullable Outbox findOutbox(int nodeId, WorkClass workClass) {
+    boolean isShared = transport.usesSharedLane(ownLane.index, workClass);
+    Int2ObjectMap<Outbox> outboxes = isShared ? sharedOutboxes : ownOutboxes;
+    Outbox outbox = outboxes.get(nodeId);
+    if (outbox == null) {
+      Peer peer = (isShared ? transport.getSharedLane() : ownLane).findPeer(nodeId);
+      if (peer != null) {
+        outbox = new Outbox(peer);
+        outboxes.put(nodeId, outbox);
+      }
+    }
+    return outbox;
   }
 
-  EpollEventLoop getLoop() {
-    return loop;
-  }
-
-  private Peer getOrCreatePeer(int nodeId) {
-    return peers.computeIfAbsent(nodeId, _ -> new Peer(this, nodeId));
-  }
-
-  private void flushPeers() {
-    while (!unflushedPeers.isEmpty()) {
-      unflushedPeers.remove().flush();
+  private void submitFrames() {
+    while (!openOutboxes.isEmpty()) {
+      openOutboxes.remove().submitFrame();
     }
   }
 }

@@ -9,6 +9,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.purgedb.runtime.linux.EpollEventLoop;
+import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.transport.Network;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * sockets.
  */
 public final class TcpTransport {
+
   private final int nodeId;
   private final String secret;
   private final ClusterFence clusterFence = new ClusterFence();
@@ -31,6 +33,9 @@ public final class TcpTransport {
   /** Indexed by channel: the workers in order, then the metadata group. */
   private final List<TcpNetwork> networks = new ArrayList<>();
 
+  /** The lane of each channel, and then the shared lane. */
+  private final List<Lane> lanes = new ArrayList<>();
+
   private volatile Map<Integer, InetSocketAddress> addresses = Map.of();
 
   public TcpTransport(
@@ -38,15 +43,18 @@ public final class TcpTransport {
       String secret,
       @Nullable MutualTls tls,
       List<EpollEventLoop> workerLoops,
-      EpollEventLoop metadataLoop) {
+      EpollEventLoop metadataLoop,
+      EpollEventLoop networkLoop) {
     this.nodeId = nodeId;
     this.secret = secret;
     this.tls = tls;
     this.metadataLoop = metadataLoop;
     for (EpollEventLoop loop : workerLoops) {
-      networks.add(new TcpNetwork(this, networks.size(), loop));
+      lanes.add(new Lane(this, lanes.size(), loop));
     }
-    networks.add(new TcpNetwork(this, networks.size(), metadataLoop));
+    lanes.add(new Lane(this, lanes.size(), metadataLoop));
+    lanes.forEach(lane -> networks.add(new TcpNetwork(lane)));
+    lanes.add(new Lane(this, lanes.size(), networkLoop));
   }
 
   public Network getWorkerNetwork(int workerIndex) {
@@ -127,6 +135,32 @@ public final class TcpTransport {
 
   @Nullable MutualTls findTls() {
     return tls;
+  }
+
+  Lane getLane(int laneIndex) {
+    return lanes.get(laneIndex);
+  }
+
+  Lane getSharedLane() {
+    return lanes.getLast();
+  }
+
+  /** Returns the channels that send on {@code lane}. */
+  List<TcpNetwork> listNetworks(Lane lane) {
+    return lane.index < networks.size()
+        ? List.of(networks.get(lane.index))
+        : networks.subList(0, getWorkerCount());
+  }
+
+  /** Background work keeps to its worker's lane, so that no request queues behind it. */
+  boolean usesSharedLane(int channelIndex, WorkClass workClass) {
+    return channelIndex < getWorkerCount()
+        && workClass != WorkClass.CATCH_UP
+        && workClass != WorkClass.MAINTENANCE;
+  }
+
+  long countSocketWrites() {
+    return lanes.stream().mapToLong(Lane::countSocketWrites).sum();
   }
 
   TcpNetwork getNetwork(int channelIndex) {

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class FrameTest {
-  private final ByteBuf frame = Frame.allocate();
+  private final ByteBuf frame = Frame.allocate(0);
 
   @AfterEach
   void releaseFrame() {
@@ -40,6 +40,7 @@ class FrameTest {
         .isInstanceOf(IndexOutOfBoundsException.class);
     Frame.appendMessage(frame, buffer -> buffer.writeLong(42));
     ByteBuf payload = Frame.readPayload(Frame.finish(frame));
+    assertThat(payload.readByte()).isZero();
     assertThat(Frame.readMessage(payload).readLong()).isEqualTo(42);
     assertThat(payload.isReadable()).isFalse();
   }

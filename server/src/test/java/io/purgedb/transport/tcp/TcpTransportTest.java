@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.purgedb.runtime.linux.EpollEventLoop;
+import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.transport.Network;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -26,9 +27,17 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
 
 @Timeout(60)
+@ParameterizedClass
+@EnumSource(names = {"READ", "CATCH_UP"})
 class TcpTransportTest {
+  /** Selects the lane. */
+  @Parameter WorkClass workClass;
+
   private static final String SECRET = "0123456789abcdef0123456789abcdef";
 
   private final List<TestNode> nodes = new ArrayList<>();
@@ -46,11 +55,17 @@ class TcpTransportTest {
 
     TestNode(int nodeId, String secret, int workerCount, int port) throws IOException {
       this.nodeId = nodeId;
-      for (int index = 0; index <= workerCount; index++) {
+      for (int index = 0; index < workerCount + 2; index++) {
         loops.add(new EpollEventLoop("test", haltCauses::add));
       }
       transport =
-          new TcpTransport(nodeId, secret, null, loops.subList(0, workerCount), loops.getLast());
+          new TcpTransport(
+              nodeId,
+              secret,
+              null,
+              loops.subList(0, workerCount),
+              loops.get(workerCount),
+              loops.getLast());
       nodes.add(this);
       for (int index = 0; index <= workerCount; index++) {
         installListener(index);
@@ -93,7 +108,7 @@ class TcpTransportTest {
           () ->
               transport
                   .getNetwork(channelIndex)
-                  .send(targetNodeId, buffer -> buffer.writeBytes(bytes)));
+                  .send(targetNodeId, workClass, buffer -> buffer.writeBytes(bytes)));
     }
 
     /** Blocks a loop, as a paused process would, until the returned future completes. */
@@ -244,9 +259,11 @@ class TcpTransportTest {
   }
 
   @Test
-  void refusesTheGreetingOfRelease010() {
-    Greeting local = new Greeting(Greeting.PROTOCOL_VERSION, 2, 0, 0, 0, new byte[16]);
-    assertThatThrownBy(() -> local.checkCompatibility(new Greeting(1, 2, 1, 0, 0, new byte[16])))
+  void refusesTheHandshakeOfRelease010() {
+    HandshakeMessage local =
+        new HandshakeMessage(HandshakeMessage.PROTOCOL_VERSION, 2, 0, 0, 0, new byte[16]);
+    assertThatThrownBy(
+            () -> local.checkCompatibility(new HandshakeMessage(1, 2, 1, 0, 0, new byte[16])))
         .hasMessageContaining("protocol version is 1");
   }
 
@@ -274,13 +291,17 @@ class TcpTransportTest {
             0,
             () -> {
               int count = 0;
-              while (count < 100
-                  && client.transport.getNetwork(0).send(0, buffer -> buffer.writeBytes(bytes))) {
+              while (count < 200
+                  && client
+                      .transport
+                      .getNetwork(0)
+                      .send(0, workClass, buffer -> buffer.writeBytes(bytes))) {
                 count++;
               }
               return count;
             });
-    assertThat(acceptedCount).isEqualTo(Peer.MAX_QUEUED_BYTES / bytes.length);
+    assertThat(acceptedCount)
+        .isBetween(Peer.MAX_QUEUED_BYTES / bytes.length, 2 * Peer.MAX_QUEUED_BYTES / bytes.length);
     assertThat(client.disconnects.take()).isZero();
     resumption.complete(null);
     sendUntilAccepted(client, 0, new byte[] {7});

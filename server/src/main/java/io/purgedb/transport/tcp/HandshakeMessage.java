@@ -19,18 +19,13 @@ import javax.crypto.spec.SecretKeySpec;
  * int32     protocol version
  * int32     worker count
  * int32     node id of the sender
- * int32     channel index
+ * int32     lane index
  * int64     hash of the cluster id, or 0 if the sender has no metadata yet
  * byte[16]  random challenge
  * </pre>
  */
-record Greeting(
-    int version,
-    int workerCount,
-    int nodeId,
-    int channelIndex,
-    long clusterHash,
-    byte[] challenge) {
+record HandshakeMessage(
+    int version, int workerCount, int nodeId, int laneIndex, long clusterHash, byte[] challenge) {
   /** Increase it in each release that changes a message. Release 0.1.0 has version 1. */
   static final int PROTOCOL_VERSION = 3;
 
@@ -43,53 +38,57 @@ record Greeting(
   private static final String PROOF_ALGORITHM = "HmacSHA256";
   private static final SecureRandom RANDOM = new SecureRandom();
 
-  static Greeting create(TcpTransport transport, int channelIndex) {
+  static HandshakeMessage create(TcpTransport transport, int laneIndex) {
     byte[] challenge = new byte[CHALLENGE_BYTES];
     RANDOM.nextBytes(challenge);
-    return new Greeting(
+    return new HandshakeMessage(
         PROTOCOL_VERSION,
         transport.getWorkerCount(),
         transport.getNodeId(),
-        channelIndex,
+        laneIndex,
         transport.getClusterFence().getClusterHash(),
         challenge);
   }
 
-  static Greeting read(ByteBuf input) {
+  static HandshakeMessage read(ByteBuf input) {
     if (input.readInt() != MAGIC_NUMBER) {
       throw new DecoderException("the peer does not use PurgeDB's node protocol");
     }
-    Greeting greeting =
-        new Greeting(
+    HandshakeMessage localMessage =
+        new HandshakeMessage(
             input.readInt(),
             input.readInt(),
             input.readInt(),
             input.readInt(),
             input.readLong(),
             new byte[CHALLENGE_BYTES]);
-    input.readBytes(greeting.challenge);
-    return greeting;
+    input.readBytes(localMessage.challenge);
+    return localMessage;
   }
 
   ByteBuf encode() {
     return Unpooled.wrappedBuffer(toBytes());
   }
 
-  /** Throws if a node that sent this greeting cannot work with the sender of {@code remote}. */
-  void checkCompatibility(Greeting remote) {
+  /**
+   * Throws if a node that sent this handshake message cannot work with the sender of {@code
+   * remote}.
+   */
+  void checkCompatibility(HandshakeMessage remote) {
     checkEqual("protocol version", remote.version, version);
     checkEqual("cluster.worker_count", remote.workerCount, workerCount);
-    checkEqual("channel index", remote.channelIndex, channelIndex);
+    checkEqual("lane index", remote.laneIndex, laneIndex);
     if (remote.nodeId == nodeId) {
       throw new DecoderException("the peer has this node's node_id, " + nodeId);
     }
   }
 
   /**
-   * Returns the HMAC-SHA256, keyed by {@code secret}, of the prover's role, this greeting (the
-   * prover's) and the verifier's. The role prevents reflecting one side's proof as the other's.
+   * Returns the HMAC-SHA256, keyed by {@code secret}, of the prover's role, this handshake message
+   * (the prover's) and the verifier's. The role prevents reflecting one side's proof as the
+   * other's.
    */
-  byte[] computeProof(String secret, boolean isClient, Greeting verifier) {
+  byte[] computeProof(String secret, boolean isClient, HandshakeMessage verifier) {
     try {
       Mac mac = Mac.getInstance(PROOF_ALGORITHM);
       mac.init(new SecretKeySpec(secret.getBytes(UTF_8), PROOF_ALGORITHM));
@@ -114,7 +113,7 @@ record Greeting(
         .putInt(version)
         .putInt(workerCount)
         .putInt(nodeId)
-        .putInt(channelIndex)
+        .putInt(laneIndex)
         .putLong(clusterHash)
         .put(challenge)
         .array();
