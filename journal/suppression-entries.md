@@ -39,12 +39,23 @@ counter is a purge watermark, so a backup still works on a full disk.
 - An order during `restore --replace` arrives after the backup was loaded. The command tests the
   backup again after the freeze if any entry changed.
 - A write can pass its test, stall, and land after the order's scan. The guard repeats the test after
-  the write, also after an unknown outcome, and purges a match. Not closed: a request that was admitted
-  before the entry existed, lands after the scan, and loses its coordinator or quorum before the second
-  test. It overlaps the order, like an unacknowledged create of a matching document, which an order does
-  not cover either. A durable intent for each conflict would close it for two more writes; not built.
+  the write, also after an unknown outcome, and purges a match. That fails if the coordinator dies first,
+  and it never sees an ordinary unacknowledged update on one stopped copy; see below.
 - Replicators that find the same session in both checkpoints trust the source's sequence, so a
   restored checkpoint could hide discarded writes. A restore omits checkpoints.
+
+## Writes that overlap the order
+
+| Option | Verdict |
+|---|---|
+| A durable intent for each conflict, which orders resolve | Two more writes for each conflict; an orphaned intent would retain purged content; ordinary updates are not covered |
+| Drain the edits in flight before the scan | Needs every node, and misses an edit that a stopped copy already holds |
+| Search every copy before `erased`, and purge matching conflicts | A saved conflict from after the order looks the same, so it could destroy confirmed data |
+| The same search, and the order fails | Chosen: the receipt is never wrong and nothing saved is lost |
+
+The search is in memory: the key table has a flag for documents with several leaves, and only those that
+changed since the order's scan are loaded. What remains is a message of a dead coordinator that arrives
+after its receiver has passed the whole audit and this search.
 
 ## Cost
 

@@ -122,6 +122,9 @@ public enum RemovedRule {
           "coordinator/suppression/RestoreFilter",
           "backupNumber <= match.lastBackupNumber()",
           "false")),
+  LATE_BRANCH_SEARCH(
+      "SuppressionTest#orderIsNotErasedWhileAnUnsavedBranchFromBeforeItRemains",
+      new Patch("coordinator/suppression/LateBranchSearch", "tokens.isEmpty()", "true")),
   HISTORY_GAP(
       "SuppressionTest#documentWhoseTombstoneARestoreDiscardedStaysErased",
       new Patch("coordinator/suppression/HistoryGap", "!fields.isEmpty()", "false")),
