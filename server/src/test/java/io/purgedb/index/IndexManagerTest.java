@@ -182,6 +182,8 @@ class IndexManagerTest {
   void resumesAfterRestartWithoutRebuild() {
     writeFillers(101);
     fixture.waitUntilIdle();
+    // Erases the spare files, which a restart does not retain.
+    fixture.scheduler.await(fixture.compactIndexes());
     List<Path> segments = listSegments();
     fixture.crash(true);
     fixture.open();

@@ -20,8 +20,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The life cycle of one index's files. A released segment is erased only after a manifest without
- * it is durable and every read that may use it has finished.
+ * The life cycle of one index's files. A released segment is erased or reused only after a manifest
+ * without it is durable and every read that may use it has finished.
  */
 final class SegmentFiles {
   /** The state that the last commit left. */
@@ -36,7 +36,14 @@ final class SegmentFiles {
   private final ReferenceSet<CompletableFuture<?>> runningReads =
       new ReferenceLinkedOpenHashSet<>();
   private final Set<Path> releasedPaths = new LinkedHashSet<>();
+  private final SpareFiles spareFiles = new SpareFiles();
+
+  /** The builds in spare files, which hold their former content until the build ends. */
+  private final ReferenceSet<CompletableFuture<?>> runningOverwrites =
+      new ReferenceLinkedOpenHashSet<>();
+
   private List<Path> committedPaths = List.of();
+  private long committedBytes;
   private long nextSegmentNumber;
 
   SegmentFiles(IndexResources resources, Path path) {
@@ -90,22 +97,34 @@ final class SegmentFiles {
     }
   }
 
-  CompletableFuture<Segment> buildSegment(SegmentBuilder builder) {
+  CompletableFuture<Segment> buildSegment(SegmentBuilder builder, int documentCount) {
     Path path = directory.getSegmentPath(nextSegmentNumber++);
-    return trackTask(
-        offloadIfOpen(() -> writeSegment(builder, path))
-            .whenComplete(
-                (segment, failure) -> {
-                  if (failure == null) {
-                    registerSegment(segment);
-                  } else {
-                    releasedPaths.add(path);
-                  }
-                }));
+    Path sparePath = spareFiles.takeFile(documentCount);
+    CompletableFuture<Segment> build =
+        trackTask(
+            offloadIfOpen(() -> writeSegment(builder, path, sparePath))
+                .whenComplete(
+                    (segment, failure) -> {
+                      if (failure == null) {
+                        registerSegment(segment);
+                      } else {
+                        releasedPaths.add(path);
+                        if (sparePath != null) {
+                          releasedPaths.add(sparePath);
+                        }
+                        // The disk may be full.
+                        releasedPaths.addAll(spareFiles.removeAll());
+                      }
+                    }));
+    return sparePath == null ? build : trackIn(runningOverwrites, build);
   }
 
-  private Segment writeSegment(SegmentBuilder builder, Path path) throws IOException {
+  private Segment writeSegment(SegmentBuilder builder, Path path, @Nullable Path sparePath)
+      throws IOException {
     try {
+      if (sparePath != null) {
+        resources.fileSystem.rename(sparePath, path);
+      }
       byte[] metadata;
       long sizeBytes;
       try (FileHandle file = directory.createFile(path)) {
@@ -138,17 +157,28 @@ final class SegmentFiles {
 
   void releaseSegment(Segment segment) {
     releasedPaths.add(segment.path);
+    spareFiles.offerFile(segment, committedBytes);
+  }
+
+  /** Completes when the next commit will erase the content of all segments released so far. */
+  CompletableFuture<Void> releaseSpareFiles() {
+    releasedPaths.addAll(spareFiles.removeAll());
+    return awaitAll(runningOverwrites);
   }
 
   boolean differsFromCommit(List<Segment> segments) {
     return !releasedPaths.isEmpty() || !committedPaths.equals(listPaths(segments));
   }
 
-  /** Writes the manifest after {@code copySync}, then erases the files released before the call. */
+  /**
+   * Writes the manifest after {@code copySync}, then erases or retains the files released before
+   * the call.
+   */
   CompletableFuture<Void> commit(
       Map<Integer, Commit> commits, List<Segment> segments, CompletableFuture<Void> copySync) {
     Manifest manifest = new Manifest(commits, listPaths(segments));
     boolean hasNewSegments = !committedPaths.containsAll(manifest.segmentPaths());
+    committedBytes = segments.stream().mapToLong(segment -> segment.sizeBytes).sum();
     List<Path> erasedPaths = List.copyOf(releasedPaths);
     CompletableFuture<Void> reads = awaitReads();
     Callable<@Nullable Void> writeTask =
@@ -173,16 +203,24 @@ final class SegmentFiles {
     }
     List<FileHandle> files =
         paths.stream().map(openFiles::remove).filter(Objects::nonNull).toList();
+    List<Path> erasedPaths = paths.stream().filter(path -> !spareFiles.isPending(path)).toList();
     return trackTask(
             resources.loop.offload(
                 () -> {
                   closeFiles(files);
-                  for (Path path : paths) {
+                  for (Path path : erasedPaths) {
                     directory.eraseFile(path);
                   }
                   return paths;
                 }))
-        .thenRun(() -> paths.forEach(releasedPaths::remove));
+        .thenRun(
+            () -> {
+              for (Path path : paths) {
+                if (erasedPaths.contains(path) || spareFiles.tryMakeAvailable(path)) {
+                  releasedPaths.remove(path);
+                }
+              }
+            });
   }
 
   /** Cancels segment builds, waits for all tasks and closes the files. */

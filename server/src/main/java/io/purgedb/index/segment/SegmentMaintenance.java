@@ -78,7 +78,7 @@ final class SegmentMaintenance {
     CompletableFuture<Void> result = erasure == null ? new CompletableFuture<>() : erasure;
     erasure = result;
     startWork();
-    return result;
+    return result.thenCompose(_ -> files.releaseSpareFiles());
   }
 
   private static void markIfObsolete(Segment segment) {
@@ -140,7 +140,9 @@ final class SegmentMaintenance {
     }
     int startPassCount = supersededPassCount;
     return files
-        .buildSegment(new SegmentBuilder(analyzer, inputs, parts.members.values()))
+        .buildSegment(
+            new SegmentBuilder(analyzer, inputs, parts.members.values()),
+            inputs.stream().mapToInt(input -> input.liveCount).sum())
         .thenCompose(
             output ->
                 mutationLock.submitTask(() -> installSegment(inputs, output, startPassCount)));

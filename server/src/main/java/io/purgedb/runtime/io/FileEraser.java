@@ -21,7 +21,7 @@ public final class FileEraser {
       return;
     }
     try (FileHandle file = fileSystem.open(path)) {
-      eraseTail(file, 0);
+      zeroAndShrink(file, 0);
     } catch (DiskFullException _) {
       // Only a copy-on-write file system needs space to overwrite, and there it erases nothing.
     }
@@ -33,13 +33,24 @@ public final class FileEraser {
    * Blocks.
    */
   public static void eraseTail(FileHandle file, long newSizeBytes) throws IOException {
+    if (file.getSize() > newSizeBytes) {
+      zeroAndShrink(file, newSizeBytes);
+      file.truncate(newSizeBytes);
+    }
+  }
+
+  /**
+   * Durably zeroes {@code file} from {@code startOffset}, and frees all but one step of that range.
+   */
+  private static void zeroAndShrink(FileHandle file, long startOffset) throws IOException {
     long sizeBytes = file.getSize();
-    for (long offset = newSizeBytes; offset < sizeBytes; offset += ZEROS_PER_WRITE_BYTES) {
+    for (long offset = startOffset; offset < sizeBytes; offset += ZEROS_PER_WRITE_BYTES) {
       file.write(ZEROS.slice(0, (int) Math.min(ZEROS_PER_WRITE_BYTES, sizeBytes - offset)), offset);
     }
-    for (long endOffset = sizeBytes; endOffset > newSizeBytes; endOffset -= RELEASE_STEP_BYTES) {
+    file.sync();
+    for (long end = sizeBytes - RELEASE_STEP_BYTES; end > startOffset; end -= RELEASE_STEP_BYTES) {
+      file.truncate(end);
       file.sync();
-      file.truncate(Math.max(newSizeBytes, endOffset - RELEASE_STEP_BYTES));
     }
   }
 }

@@ -74,6 +74,9 @@ final class Eraser {
   private CompletableFuture<Void> truncatePurgeLogs() {
     List<Runnable> truncations = new ArrayList<>();
     for (SegmentShard shard : store.getSegmentShards()) {
+      if (shard.state.purgeFloor == shard.state.purgeSequence) {
+        continue;
+      }
       SegmentPurgeLog purgeLog = shard.getPurgeLog();
       long bound = purgeLog.computeTruncationBound();
       if (bound > purgeLog.getFloor()) {

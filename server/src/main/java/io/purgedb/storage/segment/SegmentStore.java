@@ -45,6 +45,7 @@ public final class SegmentStore implements Store {
   private final Path directory;
   private final StoreConfig config;
   private final Map<ShardId, SegmentShard> shards = new HashMap<>();
+  private @Nullable List<SegmentShard> sortedShards;
   private Consumer<ShardStore> damageListener = _ -> {};
   private @Nullable CompletableFuture<Void> closure;
   private boolean isClosing;
@@ -149,6 +150,7 @@ public final class SegmentStore implements Store {
       return CompletableFuture.allOf(
           registries.awaitDeletions(), compactor.awaitWipe(state.compactionTarget));
     }
+    sortedShards = null;
     shard.markDropped();
     state.shards.remove(shard.state.handle);
     stateRecords.appendDrop(shard.state.handle);
@@ -270,7 +272,11 @@ public final class SegmentStore implements Store {
   }
 
   List<SegmentShard> getSegmentShards() {
-    return shards.values().stream().sorted(Comparator.comparing(SegmentShard::getShard)).toList();
+    if (sortedShards == null) {
+      sortedShards =
+          shards.values().stream().sorted(Comparator.comparing(SegmentShard::getShard)).toList();
+    }
+    return sortedShards;
   }
 
   /** Forgets whatever the copies still need from the range of the damaged {@code record}. */
@@ -327,6 +333,7 @@ public final class SegmentStore implements Store {
   private SegmentShard addShard(ShardId shardId, ShardState shardState) {
     SegmentShard shard = new SegmentShard(this, shardState);
     shards.put(shardId, shard);
+    sortedShards = null;
     if (!shardState.checkpoints.containsKey(PurgeCheckpoint.ERASER)) {
       shard.getPurgeLog().saveLiveCheckpoint(PurgeCheckpoint.ERASER, 0);
     }

@@ -1,0 +1,38 @@
+package io.purgedb.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
+
+import java.time.Duration;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The erasure of replaced segment files that an index retains for reuse. */
+class FileReuseTest {
+  @ParameterizedTest
+  @ValueSource(strings = {"compaction", "deadline", "restart"})
+  void erasesPurgedTermFromSpareFiles(String trigger) {
+    IndexFixture fixture = new IndexFixture(1, IndexFixture.createConfig(4, 1 << 20, 1000));
+    fixture.indexDisk.setUnerasedReleaseListener(
+        "ecretterm", () -> fail("a deleted file has the term"));
+    fixture.write("purged", "secretterm");
+    // Only one live segment has the term, so a second file with it is a spare one.
+    for (int index = 0; fixture.indexDisk.findFilesContaining("ecretterm").size() < 2; index++) {
+      assertThat(index).isLessThan(200);
+      fixture.write("id" + index, "other");
+      fixture.scheduler.runFor(Duration.ofMillis(300));
+    }
+    fixture.purge("purged");
+    fixture.waitUntilIdle();
+    if (trigger.equals("restart")) {
+      fixture.crash(false);
+      fixture.open();
+    }
+    if (trigger.equals("compaction")) {
+      fixture.scheduler.await(fixture.compactIndexes());
+    } else {
+      fixture.scheduler.runFor(IndexFixture.ERASURE_DEADLINE);
+    }
+    assertThat(fixture.indexDisk.hasSyncedText("ecretterm")).isFalse();
+  }
+}
