@@ -30,6 +30,7 @@ public final class MetricsRoute {
   /** Each scrape is rendered on one of the background threads of the first of {@code loops}. */
   public MetricsRoute(
       AdminService admin,
+      MachineMetrics machineMetrics,
       ErasureService erasures,
       List<? extends EventLoop> loops,
       List<Rpc> workerRpcs) {
@@ -40,6 +41,7 @@ public final class MetricsRoute {
     new MemoryMetrics(registry, loop.getMemoryBudget()).registerMetrics();
 
     new TransportMetrics(registry, workerRpcs).registerCounters();
+    machineMetrics.registerMetrics(registry);
     JvmGarbageCollectorMetrics.builder().register(registry);
     JvmMemoryMetrics.builder().register(registry);
     ProcessMetrics.builder().register(registry);

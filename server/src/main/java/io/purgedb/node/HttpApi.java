@@ -37,6 +37,7 @@ import io.purgedb.http.query.CompatibilityRoutes;
 import io.purgedb.http.query.QueryRoutes;
 import io.purgedb.http.security.SecurityRoutes;
 import io.purgedb.http.topology.TopologyRoutes;
+import io.purgedb.metrics.MachineMetrics;
 import io.purgedb.metrics.MetricsRoute;
 import io.purgedb.replication.Replication;
 import io.purgedb.runtime.linux.EpollEventLoop;
@@ -63,6 +64,7 @@ final class HttpApi {
       MetadataService metadata,
       List<EpollEventLoop> loops,
       List<Worker> workers,
+      MachineMetrics machineMetrics,
       BooleanSupplier isWarmingUp)
       throws IOException {
     DocumentCoordinator coordinator =
@@ -109,6 +111,7 @@ final class HttpApi {
     AuditLog.attachTo(routes);
     new MetricsRoute(
             admin,
+            machineMetrics,
             erasures,
             loops,
             workers.stream().map(worker -> worker.getParts().rpc()).toList())

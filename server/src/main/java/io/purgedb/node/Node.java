@@ -6,6 +6,7 @@ import io.purgedb.cluster.NodeInfo;
 import io.purgedb.cluster.RaftMetadataService;
 import io.purgedb.http.HttpServer;
 import io.purgedb.http.Route;
+import io.purgedb.metrics.MachineMetrics;
 import io.purgedb.node.NodeConfig.Listen;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.io.FileSystem;
@@ -112,7 +113,7 @@ public final class Node implements AutoCloseable {
             config.nodeId(),
             workerCount);
     startedParts.push(directory);
-    FileSystem fileSystem = new LinuxFileSystem(directory.getPath(), lockMarkerDirectory());
+    LinuxFileSystem fileSystem = new LinuxFileSystem(directory.getPath(), lockMarkerDirectory());
     writePidFile(baseDirectory.resolve(config.pidFile()));
 
     EpollEventLoop metadataLoop = startLoop("metadata");
@@ -144,6 +145,9 @@ public final class Node implements AutoCloseable {
             metadata,
             workerLoops,
             workers,
+            new MachineMetrics(
+                fileSystem.getStatistics(),
+                CertificateValidity.readExpiryTimes(config.security(), baseDirectory)),
             isWarmingUp);
     startedParts.push(httpServer);
     routes = httpServer.getRoutes();
