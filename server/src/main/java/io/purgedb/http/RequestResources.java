@@ -6,6 +6,7 @@ import io.purgedb.runtime.memory.MemoryPool;
 import io.purgedb.runtime.memory.MemoryShare;
 import io.purgedb.runtime.memory.MemoryShare.Reservation;
 import io.purgedb.runtime.scheduler.WorkClass;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,11 @@ public final class RequestResources implements Executor {
   @Override
   public void execute(Runnable task) {
     loop.execute(workClass, task);
+  }
+
+  /** Runs {@code task} on another thread. Call it on the connection's loop. */
+  public <T> CompletableFuture<T> offloadTask(Callable<T> task) {
+    return loop.offload(task);
   }
 
   /** Completes once one batch of rows may be loaded and rendered. */

@@ -24,18 +24,18 @@ import io.purgedb.index.segment.IndexConfig;
 import io.purgedb.index.segment.IndexResources;
 import io.purgedb.index.segment.LocationTable;
 import io.purgedb.index.segment.PartSet;
-import io.purgedb.index.segment.PostingBuffer;
-import io.purgedb.index.segment.SegmentIndex;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.TaskLimiter;
 import io.purgedb.runtime.io.FileSystem;
+import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.storage.ShardStore;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -62,9 +62,6 @@ public final class IndexManager {
 
   /** The index id of the id-order index that every copy has. */
   public static final long ID_INDEX = IndexCheckpoint.ID_INDEX;
-
-  /** A scan sorts or counts this many buffered terms in the time that indexing a document takes. */
-  private static final int SCANNED_TERMS_PER_DOCUMENT = 128;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(IndexManager.class);
 
@@ -244,12 +241,7 @@ public final class IndexManager {
     if (!fed.feeder().checkIntegrity()) {
       throw fed.feeder().createRefusal();
     }
-    SegmentIndex segments = fed.index().segments;
-    for (PostingBuffer buffer : segments.parts.buffers) {
-      resources.urgentPacer.countDocuments(
-          buffer.documentCount / SCANNED_TERMS_PER_DOCUMENT, false);
-    }
-    return scan.scanParts(segments);
+    return scan.scanParts(fed.index().segments);
   }
 
   /**
@@ -369,11 +361,21 @@ public final class IndexManager {
   }
 
   private void pollIndexes() {
-    if (!isClosed) {
-      for (ManagedIndex index : indexesByPath.values()) {
-        resources.loop.execute(() -> index.pollWork(resources.loop.getNanos()));
+    resources.loop.execute(
+        WorkClass.MAINTENANCE, () -> pollRemaining(List.copyOf(indexesByPath.values()).iterator()));
+  }
+
+  private void pollRemaining(Iterator<ManagedIndex> indexes) {
+    EventLoop loop = resources.loop;
+    long nowNanos = loop.getNanos();
+    while (!isClosed && indexes.hasNext()) {
+      if (indexes.next().pollIfDue(nowNanos) && loop.shouldYield()) {
+        loop.execute(() -> pollRemaining(indexes));
+        return;
       }
-      resources.loop.schedule(resources.config.pollIntervalNanos(), this::pollIndexes);
+    }
+    if (!isClosed) {
+      loop.schedule(resources.config.pollIntervalNanos(), this::pollIndexes);
     }
   }
 

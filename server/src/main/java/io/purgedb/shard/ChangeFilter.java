@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -47,12 +46,10 @@ public record ChangeFilter(
   }
 
   /** Returns the keys by shard index; the map is empty if the filter accepts all keys. */
-  Map<Integer, Set<DocumentKey>> groupKeys(int shardCount) {
+  Map<Integer, List<DocumentKey>> groupKeys(int shardCount) {
     return keys == null
         ? Map.of()
-        : keys.stream()
-            .collect(
-                Collectors.groupingBy(key -> key.getShardIndex(shardCount), Collectors.toSet()));
+        : keys.stream().collect(Collectors.groupingBy(key -> key.getShardIndex(shardCount)));
   }
 
   /** The document has no row if the result has all of its leaves. */

@@ -13,9 +13,9 @@ import io.purgedb.transport.Codec;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -151,34 +151,41 @@ public final class ChangesEvaluator
     List<Target> targets = new ArrayList<>();
     List<ChangeScan> scans = new ArrayList<>(copies.size());
     ChangeFilter filter = parameters.filter();
-    Map<Integer, Set<DocumentKey>> keysByShard =
+    Map<Integer, List<DocumentKey>> keysByShard =
         filter.groupKeys(evaluation.getDatabase().getShardCount());
-    for (ShardStore copy : copies) {
-      int shard = copy.getShard().index();
-      ChangeScan scan =
-          new ChangeScan(
-              copy,
-              evaluation.getCopyIndex(copy),
-              ranges.get(shard),
-              keysByShard.get(shard),
-              targets);
-      int maxHiddenCount = MAX_HIDDEN_KEY_COUNT / copies.size() + 1;
-      if (parameters.isDescending()) {
-        scan.runDescending(cursors, maxHiddenCount);
-      } else {
-        scan.run(cursors, maxHiddenCount);
-      }
-      scans.add(scan);
-    }
-    return evaluation
-        .getLoader()
-        .mapPrefix(
-            targets,
-            filter.selector(),
-            document ->
-                new ChangeScan.Candidate(
-                    DocumentLoader.project(document, parameters.includesBodies()),
-                    filter.findRejectedLeaves(document)))
+    CompletableFuture<Void> scanned =
+        evaluation.visitCopies(
+            copy -> {
+              int shard = copy.getShard().index();
+              ChangeScan scan =
+                  new ChangeScan(
+                      copy,
+                      evaluation.getCopyIndex(copy),
+                      ranges.get(shard),
+                      filter.keys() == null
+                          ? null
+                          : new HashSet<>(keysByShard.getOrDefault(shard, List.of())),
+                      targets);
+              int maxHiddenCount = MAX_HIDDEN_KEY_COUNT / copies.size() + 1;
+              if (parameters.isDescending()) {
+                scan.runDescending(cursors, maxHiddenCount);
+              } else {
+                scan.run(cursors, maxHiddenCount);
+              }
+              scans.add(scan);
+            });
+    return scanned
+        .thenCompose(
+            _ ->
+                evaluation
+                    .getLoader()
+                    .mapPrefix(
+                        targets,
+                        filter.selector(),
+                        document ->
+                            new ChangeScan.Candidate(
+                                DocumentLoader.project(document, parameters.includesBodies()),
+                                filter.findRejectedLeaves(document))))
         .thenApply(candidates -> scans.stream().map(scan -> scan.finish(candidates)).toList())
         .thenCompose(
             results ->

@@ -2,11 +2,14 @@ package io.purgedb.shard;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.runtime.EventLoop;
 import io.purgedb.storage.ShardStore;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -16,10 +19,16 @@ public final class Evaluation {
   private final int localNodeId;
   private final List<ShardStore> copies;
   private final DocumentLoader loader;
+  private final EventLoop loop;
   private final BitSet answeredShards;
 
   Evaluation(
-      DatabaseInfo database, int localNodeId, List<ShardStore> copies, DocumentLoader loader) {
+      DatabaseInfo database,
+      int localNodeId,
+      List<ShardStore> copies,
+      DocumentLoader loader,
+      EventLoop loop) {
+    this.loop = loop;
     this.loader = loader;
     this.database = database;
     this.localNodeId = localNodeId;
@@ -42,6 +51,22 @@ public final class Evaluation {
 
   int getCopyIndex(ShardStore copy) {
     return database.placement().get(copy.getShard().index()).indexOf(localNodeId);
+  }
+
+  /** Applies {@code action} to the copies in order, in as many tasks as its duration requires. */
+  CompletableFuture<Void> visitCopies(Consumer<ShardStore> action) {
+    return visitRemaining(copies.iterator(), action);
+  }
+
+  private CompletableFuture<Void> visitRemaining(
+      Iterator<ShardStore> remaining, Consumer<ShardStore> action) {
+    do {
+      action.accept(remaining.next());
+    } while (remaining.hasNext() && !loop.shouldYield());
+    CompletableFuture<Void> visited = CompletableFuture.completedFuture(null);
+    return remaining.hasNext()
+        ? visited.thenComposeAsync(_ -> visitRemaining(remaining, action), loop)
+        : visited;
   }
 
   /** Returns the shards that have not been declined. */

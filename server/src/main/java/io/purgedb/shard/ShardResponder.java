@@ -155,7 +155,7 @@ public final class ShardResponder {
     DocumentLoader loader =
         new DocumentLoader(
             loop, expensiveScans, (double) copies.size() / request.queryShardCount());
-    Evaluation evaluation = new Evaluation(database, rpc.getLocalNodeId(), copies, loader);
+    Evaluation evaluation = new Evaluation(database, rpc.getLocalNodeId(), copies, loader, loop);
     long[] integrityIds = getIntegrityIds(copies);
     return evaluator
         .evaluate(evaluation, request.parameters())

@@ -6,6 +6,7 @@ import io.purgedb.coordinator.fanout.FanOut;
 import io.purgedb.coordinator.range.RangeReader;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
+import io.purgedb.runtime.scheduler.WorkClass;
 import java.nio.charset.StandardCharsets;
 import java.util.Iterator;
 import java.util.SortedSet;
@@ -23,6 +24,9 @@ import org.slf4j.LoggerFactory;
 public final class IndexAuditor {
   private static final Logger LOGGER = LoggerFactory.getLogger(IndexAuditor.class);
   private static final long PERIOD_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** Separates the audits of two databases, so that their cost does not grow with their number. */
+  private static final long SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final EventLoop loop;
   private final int localNodeId;
@@ -46,6 +50,7 @@ public final class IndexAuditor {
   /** Must run on the loop. */
   public void scheduleAudit() {
     loop.schedule(
+        WorkClass.MAINTENANCE,
         PERIOD_NANOS,
         () ->
             auditNext(
@@ -73,7 +78,7 @@ public final class IndexAuditor {
                   && !(DatabaseException.unwrap(failure) instanceof DatabaseException)) {
                 LOGGER.error("The index audit of database {} failed", database.id(), failure);
               }
-              auditNext(databases);
+              loop.schedule(WorkClass.MAINTENANCE, SPACING_NANOS, () -> auditNext(databases));
             },
             loop);
   }

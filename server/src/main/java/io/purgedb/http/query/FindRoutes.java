@@ -58,8 +58,16 @@ final class FindRoutes {
 
   void addTo(RouteTable routes) {
     for (String prefix : List.of("/{db}", PartitionScope.PATH)) {
-      routes.add(HttpMethod.POST, prefix + "/_find", Access.MEMBER, this::findDocuments);
-      routes.add(HttpMethod.POST, prefix + "/_explain", Access.MEMBER, this::explainQuery);
+      routes.add(
+          HttpMethod.POST,
+          prefix + "/_find",
+          Access.MEMBER,
+          QueryParameters.offloadLargeRequests(this::findDocuments));
+      routes.add(
+          HttpMethod.POST,
+          prefix + "/_explain",
+          Access.MEMBER,
+          QueryParameters.offloadLargeRequests(this::explainQuery));
     }
   }
 

@@ -1,11 +1,13 @@
 package io.purgedb.http.query;
 
 import io.netty.handler.codec.http.HttpMethod;
+import io.purgedb.http.Handler;
 import io.purgedb.http.Parameters;
 import io.purgedb.http.Request;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import tools.jackson.databind.JsonNode;
 
 /** The parameters that the query endpoints share. */
@@ -13,6 +15,8 @@ final class QueryParameters {
   /** In a URL these hold JSON text; the others hold a string without its quotes. */
   private static final Set<String> JSON_NAMES =
       Set.of("key", "keys", "startkey", "start_key", "endkey", "end_key");
+
+  private static final int MAX_INLINE_BODY_BYTES = 16 << 10;
 
   private QueryParameters() {}
 
@@ -30,6 +34,17 @@ final class QueryParameters {
       }
     }
     return request.getParameters().withDefaults(bodyValues);
+  }
+
+  /** Returns a handler that parses and plans a large request on another thread. */
+  static Handler offloadLargeRequests(Handler handler) {
+    return request ->
+        request.getBody().length <= MAX_INLINE_BODY_BYTES
+            ? handler.handle(request)
+            : request
+                .getResources()
+                .offloadTask(() -> handler.handle(request))
+                .thenCompose(Function.identity());
   }
 
   /** Refuses parameters that would change the result, so that none is silently ignored. */

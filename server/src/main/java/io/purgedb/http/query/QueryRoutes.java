@@ -39,23 +39,31 @@ public final class QueryRoutes {
           method,
           PartitionScope.PATH + "/_all_docs",
           Access.MEMBER,
-          new AllDocsHandler(queries, attachments, IdScope.ALL));
+          QueryParameters.offloadLargeRequests(
+              new AllDocsHandler(queries, attachments, IdScope.ALL)));
       routes.add(
           method,
           "/{db}/_all_docs",
           Access.MEMBER,
-          new AllDocsHandler(queries, attachments, IdScope.ALL));
+          QueryParameters.offloadLargeRequests(
+              new AllDocsHandler(queries, attachments, IdScope.ALL)));
       routes.add(
           method,
           "/{db}/_design_docs",
           Access.MEMBER,
-          new AllDocsHandler(queries, attachments, IdScope.DESIGN));
+          QueryParameters.offloadLargeRequests(
+              new AllDocsHandler(queries, attachments, IdScope.DESIGN)));
       routes.add(
           method,
           "/{db}/_local_docs",
           Access.MEMBER,
-          new AllDocsHandler(queries, attachments, IdScope.LOCAL));
-      routes.add(method, "/{db}/_changes", Access.MEMBER, new ChangesHandler(queries, attachments));
+          QueryParameters.offloadLargeRequests(
+              new AllDocsHandler(queries, attachments, IdScope.LOCAL)));
+      routes.add(
+          method,
+          "/{db}/_changes",
+          Access.MEMBER,
+          QueryParameters.offloadLargeRequests(new ChangesHandler(queries, attachments)));
     }
   }
 

@@ -14,6 +14,8 @@ public final class TextAnalyzer implements Analyzer {
   /** The Java release that 0.1.0 ran on. */
   private static final int FIRST_JAVA_RELEASE = 25;
 
+  private static final int CHUNK_TERM_COUNT = 1024;
+
   private final boolean selectsAll;
   private final long[] selectedHashes;
 
@@ -33,6 +35,28 @@ public final class TextAnalyzer implements Analyzer {
       PartitionTerms.appendTerm(document.id(), terms);
     }
     return cursor != null;
+  }
+
+  public boolean includesDocument(Document document) {
+    return openCursor(document) != null;
+  }
+
+  /**
+   * As {@link #analyze}, in bounded memory: runs {@code consumer} after each refill of {@code
+   * terms}.
+   */
+  public void analyzeInChunks(Document document, TermList terms, Runnable consumer) {
+    StringValueCursor cursor = openCursor(document);
+    if (cursor != null) {
+      terms.clear();
+      PartitionTerms.appendTerm(document.id(), terms);
+      consumer.run();
+      while (cursor.isInsideValue() || cursor.advanceValue()) {
+        terms.clear();
+        cursor.readWords(terms, CHUNK_TERM_COUNT);
+        consumer.run();
+      }
+    }
   }
 
   /** Returns a cursor over the selected values, or null if the index excludes {@code document}. */

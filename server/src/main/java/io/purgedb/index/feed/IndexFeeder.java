@@ -3,7 +3,6 @@ package io.purgedb.index.feed;
 import io.purgedb.index.feed.IndexStatus.State;
 import io.purgedb.index.feed.WaiterQueue.WaitListener;
 import io.purgedb.index.feed.WaiterQueue.Waiter;
-import io.purgedb.index.segment.BatchPacer;
 import io.purgedb.index.segment.CorruptIndexException;
 import io.purgedb.index.segment.IndexConsumer;
 import io.purgedb.index.segment.IndexConsumer.Batch;
@@ -12,6 +11,7 @@ import io.purgedb.index.segment.IndexConsumer.Origin;
 import io.purgedb.index.segment.IndexConsumer.Position;
 import io.purgedb.index.segment.IndexResources;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.storage.ShardStore;
 import java.io.IOException;
 import java.util.Optional;
@@ -35,6 +35,7 @@ public final class IndexFeeder {
   private static final Logger LOGGER = LoggerFactory.getLogger(IndexFeeder.class);
 
   private static final int MAX_COLD_LOAD_COUNT = 32;
+  private static final int MAX_LOADED_BYTES = 16 << 20;
   private static final int MAX_CONSECUTIVE_BATCH_COUNT = 512;
   private static final long MAX_QUEUE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long QUERY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -58,6 +59,9 @@ public final class IndexFeeder {
   private boolean isOpen;
   private boolean isClosed;
   private boolean isFeeding;
+
+  /** Completes when the latest batch starts. */
+  private CompletableFuture<Void> batchStart = CompletableFuture.completedFuture(null);
 
   /** Whether background batches are queued or running, and whether another one should follow. */
   private boolean isQueued;
@@ -151,6 +155,9 @@ public final class IndexFeeder {
         deferral.restartInterval(nowNanos);
       }
       requestBatch();
+      if (isQuery) {
+        expediteBatch();
+      }
     } else {
       listener.finishWait(createUnavailable("has " + WaiterQueue.MAX_COUNT + " waiting requests"));
     }
@@ -274,13 +281,10 @@ public final class IndexFeeder {
   /** Feeds one batch in its turn. The future never fails. */
   private CompletableFuture<Void> startBatch() {
     isFeeding = true;
-    // An erasure pass awaits every copy, and must not queue long backlogs ahead of the queries.
-    boolean isUrgent = isQueried ? !waiters.isEmpty() : waiters.hasQuery();
-    BatchPacer pacer = isUrgent ? resources.urgentPacer : resources.backgroundPacer;
+    batchStart = resources.queueTask(selectWorkClass());
     return handleOutcome(
-        pacer
-            .awaitTurn()
-            .thenCompose(_ -> feedBatch(pacer))
+        batchStart
+            .thenCompose(_ -> feedBatch())
             .whenComplete(
                 (ignored, failure) -> {
                   isFeeding = false;
@@ -295,28 +299,54 @@ public final class IndexFeeder {
                 }));
   }
 
-  private CompletableFuture<Void> feedBatch(BatchPacer pacer) {
+  /** Lets a queued batch inherit the class of the query that has begun to wait for it. */
+  private void expediteBatch() {
+    CompletableFuture<Void> start = batchStart;
+    if (!start.isDone() && resources.loop.shouldYield()) {
+      resources.loop.execute(() -> start.complete(null));
+    } else {
+      start.complete(null);
+    }
+  }
+
+  /**
+   * A backlog takes one task after another, so it gets a higher class than the bulk writes that
+   * cause it if a query waits, and their class if it keeps growing.
+   */
+  private WorkClass selectWorkClass() {
+    boolean hasBacklog = state == State.READY && completeSequence < position.updateSequence();
+    if (waiters.hasQuery()) {
+      return hasBacklog ? WorkClass.WRITE : WorkClass.QUERY;
+    }
+    return hasBacklog && (isLate || deferral.isFarBehind(position.updateSequence()))
+        ? WorkClass.QUERY
+        : WorkClass.MAINTENANCE;
+  }
+
+  private CompletableFuture<Void> feedBatch() {
     if (!checkValidity()) {
       return CompletableFuture.completedFuture(null);
     }
-    if (consumer.isStalled()) {
+    if (consumer.isStalled() || resources.loadedBatchBytes > MAX_LOADED_BYTES) {
       return resources.loop.delay(STALL_RETRY_NANOS);
     }
-    BatchReader reader = new BatchReader(copy, consumer, pacer.getBatchLimit());
-    CompletableFuture<Batch> read = reader.readBatch(position, maxColdLoadCount);
-    pacer.countDocuments(
-        reader.getCost(),
-        !reader.isComplete()
-            && (isLate || !waiters.isEmpty() || deferral.isFarBehind(position.updateSequence())));
-    return read.thenCompose(
-        batch -> awaitSync(reader).thenCompose(ignored -> applyBatch(batch, reader)));
+    BatchReader reader = new BatchReader(copy, consumer, resources.config.maxBatchDocumentCount());
+    return reader
+        .readBatch(position, maxColdLoadCount)
+        .thenCompose(
+            batch -> {
+              resources.loadedBatchBytes += batch.sizeBytes();
+              return awaitSync(reader)
+                  .thenCompose(_ -> applyBatch(batch, reader))
+                  .whenComplete((_, _) -> resources.loadedBatchBytes -= batch.sizeBytes());
+            });
   }
 
   /** One sync completes the futures of many indexes, so each continues in a task of its own. */
   private CompletableFuture<Void> awaitSync(BatchReader reader) {
     CompletableFuture<Void> sync =
         checkValidity() ? reader.awaitSync() : CompletableFuture.completedFuture(null);
-    return sync.isDone() ? sync : sync.thenRunAsync(() -> {}, resources.loop);
+    return sync.isDone() ? sync : sync.thenCompose(_ -> resources.queueTask(selectWorkClass()));
   }
 
   private CompletableFuture<Void> applyBatch(Batch batch, BatchReader reader) {

@@ -54,6 +54,9 @@ public final class ManagedIndex {
   private final TaskLimiter commitLock = new TaskLimiter(1);
   private boolean isClosed;
   private boolean isDropped;
+  private long polledAtNanos;
+  private long polledSequenceSum;
+  private long changedAtNanos;
   private long nextCommitNanos;
   private long nextErasureNanos;
   private CompletableFuture<Void> lastErasure = CompletableFuture.completedFuture(null);
@@ -74,6 +77,8 @@ public final class ManagedIndex {
     this.segments = new SegmentIndex(resources, analyzer, path, this::handleFailure);
     auditReader = new AuditReader(resources, this);
     erasedAtNanos = resources.loop.getNanos();
+    polledAtNanos = resources.loop.getNanos();
+    changedAtNanos = polledAtNanos;
     // The age of the purges in the files is unknown, so the first erasure is early.
     nextErasureNanos = resources.drawTime(0, resources.config.erasureDeadlineNanos() / 10);
     nextCommitNanos = resources.drawTime(0, resources.config.commitIntervalNanos());
@@ -112,8 +117,29 @@ public final class ManagedIndex {
     nextErasureNanos = nextErasureNanos - latestNanos < 0 ? nextErasureNanos : latestNanos;
   }
 
-  /** Starts the background work that is due. */
-  public void pollWork(long nowNanos) {
+  /**
+   * Starts the background work that is due, and returns true. An index whose copies have not
+   * changed for two batch intervals does so only once in each interval.
+   */
+  public boolean pollIfDue(long nowNanos) {
+    long intervalNanos = resources.config.batchIntervalNanos();
+    if (polledAtNanos - changedAtNanos > 2 * intervalNanos
+        && nowNanos - polledAtNanos < intervalNanos
+        && nowNanos - nextErasureNanos < 0) {
+      return false;
+    }
+    long sequenceSum = 0;
+    for (FedCopy copy : copies) {
+      sequenceSum += copy.member.copy.getUpdateSequence() + copy.member.position.updateSequence();
+    }
+    changedAtNanos = sequenceSum == polledSequenceSum ? changedAtNanos : nowNanos;
+    polledSequenceSum = sequenceSum;
+    polledAtNanos = nowNanos;
+    pollWork(nowNanos);
+    return true;
+  }
+
+  private void pollWork(long nowNanos) {
     List.copyOf(copies).forEach(copy -> copy.feeder.pollWork(nowNanos));
     if (isClosed || !segments.awaitOpen().isDone()) {
       return;

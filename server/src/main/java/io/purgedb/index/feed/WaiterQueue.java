@@ -31,7 +31,8 @@ final class WaiterQueue {
   }
 
   boolean hasQuery() {
-    return waiters.stream().anyMatch(Waiter::isQuery);
+    return !isEmpty()
+        && (waiters.element().isQuery() || waiters.stream().anyMatch(Waiter::isQuery));
   }
 
   void completeThrough(long updateSequence) {

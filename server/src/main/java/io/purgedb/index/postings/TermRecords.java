@@ -48,6 +48,14 @@ public final class TermRecords {
     return Bytes.getInt(content.bytes, record + VALUE);
   }
 
+  public void setValue(int record, int value) {
+    Bytes.setInt(content.bytes, record + VALUE, value);
+  }
+
+  public long computeHash(int record, long seed) {
+    return Bytes.computeHash(content.bytes, record + TERM, getLength(record), seed);
+  }
+
   public byte[] copyTerm(int record, int skippedLength) {
     int offset = record + TERM;
     return Arrays.copyOfRange(content.bytes, offset + skippedLength, offset + getLength(record));

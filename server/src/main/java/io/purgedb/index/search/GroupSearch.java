@@ -7,6 +7,7 @@ import io.purgedb.index.feed.ManagedIndex.FedCopy;
 import io.purgedb.index.search.TextSearch.SegmentHits;
 import io.purgedb.index.segment.IndexMember;
 import io.purgedb.index.segment.IndexResources;
+import io.purgedb.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -58,8 +59,8 @@ public final class GroupSearch {
     return current.thenCompose(
         _ ->
             bounds.isExact()
-                ? resources.submitQuery(() -> searchPostings().thenAccept(this::storeResults))
-                : resources.submitPhraseSearch(() -> searchPhrases(resources, deadlineNanos)));
+                ? searchCopies(resources, deadlineNanos)
+                : resources.submitPhraseSearch(() -> searchCopies(resources, deadlineNanos)));
   }
 
   private void awaitCopy(FedCopy copy, int position, long nowNanos) {
@@ -81,13 +82,13 @@ public final class GroupSearch {
     }
   }
 
-  private CompletableFuture<TextSearch> searchPostings() {
+  private CompletableFuture<TextSearch> searchPostings(EventLoop loop) {
     List<IndexMember> members = removeInvalidCopies();
     TextSearch search = new TextSearch(request, bounds, members);
     if (members.isEmpty()) {
       return CompletableFuture.completedFuture(search);
     }
-    CompletableFuture<List<SegmentHits>> read = search.searchParts(index.segments);
+    CompletableFuture<List<SegmentHits>> read = search.searchParts(index.segments, loop);
     boolean isOffloaded = !read.isDone();
     return read.handle(
         (segmentHits, failure) -> {
@@ -104,21 +105,24 @@ public final class GroupSearch {
         });
   }
 
-  private CompletableFuture<Void> searchPhrases(IndexResources resources, long deadlineNanos) {
-    QueryMatcher matcher = new QueryMatcher((TextAnalyzer) index.analyzer, request.query());
+  private CompletableFuture<Void> searchCopies(IndexResources resources, long deadlineNanos) {
     return index.segments.retainOrdinals(
         resources
-            .submitQuery(this::searchPostings)
-            .thenCompose(
-                search ->
-                    new PhraseVerifier(
-                            resources,
-                            matcher,
-                            search.getCandidates(),
-                            search::addVerifiedHit,
-                            deadlineNanos)
-                        .verifyCandidates()
-                        .thenAccept(failedShards -> storeVerifiedResults(search, failedShards))));
+            .submitQuery(() -> searchPostings(resources.loop))
+            .thenCompose(search -> verifyCandidates(search, resources, deadlineNanos)));
+  }
+
+  private CompletableFuture<Void> verifyCandidates(
+      TextSearch search, IndexResources resources, long deadlineNanos) {
+    if (search.getCandidates().isEmpty()) {
+      storeResults(search);
+      return CompletableFuture.completedFuture(null);
+    }
+    QueryMatcher matcher = new QueryMatcher((TextAnalyzer) index.analyzer, request.query());
+    return new PhraseVerifier(
+            resources, matcher, search.getCandidates(), search::addVerifiedHit, deadlineNanos)
+        .verifyCandidates()
+        .thenAccept(failedShards -> storeVerifiedResults(search, failedShards));
   }
 
   private void storeVerifiedResults(TextSearch search, BitSet failedShards) {

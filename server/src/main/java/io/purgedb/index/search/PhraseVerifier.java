@@ -1,7 +1,6 @@
 package io.purgedb.index.search;
 
 import io.purgedb.index.analysis.QueryMatcher;
-import io.purgedb.index.segment.BatchPacer;
 import io.purgedb.index.segment.IndexMember;
 import io.purgedb.index.segment.IndexResources;
 import io.purgedb.model.DatabaseException;
@@ -16,7 +15,7 @@ import java.util.function.ObjIntConsumer;
 import org.roaringbitmap.IntIterator;
 
 /**
- * Loads the candidates of a search with phrases, and evaluates the query on their content. A
+ * Loads the candidates that the postings cannot decide, and evaluates the query on their content. A
  * candidate that has changed since the search of the postings is evaluated in its new state.
  */
 final class PhraseVerifier {
@@ -30,9 +29,6 @@ final class PhraseVerifier {
 
   private static final int MAX_PENDING_LOAD_COUNT = 16;
   private static final int MAX_PENDING_BYTES = 1 << 20;
-
-  /** The number of steps that take as long as indexing one document. */
-  private static final int STEPS_PER_DOCUMENT = 4;
 
   private final IndexResources resources;
   private final QueryMatcher matcher;
@@ -62,15 +58,14 @@ final class PhraseVerifier {
 
   /** Returns the indexes of the shards whose copies failed to load a candidate. */
   CompletableFuture<BitSet> verifyCandidates() {
-    scheduleSlice(CompletableFuture.completedFuture(null), resources.urgentPacer);
+    scheduleSlice(CompletableFuture.completedFuture(null));
     return completion;
   }
 
-  private void scheduleSlice(CompletableFuture<?> prerequisite, BatchPacer pacer) {
+  private void scheduleSlice(CompletableFuture<?> prerequisite) {
     prerequisite
         .handle((_, _) -> null)
-        .thenCompose(_ -> pacer.awaitTurn())
-        .thenRun(() -> runSlice(pacer))
+        .thenRunAsync(this::runSlice, resources.loop)
         .exceptionally(
             failure -> {
               completion.completeExceptionally(failure);
@@ -78,7 +73,7 @@ final class PhraseVerifier {
             });
   }
 
-  private void runSlice(BatchPacer pacer) {
+  private void runSlice() {
     if (resources.loop.getNanos() - deadlineNanos > 0) {
       throw new DatabaseException(
           500,
@@ -86,21 +81,17 @@ final class PhraseVerifier {
           "Checking the documents that have all words of a phrase exceeded %d s. Add a field or a rarer word."
               .formatted(TimeUnit.NANOSECONDS.toSeconds(TIMEOUT_NANOS)));
     }
-    int stepLimit = pacer.getBatchLimit() * STEPS_PER_DOCUMENT;
-    int stepCount = 0;
     startLoads();
-    while (stepCount < stepLimit && !loads.isEmpty() && loads.element().document.isDone()) {
-      stepCount++;
+    while (!loads.isEmpty() && loads.element().document.isDone() && !resources.loop.shouldYield()) {
       if (runStep(loads.element())) {
         loads.remove();
         startLoads();
       }
     }
-    pacer.countDocuments(stepCount / STEPS_PER_DOCUMENT, !loads.isEmpty());
     if (loads.isEmpty()) {
       completion.complete(failedShards);
     } else {
-      scheduleSlice(loads.element().document, resources.backgroundPacer);
+      scheduleSlice(loads.element().document);
     }
   }
 

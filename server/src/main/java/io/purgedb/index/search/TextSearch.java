@@ -1,5 +1,7 @@
 package io.purgedb.index.search;
 
+import io.purgedb.index.analysis.Query;
+import io.purgedb.index.analysis.TermQuery;
 import io.purgedb.index.postings.Bitmaps;
 import io.purgedb.index.postings.DocumentSet;
 import io.purgedb.index.search.PhraseVerifier.Candidates;
@@ -12,6 +14,7 @@ import io.purgedb.index.segment.Segment.Section;
 import io.purgedb.index.segment.SegmentIndex;
 import io.purgedb.index.segment.WordBuffer;
 import io.purgedb.model.DocumentKey;
+import io.purgedb.runtime.EventLoop;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.IOException;
@@ -22,6 +25,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -58,6 +62,10 @@ final class TextSearch {
     }
   }
 
+  /** A search that may read more postings of the buffers does so on another thread. */
+  private static final int MAX_INLINE_POSTING_COUNT = 500_000;
+
+  private static final int POSTINGS_PER_PREFIX = 500;
   private static final int[] NO_ORDINALS = {};
 
   private final SearchRequest request;
@@ -88,10 +96,55 @@ final class TextSearch {
   }
 
   /** Searches the buffers now, and the segments as they are now. */
-  CompletableFuture<List<SegmentHits>> searchParts(SegmentIndex index) {
+  CompletableFuture<List<SegmentHits>> searchParts(SegmentIndex index, EventLoop loop) {
+    long documentCount = 0;
     for (PostingBuffer buffer : index.parts.buffers) {
-      searchBuffer((WordBuffer) buffer);
+      documentCount += buffer.documentCount;
     }
+    if (documentCount * estimatePostingsPerDocument(bounds.upper()) <= MAX_INLINE_POSTING_COUNT) {
+      searchBuffers(index.parts.buffers);
+      return searchSegments(index);
+    }
+    CompletableFuture<CompletableFuture<List<SegmentHits>>> bufferSearch =
+        index.readLocked(
+            () -> {
+              List<PostingBuffer> buffers = List.copyOf(index.parts.buffers);
+              CompletableFuture<List<SegmentHits>> segmentSearch = searchSegments(index);
+              return loop.offload(
+                  () -> {
+                    searchBuffers(buffers);
+                    return segmentSearch;
+                  });
+            });
+    return bufferSearch.thenCompose(Function.identity());
+  }
+
+  private static int estimatePostingsPerDocument(Query query) {
+    return switch (query) {
+      case TermQuery term -> term.isPrefix ? POSTINGS_PER_PREFIX : 1;
+      case Query.All _, Query.Phrase _ -> 1;
+      case Query.Not(Query clause) -> estimatePostingsPerDocument(clause);
+      case Query.And(List<Query> clauses) -> estimatePostingsPerDocument(new Query.Or(clauses));
+      case Query.Or(List<Query> clauses) ->
+          clauses.stream().mapToInt(TextSearch::estimatePostingsPerDocument).sum();
+    };
+  }
+
+  private void searchBuffers(List<PostingBuffer> buffers) {
+    for (PostingBuffer buffer : buffers) {
+      if (buffer instanceof WordBuffer words) {
+        searchBuffer(words);
+      } else {
+        candidates.addAll(
+            groupCandidates(
+                DocumentSet.wrapBitmap(buffer.liveBits),
+                buffer,
+                number -> buffer.listShards()[number]));
+      }
+    }
+  }
+
+  private CompletableFuture<List<SegmentHits>> searchSegments(SegmentIndex index) {
     DocumentKey afterKey = request.afterKey();
     List<int[]> firstNumbers = new ArrayList<>(index.parts.segments.size());
     for (Segment segment : index.parts.segments) {
@@ -123,7 +176,7 @@ final class TextSearch {
     }
   }
 
-  /** Returns the documents that match only if their content has the query's phrases. */
+  /** Returns the documents whose content must decide whether they match. */
   List<Candidates> getCandidates() {
     return candidates;
   }
@@ -271,7 +324,7 @@ final class TextSearch {
       IndexMember member = isSearched(section.shard()) ? index.parts.findMember(section) : null;
       int low = section.start();
       int high = section.end();
-      while (member != null && low < high) {
+      while (member != null && !member.isClosed && low < high) {
         int middle = (low + high) >>> 1;
         if (member.copy.getKey(segment.ordinals[middle]).compareTo(afterKey) <= 0) {
           low = middle + 1;

@@ -89,7 +89,7 @@ final class BatchWriter {
         buffer.addTerms(analyzed.terms, termIndex, endIndex);
         termIndex = endIndex;
         if (termIndex < analyzed.endIndexes[documentIndex]) {
-          BatchPacer.runAfterPoll(resources.loop, () -> writeSlice(analyzed, written));
+          resources.loop.execute(() -> writeSlice(analyzed, written));
           return;
         }
       }

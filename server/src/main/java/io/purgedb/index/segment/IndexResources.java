@@ -5,6 +5,7 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.TaskLimiter;
 import io.purgedb.runtime.io.FileSystem;
+import io.purgedb.runtime.scheduler.WorkClass;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -14,15 +15,10 @@ import java.util.function.Supplier;
 public final class IndexResources {
   private static final int MAX_QUEUED_QUERY_COUNT = 50_000;
 
-  /** A query reads this much of the segments in the time that indexing one document takes. */
-  private static final int READ_BYTES_PER_DOCUMENT = 8 << 10;
-
   public final EventLoop loop;
   final FileSystem fileSystem;
   public final IndexConfig config;
   final CachedRegionReader cachedReader;
-  public final BatchPacer urgentPacer;
-  public final BatchPacer backgroundPacer;
 
   /** Scratch space for the event loop. */
   final TermList terms = new TermList();
@@ -46,6 +42,9 @@ public final class IndexResources {
   /** The total size of the buffers that accept documents. */
   long activeBufferBytes;
 
+  /** The total size of the documents that are loaded, but not yet in a buffer. */
+  public long loadedBatchBytes;
+
   /** The total size of the buffers that await their flush. */
   long frozenBufferBytes;
 
@@ -54,13 +53,11 @@ public final class IndexResources {
     this.fileSystem = fileSystem;
     this.config = config;
     this.cachedReader = new CachedRegionReader(loop);
-    this.urgentPacer = new BatchPacer(loop, config.maxBatchDocumentCount(), null);
-    this.backgroundPacer = new BatchPacer(loop, config.maxBatchDocumentCount(), urgentPacer);
   }
 
   /** Runs {@code query} in its turn, or fails with status 503 if too many wait already. */
   public <T> CompletableFuture<T> submitQuery(Supplier<CompletableFuture<T>> query) {
-    return submitBounded(queries, () -> urgentPacer.awaitTurn().thenCompose(_ -> runQuery(query)));
+    return submitBounded(queries, () -> yieldIfDue().thenCompose(_ -> runQuery(query)));
   }
 
   /** As {@link #submitQuery}, for a search that also loads the candidates of its phrases. */
@@ -79,9 +76,20 @@ public final class IndexResources {
 
   private <T> CompletableFuture<T> runQuery(Supplier<CompletableFuture<T>> query) {
     cachedReader.resetBudget();
-    CompletableFuture<T> result = query.get();
-    urgentPacer.countDocuments(cachedReader.getUsedBytes() / READ_BYTES_PER_DOCUMENT, false);
-    return result;
+    return query.get();
+  }
+
+  private CompletableFuture<Void> yieldIfDue() {
+    return loop.shouldYield()
+        ? queueTask(loop.getWorkClass())
+        : CompletableFuture.completedFuture(null);
+  }
+
+  /** Returns a future that completes in a new task of {@code workClass}. */
+  public CompletableFuture<Void> queueTask(WorkClass workClass) {
+    CompletableFuture<Void> start = new CompletableFuture<>();
+    loop.execute(workClass, () -> start.complete(null));
+    return start;
   }
 
   /** Returns the size of a new word table that leaves half of the budget for postings. */

@@ -8,7 +8,8 @@ import java.util.IdentityHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The documents that were added since the last flush. A subclass holds their terms. */
-public abstract sealed class PostingBuffer extends IndexPart permits TermBuffer, WordBuffer {
+public abstract sealed class PostingBuffer extends IndexPart
+    permits DocumentBuffer, TermBuffer, WordBuffer {
   /** The changes of one member that a buffer holds. */
   static final class SequenceRange {
     /** The update sequence after which a replay recreates the member's documents. */
@@ -50,6 +51,11 @@ public abstract sealed class PostingBuffer extends IndexPart permits TermBuffer,
 
   /** Adds the terms from {@code startIndex} up to {@code endIndex} to the last document. */
   abstract void addTerms(TermList terms, int startIndex, int endIndex);
+
+  /** Returns the memory that a flush needs beyond the budget for buffers. */
+  long estimateFlushBytes() {
+    return 0;
+  }
 
   /** Records that this buffer holds the changes of {@code member} up to {@code updateSequence}. */
   final void extendSequenceRange(IndexMember member, long updateSequence) {

@@ -1,6 +1,7 @@
 package io.purgedb.index.segment;
 
 import io.purgedb.index.analysis.Analyzer;
+import io.purgedb.index.analysis.TextAnalyzer;
 import io.purgedb.index.segment.IndexConsumer.Batch;
 import io.purgedb.index.segment.IndexConsumer.Commit;
 import io.purgedb.runtime.TaskLimiter;
@@ -34,6 +35,9 @@ public final class SegmentIndex {
 
   /** A scan sorts the new terms of a buffer on the event loop, so such a buffer stays small. */
   private static final int MAX_ORDERED_BUFFER_COUNT = 4096;
+
+  /** A batch above this fraction of the buffer budget gets a {@link DocumentBuffer}. */
+  private static final int MIN_BATCHES_PER_BUDGET = 96;
 
   private static final int MAX_FROZEN_COUNT = 2;
   private static final int MAX_MERGEABLE_COUNT = 64;
@@ -166,6 +170,17 @@ public final class SegmentIndex {
       member.position = batch.position();
       return CompletableFuture.completedFuture(null);
     }
+    if (analyzer instanceof TextAnalyzer text
+        && batch.sizeBytes() > resources.config.bufferBudgetBytes() / MIN_BATCHES_PER_BUDGET
+        && batch.documents().size() <= DocumentBuffer.MAX_BATCH_DOCUMENT_COUNT) {
+      freezeBuffer();
+      DocumentBuffer documents = new DocumentBuffer(text, resources.loop.getRandom().nextLong());
+      activateBuffer(documents);
+      documents.addBatch(parts, member, batch);
+      finishBatch(member, batch, documents);
+      freezeBuffer();
+      return CompletableFuture.completedFuture(null);
+    }
     PostingBuffer buffer = activeBuffer == null ? createBuffer() : activeBuffer;
     BatchWriter writer = new BatchWriter(resources, analyzer, parts, buffer, member, batch);
     if (!isInline(batch)) {
@@ -185,10 +200,14 @@ public final class SegmentIndex {
                 nextTable != null ? nextTable : WordBuffer.allocateTable(nextTableSizeBytes));
     nextTable = null;
     nextTableSizeBytes = 0;
+    activateBuffer(buffer);
+    return buffer;
+  }
+
+  private void activateBuffer(PostingBuffer buffer) {
     parts.assignSlot(buffer);
     parts.buffers.add(buffer);
     activeBuffer = buffer;
-    return buffer;
   }
 
   private void finishBatch(IndexMember member, Batch batch, PostingBuffer buffer) {
@@ -257,6 +276,11 @@ public final class SegmentIndex {
             return results;
           });
     }
+  }
+
+  /** Runs the read that {@code startRead} begins while no batch or flush changes the buffers. */
+  public <T> CompletableFuture<T> readLocked(Supplier<CompletableFuture<T>> startRead) {
+    return mutationLock.submitTask(startRead);
   }
 
   /** Keeps the members from reusing the ordinals of the live documents until {@code read} ends. */

@@ -346,7 +346,8 @@ public final class WordBuffer extends PostingBuffer {
     return result;
   }
 
-  private DocumentSet findInField(
+  /** It uses the scratch arrays, and a long search calls it on another thread. */
+  private synchronized DocumentSet findInField(
       TermQuery query, int fieldNumber, @Nullable DocumentSet candidates) {
     computeKey(0, query.bytes, 0, query.length - 1, fieldNumber);
     int slot = findSlot(0, query.bytes, 0, query.length - 1);

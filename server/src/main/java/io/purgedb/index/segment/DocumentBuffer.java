@@ -1,0 +1,146 @@
+package io.purgedb.index.segment;
+
+import io.purgedb.index.analysis.TermList;
+import io.purgedb.index.analysis.TextAnalyzer;
+import io.purgedb.index.postings.Bytes;
+import io.purgedb.index.postings.TermIterator;
+import io.purgedb.index.postings.TermRecords;
+import io.purgedb.model.Document;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenCustomHashMap;
+import it.unimi.dsi.fastutil.ints.IntHash;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The buffer for one batch of a text index whose words could take 25 times its size in a {@link
+ * WordBuffer}. It holds the documents themselves, which only its flush tokenizes, under a memory
+ * reservation. Until then a search evaluates its query on their content.
+ */
+public final class DocumentBuffer extends PostingBuffer {
+  /** The value of a term's record has one bit for each document. */
+  static final int MAX_BATCH_DOCUMENT_COUNT = Integer.SIZE;
+
+  private static final int FLUSH_BYTES_PER_BYTE = 14;
+
+  private final TextAnalyzer analyzer;
+  private final long hashSeed;
+  private final List<Document> documents = new ArrayList<>();
+  private long contentBytes;
+
+  DocumentBuffer(TextAnalyzer analyzer, long hashSeed) {
+    this.analyzer = analyzer;
+    this.hashSeed = hashSeed;
+  }
+
+  /** Replaces the indexed states of the documents of {@code batch}. */
+  void addBatch(PartSet parts, IndexMember member, IndexConsumer.Batch batch) {
+    for (int index = 0; index < batch.documents().size(); index++) {
+      Document document = batch.documents().get(index);
+      int ordinal = batch.reindexedOrdinals().getInt(index);
+      parts.removeOrdinal(member, ordinal);
+      if (analyzer.includesDocument(document)) {
+        parts.markLive(member, this, addDocument(member.shard, ordinal, document.key()));
+        documents.add(document);
+        contentBytes += document.getContentSizeBytes();
+      }
+    }
+  }
+
+  @Override
+  void addTerms(TermList terms, int startIndex, int endIndex) {
+    throw new UnsupportedOperationException("a DocumentBuffer takes whole batches");
+  }
+
+  @Override
+  TermIterator iterateTerms() {
+    TermRecords records = new TermRecords(0);
+    new TermCollector(records).collectTerms();
+    return records.iterateSorted(
+        (documentBits, newNumbers, postings) -> {
+          int count = 0;
+          for (int bits = documentBits; bits != 0; bits &= bits - 1) {
+            postings.numbers[postings.count + count++] = Integer.numberOfTrailingZeros(bits);
+          }
+          postings.addRenumbered(count, newNumbers);
+        });
+  }
+
+  @Override
+  int getStemCount() {
+    return Math.toIntExact(contentBytes / 2 + documentCount);
+  }
+
+  @Override
+  long estimateFlushBytes() {
+    return FLUSH_BYTES_PER_BYTE * contentBytes;
+  }
+
+  @Override
+  long getHeapSizeBytes() {
+    return super.getHeapSizeBytes() + contentBytes;
+  }
+
+  /** Adds one record for each distinct term. A key of its map is a record plus 1. */
+  private final class TermCollector implements IntHash.Strategy {
+    private static final int CURRENT_TERM = -1;
+
+    private final TermRecords records;
+    private final TermList terms = new TermList();
+    private int termIndex;
+
+    TermCollector(TermRecords records) {
+      this.records = records;
+    }
+
+    void collectTerms() {
+      Int2IntMap recordsByTerm = new Int2IntOpenCustomHashMap(this);
+      for (int number = 0; number < documents.size(); number++) {
+        int documentBit = 1 << number;
+        analyzer.analyzeInChunks(
+            documents.get(number), terms, () -> addChunk(recordsByTerm, documentBit));
+      }
+    }
+
+    private void addChunk(Int2IntMap recordsByTerm, int documentBit) {
+      terms.expandWords();
+      for (termIndex = 0; termIndex < terms.count; termIndex++) {
+        int record = recordsByTerm.getOrDefault(CURRENT_TERM, -1);
+        if (record < 0) {
+          record = records.getNextRecord();
+          records.addRecord(
+              terms.content.bytes, terms.getOffset(termIndex), terms.getLength(termIndex), 0);
+          recordsByTerm.put(record + 1, record);
+        }
+        records.setValue(record, records.getValue(record) | documentBit);
+      }
+    }
+
+    @Override
+    public int hashCode(int key) {
+      return Long.hashCode(
+          key == CURRENT_TERM
+              ? Bytes.computeHash(
+                  terms.content.bytes,
+                  terms.getOffset(termIndex),
+                  terms.getLength(termIndex),
+                  hashSeed)
+              : records.computeHash(key - 1, hashSeed));
+    }
+
+    /** Stored terms are distinct, so only the current term can equal another key. */
+    @Override
+    public boolean equals(int first, int second) {
+      int stored = Math.max(first, second);
+      return first == second
+          || (Math.min(first, second) == CURRENT_TERM
+              && stored > 0
+              && records.compareWithTerm(
+                      stored - 1,
+                      terms.content.bytes,
+                      terms.getOffset(termIndex),
+                      terms.getLength(termIndex))
+                  == 0);
+    }
+  }
+}
