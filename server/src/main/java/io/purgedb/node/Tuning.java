@@ -3,7 +3,6 @@ package io.purgedb.node;
 import io.purgedb.coordinator.document.WriteRouting;
 import io.purgedb.index.segment.IndexConfig;
 import io.purgedb.replication.copy.ReplicationConfig;
-import io.purgedb.replication.copy.ReplicationConfig.CatchUp;
 import io.purgedb.replication.copy.ReplicationConfig.Expiry;
 import io.purgedb.storage.StoreConfig;
 import java.time.Duration;
@@ -44,7 +43,7 @@ public record Tuning(ObjectNode source, Worker.Config worker, WriteRouting write
                 replication.requestTimeout(),
                 replication.syncPeriod(),
                 replication.syncBatchCount(),
-                readCatchUp(reader, replication.catchUp()),
+                readMaxCatchUpRate(reader, replication.maxCatchUpRate()),
                 expiry),
             IndexConfig.DEFAULT
                 .withErasureDeadlineNanos(erasureDeadline.toNanos())
@@ -74,20 +73,12 @@ public record Tuning(ObjectNode source, Worker.Config worker, WriteRouting write
         defaults.registryFlushCount());
   }
 
-  private static CatchUp readCatchUp(SettingReader reader, CatchUp defaults) {
-    int maxRate = reader.readInteger("catch_up.max_rate", defaults.maxRate(), 1, UNLIMITED_RATE);
-    int minRate =
-        reader.readInteger(
-            "catch_up.min_rate", Math.min(defaults.minRate(), maxRate), 1, UNLIMITED_RATE);
-    NodeConfig.checkRange("catch_up.max_rate", maxRate, minRate, UNLIMITED_RATE);
-    Duration targetLatency =
-        reader.readDuration(
-            "catch_up.target_read_latency", defaults.targetReadLatency(), "1ms", "10s");
-    // Without the limit, catch-up ends sooner but competes with reads, so disable it only to
-    // measure that or while no client is connected. See journal/anti-entropy.md.
-    return reader.readBoolean("catch_up.rate_limited", true)
-        ? new CatchUp(minRate, maxRate, targetLatency)
-        : new CatchUp(UNLIMITED_RATE, UNLIMITED_RATE, targetLatency);
+  private static int readMaxCatchUpRate(SettingReader reader, int defaultRate) {
+    int maxRate = reader.readInteger("catch_up.max_rate", defaultRate, 1, UNLIMITED_RATE);
+    // These two have no effect: the scheduler gives catch-up a minimum share, and runs reads first.
+    reader.readInteger("catch_up.min_rate", 1, 1, UNLIMITED_RATE);
+    reader.readDuration("catch_up.target_read_latency", Duration.ofMillis(1), "1ms", "10s");
+    return reader.readBoolean("catch_up.rate_limited", true) ? maxRate : UNLIMITED_RATE;
   }
 
   private static Expiry readExpiry(SettingReader reader, Expiry defaults) {

@@ -29,25 +29,29 @@ import io.purgedb.replication.quorum.RestoreProtocol;
 import io.purgedb.replication.sync.AntiEntropy;
 import io.purgedb.replication.sync.Barrier;
 import io.purgedb.replication.sync.BarrierService;
-import io.purgedb.replication.sync.CatchUpBudget;
 import io.purgedb.replication.sync.ChangeCursors;
 import io.purgedb.replication.sync.CheckpointExpiry;
 import io.purgedb.replication.sync.MoveDriver;
 import io.purgedb.replication.sync.Recovery;
+import io.purgedb.replication.sync.SyncDelayMonitor;
 import io.purgedb.replication.sync.SyncProbe;
 import io.purgedb.replication.sync.SyncSource;
 import io.purgedb.replication.sync.SyncTarget;
 import io.purgedb.runtime.EventLoop;
+import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.storage.Store;
 import io.purgedb.transport.Rpc;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -69,7 +73,8 @@ public final class Replication implements ChangeCursors {
   private final ChunkMaintenance chunkMaintenance;
   private final EditGate editGate;
   private final RestoreProtocol restoreProtocol;
-  private final CatchUpBudget budget;
+  private final SyncDelayMonitor syncDelay;
+  private final int maxCatchUpRate;
   private final AntiEntropy antiEntropy;
   private final Recovery recovery;
   private final Barrier barrier;
@@ -99,9 +104,10 @@ public final class Replication implements ChangeCursors {
     chunkClient = new ChunkClient(context);
     editGate = new EditGate(loop);
     restoreProtocol = new RestoreProtocol(context, store, copies, writer, editGate);
-    budget = new CatchUpBudget(loop, config.catchUp());
-    SyncTarget target = new SyncTarget(context, writer, budget, config.syncBatchCount());
-    antiEntropy = new AntiEntropy(context, copies, target, budget, periodNanos);
+    syncDelay = new SyncDelayMonitor(loop, store);
+    maxCatchUpRate = config.maxCatchUpRate();
+    SyncTarget target = new SyncTarget(context, writer, config);
+    antiEntropy = new AntiEntropy(context, copies, target, syncDelay, periodNanos);
     recovery = new Recovery(context, copies, antiEntropy, this::recreateCopy, periodNanos);
     loop.scheduleRepeatedly(
         periodNanos, new MoveDriver(context, store, metadataService, copies, target)::checkMoves);
@@ -111,10 +117,13 @@ public final class Replication implements ChangeCursors {
     ProposalLocks locks = new ProposalLocks(loop);
     admissionServices = new EditAdmission.Services(context, writer, locks);
     new QuorumReplica(copies, writer, locks, editGate).registerMethods(rpc);
-    new SyncSource(copies, writer, budget).registerMethods(rpc);
+    new SyncSource(copies, writer, syncDelay).registerMethods(rpc);
     new ChunkReplica(copies, writer).registerMethods(rpc);
     chunkMaintenance = new ChunkMaintenance(context, copies, writer.getChunkFetcher());
-    loop.scheduleRepeatedly(ChunkMaintenance.PERIOD_NANOS, chunkMaintenance::checkCopies);
+    loop.runAs(
+        WorkClass.MAINTENANCE,
+        () ->
+            loop.scheduleRepeatedly(ChunkMaintenance.PERIOD_NANOS, chunkMaintenance::checkCopies));
     rpc.register(EditProtocol.EDIT, this::admitEdit);
     store.setDamageListener(this::handleDamage);
     loop.scheduleRepeatedly(periodNanos, this::readHorizon);
@@ -167,22 +176,29 @@ public final class Replication implements ChangeCursors {
   /** Returns a state that is durable on a quorum and reflects every edit saved before the call. */
   public CompletableFuture<Document> read(
       ReplicaSet replicaSet, DocumentKey key, byte[] id, boolean needsFullHistory) {
-    long startNanos = context.loop().getNanos();
-    CompletableFuture<Document> result = reader.readDocument(replicaSet, key, id, needsFullHistory);
-    result.thenRun(
-        () -> {
-          long latencyNanos = context.loop().getNanos() - startNanos;
-          budget.recordReadLatency(latencyNanos);
-        });
-    return result;
+
+    return reader.readDocument(replicaSet, key, id, needsFullHistory);
   }
 
   /** Returns the copies that the placement names; incoming and outgoing ones are left out. */
   public List<CopyStatus> getCopyStatuses() {
-    return copies.getCopies().stream()
+    return listHolderStatuses(copies.getCopies().stream());
+  }
+
+  public List<CopyStatus> getCopyStatuses(Collection<ShardId> shards) {
+    return listHolderStatuses(shards.stream().map(copies::findCopy).filter(Objects::nonNull));
+  }
+
+  private static List<CopyStatus> listHolderStatuses(Stream<ShardCopy> candidates) {
+    return candidates
         .filter(copy -> copy.role.getKind() == CopyRole.Kind.HOLDER)
         .map(ShardCopy::getStatus)
         .toList();
+  }
+
+  /** Returns the shards whose copies may be out of service, behind, or retaining purge records. */
+  public List<ShardId> listBusyShards() {
+    return copies.activity.listBusyCopies().stream().map(ShardCopy::getShard).toList();
   }
 
   public @Nullable CopyStatus findCopyStatus(ShardId shard) {
@@ -197,7 +213,9 @@ public final class Replication implements ChangeCursors {
 
   /** Returns why a local copy refuses service or a shard has no quorum, if that is so. */
   public Optional<String> findUnavailabilityReason() {
-    return appliedVersion == 0 ? Optional.of(NO_METADATA) : copies.findUnavailabilityReason();
+    return appliedVersion == 0
+        ? Optional.of(NO_METADATA)
+        : copies.findUnavailabilityReason().or(syncDelay::findSlowDiskReason);
   }
 
   /** See {@link Recovery#acceptLosses}. */
@@ -206,9 +224,9 @@ public final class Replication implements ChangeCursors {
     return store.awaitSync().thenApply(_ -> copyCount);
   }
 
-  /** Returns the current limit of catch-up, in documents per second. */
+  /** Returns the limit of catch-up, in documents per second. */
   public double getCatchUpRate() {
-    return budget.getRatePerSecond();
+    return maxCatchUpRate;
   }
 
   /** Expires a checkpoint durably, or throws a {@link DatabaseException} that says why not. */

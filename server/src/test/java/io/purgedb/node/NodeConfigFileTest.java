@@ -84,7 +84,7 @@ class NodeConfigFileTest {
     assertThat(worker.store().minFreeBytes()).isEqualTo(2L << 30);
     assertThat(worker.replication().expiry().maxSilence()).hasMinutes(3);
     assertThat(worker.replication().expiry().maxPinnedBytes()).isEqualTo(65_536);
-    assertThat(worker.replication().catchUp().minRate()).isEqualTo(1_000_000_000);
+    assertThat(worker.replication().maxCatchUpRate()).isEqualTo(1_000_000_000);
     assertThat(NodeConfigFile.toYaml(config)).doesNotContain("check_period");
     assertThat(readConfig(NodeConfigFile.toYaml(config))).isEqualTo(config);
     assertThat(readConfig(YAML).tuning().worker()).isEqualTo(Worker.Config.DEFAULT);
@@ -103,7 +103,7 @@ class NodeConfigFileTest {
           storage: {disk_reserve: 1GB}       | storage.disk_reserve is "1GB", expected 16MiB to 1024TiB
           storage: {reserve: 1GiB}           | storage.reserve is not a known setting
           storage: 5                         | storage is 5, expected a mapping
-          catch_up: {min_rate: 9, max_rate: 8} | catch_up.max_rate is 8, expected 9 to
+          catch_up: {max_rate: 0}            | catch_up.max_rate is 0, expected 1 to
           catch_up: {min_rate: 1.5}          | catch_up.min_rate is 1.5, expected an integer
           catch_up: {rate_limited: 0}        | catch_up.rate_limited is 0, expected true or false
           tuning: {}                         | tuning is not a known setting

@@ -5,6 +5,7 @@ import io.purgedb.index.feed.IndexStatus;
 import io.purgedb.model.ShardId;
 import io.purgedb.replication.copy.CopyStatus;
 import io.purgedb.replication.sync.SyncProbe;
+import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.storage.PurgeCheckpoint;
 import io.purgedb.storage.PurgeLog;
 import io.purgedb.storage.ShardStore;
@@ -14,6 +15,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +38,7 @@ final class WorkerMonitor {
   private final ConvergenceTracker convergence = new ConvergenceTracker();
   private Map<TaskKey, Task> tasks = new LinkedHashMap<>();
   private Map<Stall, Long> stallStartMillis = new HashMap<>();
+  private final Set<ShardId> shardsWithTasks = new TreeSet<>();
   private boolean hasSample;
 
   WorkerMonitor(WorkerParts parts) {
@@ -42,13 +46,24 @@ final class WorkerMonitor {
   }
 
   void startSampling() {
-    takeSample();
-    parts.loop().scheduleRepeatedly(SAMPLE_PERIOD_NANOS, this::takeSample);
+    takeSample(parts.listCopies());
+    parts
+        .loop()
+        .runAs(
+            WorkClass.MAINTENANCE,
+            () -> parts.loop().scheduleRepeatedly(SAMPLE_PERIOD_NANOS, this::sampleBusyCopies));
+  }
+
+  private void sampleBusyCopies() {
+    Set<ShardId> shards = new TreeSet<>(shardsWithTasks);
+    shards.addAll(parts.replication().listBusyShards());
+    takeSample(parts.listCopies(parts.replication().getCopyStatuses(shards)));
   }
 
   /** Describes a few copies between two polls for I/O, so that a report does not delay reads. */
   CompletableFuture<WorkerReport> createReport(Map<ShardId, SyncProbe.Result> probeResults) {
-    List<LocalCopy> sampled = takeSample();
+    List<LocalCopy> sampled = parts.listCopies();
+    takeSample(sampled);
     List<CopyReport> copies = new ArrayList<>();
     List<CheckpointReport> checkpoints = new ArrayList<>();
     int stepCopyCount = Math.max(MIN_STEP_COPY_COUNT, sampled.size() / MAX_STEP_COUNT);
@@ -163,8 +178,7 @@ final class WorkerMonitor {
     return indexes;
   }
 
-  private List<LocalCopy> takeSample() {
-    List<LocalCopy> copies = parts.listCopies();
+  private void takeSample(List<LocalCopy> copies) {
     convergence.addSample(
         parts.loop().getNanos(),
         copies.stream().allMatch(copy -> copy.status().state() == CopyStatus.State.SERVING),
@@ -172,11 +186,11 @@ final class WorkerMonitor {
     updateTasks(copies);
     updateStalls(copies);
     hasSample = true;
-    return copies;
   }
 
   private void updateTasks(List<LocalCopy> copies) {
     Map<TaskKey, Long> pendingCounts = new LinkedHashMap<>();
+    shardsWithTasks.clear();
     if (parts.store().isCompacting()) {
       pendingCounts.put(new TaskKey(Task.Type.DATABASE_COMPACTION, null, null, null), 0L);
     }
@@ -195,6 +209,7 @@ final class WorkerMonitor {
       }
       for (CopyReport.Index index : describeIndexes(copy)) {
         if (index.state() != IndexStatus.State.READY) {
+          shardsWithTasks.add(copy.status().shard());
           pendingCounts.put(
               new TaskKey(Task.Type.SEARCH_INDEXER, database, copy.getShardIndex(), index.name()),
               index.pendingCount());

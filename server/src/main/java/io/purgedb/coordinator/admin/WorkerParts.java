@@ -38,10 +38,17 @@ public record WorkerParts(
 
   /** Returns the copies of the databases that exist in the cached metadata. */
   List<LocalCopy> listCopies() {
+    return listCopies(replication.getCopyStatuses());
+  }
+
+  List<LocalCopy> listCopies(List<CopyStatus> statuses) {
+    if (statuses.isEmpty()) {
+      return List.of();
+    }
     Map<Long, DatabaseInfo> databasesById = new HashMap<>();
     metadata.getCurrent().databases().values().forEach(each -> databasesById.put(each.id(), each));
     List<LocalCopy> copies = new ArrayList<>();
-    for (CopyStatus status : replication.getCopyStatuses()) {
+    for (CopyStatus status : statuses) {
       DatabaseInfo database = databasesById.get(status.shard().databaseId());
       ShardStore copy = store.findShard(status.shard());
       if (database != null && copy != null) {

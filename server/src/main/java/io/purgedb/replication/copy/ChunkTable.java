@@ -57,6 +57,7 @@ public final class ChunkTable {
   public boolean isRepairRunning;
 
   private final ShardStore store;
+  private final UnsyncedChanges unsyncedChanges;
 
   /** Includes the chunks that damage has removed from the store. */
   private final Long2ObjectMap<LongSet> idsByHigh = new Long2ObjectOpenHashMap<>();
@@ -72,8 +73,9 @@ public final class ChunkTable {
 
   private long completeIntegrityId;
 
-  ChunkTable(ShardStore store, long nowNanos) {
+  ChunkTable(ShardStore store, UnsyncedChanges unsyncedChanges, long nowNanos) {
     this.store = store;
+    this.unsyncedChanges = unsyncedChanges;
     for (int ordinal = 0; ordinal < store.getOrdinalCount(); ordinal++) {
       if (isChunk(store, ordinal)) {
         addKey(store.getKey(ordinal));
@@ -146,7 +148,8 @@ public final class ChunkTable {
   void putChunk(DocumentKey owner, long chunkId, byte[] bytes, long nowNanos) {
     if (!hasChunk(owner, chunkId)) {
       DocumentKey key = Chunks.getKey(owner, chunkId);
-      store.put(Document.createAbsent(key), Chunks.createDocument(key, bytes), NO_BYTES);
+      unsyncedChanges.putDocument(
+          Document.createAbsent(key), Chunks.createDocument(key, bytes), NO_BYTES);
       addKey(key);
     }
     addOwner(owner);
@@ -238,7 +241,7 @@ public final class ChunkTable {
       DocumentKey key = Chunks.getKey(owner, id);
       Document chunk = Chunks.createDocument(key, NO_BYTES);
       // The hidden id keeps the purge record out of the feeds.
-      store.put(chunk, Document.createAbsent(key), chunk.id());
+      unsyncedChanges.putDocument(chunk, Document.createAbsent(key), chunk.id());
     }
     LongSet ids = idsByHigh.get(owner.high());
     ids.remove(id);

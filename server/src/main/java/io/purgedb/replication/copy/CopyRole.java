@@ -103,6 +103,10 @@ public final class CopyRole {
     return assignment.generation();
   }
 
+  boolean hasMove() {
+    return assignment.move() != null;
+  }
+
   /** Returns the move that brings this copy to this node, if that is in progress. */
   public @Nullable Move findIncomingMove() {
     return hasTarget || getKind() == Kind.OUTGOING || !isMoveOfThisCopy()
@@ -160,6 +164,9 @@ public final class CopyRole {
     }
     if (hasSource) {
       pulledLinks.add(sourceLink);
+    }
+    if (!next.equals(previous)) {
+      copy.recordChange();
     }
     if (next.generation() != previous.generation()) {
       pulledLinks.forEach(PeerLink::voidRound);

@@ -168,7 +168,7 @@ public final class CopyWriter {
     recordFormerState(copy, previous);
     // Chunks go first, so that an eraser that has passed the purge record has erased them too.
     copy.chunks.handleOwnerChange(previous, next, clock);
-    copy.store.put(previous, next, id.length > 0 ? id : previous.id());
+    copy.unsyncedChanges.putDocument(previous, next, id.length > 0 ? id : previous.id());
   }
 
   /**
@@ -232,7 +232,7 @@ public final class CopyWriter {
               }
               checkActive(copy);
               recordFormerState(copy, previous);
-              copy.store.put(previous, entry, null);
+              copy.unsyncedChanges.putDocument(previous, entry, null);
               return CompletableFuture.completedFuture(previous);
             });
   }

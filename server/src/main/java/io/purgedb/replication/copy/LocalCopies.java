@@ -36,6 +36,8 @@ public final class LocalCopies {
   private static final long UNKNOWN_HORIZON = Long.MAX_VALUE;
   private static final long PEER_GRACE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  public final CopyActivity activity;
+
   private final EventLoop loop;
   private final Rpc rpc;
   private final Store store;
@@ -55,6 +57,7 @@ public final class LocalCopies {
     this.store = store;
     this.workerIndex = workerIndex;
     this.workerCount = workerCount;
+    activity = new CopyActivity(loop.getRandom());
     byte[] saved = store.getAttribute(ATTRIBUTE);
     if (saved != null) {
       ByteBuffer buffer = ByteBuffer.wrap(saved);
@@ -102,7 +105,7 @@ public final class LocalCopies {
   }
 
   public Optional<String> findUnavailabilityReason() {
-    for (ShardCopy copy : copies.values()) {
+    for (ShardCopy copy : activity.listBusyCopies()) {
       // A shard that is moving here does not keep the node from serving.
       if (!copy.isServing()
           && copy.role.getKind() == CopyRole.Kind.HOLDER
@@ -120,7 +123,7 @@ public final class LocalCopies {
 
   /** The grace period covers the peers of a new database, which create their copies later. */
   private Optional<String> findNoServingPeerReason() {
-    return copies.values().stream()
+    return activity.listBusyCopies().stream()
         .filter(copy -> copy.isServing() && !copy.links.isEmpty())
         .filter(copy -> loop.getNanos() - copy.lastServingPeerNanos > PEER_GRACE_PERIOD_NANOS)
         .filter(
@@ -131,7 +134,7 @@ public final class LocalCopies {
   }
 
   private Optional<String> findUnconfirmedCopyReason() {
-    return copies.values().stream()
+    return activity.listBusyCopies().stream()
         .filter(copy -> copy.isServing() && copy.isCheckpointStateUnknown())
         .findFirst()
         .map(copy -> "No peer of shard " + copy.getShard() + " has answered yet.");
@@ -212,7 +215,7 @@ public final class LocalCopies {
   public void markStoreIfComplete() {
     if (clusterId != null
         && hasReachedHorizon()
-        && copies.values().stream()
+        && activity.listBusyCopies().stream()
             .noneMatch(
                 copy -> copy.isRecovering() && copy.role.getKind() == CopyRole.Kind.HOLDER)) {
       store.markComplete(clusterId);
@@ -272,6 +275,7 @@ public final class LocalCopies {
       copy =
           new ShardCopy(
               existing != null ? existing : store.createShard(shard),
+              activity,
               assignment.copyIndex(),
               nodeIds.size(),
               isFresh,

@@ -26,6 +26,11 @@ public final class PeerLink {
     /** The backlog is unknown. */
     INTERRUPTED,
     CURRENT,
+    /**
+     * As {@code CURRENT}, after an empty page of a peer that holds the latest checkpoint. Periodic
+     * rounds omit the link until the peer's node reports a change, which leads to {@code CURRENT}.
+     */
+    IDLE,
     /** The backlog exceeds a regular round, so catch-up drains it. */
     LAGGING,
     /**
@@ -81,9 +86,6 @@ public final class PeerLink {
   public int resetCount;
 
   public boolean isRoundInFlight;
-
-  /** Whether a barrier needs this link in the next round with its node. */
-  public boolean isAwaited;
 
   private State state = State.NEW;
   private PeerService peerService = PeerService.SERVING;
@@ -159,6 +161,31 @@ public final class PeerLink {
     return peerService == PeerService.SERVING;
   }
 
+  public boolean isCurrentWithServingPeer() {
+    return isPeerServing() && (state == State.CURRENT || state == State.IDLE);
+  }
+
+  /** Leaves {@code IDLE}. */
+  public void resumeRounds() {
+    if (state == State.IDLE) {
+      state = State.CURRENT;
+    }
+    copy.markBusy();
+  }
+
+  /** Enters {@code IDLE} if {@code page}, the answer to {@code position}, leaves nothing to do. */
+  public void suspendRoundsIfIdle(SyncProtocol.Position position, SyncProtocol.Page page) {
+    if (state == State.CURRENT
+        && isPeerCurrent()
+        && page.isFullySynced()
+        && page.cursor() == position.updateCursor()
+        && position.checkpoint() == purgeCursor
+        && copy.isServing()
+        && !copy.role.hasMove()) {
+      state = State.IDLE;
+    }
+  }
+
   public boolean hasPendingPurges() {
     return hasPendingPurges;
   }
@@ -173,6 +200,7 @@ public final class PeerLink {
 
   /** Records an applied {@code page}, and whether it showed that the copy lacks many changes. */
   public void recordPage(SyncProtocol.Page page, boolean lacksManyChanges) {
+    copy.markBusy();
     pendingCount = page.pendingCount();
     hasPendingPurges = pendingCount > 0 && page.changes().length == 0 && !page.purges().isEmpty();
     if (isReseeding()) {
@@ -192,6 +220,7 @@ public final class PeerLink {
 
   /** Leaves {@code changeCount} changes, many of which the copy lacks, to catch-up. */
   public void recordBacklog(long changeCount) {
+    copy.markBusy();
     pendingCount = changeCount;
     hasPendingPurges = false;
     enterBacklogState(true);
@@ -204,6 +233,7 @@ public final class PeerLink {
 
   /** Takes the copy out of service until the peer answers a pull, or for one pull's timeout. */
   void awaitConfirmation(long nowNanos) {
+    resumeRounds();
     isExpiryUnconfirmed = true;
     confirmationDeadlineNanos = nowNanos + SyncProtocol.TIMEOUT_NANOS;
   }
@@ -213,6 +243,7 @@ public final class PeerLink {
    * confirmation lasts until its deadline, because the failure may predate the end of a partition.
    */
   public void recordFailure(long nowNanos) {
+    copy.markBusy();
     isExpiryUnconfirmed &= nowNanos - confirmationDeadlineNanos < 0;
     peerService = PeerService.UNAVAILABLE;
     state = state == State.UNCONFIRMED ? state : State.INTERRUPTED;
@@ -280,6 +311,7 @@ public final class PeerLink {
   void voidRound() {
     durablePurgeCursor = Math.min(durablePurgeCursor, purgeCursor);
     resetCount++;
+    resumeRounds();
   }
 
   private void enterBacklogState(boolean lacksManyChanges) {

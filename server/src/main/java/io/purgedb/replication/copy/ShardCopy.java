@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,7 @@ public final class ShardCopy {
   public final CopyRole role;
   public final ChunkTable chunks;
   public final LossGuard lossGuard;
+  public final UnsyncedChanges unsyncedChanges;
 
   /** The synced state of each key whose only unsynced change is one edit. */
   public final Map<DocumentKey, Document> syncedStates = new HashMap<>();
@@ -65,7 +67,13 @@ public final class ShardCopy {
   /** Whether a peer lost state or its node was declared lost, at the last incarnation request. */
   public boolean hasLostPeer;
 
+  // These two belong to CopyActivity.
+  boolean isBusy;
+  long changeVersion;
+
+  private final CopyActivity activity;
   private final int copyIndex;
+  private CompletableFuture<Void> stateSync = CompletableFuture.completedFuture(null);
   private long continuityId;
   private long integrityId;
   private boolean isRecovering;
@@ -87,12 +95,15 @@ public final class ShardCopy {
    */
   ShardCopy(
       ShardStore store,
+      CopyActivity activity,
       int copyIndex,
       int copyCount,
       boolean isFresh,
       long lossProofId,
       long nowNanos) {
     this.store = store;
+    this.activity = activity;
+    activity.markBusy(this);
     this.copyIndex = copyIndex;
     lastServingPeerNanos = nowNanos;
     lastCompleteRoundNanos = nowNanos - GAP_NANOS;
@@ -101,7 +112,8 @@ public final class ShardCopy {
     }
     registerUnreadableCheckpoints();
     role = new CopyRole(this, copyIndex, nowNanos);
-    chunks = new ChunkTable(store, nowNanos);
+    unsyncedChanges = new UnsyncedChanges(store, this::recordChange);
+    chunks = new ChunkTable(store, unsyncedChanges, nowNanos);
     byte[] saved = store.getAttribute(ATTRIBUTE);
     // No peer can show that a sole copy vanished with the records that its store lost.
     lossGuard =
@@ -191,7 +203,7 @@ public final class ShardCopy {
   public boolean isCatchingUp() {
     boolean isBehind = false;
     for (PeerLink link : links) {
-      if (link.isPeerServing() && link.getState() == PeerLink.State.CURRENT) {
+      if (link.isCurrentWithServingPeer()) {
         return false;
       }
       isBehind |= link.getState() == PeerLink.State.BEHIND;
@@ -210,7 +222,10 @@ public final class ShardCopy {
     for (PeerLink link : links) {
       isCutOff &= link.isCutOff();
     }
-    isStale = isCutOff || isCatchingUp();
+    if (isStale != (isCutOff || isCatchingUp())) {
+      isStale = !isStale;
+      recordChange();
+    }
   }
 
   public @Nullable PeerLink findLink(int peerIndex) {
@@ -388,16 +403,41 @@ public final class ShardCopy {
 
   public void markDirty() {
     isDirty = true;
+    markBusy();
   }
 
   public void saveIfDirty() {
     if (isDirty) {
-      save();
+      writeAttribute();
     }
+  }
+
+  /** Completes when the incarnations and the service state, but not the cursors, are durable. */
+  public CompletableFuture<Void> awaitStateSync() {
+    return stateSync;
+  }
+
+  /** Makes the peers pull from this copy again. */
+  public void recordChange() {
+    activity.recordChange(this);
+  }
+
+  void markBusy() {
+    activity.markBusy(this);
+  }
+
+  /** Returns whether the copy needs no periodic work. */
+  boolean isSettled() {
+    return isServing()
+        && !isDirty
+        && !role.hasMove()
+        && links.stream().allMatch(link -> link.getState() == PeerLink.State.IDLE)
+        && store.getPurgeLog().getRecordCount(0) == 0;
   }
 
   void close() {
     isClosed = true;
+    activity.removeCopy(this);
   }
 
   /**
@@ -444,6 +484,12 @@ public final class ShardCopy {
   }
 
   private void save() {
+    writeAttribute();
+    stateSync = store.awaitSync();
+    recordChange();
+  }
+
+  private void writeAttribute() {
     isDirty = false;
     if (isClosed) {
       return;

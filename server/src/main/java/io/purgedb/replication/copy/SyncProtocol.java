@@ -18,6 +18,7 @@ import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** The messages of anti-entropy, which a {@code SyncTarget} sends to a {@code SyncSource}. */
 public final class SyncProtocol {
@@ -47,8 +48,23 @@ public final class SyncProtocol {
 
   /**
    * Asks for at most {@code maxCount} purges after each position, and for changes in proportion.
+   *
+   * @param changeVersion that of the previous {@link PullResponse}, or 0; catch-up ignores it
    */
-  public record PullRequest(List<Position> positions, int maxCount, boolean isCatchUp) {}
+  public record PullRequest(
+      List<Position> positions, int maxCount, boolean isCatchUp, long changeVersion) {}
+
+  /**
+   * One result for each position, and the state of the source's worker before it read them.
+   *
+   * @param changedShards those that changed since the request's version, or null if any may have
+   * @param syncDelayNanos how long a change has recently waited for the source's disk
+   */
+  public record PullResponse(
+      List<PullResult> results,
+      long changeVersion,
+      @Nullable List<ShardId> changedShards,
+      long syncDelayNanos) {}
 
   /** The answer for one {@link Position}. Everything in it is synced on the source. */
   public sealed interface PullResult {}
@@ -62,6 +78,7 @@ public final class SyncProtocol {
   /**
    * Purge records or registry entries, then changes if no purge record is left out.
    *
+   * @param isFullySynced whether the source had no unsynced change, which a page leaves out
    * @param cursor the next update cursor, or the next registry cursor in a reseed
    * @param purgeCursor the next purge cursor; in a reseed, the position of the target's checkpoint
    * @param pendingCount an upper bound of what was left out; 0 exactly if the page reaches the end
@@ -72,6 +89,7 @@ public final class SyncProtocol {
       boolean isServing,
       boolean isCatchingUp,
       boolean hasLostState,
+      boolean isFullySynced,
       List<PurgeRecord> purges,
       long[] changes,
       long cursor,
@@ -83,7 +101,7 @@ public final class SyncProtocol {
    * Asks for documents. Each is named by the target's registry entry, which the source applies
    * first, so that it never sends a body that the target has purged.
    */
-  public record FetchRequest(ShardId shard, List<Document> registryEntries, boolean isCatchUp) {}
+  public record FetchRequest(ShardId shard, List<Document> registryEntries) {}
 
   public record IncarnationRequest(ShardId shard, int copyIndex, int generation) {}
 
@@ -102,23 +120,22 @@ public final class SyncProtocol {
   private static final int RESEED_TAG = 1;
   private static final int PAGE_TAG = 2;
 
-  public static final Method<PullRequest, List<PullResult>> PULL =
+  public static final Method<PullRequest, PullResponse> PULL =
       new Method<>(
           4,
           new Codec<>(
               (buffer, request) -> {
                 writeList(buffer, request.positions(), SyncProtocol::writePosition);
                 writeVarLong(buffer, request.maxCount());
-                buffer.writeBoolean(request.isCatchUp());
+                buffer.writeBoolean(request.isCatchUp()).writeLong(request.changeVersion());
               },
               buffer ->
                   new PullRequest(
                       readList(buffer, SyncProtocol::readPosition),
                       readVarInt(buffer),
-                      buffer.readBoolean())),
-          new Codec<>(
-              (buffer, results) -> writeList(buffer, results, SyncProtocol::writeResult),
-              buffer -> readList(buffer, SyncProtocol::readResult)));
+                      buffer.readBoolean(),
+                      buffer.readLong())),
+          new Codec<>(SyncProtocol::writeResponse, SyncProtocol::readResponse));
 
   /** Returns the documents of a non-empty prefix of the request, limited by their size. */
   public static final Method<FetchRequest, List<Document>> FETCH =
@@ -128,10 +145,8 @@ public final class SyncProtocol {
               (buffer, request) -> {
                 writeShard(buffer, request.shard());
                 writeDocuments(buffer, request.registryEntries());
-                buffer.writeBoolean(request.isCatchUp());
               },
-              buffer ->
-                  new FetchRequest(readShard(buffer), readDocuments(buffer), buffer.readBoolean())),
+              buffer -> new FetchRequest(readShard(buffer), readDocuments(buffer))),
           new Codec<>(SyncProtocol::writeDocuments, SyncProtocol::readDocuments));
 
   /** Returns the latest incarnation that the peer knows of the asking copy. */
@@ -178,6 +193,24 @@ public final class SyncProtocol {
         buffer.readLong());
   }
 
+  private static void writeResponse(ByteBuf buffer, PullResponse response) {
+    writeList(buffer, response.results(), SyncProtocol::writeResult);
+    List<ShardId> changedShards = response.changedShards();
+    buffer.writeLong(response.changeVersion()).writeBoolean(changedShards != null);
+    if (changedShards != null) {
+      writeList(buffer, changedShards, DocumentCodec::writeShard);
+    }
+    writeVarLong(buffer, response.syncDelayNanos());
+  }
+
+  private static PullResponse readResponse(ByteBuf buffer) {
+    return new PullResponse(
+        readList(buffer, SyncProtocol::readResult),
+        buffer.readLong(),
+        buffer.readBoolean() ? readList(buffer, DocumentCodec::readShard) : null,
+        readVarLong(buffer));
+  }
+
   private static void writeResult(ByteBuf buffer, PullResult result) {
     switch (result) {
       case Unavailable _ -> buffer.writeByte(UNAVAILABLE_TAG);
@@ -189,7 +222,8 @@ public final class SyncProtocol {
             buffer
                 .writeBoolean(page.isServing())
                 .writeBoolean(page.isCatchingUp())
-                .writeBoolean(page.hasLostState()),
+                .writeBoolean(page.hasLostState())
+                .writeBoolean(page.isFullySynced()),
             page.purges(),
             SyncProtocol::writePurge);
         Encoding.writeLongs(buffer, page.changes());
@@ -207,6 +241,7 @@ public final class SyncProtocol {
       case PAGE_TAG ->
           new Page(
               Incarnation.read(buffer),
+              buffer.readBoolean(),
               buffer.readBoolean(),
               buffer.readBoolean(),
               buffer.readBoolean(),

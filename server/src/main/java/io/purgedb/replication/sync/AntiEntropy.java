@@ -5,6 +5,7 @@ import io.purgedb.replication.copy.PeerLink;
 import io.purgedb.replication.copy.QuorumContext;
 import io.purgedb.replication.copy.ShardCopy;
 import io.purgedb.runtime.EventLoop;
+import io.purgedb.runtime.scheduler.WorkClass;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -14,8 +15,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Schedules the rounds of one worker: a regular one with each peer node every period, and
- * rate-limited catch-up steps for the links whose backlog is too large for that.
+ * Schedules the rounds of one worker: a regular one with each peer node every period, and catch-up
+ * steps for the links whose backlog is too large for that.
  */
 public final class AntiEntropy {
   /** How often advanced cursors are stored. A crash repeats the checks of this long. */
@@ -27,8 +28,10 @@ public final class AntiEntropy {
   private final QuorumContext context;
   private final LocalCopies copies;
   private final SyncTarget target;
-  private final CatchUpBudget budget;
+  private final SyncDelayMonitor syncDelay;
   private final Map<Integer, PeerSession> sessions = new TreeMap<>();
+
+  /** The copies with a link that needs catch-up, as of the last round or period. */
   private List<ShardCopy> copyList = List.of();
 
   /** One step for each copy at a time, or it would fetch the same documents from both peers. */
@@ -46,45 +49,93 @@ public final class AntiEntropy {
       QuorumContext context,
       LocalCopies copies,
       SyncTarget target,
-      CatchUpBudget budget,
+      SyncDelayMonitor syncDelay,
       long periodNanos) {
     this.loop = context.loop();
     this.context = context;
     this.copies = copies;
     this.target = target;
-    this.budget = budget;
-    loop.scheduleRepeatedly(periodNanos, this::requestRounds);
-    loop.scheduleRepeatedly(
-        SAVE_PERIOD_NANOS, () -> copies.getCopies().forEach(ShardCopy::saveIfDirty));
+    this.syncDelay = syncDelay;
+    loop.runAs(WorkClass.QUERY, () -> loop.scheduleRepeatedly(periodNanos, this::startPeriod));
+    loop.runAs(
+        WorkClass.MAINTENANCE, () -> loop.scheduleRepeatedly(SAVE_PERIOD_NANOS, this::saveCursors));
   }
 
   /** Regroups the links by node after a change of the placement. */
   public void updateLinks() {
-    copyList = List.copyOf(copies.getCopies());
+
     sessions.values().forEach(session -> session.links.clear());
     for (ShardCopy copy : copies.getCopies()) {
       for (PeerLink link : copy.role.getPulledLinks()) {
-        getSession(link).links.add(link);
+        getSession(link).links.put(copy.getShard(), link);
       }
     }
   }
 
   PeerSession getSession(PeerLink link) {
     return sessions.computeIfAbsent(
-        link.nodeId, nodeId -> new PeerSession(nodeId, loop, target, this::startSteps));
+        link.nodeId, nodeId -> new PeerSession(nodeId, loop, target, this::startCatchUp));
   }
 
+  /** Starts rounds for the links that are not idle. */
   void requestRounds() {
-    for (Map.Entry<Integer, PeerSession> entry : sessions.entrySet()) {
-      if (context.rpc().isReachable(entry.getKey())) {
-        entry.getValue().requestRound();
-      } else {
-        for (PeerLink link : entry.getValue().links) {
-
+    for (PeerSession session : sessions.values()) {
+      if (!context.rpc().isReachable(session.nodeId)) {
+        session.handleFailure();
+      }
+    }
+    for (ShardCopy copy : copies.activity.listBusyCopies()) {
+      for (PeerLink link : copy.role.getPulledLinks()) {
+        if (!context.rpc().isReachable(link.nodeId)) {
           link.markUnreachable(loop.getNanos());
+        } else if (link.getState() != PeerLink.State.IDLE) {
+          getSession(link).addDueLink(link);
         }
       }
     }
+    listReachableSessions().forEach(PeerSession::requestRound);
+  }
+
+  void requestRoundsForAllLinks() {
+    sessions.values().forEach(PeerSession::resumeAllLinks);
+    requestRounds();
+  }
+
+  private List<PeerSession> listReachableSessions() {
+    return sessions.values().stream()
+        .filter(session -> !session.links.isEmpty() && context.rpc().isReachable(session.nodeId))
+        .toList();
+  }
+
+  private void startPeriod() {
+    syncDelay.takeSample(
+        listReachableSessions().stream()
+            .mapToLong(PeerSession::getPeerSyncDelayNanos)
+            .summaryStatistics());
+    requestRounds();
+    startCatchUp();
+  }
+
+  private void saveCursors() {
+    copies.activity.listBusyCopies().forEach(ShardCopy::saveIfDirty);
+    copies.activity.removeSettledCopies();
+  }
+
+  private void startCatchUp() {
+    copyList =
+        copies.activity.listBusyCopies().stream()
+            .filter(copy -> copy.role.getPulledLinks().stream().anyMatch(PeerLink::needsCatchUp))
+            .toList();
+    startSteps();
+  }
+
+  /** Queries wait for a copy that passes no barrier, unless they can turn to a current peer. */
+  private static WorkClass selectWorkClass(ShardCopy copy) {
+    boolean blocksQueries =
+        copy.isServing()
+            && copy.links.stream().noneMatch(PeerLink::isCurrentWithServingPeer)
+            && !(copy.isCatchingUp() && copy.links.stream().anyMatch(PeerLink::isPeerCurrent));
+    return blocksQueries ? WorkClass.QUERY : WorkClass.CATCH_UP;
   }
 
   /** Starts steps for the copies in turn. The links of one copy take turns too. */
@@ -102,7 +153,7 @@ public final class AntiEntropy {
     if (findLinkToStep(copy) == null || !steppingCopies.add(copy)) {
       return false;
     }
-    context.handleOutcome(budget.acquire(), _ -> runStep(copy), _ -> finishStep(copy));
+    loop.execute(selectWorkClass(copy), () -> runStep(copy));
     return true;
   }
 
@@ -127,7 +178,7 @@ public final class AntiEntropy {
       finishStep(copy);
     } else {
       link.lastStepTicket = target.takeTicket();
-      target.runRound(List.of(link), true, () -> finishStep(copy));
+      target.runStep(getSession(link), link, () -> finishStep(copy));
     }
   }
 

@@ -6,6 +6,7 @@ import io.purgedb.replication.copy.LocalCopies;
 import io.purgedb.replication.copy.PeerLink;
 import io.purgedb.replication.copy.QuorumContext;
 import io.purgedb.replication.copy.ShardCopy;
+import io.purgedb.runtime.scheduler.WorkClass;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -20,7 +21,15 @@ public final class BarrierService implements Barrier {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   /** Longer than two rounds and the interval between them on a saturated node. */
-  private static final long HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(120);
+  static final long MAX_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(120);
+
+  private static final long MIN_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  /** A barrier usually takes up to three average durations of a round. */
+  private static final int HEDGE_DELAY_FACTOR = 6;
+
+  /** A peer is slow if its rounds take longer than twice those of the other by this much. */
+  private static final long SLOW_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   private final QuorumContext context;
   private final LocalCopies copies;
@@ -42,6 +51,7 @@ public final class BarrierService implements Barrier {
     if (lastWaiter != null
         && lastWaiter.ticket == target.getLastTicket()
         && !lastWaiter.isFinished()
+        && lastWaiter.workClass == context.loop().getWorkClass()
         && lastWaiter.shards.equals(shards)) {
       lastWaiter.awaitedSessions.forEach(PeerSession::markContended);
       return lastWaiter.result;
@@ -54,12 +64,14 @@ public final class BarrierService implements Barrier {
   private final class Waiter implements HedgeTimer.Operation {
     private final long ticket = target.takeTicket();
     private final long startNanos = context.loop().getNanos();
+    private final WorkClass workClass = context.loop().getWorkClass();
     private final List<ShardId> shards;
     private final List<ShardCopy> candidates;
     private final List<PeerSession> awaitedSessions = new ArrayList<>(2);
     private final CompletableFuture<List<ShardId>> result = new CompletableFuture<>();
 
     private long nextCheckAgeNanos;
+    private long hedgeDelayNanos = MIN_HEDGE_DELAY_NANOS;
 
     Waiter(List<ShardId> shards) {
       this.shards = shards;
@@ -80,6 +92,13 @@ public final class BarrierService implements Barrier {
           addSession(sessions, link);
         }
       }
+      for (PeerSession session : sessions) {
+        hedgeDelayNanos =
+            Math.clamp(
+                HEDGE_DELAY_FACTOR * session.getAverageDurationNanos(),
+                hedgeDelayNanos,
+                MAX_HEDGE_DELAY_NANOS);
+      }
       awaitRounds(sessions);
       completeIfSettled();
       context.hedgeTimer().watch(this, startNanos);
@@ -98,8 +117,9 @@ public final class BarrierService implements Barrier {
       // Hundreds of barriers may wait for a catch-up, and each check visits all of their shards.
       if (ageNanos >= nextCheckAgeNanos
           && (awaitedSessions.isEmpty()
-              || ageNanos >= HEDGE_DELAY_NANOS
-              || !awaitedSessions.stream().allMatch(session -> isFast(session.nodeId)))) {
+              || ageNanos >= hedgeDelayNanos
+              || !awaitedSessions.stream()
+                  .allMatch(session -> context.rpc().isResponsive(session.nodeId)))) {
         nextCheckAgeNanos = Math.min(ageNanos + ageNanos / 4, TIMEOUT_NANOS);
         askAllPeers();
       }
@@ -123,8 +143,8 @@ public final class BarrierService implements Barrier {
     }
 
     private void addSession(List<PeerSession> sessions, PeerLink link) {
-      link.isAwaited = true;
       PeerSession session = antiEntropy.getSession(link);
+      session.addAwaitedLink(link);
       if (!awaitedSessions.contains(session)) {
         awaitedSessions.add(session);
         sessions.add(session);
@@ -154,7 +174,7 @@ public final class BarrierService implements Barrier {
           return;
         }
       }
-      result.complete(List.copyOf(passedShards));
+      context.loop().runAs(workClass, () -> result.complete(List.copyOf(passedShards)));
     }
 
     private boolean hasPassed(ShardCopy copy) {
@@ -187,7 +207,7 @@ public final class BarrierService implements Barrier {
       PeerLink best = null;
       long bestCost = Long.MAX_VALUE;
       for (PeerLink link : copy.links) {
-        boolean isSuitable = link.isPeerServing() && !link.needsCatchUp() && isFast(link.nodeId);
+        boolean isSuitable = link.isPeerServing() && !link.needsCatchUp() && isFast(link);
         long cost =
             Integer.toUnsignedLong(link.nodeId - context.rpc().getLocalNodeId())
                 + (isSuitable ? 0 : 1L << Integer.SIZE);
@@ -199,8 +219,16 @@ public final class BarrierService implements Barrier {
       return best;
     }
 
-    private boolean isFast(int nodeId) {
-      return context.rpc().isResponsive(nodeId) && !context.rpc().isSlow(nodeId);
+    private boolean isFast(PeerLink link) {
+      long durationNanos = antiEntropy.getSession(link).getAverageDurationNanos();
+      for (PeerLink other : link.copy.links) {
+        if (other.isCurrentWithServingPeer()
+            && durationNanos
+                > 2 * antiEntropy.getSession(other).getAverageDurationNanos() + SLOW_MARGIN_NANOS) {
+          return false;
+        }
+      }
+      return context.rpc().isResponsive(link.nodeId);
     }
 
     private boolean isPeerCurrent(PeerLink link) {

@@ -8,8 +8,8 @@ import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 
 /**
- * One scan of a copy's changes in sequence order, over its memory and a page of its cold entries.
- * It must run in the task in which the read of that page completed.
+ * One scan of a copy's synced changes in sequence order, over its memory and a page of its cold
+ * entries. It must run in the task in which the read of that page completed.
  */
 final class ChangeMerger {
   /** How far a scan got, and an upper bound of what it left out, which is 0 only at the end. */
@@ -17,11 +17,14 @@ final class ChangeMerger {
 
   private final ShardStore store;
   private final long afterSequence;
+  private final long syncedSequence;
   private final ColdPage coldPage;
   private long cursor;
   private int coldIndex;
+  private boolean hasPassedSyncedSequence;
 
-  ChangeMerger(ShardStore store, long afterSequence, ColdPage coldPage) {
+  ChangeMerger(ShardStore store, long afterSequence, long syncedSequence, ColdPage coldPage) {
+    this.syncedSequence = syncedSequence;
     this.store = store;
     this.afterSequence = afterSequence;
     this.coldPage = coldPage;
@@ -42,15 +45,19 @@ final class ChangeMerger {
                   || sequence > coldPage.throughSequence()) {
                 return false;
               }
+              if (sequence > syncedSequence) {
+                hasPassedSyncedSequence = true;
+                return false;
+              }
               cursor = sequence;
               return ordinalVisitor.test(ordinal);
             });
-    if (reachesEnd) {
-      visitColdEntries(Long.MAX_VALUE, coldVisitor);
-    }
-    boolean isComplete =
-        coldPage.isLast() && (cursor == afterSequence || cursor >= store.getUpdateSequence());
-    return new ScanResult(cursor, isComplete ? 0 : Math.max(1, estimateCount(store, cursor)));
+    boolean hasVisitedAll =
+        (reachesEnd || hasPassedSyncedSequence) && visitColdEntries(Long.MAX_VALUE, coldVisitor);
+    return coldPage.isLast() && (hasVisitedAll || cursor >= syncedSequence)
+        ? new ScanResult(syncedSequence, 0)
+        : new ScanResult(
+            Math.min(cursor, syncedSequence), Math.max(1, estimateCount(store, cursor)));
   }
 
   /** Returns false if the visitor stopped the scan. */

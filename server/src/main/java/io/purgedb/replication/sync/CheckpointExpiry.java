@@ -7,6 +7,7 @@ import io.purgedb.replication.copy.PeerLink;
 import io.purgedb.replication.copy.ReplicationConfig;
 import io.purgedb.replication.copy.ShardCopy;
 import io.purgedb.runtime.EventLoop;
+import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.storage.PurgeCheckpoint;
 import io.purgedb.storage.PurgeLog;
 import java.util.HashMap;
@@ -42,7 +43,9 @@ public final class CheckpointExpiry {
     this.loop = loop;
     this.copies = copies;
     this.config = config;
-    loop.scheduleRepeatedly(config.checkPeriod().toNanos(), this::applyPolicy);
+    loop.runAs(
+        WorkClass.MAINTENANCE,
+        () -> loop.scheduleRepeatedly(config.checkPeriod().toNanos(), this::applyPolicy));
   }
 
   /** Expires the checkpoint, or throws a {@link DatabaseException} that says why it must stay. */
@@ -56,6 +59,7 @@ public final class CheckpointExpiry {
       throw new DatabaseException(409, "conflict", refusalReason);
     }
     copy.store.getPurgeLog().expireCheckpoint(consumer);
+    copy.recordChange();
     LOGGER.warn("Expired the purge checkpoint {} of shard {}", consumer, copy.getShard());
   }
 
@@ -76,7 +80,7 @@ public final class CheckpointExpiry {
 
   private void applyPolicy() {
     Map<Consumer, Observation> nextObservations = new HashMap<>();
-    for (ShardCopy copy : copies.getCopies()) {
+    for (ShardCopy copy : copies.activity.listBusyCopies()) {
       for (PurgeCheckpoint checkpoint : copy.store.getPurgeLog().getCheckpoints()) {
         if (!checkpoint.isExpired()) {
           Consumer consumer = new Consumer(copy.getShard(), checkpoint.consumer());

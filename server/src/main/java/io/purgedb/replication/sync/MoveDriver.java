@@ -58,7 +58,7 @@ public final class MoveDriver {
     List<AdvanceMoves.Step> steps = new ArrayList<>();
     List<AdvanceMoves.Step> finishSteps = new ArrayList<>();
     int moveCount = 0;
-    for (ShardCopy copy : copies.getCopies()) {
+    for (ShardCopy copy : copies.activity.listBusyCopies()) {
       Move move = copy.role.findIncomingMove();
       if (move != null) {
         moveCount++;

@@ -1,55 +1,78 @@
 package io.purgedb.replication.sync;
 
+import io.purgedb.model.ShardId;
 import io.purgedb.replication.copy.PeerLink;
+import io.purgedb.replication.copy.SyncProtocol;
 import io.purgedb.runtime.EventLoop;
+import io.purgedb.runtime.scheduler.WorkClass;
+import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The regular anti-entropy rounds with one node. One round is in flight at a time, so concurrent
- * barriers cost one message. A periodic round covers every shard that the two workers share. A
- * round for barriers covers their shards and, in turn, a few others, which keeps the periodic round
- * short.
+ * barriers cost one message. A round covers the links that barriers await and those that are due in
+ * this period. Its response names the shards that changed, so idle links need no position in it.
  */
 final class PeerSession {
   /**
-   * Rounds that follow one another start this far apart, so that each serves many barriers. After
-   * one with changes it is twice as long, because each index then runs a batch for every round.
+   * Under concurrent barriers, rounds start two average durations apart, within these bounds. Each
+   * round costs two messages, and a batch of every index that it changes.
    */
-  private static final long ROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
+  private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
-  /** This many rounds for barriers cover every link. */
-  private static final int ROTATION_ROUND_COUNT = 8;
+  private static final long MAX_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+
+  private static final int MAX_DUE_LINK_COUNT = 128;
+  private static final int AVERAGE_SAMPLE_COUNT = 8;
 
   final int nodeId;
-  final List<PeerLink> links = new ArrayList<>();
-
+  final Map<ShardId, PeerLink> links = new LinkedHashMap<>();
   private final EventLoop loop;
   private final SyncTarget target;
-  private final Runnable afterRound;
+  private final Runnable startCatchUp;
+  private final Set<PeerLink> awaitedLinks = new ReferenceLinkedOpenHashSet<>();
+  private final SequencedSet<PeerLink> dueLinks = new LinkedHashSet<>();
   private List<Runnable> waiters = new ArrayList<>();
   private boolean isRoundInFlight;
   private boolean isRoundRequested;
-  private boolean coversAllLinks;
   private boolean hasSharedWaiter;
-  private int roundCount;
   private long roundStartNanos;
+  private long averageDurationNanos;
+  private long lastResponseNanos;
+  private long changeVersion;
+  private long peerSyncDelayNanos;
 
-  PeerSession(int nodeId, EventLoop loop, SyncTarget target, Runnable afterRound) {
+  PeerSession(int nodeId, EventLoop loop, SyncTarget target, Runnable startCatchUp) {
     this.nodeId = nodeId;
     this.loop = loop;
     this.target = target;
-    this.afterRound = afterRound;
+    this.startCatchUp = startCatchUp;
+  }
+
+  /** Includes {@code link} in the next round. */
+  void addAwaitedLink(PeerLink link) {
+    awaitedLinks.add(link);
+  }
+
+  /** Includes {@code link} in one of the rounds that follow {@link #requestRound}. */
+  void addDueLink(PeerLink link) {
+    dueLinks.add(link);
   }
 
   /**
    * Runs {@code onFinish} after a round that starts at or after this call, whatever its outcome.
-   * The round covers the links with {@link PeerLink#isAwaited}.
    */
   void awaitRound(Runnable onFinish) {
     waiters.add(onFinish);
-    startRoundIfIdle();
+    requestRound();
   }
 
   /** Records that several barriers share a waiter of the next round. */
@@ -58,61 +81,95 @@ final class PeerSession {
   }
 
   void requestRound() {
-    coversAllLinks = true;
-    startRoundIfIdle();
-  }
-
-  private void startRoundIfIdle() {
     isRoundRequested = true;
     if (!isRoundInFlight) {
       startRound();
     }
   }
 
+  long getAverageDurationNanos() {
+    return averageDurationNanos;
+  }
+
+  long getChangeVersion() {
+    return changeVersion;
+  }
+
+  long getPeerSyncDelayNanos() {
+    return peerSyncDelayNanos;
+  }
+
+  /** Resumes the links whose shards changed. Call it before the results are applied. */
+  void handleResponse(SyncProtocol.PullResponse response) {
+    List<ShardId> changedShards = response.changedShards();
+    if (changedShards == null) {
+      resumeAllLinks();
+    } else {
+      changedShards.forEach(shard -> resumeLink(links.get(shard)));
+    }
+    changeVersion = response.changeVersion();
+    peerSyncDelayNanos = response.syncDelayNanos();
+    lastResponseNanos = loop.getNanos();
+  }
+
+  /** Leaves all links to the next period. */
+  void handleFailure() {
+    dueLinks.clear();
+    resumeAllLinks();
+  }
+
+  void resumeAllLinks() {
+    links.values().forEach(this::resumeLink);
+  }
+
+  private void resumeLink(@Nullable PeerLink link) {
+    if (link != null && link.getState() == PeerLink.State.IDLE) {
+      // Each response that did not name the shard was equivalent to a complete round.
+      link.copy.lastCompleteRoundNanos +=
+          Math.max(0, lastResponseNanos - link.copy.lastCompleteRoundNanos);
+      link.resumeRounds();
+    }
+  }
+
   private void startRound() {
     List<Runnable> roundWaiters = waiters;
     waiters = new ArrayList<>();
-    isRoundRequested = false;
     isRoundInFlight = true;
     roundStartNanos = loop.getNanos();
-    List<PeerLink> roundLinks = new ArrayList<>(links.size());
-    roundCount++;
-    for (int index = 0; index < links.size(); index++) {
-      PeerLink link = links.get(index);
-      boolean isDue =
-          coversAllLinks || link.isAwaited || (roundCount + index) % ROTATION_ROUND_COUNT == 0;
-      link.isAwaited = false;
-      if (isDue && link.copy.canPull() && !link.isRoundInFlight && !link.needsCatchUp()) {
+    for (int count = 0; count < MAX_DUE_LINK_COUNT && !dueLinks.isEmpty(); count++) {
+      awaitedLinks.add(dueLinks.removeFirst());
+    }
+    isRoundRequested = !dueLinks.isEmpty();
+    List<PeerLink> roundLinks = new ArrayList<>(awaitedLinks.size());
+    for (PeerLink link : awaitedLinks) {
+      // The placement may have changed since the link was added.
+      if (link.equals(links.get(link.copy.getShard()))
+          && link.copy.canPull()
+          && !link.isRoundInFlight
+          && !link.needsCatchUp()) {
         roundLinks.add(link);
       }
     }
-    coversAllLinks = false;
-    if (roundLinks.isEmpty()) {
-      finishRound(roundWaiters, false);
-    } else {
-      long cursorSum = sumCursors(roundLinks);
-      target.runRound(
-          roundLinks, false, () -> finishRound(roundWaiters, sumCursors(roundLinks) != cursorSum));
-    }
+    awaitedLinks.clear();
+    target.runRound(this, roundLinks, () -> finishRound(roundLinks, roundWaiters));
   }
 
-  private static long sumCursors(List<PeerLink> roundLinks) {
-    long sum = 0;
-    for (PeerLink link : roundLinks) {
-      sum += link.updateCursor;
-    }
-    return sum;
-  }
-
-  private void finishRound(List<Runnable> roundWaiters, boolean hadChanges) {
+  private void finishRound(List<PeerLink> roundLinks, List<Runnable> roundWaiters) {
+    long durationNanos =
+        Math.min(loop.getNanos() - roundStartNanos, BarrierService.MAX_HEDGE_DELAY_NANOS);
+    averageDurationNanos += (durationNanos - averageDurationNanos) / AVERAGE_SAMPLE_COUNT;
     boolean isContended = hasSharedWaiter || !waiters.isEmpty() || roundWaiters.size() > 1;
     hasSharedWaiter = false;
     roundWaiters.forEach(Runnable::run);
-    afterRound.run();
+    if (roundLinks.stream().anyMatch(PeerLink::needsCatchUp)) {
+      startCatchUp.run();
+    }
     long delayNanos =
-        roundStartNanos + ROUND_INTERVAL_NANOS * (hadChanges ? 2 : 1) - loop.getNanos();
+        roundStartNanos
+            + Math.clamp(2 * averageDurationNanos, MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS)
+            - loop.getNanos();
     if (isContended && delayNanos > 0) {
-      loop.schedule(delayNanos, this::startRequestedRound);
+      loop.schedule(WorkClass.QUERY, delayNanos, this::startRequestedRound);
     } else {
       startRequestedRound();
     }

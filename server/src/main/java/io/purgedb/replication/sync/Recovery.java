@@ -76,7 +76,7 @@ public final class Recovery {
 
   public void requestIncarnations() {
     List<Integer> lostNodeIds = copies.getLostNodeIds();
-    for (ShardCopy copy : copies.getCopies()) {
+    for (ShardCopy copy : copies.activity.listBusyCopies()) {
       // A remaining peer confirms the placement. Without one, the metadata may be from an old disk,
       // and the successors of the lost nodes may hold saved changes.
       if (!lostNodeIds.isEmpty()

@@ -44,7 +44,7 @@ public final class SyncProbe {
 
   public CompletableFuture<Map<ShardId, Result>> probeCopies() {
     long ticket = target.takeTicket();
-    antiEntropy.requestRounds();
+    antiEntropy.requestRoundsForAllLinks();
     return awaitRounds(ticket, context.loop().getNanos() + TIMEOUT_NANOS)
         .thenApply(
             _ ->

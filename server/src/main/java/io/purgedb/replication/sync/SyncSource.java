@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
+import io.purgedb.model.ShardId;
 import io.purgedb.replication.copy.ChunkTable;
 import io.purgedb.replication.copy.CopyProgress;
 import io.purgedb.replication.copy.CopyWriter;
@@ -19,6 +20,7 @@ import io.purgedb.replication.copy.SyncProtocol.Page;
 import io.purgedb.replication.copy.SyncProtocol.Position;
 import io.purgedb.replication.copy.SyncProtocol.PullRequest;
 import io.purgedb.replication.copy.SyncProtocol.PullResult;
+import io.purgedb.replication.copy.SyncedState;
 import io.purgedb.replication.sync.ChangeMerger.ScanResult;
 import io.purgedb.runtime.Futures;
 import io.purgedb.storage.ColdPage;
@@ -32,9 +34,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 
-/** Serves the {@link SyncProtocol} from the local copies, including those that refuse service. */
+/**
+ * Serves the {@link SyncProtocol} from the local copies, including those that refuse service. A
+ * page describes the {@link SyncedState}, which has every saved change, so it does not wait for the
+ * disk.
+ */
 public final class SyncSource {
   private static final int MAX_FETCH_BYTES = 512 << 10;
 
@@ -52,26 +57,18 @@ public final class SyncSource {
 
   private final LocalCopies copies;
   private final CopyWriter writer;
-  private final CatchUpBudget budget;
+  private final SyncDelayMonitor syncDelay;
 
-  public SyncSource(LocalCopies copies, CopyWriter writer, CatchUpBudget budget) {
+  public SyncSource(LocalCopies copies, CopyWriter writer, SyncDelayMonitor syncDelay) {
     this.copies = copies;
     this.writer = writer;
-    this.budget = budget;
+    this.syncDelay = syncDelay;
   }
 
   public void registerMethods(Rpc rpc) {
-    rpc.register(
-        SyncProtocol.PULL,
-        (nodeId, request, _) -> runInBudget(request.isCatchUp(), () -> pull(nodeId, request)));
-    rpc.register(
-        SyncProtocol.FETCH, request -> runInBudget(request.isCatchUp(), () -> fetch(request)));
+    rpc.register(SyncProtocol.PULL, (nodeId, request, _) -> pull(nodeId, request));
+    rpc.register(SyncProtocol.FETCH, this::fetch);
     rpc.register(SyncProtocol.GET_INCARNATION, this::getIncarnation);
-  }
-
-  private <R> CompletableFuture<R> runInBudget(
-      boolean isCatchUp, Supplier<CompletableFuture<R>> handler) {
-    return isCatchUp ? budget.acquire().thenCompose(_ -> handler.get()) : handler.get();
   }
 
   private CompletableFuture<SyncProtocol.IncarnationResponse> getIncarnation(
@@ -98,7 +95,12 @@ public final class SyncSource {
                     hadLostState || link.copy.lossGuard.hasLostState()));
   }
 
-  private CompletableFuture<List<PullResult>> pull(int targetNodeId, PullRequest request) {
+  private CompletableFuture<SyncProtocol.PullResponse> pull(int targetNodeId, PullRequest request) {
+    List<ShardId> changedShards =
+        request.isCatchUp()
+            ? List.of()
+            : copies.activity.listChangedShards(request.changeVersion());
+    long changeVersion = copies.activity.startVersion();
     List<CompletableFuture<PullResult>> results = new ArrayList<>(request.positions().size());
     for (Position position : request.positions()) {
       ShardCopy copy = copies.findCopy(position.shard());
@@ -117,23 +119,44 @@ public final class SyncSource {
 
         results.add(completedFuture(SyncProtocol.UNAVAILABLE));
       } else {
-        // From here on, every vote of this copy voids the votes of the target's former disk.
-        if (link.copy.links.contains(link)) {
-          link.copy.observeIncarnation(link, position.incarnation());
-        }
         results.add(
-            readResult(link, position, request)
-                .thenCompose(result -> link.copy.store.awaitSync().thenApply(_ -> result))
-                .exceptionally(SyncSource::toUnavailable));
+            readDurableResult(link, position, request).exceptionally(SyncSource::toUnavailable));
       }
     }
-    return Futures.collectAll(results);
+    return Futures.collectAll(results)
+        .thenApply(
+            values ->
+                new SyncProtocol.PullResponse(
+                    values, changeVersion, changedShards, syncDelay.getAverageNanos()));
+  }
+
+  private CompletableFuture<PullResult> readDurableResult(
+      PeerLink link, Position position, PullRequest request) {
+    ShardCopy copy = link.copy;
+    boolean isPeer = copy.links.contains(link);
+    if (isPeer) {
+      // From here on, every vote of this copy voids the votes of the target's former disk.
+      copy.observeIncarnation(link, position.incarnation());
+    }
+    // The page must include the changes with earlier votes, and all of an outgoing copy.
+    return (isPeer ? copy.awaitStateSync() : copy.store.awaitSync())
+        .thenCompose(_ -> readResult(link, position, request))
+        .thenCompose(
+            result -> {
+              boolean isSynced =
+                  result instanceof Page && position.registryCursor() == PeerLink.NO_RESEED;
+              return (isSynced ? copy.awaitStateSync() : copy.store.awaitSync())
+                  .thenApply(_ -> result);
+            });
   }
 
   private CompletableFuture<PullResult> readResult(
       PeerLink link, Position position, PullRequest request) {
     ShardCopy copy = link.copy;
     PurgeLog log = copy.store.getPurgeLog();
+    if (!copy.isActive()) {
+      return completedFuture(SyncProtocol.UNAVAILABLE);
+    }
     if (position.registryCursor() != PeerLink.NO_RESEED) {
       return readRegistry(link, position.registryCursor(), request.maxCount());
     }
@@ -148,7 +171,8 @@ public final class SyncSource {
             ? completedFuture(List.of())
             : log.read(position.purgeCursor(), request.maxCount());
     return purgeRead.thenCompose(
-        purges -> {
+        records -> {
+          List<PurgeRecord> purges = selectSyncedRecords(copy, records);
           long pendingPurgeCount =
               purges.size() < request.maxCount()
                   ? 0
@@ -165,6 +189,14 @@ public final class SyncSource {
         });
   }
 
+  private static List<PurgeRecord> selectSyncedRecords(ShardCopy copy, List<PurgeRecord> records) {
+    if (records.isEmpty()) {
+      return records;
+    }
+    long syncedSequence = copy.unsyncedChanges.getSyncedState().purgeSequence();
+    return records.stream().filter(record -> record.sequence() <= syncedSequence).toList();
+  }
+
   private static int getMaxChangeCount(PullRequest request) {
     return request.maxCount() * (request.isCatchUp() ? CATCH_UP_CHANGE_FACTOR : 1);
   }
@@ -178,35 +210,40 @@ public final class SyncSource {
       PullRequest request) {
     ShardStore store = copy.store;
     long purgeCursor = purges.isEmpty() ? position.purgeCursor() : purges.getLast().sequence();
+    SyncedState synced = copy.unsyncedChanges.getSyncedState();
     long[] changes = NO_CHANGES;
     ScanResult scan;
     if (pendingPurgeCount > 0) {
       scan =
           new ScanResult(
               position.updateCursor(), ChangeMerger.estimateCount(store, position.updateCursor()));
-    } else if (position.updateCursor() >= store.getUpdateSequence()) {
+    } else if (position.updateCursor() >= synced.updateSequence()) {
       scan = new ScanResult(position.updateCursor(), 0);
     } else {
       LongArrayList words = new LongArrayList();
       int maxWordCount = getMaxChangeCount(request) * SyncProtocol.WORDS_PER_CHANGE;
       scan =
-          new ChangeMerger(store, position.updateCursor(), coldPage)
+          new ChangeMerger(store, position.updateCursor(), synced.updateSequence(), coldPage)
               .scanChanges(
                   ordinal ->
                       ChunkTable.isChunk(store, ordinal)
                           || addChange(words, store.getKey(ordinal), store.getDigest(ordinal))
                               < maxWordCount,
                   state -> addChange(words, state.key(), state.computeDigest()) < maxWordCount);
+      for (SyncedState.ReplacedState state : synced.replacedStates()) {
+        if (state.sequence() > position.updateCursor()) {
+          addChange(words, state.key(), state.digest());
+        }
+      }
       changes = words.toLongArray();
     }
-    if (request.isCatchUp()) {
-      budget.chargePage(purges.size(), changes.length / SyncProtocol.WORDS_PER_CHANGE);
-    }
+
     return new Page(
         copy.getIncarnation(),
-        copy.isServing(),
+        copy.isServing() && copy.awaitStateSync().isDone(),
         copy.isCatchingUp(),
         copy.lossGuard.hasLostState(),
+        synced.updateSequence() == store.getUpdateSequence(),
         purges,
         changes,
         scan.cursor(),
@@ -237,6 +274,7 @@ public final class SyncSource {
                               false,
                               false,
                               link.copy.lossGuard.hasLostState(),
+                              false,
                               loaded.stream()
                                   .map(state -> new PurgeRecord(0, NO_ID, state.toRegistryEntry()))
                                   .toList(),
@@ -261,7 +299,7 @@ public final class SyncSource {
             keys.size() + states.size() < maxCount
                 && ++scannedCount[0] < maxCount * REGISTRY_SCAN_FACTOR;
     ScanResult scan =
-        new ChangeMerger(store, cursor, coldPage)
+        new ChangeMerger(store, cursor, store.getUpdateSequence(), coldPage)
             .scanChanges(
                 ordinal -> {
                   if ((store.getFlags(ordinal) & ShardStore.HAS_COVERS) != 0) {
@@ -274,8 +312,7 @@ public final class SyncSource {
                   return hasCapacity.getAsBoolean();
                 });
     keys.forEach(key -> states.add(store.load(key, false)));
-    budget.chargePage(0, scannedCount[0]);
-    budget.chargePurges(states.size());
+
     return scan;
   }
 
@@ -293,16 +330,20 @@ public final class SyncSource {
       throw copies.createRefusal(request.shard());
     }
     return loadDocuments(copy, request, new ArrayList<>(), 0)
-        .thenCompose(documents -> copy.store.awaitSync().thenApply(_ -> documents));
+        .thenCompose(
+            documents ->
+                Futures.collectAll(
+                        documents.stream()
+                            .map(document -> copy.store.awaitSync(document.key()))
+                            .toList())
+                    .thenApply(_ -> documents));
   }
 
   /** Loads the requested documents after those in {@code documents}, up to the size limit. */
   private CompletableFuture<List<Document>> loadDocuments(
       ShardCopy copy, FetchRequest request, List<Document> documents, int sizeBytes) {
     if (documents.size() == request.registryEntries().size() || sizeBytes >= MAX_FETCH_BYTES) {
-      if (request.isCatchUp()) {
-        budget.chargeDocuments(documents);
-      }
+
       return completedFuture(documents);
     }
     Document entry = request.registryEntries().get(documents.size());

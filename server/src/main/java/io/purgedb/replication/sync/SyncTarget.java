@@ -9,6 +9,7 @@ import io.purgedb.replication.copy.Incarnation;
 import io.purgedb.replication.copy.PeerLink;
 import io.purgedb.replication.copy.QuorumContext;
 import io.purgedb.replication.copy.Refusals;
+import io.purgedb.replication.copy.ReplicationConfig;
 import io.purgedb.replication.copy.ShardCopy;
 import io.purgedb.replication.copy.SyncProtocol;
 import io.purgedb.replication.copy.SyncProtocol.FetchRequest;
@@ -17,12 +18,14 @@ import io.purgedb.replication.copy.SyncProtocol.Position;
 import io.purgedb.replication.copy.SyncProtocol.PullRequest;
 import io.purgedb.replication.copy.SyncProtocol.PullResult;
 import io.purgedb.runtime.Futures;
+import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.storage.PurgeRecord;
 import io.purgedb.storage.ShardStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 
 /**
  * Runs anti-entropy rounds: it pulls a peer's purges and applies them, compares the digests of the
@@ -41,7 +44,7 @@ public final class SyncTarget {
   /** A catch-up step is this fraction of a batch, so that it occupies the loops only briefly. */
   private static final int CATCH_UP_DIVISOR = 4;
 
-  /** The first round after a gap is this much smaller, since it is not rate-limited. */
+  /** The first round after a gap is this much smaller, since it runs in the class of queries. */
   private static final int PROBE_DIVISOR = 16;
 
   private static final int MAX_FETCH_COUNT = 64;
@@ -50,16 +53,17 @@ public final class SyncTarget {
 
   private final QuorumContext context;
   private final CopyWriter writer;
-  private final CatchUpBudget budget;
+  private final long nanosPerDocument;
   private final int batchCount;
   private long lastTicket;
+  private long nextFetchNanos;
 
-  public SyncTarget(
-      QuorumContext context, CopyWriter writer, CatchUpBudget budget, int batchCount) {
+  public SyncTarget(QuorumContext context, CopyWriter writer, ReplicationConfig config) {
     this.context = context;
     this.writer = writer;
-    this.budget = budget;
-    this.batchCount = batchCount;
+    nanosPerDocument = TimeUnit.SECONDS.toNanos(1) / config.maxCatchUpRate();
+    batchCount = config.syncBatchCount();
+    nextFetchNanos = context.loop().getNanos();
   }
 
   long getLastTicket() {
@@ -70,55 +74,106 @@ public final class SyncTarget {
     return ++lastTicket;
   }
 
-  /** Runs one round for {@code links}, which lead to one node and have none in flight. */
-  void runRound(List<PeerLink> links, boolean isCatchUp, Runnable onFinish) {
-    int maxCount = Math.ceilDiv(REGULAR_BATCH_COUNT * batchCount, links.size());
-    if (isCatchUp) {
-      maxCount = Math.ceilDiv(batchCount, CATCH_UP_DIVISOR);
-    } else if (links.stream().allMatch(PeerLink::isBacklogUnknown)) {
+  /**
+   * Runs one regular round for {@code links}, which lead to the node of {@code session} and have
+   * none in flight. Queries may wait for it, so it runs in their class.
+   */
+  void runRound(PeerSession session, List<PeerLink> links, Runnable onFinish) {
+    int maxCount = Math.ceilDiv(REGULAR_BATCH_COUNT * batchCount, Math.max(1, links.size()));
+    if (links.stream().allMatch(PeerLink::isBacklogUnknown)) {
       maxCount = Math.ceilDiv(maxCount, PROBE_DIVISOR);
     }
-    new Round(links, maxCount, isCatchUp, onFinish).start();
+    context
+        .loop()
+        .runAs(WorkClass.QUERY, new Round(session, links, maxCount, false, onFinish)::start);
+  }
+
+  /** Runs one catch-up step for {@code link}, in the current work class. */
+  void runStep(PeerSession session, PeerLink link, Runnable onFinish) {
+    new Round(session, List.of(link), Math.ceilDiv(batchCount, CATCH_UP_DIVISOR), true, onFinish)
+        .start();
+  }
+
+  /**
+   * Returns how long catch-up must wait before {@code documentCount} more, to keep its maximum
+   * rate.
+   */
+  private long reserveDelayNanos(int documentCount) {
+    long nowNanos = context.loop().getNanos();
+    long delayNanos = Math.max(0, nextFetchNanos - nowNanos);
+    nextFetchNanos = nowNanos + delayNanos + documentCount * nanosPerDocument;
+    return delayNanos;
   }
 
   /** One request to one node, and the work that its response causes. */
   private final class Round {
+    private final PeerSession session;
     private final List<PeerLink> links;
     private final int maxCount;
     private final boolean isCatchUp;
     private final Runnable onFinish;
     private final long ticket = takeTicket();
     private final int[] resetCounts;
-    private int pendingLinkCount;
 
-    Round(List<PeerLink> links, int maxCount, boolean isCatchUp, Runnable onFinish) {
+    /** The unfinished links, and the request itself. */
+    private int pendingPartCount;
+
+    private WorkClass workClass = WorkClass.QUERY;
+
+    Round(
+        PeerSession session,
+        List<PeerLink> links,
+        int maxCount,
+        boolean isCatchUp,
+        Runnable onFinish) {
+      this.session = session;
       this.links = links;
       this.maxCount = maxCount;
       this.isCatchUp = isCatchUp;
       this.onFinish = onFinish;
       this.resetCounts = new int[links.size()];
-      this.pendingLinkCount = links.size();
+      this.pendingPartCount = links.size() + 1;
     }
 
     void start() {
+      workClass = context.loop().getWorkClass();
       List<Position> positions = new ArrayList<>(links.size());
       for (PeerLink link : links) {
         link.isRoundInFlight = true;
         resetCounts[positions.size()] = link.resetCount;
         positions.add(link.getPosition());
       }
-      PullRequest request = new PullRequest(positions, maxCount, isCatchUp);
+      PullRequest request =
+          new PullRequest(positions, maxCount, isCatchUp, session.getChangeVersion());
       context.handleOutcome(
           context
               .rpc()
-              .call(
-                  links.getFirst().nodeId, SyncProtocol.PULL, request, SyncProtocol.TIMEOUT_NANOS),
-          results -> {
-            for (int index = 0; index < results.size(); index++) {
-              applyResult(links.get(index), resetCounts[index], results.get(index));
+              .call(session.nodeId, SyncProtocol.PULL, request, SyncProtocol.TIMEOUT_NANOS),
+          response -> {
+            if (!isCatchUp) {
+              session.handleResponse(response);
             }
+            for (int index = 0; index < links.size(); index++) {
+              PeerLink link = links.get(index);
+              PullResult result = response.results().get(index);
+              applyResult(link, resetCounts[index], result);
+              // Only one round at a time learns of changes, so a step could miss a later one.
+              if (!isCatchUp
+                  && !link.isRoundInFlight
+                  && link.resetCount == resetCounts[index]
+                  && result instanceof Page page) {
+                link.suspendRoundsIfIdle(positions.get(index), page);
+              }
+            }
+            finishPart();
           },
-          _ -> links.forEach(this::failLink));
+          _ -> {
+            if (!isCatchUp) {
+              session.handleFailure();
+            }
+            links.forEach(this::failLink);
+            finishPart();
+          });
     }
 
     private void applyResult(PeerLink link, int resetCount, PullResult result) {
@@ -170,10 +225,7 @@ public final class SyncTarget {
         finishLink(link);
         return;
       }
-      if (isCatchUp) {
-        budget.chargePage(
-            page.purges().size(), page.changes().length / SyncProtocol.WORDS_PER_CHANGE);
-      }
+
       context.handleOutcome(
           applyPurges(link.copy, page.purges()),
           appliedPurgeCount ->
@@ -193,16 +245,11 @@ public final class SyncTarget {
       return comparison
           .findMissingIndexes()
           .thenCompose(
-              indexes -> {
-                List<CompletableFuture<Document>> merges = new ArrayList<>();
-                indexes.stream()
-                    .mapToObj(records::get)
-                    .forEach(record -> merges.add(writer.merge(copy, record.state(), record.id())));
-                if (isCatchUp) {
-                  budget.chargePurges(merges.size());
-                }
-                return Futures.collectAll(merges).thenApply(List::size);
-              });
+              indexes ->
+                  mergeInSlices(
+                          indexes.stream().mapToObj(records::get).toList(),
+                          record -> writer.merge(copy, record.state(), record.id()))
+                      .thenApply(_ -> indexes.cardinality()));
     }
 
     private CompletableFuture<List<DocumentKey>> findMissingKeys(ShardCopy copy, long[] changes) {
@@ -263,7 +310,13 @@ public final class SyncTarget {
         return completedFuture(null);
       }
       ShardCopy copy = link.copy;
-      return (isCatchUp ? budget.acquire() : completedFuture(null))
+      int fetchCount = Math.min(keys.size(), MAX_FETCH_COUNT);
+      // Waiting for the previous batch bounds what catch-up adds to a commit.
+      return (isCatchUp
+              ? copy.store
+                  .awaitSync()
+                  .thenCompose(_ -> awaitNextTask(reserveDelayNanos(fetchCount)))
+              : completedFuture(null))
           .thenCompose(_ -> loadRegistryEntries(copy.store, keys))
           .thenCompose(
               entries ->
@@ -272,7 +325,7 @@ public final class SyncTarget {
                       .call(
                           link.nodeId,
                           SyncProtocol.FETCH,
-                          new FetchRequest(copy.getShard(), entries, isCatchUp),
+                          new FetchRequest(copy.getShard(), entries),
                           SyncProtocol.TIMEOUT_NANOS))
           .thenCompose(documents -> storeDocuments(copy, documents))
           .thenCompose(stored -> fetchDocuments(link, keys.subList(stored.size(), keys.size())));
@@ -280,12 +333,32 @@ public final class SyncTarget {
 
     private CompletableFuture<List<Document>> storeDocuments(
         ShardCopy copy, List<Document> documents) {
-      if (isCatchUp) {
-        budget.chargeDocuments(documents);
+      return mergeInSlices(documents, document -> writer.merge(copy, document, NO_ID))
+          .thenApply(_ -> documents);
+    }
+
+    private <T> CompletableFuture<?> mergeInSlices(
+        List<T> items, Function<T, CompletableFuture<?>> merge) {
+      List<CompletableFuture<?>> merges = new ArrayList<>();
+      for (T item : items) {
+        if (!merges.isEmpty() && context.loop().shouldYield()) {
+          List<T> remaining = items.subList(merges.size(), items.size());
+          merges.add(awaitNextTask(0).thenCompose(_ -> mergeInSlices(remaining, merge)));
+          break;
+        }
+        merges.add(merge.apply(item));
       }
-      List<CompletableFuture<Document>> merges = new ArrayList<>(documents.size());
-      documents.forEach(document -> merges.add(writer.merge(copy, document, NO_ID)));
-      return Futures.collectAll(merges);
+      return CompletableFuture.allOf(merges.toArray(CompletableFuture[]::new));
+    }
+
+    private CompletableFuture<Void> awaitNextTask(long delayNanos) {
+      CompletableFuture<Void> next = new CompletableFuture<>();
+      if (delayNanos > 0) {
+        context.loop().schedule(workClass, delayNanos, () -> next.complete(null));
+      } else {
+        context.loop().execute(workClass, () -> next.complete(null));
+      }
+      return next;
     }
 
     private void advanceCursors(PeerLink link, Page page, int appliedCount) {
@@ -328,7 +401,11 @@ public final class SyncTarget {
     private void finishLink(PeerLink link) {
       link.isRoundInFlight = false;
       link.copy.updateStaleness();
-      if (--pendingLinkCount == 0) {
+      finishPart();
+    }
+
+    private void finishPart() {
+      if (--pendingPartCount == 0) {
         onFinish.run();
       }
     }

@@ -174,7 +174,7 @@ public final class ReportsMatchTrueState {
     }
   }
 
-  /** Fails if the copy still lacks a state that both of its peers had before the request. */
+  /** Fails if the copy still lacks a state that both peers had synced before the request. */
   private void checkDifference(String claim, Difference difference) {
     if (findOpenCopy(difference.copy()).isEmpty()
         || difference.peers().stream().anyMatch(peer -> findOpenCopy(peer).isEmpty())) {
@@ -208,7 +208,8 @@ public final class ReportsMatchTrueState {
                 (key, peerDigest) -> {
                   long digest = digests.get(copy).getOrDefault(key, Document.ABSENT_DIGEST);
                   if (digest != peerDigest
-                      && peerDigest.equals(digests.get(peers.getLast()).get(key))) {
+                      && peerDigest.equals(digests.get(peers.getLast()).get(key))
+                      && peers.stream().allMatch(peer -> peer.store().awaitSync(key).isDone())) {
                     differences.add(new Difference(copy, peers, key, digest, peerDigest));
                   }
                 });

@@ -79,7 +79,7 @@ public record ClusterConfig(
             Duration.ofSeconds(2),
             Duration.ofMillis(100L << random.nextInt(3)),
             1 << random.nextInt(6),
-            new ReplicationConfig.CatchUp(25 << random.nextInt(6), 2000, Duration.ofMillis(10)),
+            25 << random.nextInt(6),
             expiry);
     IndexConfig index =
         new IndexConfig(

@@ -64,6 +64,10 @@ public enum RemovedRule {
   PEER_EVIDENCE(
       "OperatorMistakeTest#formerMachineRecoversAlthoughItsMarkerIsCurrent",
       new Patch("replication/copy/ShardCopy", "observed.isAheadOf(stored)", "false")),
+  REPLACED_STATES(
+      "AntiEntropyTest#barrierFindsASavedWriteThatAnUnsyncedChangeReplaced",
+      new Patch(
+          "replication/sync/SyncSource", "state.sequence() > position.updateCursor()", "false")),
   MOVE_HANDOVER(
       "MoveTest#targetWaitsForTheLastWriteOfTheOutgoingCopy",
       new Patch("replication/copy/CopyRole", "!(hasSource && sourceLink.isSyncRequired)", "true")),

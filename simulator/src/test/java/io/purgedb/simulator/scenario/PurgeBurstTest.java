@@ -113,7 +113,7 @@ class PurgeBurstTest {
             Duration.ofSeconds(10),
             Duration.ofMillis(200),
             8,
-            new ReplicationConfig.CatchUp(12, 12, Duration.ofMillis(10)),
+            12,
             ReplicationConfig.DEFAULT.expiry());
     cluster =
         new SimulatedCluster(

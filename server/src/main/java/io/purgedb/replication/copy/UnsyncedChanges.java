@@ -1,0 +1,68 @@
+package io.purgedb.replication.copy;
+
+import io.purgedb.model.Document;
+import io.purgedb.storage.ShardStore;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+
+/** Stores every change of one copy, and remembers what it replaced until it is synced. */
+public final class UnsyncedChanges {
+  /** The sequences are those of the copy before the change. */
+  private record Change(
+      CompletableFuture<Void> sync,
+      long updateSequence,
+      long purgeSequence,
+      SyncedState.ReplacedState replaced) {}
+
+  private final ShardStore store;
+  private final Runnable changeListener;
+  private final ArrayDeque<Change> changes = new ArrayDeque<>(0);
+
+  UnsyncedChanges(ShardStore store, Runnable changeListener) {
+    this.store = store;
+    this.changeListener = changeListener;
+  }
+
+  /** Calls {@link ShardStore#put}. */
+  void putDocument(Document previous, Document next, byte @Nullable [] id) {
+    removeSyncedChanges();
+    long updateSequence = store.getUpdateSequence();
+    long purgeSequence = store.getPurgeLog().getSequence();
+    int ordinal = store.findOrdinal(next.key());
+    SyncedState.ReplacedState replaced =
+        new SyncedState.ReplacedState(
+            next.key(),
+            ordinal < 0 ? store.getColdSequence() : store.getUpdateSequence(ordinal),
+            previous.computeDigest());
+    store.put(previous, next, id);
+    changes.add(new Change(store.awaitSync(), updateSequence, purgeSequence, replaced));
+    changeListener.run();
+  }
+
+  public SyncedState getSyncedState() {
+    removeSyncedChanges();
+    Change first = changes.peek();
+    if (first == null) {
+      return new SyncedState(
+          store.getUpdateSequence(), store.getPurgeLog().getSequence(), List.of());
+    }
+    List<SyncedState.ReplacedState> replacedStates = new ArrayList<>();
+    for (Change change : changes) {
+      if (change.replaced.sequence() <= first.updateSequence
+          && change.replaced.digest() != Document.ABSENT_DIGEST) {
+        replacedStates.add(change.replaced);
+      }
+    }
+    return new SyncedState(first.updateSequence, first.purgeSequence, replacedStates);
+  }
+
+  private void removeSyncedChanges() {
+    while (!changes.isEmpty() && changes.getFirst().sync.state() == Future.State.SUCCESS) {
+      changes.removeFirst();
+    }
+  }
+}
