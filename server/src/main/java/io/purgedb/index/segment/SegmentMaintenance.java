@@ -5,6 +5,7 @@ import io.purgedb.index.postings.Bitmaps;
 import io.purgedb.index.segment.Segment.Section;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.TaskLimiter;
+import io.purgedb.runtime.memory.MemoryPool;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -113,7 +114,7 @@ final class SegmentMaintenance {
     if (!isFlushing && frozenCount > 0) {
       isFlushing = true;
       isFlushOutdated = false;
-      finishJob(rewriteParts(List.of(parts.buffers.getFirst())), () -> isFlushing = false);
+      finishJob(flushBuffer(parts.buffers.getFirst()), () -> isFlushing = false);
     }
     if (!isMerging && !selectMergeInputs().isEmpty()) {
       isMerging = true;
@@ -126,6 +127,14 @@ final class SegmentMaintenance {
         && parts.segments.stream().noneMatch(segment -> segment.needsErasure)) {
       finishErasure(null);
     }
+  }
+
+  private CompletableFuture<Void> flushBuffer(PostingBuffer buffer) {
+    long sizeBytes = buffer.estimateFlushBytes();
+    return sizeBytes == 0
+        ? rewriteParts(List.of(buffer))
+        : resources.loop.runWithMemory(
+            MemoryPool.BATCH, sizeBytes, () -> rewriteParts(List.of(buffer)));
   }
 
   private List<Segment> selectMergeInputs() {
