@@ -119,12 +119,21 @@ final class EraseCommand implements Callable<Integer> {
             "Order " + orderId + " is accepted, and continues if this command stops.");
         receiptPaths.add(path + "/" + orderId);
       }
-      waitForReceipts(client, receiptPaths)
-          .forEach(
-              receipt -> {
-                System.out.writeBytes(Json.serialize(receipt));
-                System.out.println();
-              });
+      List<JsonNode> receipts = waitForReceipts(client, receiptPaths);
+      receipts.forEach(
+          receipt -> {
+            System.out.writeBytes(Json.serialize(receipt));
+            System.out.println();
+          });
+      for (JsonNode receipt : receipts) {
+        if (receipt.hasNonNull("error")) {
+          throw new IOException(
+              "order "
+                  + receipt.path("id").asString()
+                  + " failed: "
+                  + receipt.path("error").asString());
+        }
+      }
       return 0;
     }
   }

@@ -1,12 +1,15 @@
 package io.purgedb.node;
 
 import static io.purgedb.node.LocalCluster.ADMIN;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.coordinator.proof.DigestKey;
 import io.purgedb.coordinator.proof.ReceiptSigner;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.math.BigInteger;
 import java.nio.file.Path;
 import java.util.List;
@@ -60,7 +63,11 @@ final class OrderValidationTest {
             "{'patients':{'$elemMatch':{}}}",
             "{'patient':{'$beginsWith':''}}",
             "{'patient':{'$regex':'p1|'}}")) {
-      sendRequest("POST", "_erasures", "{'reference':'r','selector':" + selector + "}", 400);
+      sendRequest(
+          "POST",
+          "_erasures",
+          "{'reference':'r','leaves_only':true,'selector':" + selector + "}",
+          400);
     }
     for (String operand : List.of("{'$eq':{}}", "{'$eq':null}", "{'$regex':'^$'}", "[]")) {
       sendRequest(
@@ -168,6 +175,23 @@ final class OrderValidationTest {
       assertThat(ReceiptSigner.isAuthentic(receipt, publicKey)).isTrue();
       assertThat(ReceiptSigner.isAuthentic(receipt.put("user", "other"), publicKey)).isFalse();
     }
+  }
+
+  @Test
+  void logsOrdersAndDeletionsWithTheirUserAndWithoutIds() throws Exception {
+    ByteArrayOutputStream log = new ByteArrayOutputStream();
+    PrintStream standardError = System.err;
+    System.setErr(new PrintStream(log, true, UTF_8));
+    try {
+      runOrder("'reference':'r','ids':['qzpatient']");
+      cluster.send(0, ADMIN, "DELETE", "/db" + databaseCount, "").expectStatus(200);
+    } finally {
+      System.setErr(standardError);
+    }
+    String members = ",'user':'admin','database':'db" + databaseCount + "'";
+    assertThat(log.toString(UTF_8).replace('"', '\''))
+        .contains("'erasure_order'" + members, "'delete_database'" + members + ",'status':200")
+        .doesNotContain("qzpatient");
   }
 
   private void savePatients(List<String> patients) throws Exception {

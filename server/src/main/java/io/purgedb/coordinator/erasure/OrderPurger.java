@@ -8,6 +8,7 @@ import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.coordinator.suppression.SuppressionEntries;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
+import io.purgedb.runtime.Futures;
 import io.purgedb.selector.Selector;
 import java.util.List;
 import java.util.Objects;
@@ -269,10 +270,18 @@ final class OrderPurger {
     }
     int end = Math.min(order.targets().size(), start + PROGRESS_INTERVAL_COUNT);
     DocumentService documents = records.queries().getDocumentService();
-    return TargetFinder.mapInBatches(
-            order.targets().subList(start, end),
-            MAX_PURGE_COUNT,
-            target -> documents.edit(records.database(), target.createPurge()))
+    CompletableFuture<?> lastGroup = completedFuture(null);
+    for (int index = start; index < end; index += MAX_PURGE_COUNT) {
+      List<Target> group = order.targets().subList(index, Math.min(end, index + MAX_PURGE_COUNT));
+      lastGroup =
+          lastGroup.thenCompose(
+              _ ->
+                  Futures.collectAll(
+                      group.stream()
+                          .map(target -> documents.edit(records.database(), target.createPurge()))
+                          .toList()));
+    }
+    return lastGroup
         .thenCompose(_ -> storeProgress(order.receipt(), end))
         .thenCompose(_ -> purgeBatch(order, end));
   }

@@ -1,21 +1,18 @@
 package io.purgedb.coordinator.erasure;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.changes.ChangeFeed;
+import io.purgedb.coordinator.document.ReadWindow;
 import io.purgedb.coordinator.query.QueryService;
 import io.purgedb.model.Document;
-import io.purgedb.runtime.Futures;
 import io.purgedb.selector.Selector;
 import io.purgedb.shard.ChangeFilter;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
-import java.util.function.Function;
 
 /** Turns the ids or the selector of an order into targets. Thread-safe. */
 record TargetFinder(DatabaseInfo database, QueryService queries) {
@@ -25,9 +22,6 @@ record TargetFinder(DatabaseInfo database, QueryService queries) {
       return state.state() == IdState.State.LIVE || state.state() == IdState.State.DELETED;
     }
   }
-
-  /** A read loads the whole document, so this bounds the memory of an order. */
-  private static final int MAX_READ_COUNT = 16;
 
   CompletableFuture<List<Candidate>> readCandidates(List<String> ids) {
     return readDocuments(
@@ -80,29 +74,11 @@ record TargetFinder(DatabaseInfo database, QueryService queries) {
   /** Reads each of {@code ids} from a quorum, and retains only the result of {@code mapper}. */
   private <T> CompletableFuture<List<T>> readDocuments(
       List<String> ids, BiFunction<String, Document, T> mapper) {
-    return mapInBatches(
-        ids,
-        MAX_READ_COUNT,
-        id ->
-            queries
-                .getDocumentService()
-                .read(database, id.getBytes(UTF_8), false)
-                .thenApply(document -> mapper.apply(id, document)));
-  }
-
-  /** Applies {@code action} to {@code batchSize} of {@code inputs} at a time, until one fails. */
-  static <T, R> CompletableFuture<List<R>> mapInBatches(
-      List<T> inputs, int batchSize, Function<T, CompletableFuture<R>> action) {
-    List<R> results = new ArrayList<>(inputs.size());
-    CompletableFuture<?> last = completedFuture(null);
-    for (int start = 0; start < inputs.size(); start += batchSize) {
-      List<T> batch = inputs.subList(start, Math.min(inputs.size(), start + batchSize));
-      last =
-          last.thenCompose(
-              _ ->
-                  Futures.collectAll(batch.stream().map(action).toList())
-                      .thenAccept(results::addAll));
-    }
-    return last.thenApply(_ -> results);
+    return ReadWindow.mapDocuments(
+        queries.getDocumentService(),
+        database,
+        ids.stream().map(id -> id.getBytes(UTF_8)).toList(),
+        false,
+        (index, document) -> mapper.apply(ids.get(index), document));
   }
 }
