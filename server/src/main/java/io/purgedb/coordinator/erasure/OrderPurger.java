@@ -46,7 +46,6 @@ final class OrderPurger {
   /** The receipt is updated after this many purges. */
   private static final int PROGRESS_INTERVAL_COUNT = 4096;
 
-  private static final int MAX_PURGE_COUNT = 256;
   private static final int MAX_SMALL_TARGET_COUNT = 64;
 
   private final Resources resources;
@@ -271,8 +270,7 @@ final class OrderPurger {
     int end = Math.min(order.targets().size(), start + PROGRESS_INTERVAL_COUNT);
     DocumentService documents = records.queries().getDocumentService();
     CompletableFuture<?> lastGroup = completedFuture(null);
-    for (int index = start; index < end; index += MAX_PURGE_COUNT) {
-      List<Target> group = order.targets().subList(index, Math.min(end, index + MAX_PURGE_COUNT));
+    for (List<Target> group : Target.groupBySize(order.targets().subList(start, end))) {
       lastGroup =
           lastGroup.thenCompose(
               _ ->
