@@ -50,6 +50,11 @@ public record Document(
     return new Document(key, leaves.isEmpty() ? NO_ID : id, leaves, covers, version, stemVersion);
   }
 
+  /** Sorts and takes ownership of {@code newLeaves}. */
+  public Document withLeaves(List<Leaf> newLeaves) {
+    return create(key, id, newLeaves, covers, version, stemVersion);
+  }
+
   public @Nullable Leaf getWinner() {
     return leaves.isEmpty() ? null : leaves.getFirst();
   }
@@ -117,9 +122,7 @@ public record Document(
     long hash = Hashing.mix(Hashing.mix(key.high(), key.low()), version);
     hash = covers.mixInto(Hashing.mix(hash, stemVersion));
     for (Leaf leaf : leaves) {
-      hash = Hashing.mix(Hashing.mix(hash, leaf.revision()), leaf.version());
-      hash = Hashing.mix(hash, Covers.toPosition(leaf.epoch(), leaf.getAncestorCount()));
-      hash = Hashing.mix(Hashing.mix(hash, leaf.archive().id()), leaf.archive().version());
+      hash = leaf.mixInto(hash);
     }
     return hash == ABSENT_DIGEST ? 1 : hash;
   }

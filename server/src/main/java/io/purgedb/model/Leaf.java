@@ -59,6 +59,13 @@ public record Leaf(
     return path;
   }
 
+  /** Folds this leaf into {@code hash}. It needs no loaded archive. */
+  public long mixInto(long hash) {
+    long result = Hashing.mix(revision.mixInto(hash), version);
+    result = Hashing.mix(result, Covers.toPosition(epoch, getAncestorCount()));
+    return Hashing.mix(Hashing.mix(result, archive.id()), archive.version());
+  }
+
   public Leaf withArchive(Archive newArchive) {
     return new Leaf(revision, epoch, version, recentHashes, newArchive, content);
   }

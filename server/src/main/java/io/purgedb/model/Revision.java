@@ -63,6 +63,11 @@ public record Revision(int generation, long hashHigh, long hashLow)
     return new Revision(Math.addExact(base.generation, 1), hash.getLong(), hash.getLong());
   }
 
+  /** Folds this revision into {@code hash}. */
+  public long mixInto(long hash) {
+    return Hashing.mix(hash, this);
+  }
+
   Revision withGeneration(int newGeneration) {
     return new Revision(newGeneration, hashHigh, hashLow);
   }

@@ -87,7 +87,7 @@ public final class RecordFormat {
   }
 
   static boolean isTypeCode(byte code) {
-    return code >= RecordType.COMMIT.code && code <= RecordType.STATE.code;
+    return code >= RecordType.COMMIT.code && code <= RecordType.PAGE.code;
   }
 
   /**

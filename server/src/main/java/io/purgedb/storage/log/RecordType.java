@@ -17,6 +17,8 @@ public enum RecordType {
   PURGE(0xFC),
   /** A setting of the store or of a shard copy. */
   STATE(0xFD),
+  /** Some leaves of a document that has many. */
+  PAGE(0xFE),
   /** Never stored: a range in which {@link LogScanner} found no valid record. */
   GAP(0);
 

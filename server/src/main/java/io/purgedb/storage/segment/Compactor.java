@@ -3,6 +3,7 @@ package io.purgedb.storage.segment;
 import io.netty.buffer.ByteBuf;
 import io.purgedb.model.Encoding;
 import io.purgedb.runtime.scheduler.WorkClass;
+import io.purgedb.storage.ShardStore;
 import io.purgedb.storage.StoreConfig;
 import io.purgedb.storage.log.Log;
 import io.purgedb.storage.log.LogRecord;
@@ -303,40 +304,57 @@ final class Compactor {
       long sequence = DataRecords.readSequence(metadata);
       return sequence <= shard.purgeFloor
           || shard.purges.getPosition(sequence) != record.position()
-          || tryMove(record, (position, size) -> shard.purges.setEntry(sequence, position, size));
+          || tryMove(
+              record,
+              record.position(),
+              (position, size) -> shard.purges.setEntry(sequence, position, size));
     }
     int ordinal = Encoding.readVarInt(metadata);
-    if (record.type() == RecordType.ARCHIVE) {
-      long archiveId = metadata.readLong();
-      ArchiveTable.Entry entry = shard.archives.findEntry(ordinal, archiveId);
+    if (record.type() == RecordType.PAGE
+        && (shard.keys.isFree(ordinal)
+            || (shard.keys.getFlags(ordinal) & ShardStore.HAS_LEAVES) == 0)) {
+      // Damage may have removed the document record and left its pages in the table.
+      shard.pages.retainEntries(ordinal, new long[0]);
+      return true;
+    }
+    if (record.type() == RecordType.ARCHIVE || record.type() == RecordType.PAGE) {
+      ArchiveTable table = shard.getTable(record.type());
+      long id = metadata.readLong();
+      ArchiveTable.Entry entry = table.findEntry(ordinal, id);
       return entry == null
           || entry.position() != record.position()
           || tryMove(
               record,
-              (position, size) -> shard.archives.setEntry(ordinal, archiveId, position, size));
+              record.type() == RecordType.PAGE ? shard.getChainHead(ordinal) : record.position(),
+              (position, size) -> table.setEntry(ordinal, id, position, size));
     }
     return shard.keys.getPosition(ordinal) != record.position()
-        || tryMove(record, (position, size) -> shard.keys.moveEntry(ordinal, position, size));
+        || tryMove(
+            record,
+            shard.getChainHead(ordinal),
+            (position, size) -> shard.keys.moveEntry(ordinal, position, size));
   }
 
-  private boolean tryMove(LogRecord record, TableUpdate tableUpdate) {
+  private boolean tryMove(LogRecord record, long chainHead, TableUpdate tableUpdate) {
     if (!record.isIntact()) {
       return false;
     }
-    long position = appendCopy(record);
+    long position = appendCopy(record, chainHead);
     int sizeBytes = log.getSizeBytesFrom(position);
     tableUpdate.setLocation(position, sizeBytes);
     return true;
   }
 
-  /** Appends a copy that links to {@code record}, which the eraser must find until it is wiped. */
-  private long appendCopy(LogRecord record) {
+  /**
+   * Appends a copy that links to {@code chainHead}, through which the eraser finds {@code record}.
+   */
+  private long appendCopy(LogRecord record, long chainHead) {
     // A purge's registry record has neither content nor a chain, so its copy saves the link.
     boolean needsLink =
         record.type() != RecordType.REGISTRY || record.previousPosition() != LogRecord.NO_POSITION;
     return log.append(
         record.type(),
-        needsLink ? record.position() : LogRecord.NO_POSITION,
+        needsLink ? chainHead : LogRecord.NO_POSITION,
         record.getMetadata(),
         record.getPayload());
   }

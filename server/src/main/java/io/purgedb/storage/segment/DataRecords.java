@@ -21,9 +21,12 @@ import io.purgedb.storage.ShardStore;
 import io.purgedb.storage.log.Log;
 import io.purgedb.storage.log.LogRecord;
 import io.purgedb.storage.log.RecordType;
+import io.purgedb.storage.table.ArchiveTable;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +38,8 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * type      further metadata                                     payload
  * DOCUMENT  ordinal, key, sequence, flags, digest, archive ids   document without archive hashes
+ *           and the ids of its {@link LeafPages}, if it has any  and without those pages' leaves
+ * PAGE      ordinal, page id                                     leaves
  * REGISTRY  ordinal, key, sequence, covers, versions             none
  * ARCHIVE   ordinal, archive id                                  revision hashes
  * PURGE     sequence, position of the key's superseded record    key, id, registry entry
@@ -44,7 +49,7 @@ import org.jspecify.annotations.Nullable;
  * its purge record, for the eraser, and starts a new one.
  */
 final class DataRecords {
-  private static final long[] NO_ARCHIVE_IDS = {};
+  private static final long[] NO_RECORD_IDS = {};
   private static final byte[] NO_ID = {};
 
   private DataRecords() {}
@@ -70,6 +75,24 @@ final class DataRecords {
       document.leaves().forEach(leaf -> appendArchive(log, shard, ordinal, leaf.archive()));
       shard.archives.retainEntries(ordinal, archiveIds);
     }
+    if (previousPosition == LogRecord.NO_POSITION) {
+      // The eraser zeroes the pages of the former chain, so the new one cannot reuse them.
+      shard.pages.retainEntries(ordinal, NO_RECORD_IDS);
+    }
+    Document stored = unloadArchives(document);
+    LeafPages.Appended pages = new LeafPages.Appended(NO_RECORD_IDS, previousPosition);
+    if (LeafPages.needsPages(stored)) {
+      pages = LeafPages.appendPages(log, shard, ordinal, stored, previousPosition);
+      stored =
+          new Document(
+              stored.key(),
+              stored.id(),
+              List.of(),
+              stored.covers(),
+              stored.version(),
+              stored.stemVersion());
+    }
+    shard.pages.retainEntries(ordinal, pages.ids());
     long digest = document.computeDigest();
     int flags = computeFlags(document);
     ByteBuf metadata = beginMetadata(log, shard);
@@ -84,9 +107,12 @@ final class DataRecords {
       position = log.append(RecordType.REGISTRY, previousPosition, metadata, Unpooled.EMPTY_BUFFER);
     } else {
       writeLongs(metadata.writeByte(flags).writeLong(digest), archiveIds);
+      if (pages.ids().length > 0) {
+        writeLongs(metadata, pages.ids());
+      }
       ByteBuf payload = log.beginPayload();
-      DocumentCodec.writeDocument(payload, unloadArchives(document));
-      position = log.append(RecordType.DOCUMENT, previousPosition, metadata, payload);
+      DocumentCodec.writeDocument(payload, stored);
+      position = log.append(RecordType.DOCUMENT, pages.chainHead(), metadata, payload);
     }
     shard.keys.setEntry(
         ordinal,
@@ -112,20 +138,46 @@ final class DataRecords {
     shard.purges.setEntry(shard.purgeSequence, position, log.getSizeBytesFrom(position));
   }
 
-  /** Decodes an intact DOCUMENT or REGISTRY record. Its archives are not loaded. */
+  /** Decodes an intact DOCUMENT or REGISTRY record. Its archives and pages are not loaded. */
   static Document readDocument(LogRecord record, DocumentKey key) {
     if (record.type() == RecordType.DOCUMENT) {
       return DocumentCodec.readDocument(record.getPayload(), key);
     }
+    return readRegistryEntry(skipToState(record), key);
+  }
+
+  /** Returns the page ids of a DOCUMENT record that holds no leaf. */
+  static long[] readPageIds(LogRecord record) {
+    ByteBuf metadata = skipToState(record).skipBytes(Byte.BYTES + Long.BYTES);
+    readLongs(metadata);
+    return readLongs(metadata);
+  }
+
+  /** Returns the metadata of a DOCUMENT or REGISTRY record, positioned after its sequence. */
+  private static ByteBuf skipToState(LogRecord record) {
     ByteBuf metadata = skipHandle(record);
     readVarInt(metadata);
     DocumentCodec.readKey(metadata);
     readSequence(metadata);
-    return readRegistryEntry(metadata, key);
+    return metadata;
   }
 
-  static long[] readArchiveHashes(LogRecord record) {
-    return readLongs(record.getPayload());
+  /**
+   * Loads the archives of {@code document} from {@code records}, one for each of {@code entries}.
+   */
+  static Document addArchives(
+      Document document, List<ArchiveTable.Entry> entries, List<LogRecord> records) {
+    Map<Long, long[]> hashesById = new HashMap<>();
+    for (int index = 0; index < entries.size(); index++) {
+      if (records.get(index).type() == RecordType.ARCHIVE) {
+        hashesById.put(entries.get(index).archiveId(), readLongs(records.get(index).getPayload()));
+      }
+    }
+    return mapArchives(
+        document,
+        each ->
+            new Archive(
+                each.id(), each.version(), each.revisionCount(), hashesById.get(each.id())));
   }
 
   static PurgeRecord readPurge(LogRecord record) {
@@ -153,9 +205,10 @@ final class DataRecords {
       return;
     }
     int ordinal = readVarInt(metadata);
-    if (record.type() == RecordType.ARCHIVE) {
-      shard.archives.setEntry(
-          ordinal, metadata.readLong(), record.position(), record.getSizeBytes());
+    if (record.type() == RecordType.ARCHIVE || record.type() == RecordType.PAGE) {
+      shard
+          .getTable(record.type())
+          .setEntry(ordinal, metadata.readLong(), record.position(), record.getSizeBytes());
       return;
     }
     DocumentKey key = DocumentCodec.readKey(metadata);
@@ -166,11 +219,14 @@ final class DataRecords {
       flags = metadata.readByte();
       digest = metadata.readLong();
       shard.archives.retainEntries(ordinal, readLongs(metadata));
+      shard.pages.retainEntries(
+          ordinal, metadata.isReadable() ? readLongs(metadata) : NO_RECORD_IDS);
     } else {
       Document document = readRegistryEntry(metadata, key);
       flags = computeFlags(document);
       digest = document.computeDigest();
-      shard.archives.retainEntries(ordinal, NO_ARCHIVE_IDS);
+      shard.archives.retainEntries(ordinal, NO_RECORD_IDS);
+      shard.pages.retainEntries(ordinal, NO_RECORD_IDS);
     }
     shard.updateSequence = Math.max(shard.updateSequence, sequence);
     shard.keys.setEntry(
@@ -206,7 +262,7 @@ final class DataRecords {
 
   /** Returns the sorted ids of the nonempty archives. */
   static long[] collectArchiveIds(Document document) {
-    long[] ids = NO_ARCHIVE_IDS;
+    long[] ids = NO_RECORD_IDS;
     for (Leaf leaf : document.leaves()) {
       if (leaf.archive().revisionCount() > 0) {
         ids = Arrays.copyOf(ids, ids.length + 1);
@@ -252,7 +308,7 @@ final class DataRecords {
         | (document.covers().isEmpty() ? 0 : ShardStore.HAS_COVERS);
   }
 
-  private static ByteBuf beginMetadata(Log log, ShardState shard) {
+  static ByteBuf beginMetadata(Log log, ShardState shard) {
     ByteBuf metadata = log.beginMetadata();
     writeVarLong(metadata, shard.handle);
     return metadata;

@@ -132,7 +132,7 @@ final class Recovery {
       case COMMIT -> {}
       case GAP -> gaps.add(record);
       case STATE -> StateRecords.replay(record.getMetadata(), state);
-      case DOCUMENT, REGISTRY, ARCHIVE, PURGE -> {
+      case DOCUMENT, REGISTRY, ARCHIVE, PAGE, PURGE -> {
         ByteBuf metadata = record.getMetadata();
         DataRecords.replay(record, metadata, state.getOrCreateShard(Encoding.readVarInt(metadata)));
       }

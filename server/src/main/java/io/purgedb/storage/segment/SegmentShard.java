@@ -18,10 +18,9 @@ import io.purgedb.storage.registry.RegistryFile;
 import io.purgedb.storage.table.ArchiveTable;
 import io.purgedb.storage.table.ChangeList;
 import io.purgedb.storage.table.KeyTable;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -116,38 +115,38 @@ final class SegmentShard implements ShardStore {
     if (keys.getDigest(ordinal) == Document.ABSENT_DIGEST) {
       return CompletableFuture.completedFuture(Document.createAbsent(key));
     }
-    if (!isReserved && keys.getSizeBytes(ordinal) >= LargeRecordLoader.MIN_SIZE_BYTES) {
+    if (!isReserved && state.getStateSizeBytes(ordinal) >= LargeRecordLoader.MIN_SIZE_BYTES) {
       return LargeRecordLoader.loadDocument(
           store.loop,
           this,
           key,
-          keys.getSizeBytes(ordinal),
+          state.getStateSizeBytes(ordinal),
           () -> loadDocument(key, needsFullHistory, /* isReserved= */ true));
     }
-    List<ArchiveTable.Entry> archives = getNeededArchives(ordinal, needsFullHistory);
+    List<ArchiveTable.Entry> parts = getNeededParts(ordinal, needsFullHistory);
     long position = keys.getPosition(ordinal);
-    if (archives.isEmpty()) {
+    if (parts.isEmpty()) {
       LogRecord record = log.tryRead(position, keys.getSizeBytes(ordinal));
       if (record != null) {
-        return decodeDocument(ordinal, key, needsFullHistory, archives, List.of(record));
+        return decodeDocument(ordinal, key, needsFullHistory, parts, List.of(record));
       }
     }
-    long[] positions = new long[1 + archives.size()];
+    long[] positions = new long[1 + parts.size()];
     int[] sizes = new int[positions.length];
     positions[0] = position;
     sizes[0] = keys.getSizeBytes(ordinal);
     for (int index = 1; index < positions.length; index++) {
-      positions[index] = archives.get(index - 1).position();
-      sizes[index] = archives.get(index - 1).sizeBytes();
+      positions[index] = parts.get(index - 1).position();
+      sizes[index] = parts.get(index - 1).sizeBytes();
     }
     return log.readAll(positions, sizes)
         .thenCompose(
             records ->
                 isDropped
                         || keys.getPosition(ordinal) != position
-                        || !getNeededArchives(ordinal, needsFullHistory).equals(archives)
+                        || !getNeededParts(ordinal, needsFullHistory).equals(parts)
                     ? loadDocument(key, needsFullHistory, isReserved)
-                    : decodeDocument(ordinal, key, needsFullHistory, archives, records));
+                    : decodeDocument(ordinal, key, needsFullHistory, parts, records));
   }
 
   @Override
@@ -164,7 +163,7 @@ final class SegmentShard implements ShardStore {
       state.coldKeyCount = Math.max(0, state.coldKeyCount - 1);
       store.stateRecords.appendColdKeyCount(state);
     }
-    long previousPosition = ordinal < 0 ? LogRecord.NO_POSITION : keys.getPosition(ordinal);
+    long previousPosition = ordinal < 0 ? LogRecord.NO_POSITION : state.getChainHead(ordinal);
     if (id != null && next.requiresErasureOf(previous)) {
       state.purgeSequence = Math.max(state.purgeSequence, state.baseSequence) + 1;
       DataRecords.appendPurge(log, state, id, next.toRegistryEntry(), previousPosition);
@@ -334,11 +333,15 @@ final class SegmentShard implements ShardStore {
    */
   boolean forgetRange(long fromPosition, long toPosition) {
     boolean hasLoss = purgeLog.forgetRange(fromPosition, toPosition);
+    if (state.pages.getSizeBytes() > 0) {
+      // Compaction may have moved a page of a lost document record to any later position.
+      store.reportDamage(log.getEndPosition());
+    }
     for (int ordinal = 0; ordinal < keys.getOrdinalCount(); ordinal++) {
       long position = keys.getPosition(ordinal);
       boolean isLost =
           position != LogRecord.NO_POSITION && position >= fromPosition && position < toPosition;
-      for (ArchiveTable.Entry entry : state.archives.getEntries(ordinal)) {
+      for (ArchiveTable.Entry entry : getNeededParts(ordinal, true)) {
         isLost |= entry.position() >= fromPosition && entry.position() < toPosition;
       }
       if (isLost) {
@@ -371,16 +374,25 @@ final class SegmentShard implements ShardStore {
     return cold == null ? UNKNOWN_DIGEST : cold.computeDigest();
   }
 
-  private List<ArchiveTable.Entry> getNeededArchives(int ordinal, boolean needsFullHistory) {
-    return needsFullHistory ? state.archives.getEntries(ordinal) : List.of();
+  /**
+   * Returns the pages of {@code ordinal}, and with {@code needsFullHistory} its ARCHIVE records.
+   */
+  private List<ArchiveTable.Entry> getNeededParts(int ordinal, boolean needsFullHistory) {
+    List<ArchiveTable.Entry> pages = state.pages.getEntries(ordinal);
+    if (!needsFullHistory) {
+      return pages;
+    }
+    List<ArchiveTable.Entry> parts = new ArrayList<>(pages);
+    parts.addAll(state.archives.getEntries(ordinal));
+    return parts;
   }
 
-  /** Decodes the current record of {@code ordinal}, followed by those of {@code archives}. */
+  /** Decodes the current record of {@code ordinal}, followed by those of {@code parts}. */
   private CompletableFuture<Document> decodeDocument(
       int ordinal,
       DocumentKey key,
       boolean needsFullHistory,
-      List<ArchiveTable.Entry> archives,
+      List<ArchiveTable.Entry> parts,
       List<LogRecord> records) {
     for (LogRecord record : records) {
       if (record.type() == RecordType.GAP) {
@@ -388,18 +400,15 @@ final class SegmentShard implements ShardStore {
       }
     }
     Document document = DataRecords.readDocument(records.getFirst(), key);
-    if (needsFullHistory && !document.hasFullHistory()) {
-      Map<Long, long[]> hashesById = new HashMap<>();
-      for (int index = 0; index < archives.size(); index++) {
-        hashesById.put(
-            archives.get(index).archiveId(), DataRecords.readArchiveHashes(records.get(index + 1)));
+    if (records.getFirst().type() == RecordType.DOCUMENT && document.leaves().isEmpty()) {
+      long[] pageIds = DataRecords.readPageIds(records.getFirst());
+      document = LeafPages.addLeaves(document, pageIds, parts, records.subList(1, records.size()));
+      if (document == null) {
+        return failDamagedLoad(ordinal, records.getFirst());
       }
-      document =
-          DataRecords.mapArchives(
-              document,
-              each ->
-                  new Archive(
-                      each.id(), each.version(), each.revisionCount(), hashesById.get(each.id())));
+    }
+    if (needsFullHistory && !document.hasFullHistory()) {
+      document = DataRecords.addArchives(document, parts, records.subList(1, records.size()));
       if (!document.hasFullHistory()) {
         return failDamagedLoad(ordinal, records.getFirst());
       }
@@ -418,8 +427,7 @@ final class SegmentShard implements ShardStore {
    */
   private void forgetKey(int ordinal) {
     // An archive can outlive the lost record of its document.
-    long position =
-        ordinal < keys.getOrdinalCount() ? keys.getPosition(ordinal) : LogRecord.NO_POSITION;
+    long position = !keys.isFree(ordinal) ? state.getChainHead(ordinal) : LogRecord.NO_POSITION;
     if (position != LogRecord.NO_POSITION) {
       appendDocument(ordinal, null, Document.createAbsent(keys.getKey(ordinal)), position);
       store.reportDamage(position + 1);

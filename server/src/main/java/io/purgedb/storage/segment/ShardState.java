@@ -3,6 +3,7 @@ package io.purgedb.storage.segment;
 import io.purgedb.model.ShardId;
 import io.purgedb.storage.PurgeCheckpoint;
 import io.purgedb.storage.ShardStore;
+import io.purgedb.storage.log.RecordType;
 import io.purgedb.storage.registry.RegistryFile;
 import io.purgedb.storage.table.ArchiveTable;
 import io.purgedb.storage.table.KeyTable;
@@ -20,6 +21,7 @@ final class ShardState {
 
   final KeyTable keys = new KeyTable();
   final ArchiveTable archives = new ArchiveTable();
+  final ArchiveTable pages = new ArchiveTable();
   final PurgeIndex purges = new PurgeIndex();
   final Map<String, PurgeCheckpoint> checkpoints = new LinkedHashMap<>();
   final TreeMap<String, byte[]> attributes = new TreeMap<>();
@@ -52,7 +54,31 @@ final class ShardState {
     this.handle = handle;
   }
 
+  /** Returns the table of the ARCHIVE or PAGE records. */
+  ArchiveTable getTable(RecordType type) {
+    return type == RecordType.PAGE ? pages : archives;
+  }
+
+  /** Returns the position of the newest record of a key, which may be a page that was moved. */
+  long getChainHead(int ordinal) {
+    long position = keys.getPosition(ordinal);
+    for (ArchiveTable.Entry page = pages.findFirst(ordinal); page != null; page = page.next()) {
+      position = Math.max(position, page.position());
+    }
+    return position;
+  }
+
+  /** Returns the size of a key's current record and of its pages. */
+  int getStateSizeBytes(int ordinal) {
+    int sizeBytes = keys.getSizeBytes(ordinal);
+    for (ArchiveTable.Entry page = pages.findFirst(ordinal); page != null; page = page.next()) {
+      sizeBytes += page.sizeBytes();
+    }
+    return sizeBytes;
+  }
+
   ShardStore.Statistics getStatistics() {
-    return keys.getStatistics(coldKeyCount, archives.getSizeBytes() + purges.getSizeBytes());
+    return keys.getStatistics(
+        coldKeyCount, archives.getSizeBytes() + pages.getSizeBytes() + purges.getSizeBytes());
   }
 }

@@ -30,12 +30,14 @@ import java.util.List;
  *            and the id, position and size of each archive
  * 2 purges   sequence, position, size
  * 3 end
+ * 4 keys     as 1, followed by the pages of the key in the form of its archives
  * </pre>
  */
 final class SnapshotFormat {
   private static final int KEYS = 1;
   private static final int PURGES = 2;
   private static final int END = 3;
+  private static final int KEYS_WITH_PAGES = 4;
   private static final int MAX_BLOCK_BYTES = 256 << 20;
 
   private SnapshotFormat() {}
@@ -46,7 +48,10 @@ final class SnapshotFormat {
 
   /** Encodes the keys from {@code fromOrdinal} and below {@code toOrdinal}. */
   static ByteBuf encodeKeys(ShardState shard, int fromOrdinal, int toOrdinal) {
-    ByteBuf block = beginBlock(KEYS, shard.handle).ensureWritable((toOrdinal - fromOrdinal) * 48);
+    boolean hasPages = shard.pages.getSizeBytes() > 0;
+    ByteBuf block =
+        beginBlock(hasPages ? KEYS_WITH_PAGES : KEYS, shard.handle)
+            .ensureWritable((toOrdinal - fromOrdinal) * 48);
     KeyTable keys = shard.keys;
     for (int ordinal = fromOrdinal; ordinal < toOrdinal; ordinal++) {
       if (keys.getPosition(ordinal) == LogRecord.NO_POSITION) {
@@ -57,13 +62,19 @@ final class SnapshotFormat {
       block.writeLong(keys.getDigest(ordinal)).writeLong(keys.getSequence(ordinal));
       block.writeByte(keys.getFlags(ordinal));
       writeExtent(block, keys.getPosition(ordinal), keys.getSizeBytes(ordinal));
-      List<ArchiveTable.Entry> archives = shard.archives.getEntries(ordinal);
-      writeVarLong(block, archives.size());
-      for (ArchiveTable.Entry archive : archives) {
-        writeExtent(block.writeLong(archive.archiveId()), archive.position(), archive.sizeBytes());
+      writeEntries(block, shard.archives.getEntries(ordinal));
+      if (hasPages) {
+        writeEntries(block, shard.pages.getEntries(ordinal));
       }
     }
     return block;
+  }
+
+  private static void writeEntries(ByteBuf block, List<ArchiveTable.Entry> entries) {
+    writeVarLong(block, entries.size());
+    for (ArchiveTable.Entry entry : entries) {
+      writeExtent(block.writeLong(entry.archiveId()), entry.position(), entry.sizeBytes());
+    }
   }
 
   static ByteBuf beginPurges(ShardState shard) {
@@ -110,8 +121,8 @@ final class SnapshotFormat {
       }
       ShardState shard = state.getOrCreateShard(readVarInt(block));
       while (block.isReadable()) {
-        if (kind == KEYS) {
-          readKey(block, shard);
+        if (kind == KEYS || kind == KEYS_WITH_PAGES) {
+          readKey(block, shard, kind == KEYS_WITH_PAGES);
         } else {
           shard.purges.setEntry(block.readLong(), readVarLong(block), readVarInt(block));
         }
@@ -121,7 +132,7 @@ final class SnapshotFormat {
     return false;
   }
 
-  private static void readKey(ByteBuf block, ShardState shard) {
+  private static void readKey(ByteBuf block, ShardState shard, boolean hasPages) {
     int ordinal = readVarInt(block);
     shard.keys.setEntry(
         ordinal,
@@ -131,8 +142,15 @@ final class SnapshotFormat {
         block.readByte(),
         readVarLong(block),
         readVarInt(block));
+    readEntries(block, shard.archives, ordinal);
+    if (hasPages) {
+      readEntries(block, shard.pages, ordinal);
+    }
+  }
+
+  private static void readEntries(ByteBuf block, ArchiveTable table, int ordinal) {
     for (int count = readVarInt(block); count > 0; count--) {
-      shard.archives.setEntry(ordinal, block.readLong(), readVarLong(block), readVarInt(block));
+      table.setEntry(ordinal, block.readLong(), readVarLong(block), readVarInt(block));
     }
   }
 

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** The archive records of each ordinal. Only documents with a long history have any. */
+/** The archive records, or the page records, of each ordinal. Few documents have any. */
 public final class ArchiveTable {
   private static final int CHUNK_BITS = 8;
   private static final int CHUNK_MASK = (1 << CHUNK_BITS) - 1;
@@ -74,7 +74,7 @@ public final class ArchiveTable {
     setFirst(ordinal, first);
   }
 
-  private @Nullable Entry findFirst(int ordinal) {
+  public @Nullable Entry findFirst(int ordinal) {
     int chunkIndex = ordinal >>> CHUNK_BITS;
     Entry[] chunk = chunkIndex < chunks.length ? chunks[chunkIndex] : NO_ENTRIES;
     return chunk.length == 0 ? null : chunk[ordinal & CHUNK_MASK];

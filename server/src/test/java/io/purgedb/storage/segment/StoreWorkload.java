@@ -143,7 +143,8 @@ final class StoreWorkload {
     if (choice < 4 && document.getWinner() != null) {
       return new Edit.Purge(idBytes, List.of(document.leaves().getLast().revision()));
     }
-    if (choice < 7) {
+    // One id collects enough conflicts to be stored in pages.
+    if (choice < (id.endsWith("-1;") ? 28 : 7)) {
       return new Edit.Replicate(
           idBytes, List.of(new Revision(1, random.nextLong(), random.nextLong())), content);
     }
