@@ -34,7 +34,7 @@ final class RouteClasses {
 
   static WorkClass classifyRoute(HttpMethod method, String pattern) {
     boolean isRead = method.equals(HttpMethod.GET) || method.equals(HttpMethod.HEAD);
-    if (!pattern.startsWith("/{db}")
+    if (!(pattern.startsWith("/{db}") || pattern.equals("/_dbs_info"))
         || pattern.equals("/{db}/_security")
         || (pattern.equals("/{db}")
             && (method.equals(HttpMethod.PUT) || method.equals(HttpMethod.DELETE)))) {

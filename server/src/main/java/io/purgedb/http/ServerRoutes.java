@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** The routes that describe the server and list its databases. */
@@ -73,7 +74,14 @@ public final class ServerRoutes {
   }
 
   private CompletableFuture<Response> listDatabases(Request request) {
-    Parameters parameters = request.getParameters();
+    Function<ClusterMetadata, List<String>> selectNames = parseNameRange(request.getParameters());
+    return metadata
+        .readLatest()
+        .thenApply(cluster -> Response.serializeJson(200, selectNames.apply(cluster)));
+  }
+
+  /** Returns the function that lists the database names which {@code parameters} select. */
+  public static Function<ClusterMetadata, List<String>> parseNameRange(Parameters parameters) {
     Comparator<String> order =
         parameters.getBoolean("descending", false)
             ? Comparator.reverseOrder()
@@ -83,20 +91,14 @@ public final class ServerRoutes {
     int maxEndOrder = parameters.getBoolean("inclusive_end", true) ? 0 : -1;
     long skip = parameters.getLong("skip", 0, 0, Long.MAX_VALUE);
     long limit = parameters.getLong("limit", Long.MAX_VALUE, 0, Long.MAX_VALUE);
-    return metadata
-        .readLatest()
-        .thenApply(
-            cluster -> {
-              List<String> names =
-                  cluster.databases().keySet().stream()
-                      .filter(name -> !DeletionRules.isHiddenName(name))
-                      .filter(name -> startKey == null || order.compare(name, startKey) >= 0)
-                      .filter(name -> endKey == null || order.compare(name, endKey) <= maxEndOrder)
-                      .sorted(order)
-                      .skip(skip)
-                      .limit(limit)
-                      .toList();
-              return Response.serializeJson(200, names);
-            });
+    return cluster ->
+        cluster.databases().keySet().stream()
+            .filter(name -> !DeletionRules.isHiddenName(name))
+            .filter(name -> startKey == null || order.compare(name, startKey) >= 0)
+            .filter(name -> endKey == null || order.compare(name, endKey) <= maxEndOrder)
+            .sorted(order)
+            .skip(skip)
+            .limit(limit)
+            .toList();
   }
 }

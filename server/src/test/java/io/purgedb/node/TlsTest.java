@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.pkitesting.CertificateBuilder;
+import io.netty.pkitesting.X509Bundle;
 import io.purgedb.runtime.linux.EpollEventLoop;
 import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.transport.Network;
@@ -16,6 +18,7 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -60,6 +63,26 @@ final class TlsTest {
     try (Socket socket = new Socket(host, port)) {
       assertThat(sendHttp10Request(socket)).doesNotContain("HTTP");
     }
+  }
+
+  @Test
+  void findsTheEarliestExpiryOfEachCertificateFile() throws Exception {
+    Instant expiry = Instant.parse("2020-02-01T00:00:00Z");
+    X509Bundle expired =
+        new CertificateBuilder()
+            .subject("CN=former")
+            .setIsCertificateAuthority(true)
+            .notBefore(expiry.minusSeconds(60))
+            .notAfter(expiry)
+            .buildSelfSigned();
+    Path file = cluster.getConfigFile(0);
+    Files.writeString(
+        file.resolveSibling("ca.pem"),
+        cluster.authority.getCertificatePEM() + expired.getCertificatePEM());
+    Map<String, Instant> times =
+        CertificateValidity.readExpiryTimes(NodeConfigFile.read(file).security(), file.getParent());
+    assertThat(times).hasSize(3).containsEntry("cluster_tls.ca_file", expiry);
+    assertThat(times.get("http_tls.certificate_file")).isAfter(Instant.now());
   }
 
   @Test

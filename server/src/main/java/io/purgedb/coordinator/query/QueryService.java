@@ -67,6 +67,10 @@ public final class QueryService {
     worker.getLoop().execute(auditor::scheduleAudit);
   }
 
+  public MetadataService getMetadata() {
+    return metadata;
+  }
+
   /** Returns the service for clients' edits, which validates and applies design documents. */
   public DocumentService getDocumentService() {
     return synchronizer;

@@ -3,10 +3,8 @@ package io.purgedb.http.query;
 import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.attachment.AttachmentService;
-import io.purgedb.coordinator.query.DatabaseSummary;
 import io.purgedb.coordinator.query.QueryService;
 import io.purgedb.http.Access;
-import io.purgedb.http.JsonWriter;
 import io.purgedb.http.Request;
 import io.purgedb.http.Response;
 import io.purgedb.http.RouteTable;
@@ -31,7 +29,7 @@ public final class QueryRoutes {
     new SearchRoutes(queries, attachments).addTo(routes);
     new FindRoutes(queries).addTo(routes);
     new IndexRoutes(queries).addTo(routes);
-    routes.add(HttpMethod.GET, "/{db}", Access.MEMBER, this::getDatabaseInfo);
+    new DatabaseInfoRoutes(queries).addTo(routes);
     routes.add(HttpMethod.POST, "/{db}/_compact", Access.DATABASE_ADMIN, this::startCompaction);
     routes.add(HttpMethod.GET, PartitionScope.PATH, Access.MEMBER, this::getPartitionInfo);
     for (HttpMethod method : List.of(HttpMethod.GET, HttpMethod.POST)) {
@@ -65,41 +63,6 @@ public final class QueryRoutes {
           Access.MEMBER,
           QueryParameters.offloadLargeRequests(new ChangesHandler(queries, attachments)));
     }
-  }
-
-  private CompletableFuture<Response> getDatabaseInfo(Request request) {
-    DatabaseInfo database = request.getDatabase();
-    return queries
-        .readSummary(database)
-        .thenCombine(
-            queries.isCompacting(database),
-            (summary, isCompacting) -> renderDatabaseInfo(database, summary, isCompacting));
-  }
-
-  private Response renderDatabaseInfo(
-      DatabaseInfo database, DatabaseSummary summary, boolean isCompacting) {
-    JsonWriter writer = new JsonWriter(2048).beginObject();
-    writer.writeName("db_name").writeString(database.name());
-    writer.writeName("doc_count").writeNumber(summary.documentCount());
-    writer.writeName("doc_del_count").writeNumber(summary.deletedCount());
-    writer.writeName("update_seq").writeSafeString(summary.changeToken());
-    writer.writeName("purge_seq").writeString(Long.toString(summary.purgeCount()));
-    writer.writeName("compact_running").writeBoolean(isCompacting);
-    writer.writeName("sizes").beginObject();
-    writer.writeName("active").writeNumber(summary.liveBytes()).endObject();
-    int copyCount = database.placement().getFirst().size();
-    int quorum = copyCount / 2 + 1;
-    writer.writeName("cluster").beginObject();
-    writer.writeName("q").writeNumber(database.getShardCount());
-    writer.writeName("n").writeNumber(copyCount);
-    writer.writeName("w").writeNumber(quorum).writeName("r").writeNumber(quorum).endObject();
-    writer.writeName("props").beginObject();
-    if (database.isPartitioned()) {
-      writer.writeName("partitioned").writeBoolean(true);
-    }
-    writer.endObject();
-    writer.writeName("instance_start_time").writeString(queries.computeInstanceStartTime(database));
-    return Response.createJson(200, writer.endObject());
   }
 
   private CompletableFuture<Response> getPartitionInfo(Request request) {
