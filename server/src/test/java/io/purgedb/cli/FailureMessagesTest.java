@@ -1,12 +1,12 @@
 package io.purgedb.cli;
 
-import java.net.InetAddress;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Instant;
@@ -48,7 +48,8 @@ class FailureMessagesTest {
         certificate.toKeyManagerFactory().getKeyManagers(),
         isTrusted ? authority.toTrustManagerFactory().getTrustManagers() : null,
         null);
-    HttpsServer server = HttpsServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    HttpsServer server =
+        HttpsServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.setHttpsConfigurator(new HttpsConfigurator(context));
     server.start();
     URI uri = URI.create(scheme + "://127.0.0.1:" + server.getAddress().getPort());

@@ -57,6 +57,8 @@ final class Libc {
       Linker.Option.captureStateLayout().byteOffset(MemoryLayout.PathElement.groupElement("errno"));
   private static final ThreadLocal<MemorySegment> CALL_STATE =
       ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(Linker.Option.captureStateLayout()));
+  private static final ThreadLocal<MemorySegment> RESOURCE_USAGE =
+      ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(JAVA_LONG, RUSAGE_FIELD_COUNT));
   private static final ThreadLocal<MemorySegment> IO_VECTOR =
       ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(JAVA_LONG, 2));
 
@@ -278,11 +280,9 @@ final class Libc {
 
   /** Returns the number of page faults of the calling thread that needed I/O. */
   static long getMajorFaultCount() {
-    try (Arena arena = Arena.ofConfined()) {
-      MemorySegment usage = arena.allocate(JAVA_LONG, RUSAGE_FIELD_COUNT);
-      callOnce(_ -> (int) GETRUSAGE.invokeExact(RUSAGE_THREAD, usage));
-      return usage.getAtIndex(JAVA_LONG, RUSAGE_MAJOR_FAULTS_INDEX);
-    }
+    MemorySegment usage = RESOURCE_USAGE.get();
+    callOnce(_ -> (int) GETRUSAGE.invokeExact(RUSAGE_THREAD, usage));
+    return usage.getAtIndex(JAVA_LONG, RUSAGE_MAJOR_FAULTS_INDEX);
   }
 
   static long getSize(int descriptor, Path path) throws IOException {
