@@ -2,11 +2,9 @@ package io.purgedb.shard;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.model.Partition;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A query that one copy of each of {@code shards} must answer. Its functions run on several event
@@ -35,21 +33,9 @@ public record ShardQuery<Q, R>(
     this(database, method, shards, createParameters, _ -> ANY_COPY);
   }
 
-  /**
-   * Returns the shards of the ids between two bounds: one, if both start with the same partition.
-   */
-  public static BitSet getShardsOfRange(
-      DatabaseInfo database, byte @Nullable [] startId, byte @Nullable [] endId) {
-    if (!database.isPartitioned() || startId == null || endId == null) {
-      return getAllShards(database);
-    }
-    int nameLength = Partition.findNameLength(startId);
-    if (nameLength == 0
-        || !Arrays.equals(startId, 0, nameLength, endId, 0, Partition.findNameLength(endId))) {
-      return getAllShards(database);
-    }
+  public static BitSet getShardOf(DatabaseInfo database, Partition partition) {
     BitSet shards = new BitSet();
-    shards.set(database.getShard(database.computeKey(startId)).index());
+    shards.set(database.getShard(database.computeKey(partition.getLowerBound())).index());
     return shards;
   }
 

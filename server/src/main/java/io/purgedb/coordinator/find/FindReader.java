@@ -54,8 +54,7 @@ public final class FindReader {
     this.shards =
         partition == null
             ? ShardQuery.getAllShards(database)
-            : ShardQuery.getShardsOfRange(
-                database, partition.getLowerBound(), partition.getUpperBound());
+            : ShardQuery.getShardOf(database, partition);
     this.planner = new FindPlanner(request);
     this.isSorted = !request.sort().isEmpty();
     this.plan = planner.createPlan(database.indexes());

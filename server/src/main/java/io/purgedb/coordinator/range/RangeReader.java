@@ -53,8 +53,7 @@ public final class RangeReader {
 
   /** Scans, and counts in, only the shard of {@code partition}. Call it before the first read. */
   public RangeReader restrictToShardOf(Partition partition) {
-    shards =
-        ShardQuery.getShardsOfRange(database, partition.getLowerBound(), partition.getUpperBound());
+    shards = ShardQuery.getShardOf(database, partition);
     return this;
   }
 

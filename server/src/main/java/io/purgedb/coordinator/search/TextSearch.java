@@ -67,9 +67,7 @@ public final class TextSearch {
 
   public CompletableFuture<SearchHits> run() {
     if (partition != null) {
-      BitSet shards =
-          ShardQuery.getShardsOfRange(
-              database, partition.getLowerBound(), partition.getUpperBound());
+      BitSet shards = ShardQuery.getShardOf(database, partition);
       int[] shardLimits = new int[shards.length()];
       shardLimits[shards.length() - 1] = limit;
       return runRound(shards, shardLimits, 0);
