@@ -116,7 +116,7 @@ final class Exchange {
     if (isRequestComplete && currentReceiver instanceof BufferedBody body) {
       receiver = null;
       if (RouteClasses.loadsBatches(Objects.requireNonNull(route))) {
-        awaitMemory(Objects.requireNonNull(resources).reserveBatch(), () -> startHandler(body));
+        awaitMemory(Objects.requireNonNull(resources).reserveFirstBatch(route, Objects.requireNonNull(request)), () -> startHandler(body));
       } else {
         startHandler(body);
       }
@@ -227,8 +227,15 @@ final class Exchange {
     }
   }
 
-  /** Writes part of the response, which holds memory until the socket has accepted it. */
-  void writeChunk(ByteBuf buffer, Runnable onWritten) {
+  /** Writes part of the response. Runs {@code readNextChunk} once it is sent and the next has memory. */
+void writeChunk(ByteBuf buffer, Runnable readNextChunk) {
+RequestResources held = Objects.requireNonNull(resources);
+held.finishBatch(buffer.readableBytes());
+writeBytes(buffer, () -> { if (!isAborted) { held.renewBatch().thenRun(() -> connection.runOnLoop(getWorkClass(), readNextChunk)); } });
+}
+
+/** {@code buffer} holds memory until the socket has accepted it. */
+private void writeBytes(ByteBuf buffer, Runnable onWritten) {
     int sizeBytes = buffer.readableBytes();
     connection.write(
         buffer,
@@ -260,9 +267,9 @@ final class Exchange {
     if (resources != null) {
       Objects.requireNonNull(request).discardBody();
       streamer = null;
-      resources.releaseInput();
+      resources.finishBatch(buffer.readableBytes()); resources.releaseInput();
     }
-    writeChunk(buffer, () -> finishResponse(keepsAlive));
+    writeBytes(buffer, () -> finishResponse(keepsAlive));
   }
 
   private void reportResponse() {

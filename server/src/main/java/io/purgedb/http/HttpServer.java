@@ -1,5 +1,8 @@
 package io.purgedb.http;
 
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.EventLoopGroup;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -47,7 +50,7 @@ public final class HttpServer implements AutoCloseable {
 
   final Admission admission;
   final HttpLimits limits;
-  final RequestSlots feedSlots;
+  final RequestSlots feedSlots; final BatchSizeEstimates batchSizeEstimates = new BatchSizeEstimates();
 
   /** By the index of the work class. */
   final List<RequestSlots> requestSlots;
@@ -59,6 +62,11 @@ public final class HttpServer implements AutoCloseable {
   private final @Nullable SslContext tls;
   private final Set<Channel> connections = ConcurrentHashMap.newKeySet();
   private final ChannelFuture binding;
+
+/** On a busy worker, a new connection would wait for seconds behind a burst of others. */
+private final EventLoopGroup acceptor = new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("http-accept", true), EpollIoHandler.newFactory());
+
+
   private int nextLoopIndex;
 
   /** Whether each response ends its connection. */
@@ -86,7 +94,7 @@ public final class HttpServer implements AutoCloseable {
         Executors.newFixedThreadPool(loops.size(), new DefaultThreadFactory("http-body", true));
     binding =
         new ServerBootstrap()
-            .group(loops.getFirst().getNettyLoop())
+            .group(acceptor)
             .channel(EpollServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
             .handler(
@@ -111,7 +119,7 @@ public final class HttpServer implements AutoCloseable {
       throws IOException {
     HttpServer server = new HttpServer(address, loops, admission, tls, limits);
     if (!server.binding.awaitUninterruptibly().isSuccess()) {
-      Throwable cause = server.binding.cause();
+      server.acceptor.shutdownGracefully(0, 0, TimeUnit.SECONDS); Throwable cause = server.binding.cause();
       throw new IOException(
           "cannot listen for HTTP on %s:%d: %s"
               .formatted(address.getHostString(), address.getPort(), cause.getMessage()),
@@ -135,7 +143,7 @@ public final class HttpServer implements AutoCloseable {
   @Override
   public void close() {
     binding.channel().close().awaitUninterruptibly();
-    isStopping = true;
+    acceptor.shutdownGracefully(0, 0, TimeUnit.SECONDS); isStopping = true;
     long deadlineNanos = System.nanoTime() + DRAIN_TIMEOUT_NANOS;
     do {
       // The first delay lets busy clients learn of the stop from a response, not from a reset.
@@ -187,8 +195,7 @@ public final class HttpServer implements AutoCloseable {
     if (tls != null) {
       socket.pipeline().addFirst(tls.newHandler(socket.alloc()));
     }
-    loop.getNettyLoop().register(socket);
-    connections.add(socket);
+    loop.getNettyLoop().register(socket); connections.add(socket);
     socket.closeFuture().addListener(_ -> connections.remove(socket));
   }
 }

@@ -225,7 +225,9 @@ public final class JsonWriter {
 
   private void ensureCapacity(int byteCount) {
     if (byteCount > bytes.length - size) {
-      bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, byteCount), bytes.length * 2));
+// With the margin, the delimiters after a large value need no further copy.
+
+      bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, byteCount + byteCount / 16), bytes.length * 2));
     }
   }
 }

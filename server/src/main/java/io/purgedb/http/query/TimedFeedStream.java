@@ -100,7 +100,8 @@ final class TimedFeedStream implements BodySource {
         writer = new JsonWriter(0);
       }
     } else if (operation == null && !feed.isFinished()) {
-      startOperation(
+      // Each batch queues behind those of the other feeds.
+resources.releaseBatch(); startOperation(
           resources.reserveBatch().thenComposeAsync(_ -> feed.readBatch(), resources),
           this::writeRows);
     } else if (operation == null) {
@@ -108,7 +109,7 @@ final class TimedFeedStream implements BodySource {
     }
   }
 
-  private void waitOrFinish() {
+  private void waitOrFinish() { resources.releaseBatch();
     long remainingNanos =
         TimeUnit.MILLISECONDS.toNanos(policy.timeoutMillis()) - (System.nanoTime() - lastRowNanos);
     writeRows(List.of());
@@ -144,7 +145,7 @@ final class TimedFeedStream implements BodySource {
 
   private void writeRows(List<ChangeFeed.Row> rows) {
     format.writeRows(writer, rows);
-    resources.releaseBatch();
+    
     if (!rows.isEmpty()) {
       lastRowNanos = System.nanoTime();
     }

@@ -14,7 +14,7 @@ public enum MemoryPool {
   RESULT,
   /** As {@link #RESULT}, for waiting change feeds, thousands of which one write can wake. */
   FEED,
-  /** Batches that a copy holds while it evaluates, analyzes or sends them. */
+  /** Batches that a copy holds while it evaluates, edits, analyzes or sends them. */
   BATCH,
   /** Large records that storage reads and decodes. */
   LOAD;
@@ -41,7 +41,7 @@ public enum MemoryPool {
             case CATCH_UP, MAINTENANCE -> 0;
           };
       case FEED -> workClass == WorkClass.QUERY ? 4 : 0;
-      case BATCH -> workClass == WorkClass.QUERY || workClass == WorkClass.MAINTENANCE ? 4 : 1;
+      case BATCH -> switch (workClass) { case WRITE, QUERY, MAINTENANCE -> 4; case CONTROL, READ, CATCH_UP -> 1; };
       case LOAD ->
           switch (workClass) {
             case READ, WRITE, QUERY -> 3;
