@@ -1,5 +1,6 @@
 package io.purgedb.http;
 
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
@@ -12,16 +13,34 @@ final class BatchSizeEstimates {
   /** A row exists as a record, a message, a document, and twice as JSON. */
   private static final int COPIES_PER_ROW = 5;
 
-  /** Keys that collide share an estimate. */
-  private final AtomicLongArray chunkSizes = new AtomicLongArray(4096);
+  /** A key without a recent chunk starts with this size, because its documents may have grown. */
+  private static final int INITIAL_CHUNK_BYTES = 2 << 20;
 
-  long getSizeBytes(int key) {
-    return Math.max(MIN_SIZE_BYTES, COPIES_PER_ROW * chunkSizes.get(computeIndex(key)));
+  private static final long MAX_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final int ENTRY_COUNT = 4096;
+
+  /** Keys that collide share an estimate. */
+  private final AtomicLongArray chunkSizes = new AtomicLongArray(ENTRY_COUNT);
+
+  private final AtomicLongArray updateNanos = new AtomicLongArray(ENTRY_COUNT);
+
+  long getSizeBytes(int key, long nowNanos) {
+    return Math.max(MIN_SIZE_BYTES, COPIES_PER_ROW * getChunkSize(computeIndex(key), nowNanos));
   }
 
   /** A larger chunk raises the estimate at once, and a smaller one lowers it by a sixteenth. */
-  void recordChunk(int key, int sizeBytes) {
-    chunkSizes.updateAndGet(computeIndex(key), previous -> Math.max(sizeBytes, previous - previous / 16));
+  synchronized void recordChunk(int key, int sizeBytes, long nowNanos) {
+    int index = computeIndex(key);
+    long previousBytes = getChunkSize(index, nowNanos);
+    chunkSizes.set(index, Math.max(sizeBytes, previousBytes - previousBytes / 16));
+    updateNanos.set(index, nowNanos);
+  }
+
+  private long getChunkSize(int index, long nowNanos) {
+    long sizeBytes = chunkSizes.get(index);
+    return sizeBytes == 0 || nowNanos - updateNanos.get(index) > MAX_AGE_NANOS
+        ? Math.max(sizeBytes, INITIAL_CHUNK_BYTES)
+        : sizeBytes;
   }
 
   private int computeIndex(int key) {

@@ -116,7 +116,10 @@ final class Exchange {
     if (isRequestComplete && currentReceiver instanceof BufferedBody body) {
       receiver = null;
       if (RouteClasses.loadsBatches(Objects.requireNonNull(route))) {
-        awaitMemory(Objects.requireNonNull(resources).reserveFirstBatch(route, Objects.requireNonNull(request)), () -> startHandler(body));
+        awaitMemory(
+            Objects.requireNonNull(resources)
+                .reserveFirstBatch(route, Objects.requireNonNull(request)),
+            () -> startHandler(body));
       } else {
         startHandler(body);
       }
@@ -227,15 +230,24 @@ final class Exchange {
     }
   }
 
-  /** Writes part of the response. Runs {@code readNextChunk} once it is sent and the next has memory. */
-void writeChunk(ByteBuf buffer, Runnable readNextChunk) {
-RequestResources held = Objects.requireNonNull(resources);
-held.finishBatch(buffer.readableBytes());
-writeBytes(buffer, () -> { if (!isAborted) { held.renewBatch().thenRun(() -> connection.runOnLoop(getWorkClass(), readNextChunk)); } });
-}
+  /**
+   * Writes part of the response. Runs {@code readNextChunk} once it is sent and the next has
+   * memory.
+   */
+  void writeChunk(ByteBuf buffer, Runnable readNextChunk) {
+    RequestResources held = Objects.requireNonNull(resources);
+    held.finishBatch(buffer.readableBytes());
+    writeBytes(
+        buffer,
+        () -> {
+          if (!isAborted) {
+            held.renewBatch().thenRun(() -> connection.runOnLoop(getWorkClass(), readNextChunk));
+          }
+        });
+  }
 
-/** {@code buffer} holds memory until the socket has accepted it. */
-private void writeBytes(ByteBuf buffer, Runnable onWritten) {
+  /** {@code buffer} holds memory until the socket has accepted it. */
+  private void writeBytes(ByteBuf buffer, Runnable onWritten) {
     int sizeBytes = buffer.readableBytes();
     connection.write(
         buffer,
@@ -267,7 +279,8 @@ private void writeBytes(ByteBuf buffer, Runnable onWritten) {
     if (resources != null) {
       Objects.requireNonNull(request).discardBody();
       streamer = null;
-      resources.finishBatch(buffer.readableBytes()); resources.releaseInput();
+      resources.finishBatch(buffer.readableBytes());
+      resources.releaseInput();
     }
     writeBytes(buffer, () -> finishResponse(keepsAlive));
   }

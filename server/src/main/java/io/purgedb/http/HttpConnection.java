@@ -65,7 +65,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   /** Takes a request slot of {@code workClass}, or throws status 503. */
   RequestResources acquireResources(WorkClass workClass) {
-    return new RequestResources(loop, workClass, server.requestSlots.get(workClass.getIndex()), server.batchSizeEstimates);
+    return new RequestResources(
+        loop, workClass, server.requestSlots.get(workClass.getIndex()), server.batchSizeEstimates);
   }
 
   Client getClient() {

@@ -1,8 +1,5 @@
 package io.purgedb.http;
 
-import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.EventLoopGroup;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -10,6 +7,9 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
@@ -50,7 +50,8 @@ public final class HttpServer implements AutoCloseable {
 
   final Admission admission;
   final HttpLimits limits;
-  final RequestSlots feedSlots; final BatchSizeEstimates batchSizeEstimates = new BatchSizeEstimates();
+  final RequestSlots feedSlots;
+  final BatchSizeEstimates batchSizeEstimates = new BatchSizeEstimates();
 
   /** By the index of the work class. */
   final List<RequestSlots> requestSlots;
@@ -63,9 +64,10 @@ public final class HttpServer implements AutoCloseable {
   private final Set<Channel> connections = ConcurrentHashMap.newKeySet();
   private final ChannelFuture binding;
 
-/** On a busy worker, a new connection would wait for seconds behind a burst of others. */
-private final EventLoopGroup acceptor = new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("http-accept", true), EpollIoHandler.newFactory());
-
+  /** On a busy worker, a new connection would wait for seconds behind a burst of others. */
+  private final EventLoopGroup acceptor =
+      new MultiThreadIoEventLoopGroup(
+          1, new DefaultThreadFactory("http-accept", true), EpollIoHandler.newFactory());
 
   private int nextLoopIndex;
 
@@ -119,7 +121,8 @@ private final EventLoopGroup acceptor = new MultiThreadIoEventLoopGroup(1, new D
       throws IOException {
     HttpServer server = new HttpServer(address, loops, admission, tls, limits);
     if (!server.binding.awaitUninterruptibly().isSuccess()) {
-      server.acceptor.shutdownGracefully(0, 0, TimeUnit.SECONDS); Throwable cause = server.binding.cause();
+      server.acceptor.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+      Throwable cause = server.binding.cause();
       throw new IOException(
           "cannot listen for HTTP on %s:%d: %s"
               .formatted(address.getHostString(), address.getPort(), cause.getMessage()),
@@ -143,7 +146,8 @@ private final EventLoopGroup acceptor = new MultiThreadIoEventLoopGroup(1, new D
   @Override
   public void close() {
     binding.channel().close().awaitUninterruptibly();
-    acceptor.shutdownGracefully(0, 0, TimeUnit.SECONDS); isStopping = true;
+    acceptor.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+    isStopping = true;
     long deadlineNanos = System.nanoTime() + DRAIN_TIMEOUT_NANOS;
     do {
       // The first delay lets busy clients learn of the stop from a response, not from a reset.
@@ -195,7 +199,8 @@ private final EventLoopGroup acceptor = new MultiThreadIoEventLoopGroup(1, new D
     if (tls != null) {
       socket.pipeline().addFirst(tls.newHandler(socket.alloc()));
     }
-    loop.getNettyLoop().register(socket); connections.add(socket);
+    loop.getNettyLoop().register(socket);
+    connections.add(socket);
     socket.closeFuture().addListener(_ -> connections.remove(socket));
   }
 }

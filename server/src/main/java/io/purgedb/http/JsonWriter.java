@@ -225,9 +225,11 @@ public final class JsonWriter {
 
   private void ensureCapacity(int byteCount) {
     if (byteCount > bytes.length - size) {
-// With the margin, the delimiters after a large value need no further copy.
+      // With the margin, the delimiters after a large value need no further copy.
 
-      bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, byteCount + byteCount / 16), bytes.length * 2));
+      bytes =
+          Arrays.copyOf(
+              bytes, Math.max(Math.addExact(size, byteCount + byteCount / 16), bytes.length * 2));
     }
   }
 }

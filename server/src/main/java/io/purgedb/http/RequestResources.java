@@ -1,12 +1,12 @@
 package io.purgedb.http;
 
-import java.util.Objects;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.memory.MemoryPool;
 import io.purgedb.runtime.memory.MemoryShare;
 import io.purgedb.runtime.memory.MemoryShare.Reservation;
 import io.purgedb.runtime.scheduler.WorkClass;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -18,14 +18,15 @@ import org.jspecify.annotations.Nullable;
  * created on demand, so a small point read or write takes no lock.
  */
 public final class RequestResources implements Executor {
-  
 
   /** The request slots bound the total of smaller buffers. */
   private static final int MAX_UNRESERVED_BYTES = 8 << 10;
 
   private final EventLoop loop;
   private final WorkClass workClass;
-  private final BatchSizeEstimates estimates; private int estimateKey; private RequestSlots slots;
+  private final BatchSizeEstimates estimates;
+  private int estimateKey;
+  private RequestSlots slots;
   private MemoryPool resultPool = MemoryPool.RESULT;
   private long bufferSizeBytes;
   private @Nullable Reservation buffers;
@@ -33,11 +34,13 @@ public final class RequestResources implements Executor {
   private @Nullable Reservation output;
 
   /** Takes one of {@code slots}, or throws status 503. */
-  RequestResources(EventLoop loop, WorkClass workClass, RequestSlots slots, BatchSizeEstimates estimates) {
+  RequestResources(
+      EventLoop loop, WorkClass workClass, RequestSlots slots, BatchSizeEstimates estimates) {
     slots.acquireSlot();
     this.loop = loop;
     this.workClass = workClass;
-    this.slots = slots; this.estimates = estimates;
+    this.slots = slots;
+    this.estimates = estimates;
   }
 
   @Override
@@ -55,27 +58,33 @@ public final class RequestResources implements Executor {
     if (batch == null) {
       batch = getShare(resultPool).createReservation();
     }
-    return batch.awaitResize(estimates.getSizeBytes(estimateKey), loop); }
+    return batch.awaitResize(() -> estimates.getSizeBytes(estimateKey, loop.getNanos()), loop);
+  }
 
-/** Reserves the first batch of a query of {@code route}. */
-CompletableFuture<Void> reserveFirstBatch(Route route, Request request) {
-estimateKey = Objects.hash(route.pattern(), request.getSegments().getFirst());
-return reserveBatch();
-}
+  /** Reserves the first batch of a query of {@code route}. */
+  CompletableFuture<Void> reserveFirstBatch(Route route, Request request) {
+    estimateKey = Objects.hash(route.pattern(), request.getSegments().getFirst());
+    return reserveBatch();
+  }
 
-/** Completes once a response may produce its next chunk. A feed reserves its own batches. */
-CompletableFuture<Void> renewBatch() {
-return batch == null || resultPool == MemoryPool.FEED ? CompletableFuture.completedFuture(null) : reserveBatch();
-}
+  /** Completes once a response may produce its next chunk. A feed reserves its own batches. */
+  CompletableFuture<Void> renewBatch() {
+    return batch == null || resultPool == MemoryPool.FEED
+        ? CompletableFuture.completedFuture(null)
+        : reserveBatch();
+  }
 
-/** Reports that a batch was encoded as {@code sizeBytes}. Only its reader's state remains. */
-void finishBatch(int sizeBytes) {
-if (batch != null) {
-estimates.recordChunk(estimateKey, sizeBytes);
-// A feed's heartbeat is small, and must not change the reservation of a pending batch.
-if (sizeBytes > MAX_UNRESERVED_BYTES && batch.getSizeBytes() > BatchSizeEstimates.MIN_SIZE_BYTES) { batch.forceResize(BatchSizeEstimates.MIN_SIZE_BYTES); }
-}
-}
+  /** Reports that a batch was encoded as {@code sizeBytes}. Only its reader's state remains. */
+  void finishBatch(int sizeBytes) {
+    if (batch != null) {
+      estimates.recordChunk(estimateKey, sizeBytes, loop.getNanos());
+      // A feed's heartbeat is small, and must not change the reservation of a pending batch.
+      if (sizeBytes > MAX_UNRESERVED_BYTES
+          && batch.getSizeBytes() > BatchSizeEstimates.MIN_SIZE_BYTES) {
+        batch.forceResize(BatchSizeEstimates.MIN_SIZE_BYTES);
+      }
+    }
+  }
 
   public void releaseBatch() {
     releaseReservation(batch);

@@ -42,7 +42,10 @@ public final class HeapSizer {
     }
   }
 
-  /** The headroom grows with {@code usedBytes}, because so does the cost of a collection. Two thirds of the free heap remain for the allocations during a collection. */
+  /**
+   * The headroom grows with {@code usedBytes}, because so does the cost of a collection. Two thirds
+   * of the free heap remain for the allocations during a collection.
+   */
   static long computeLimitBytes(long usedBytes, int workerCount, long maxHeapBytes) {
     long headroomBytes = Math.max(workerCount * HEADROOM_BYTES_PER_WORKER, usedBytes / 2);
     return usedBytes + Math.min(headroomBytes, (maxHeapBytes - usedBytes) / 3);

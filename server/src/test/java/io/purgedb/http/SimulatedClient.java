@@ -43,7 +43,8 @@ public record SimulatedClient(
         new RequestResources(
             scheduler.createProcess("http").createLoop(),
             WorkClass.QUERY,
-            new RequestSlots(1, "requests"));
+            new RequestSlots(1, "requests"),
+            new BatchSizeEstimates());
     request.body = body.getBytes(UTF_8);
     Response response =
         scheduler.await(

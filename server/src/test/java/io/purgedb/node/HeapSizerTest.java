@@ -15,13 +15,13 @@ class HeapSizerTest {
 
   @Test
   void largeHeapGetsHalfOfItsUsageAsHeadroom() {
-    assertThat(HeapSizer.computeLimitBytes(4000 * MEGABYTE, 2, 8192 * MEGABYTE))
+    assertThat(HeapSizer.computeLimitBytes(4000 * MEGABYTE, 2, 16384 * MEGABYTE))
         .isEqualTo(6000 * MEGABYTE);
   }
 
   @Test
-  void limitNeverExceedsTheMaximumHeap() {
-    assertThat(HeapSizer.computeLimitBytes(200 * MEGABYTE, 1, 256 * MEGABYTE))
-        .isEqualTo(256 * MEGABYTE);
+  void limitLeavesTwoThirdsOfTheFreeHeap() {
+    assertThat(HeapSizer.computeLimitBytes(196 * MEGABYTE, 1, 256 * MEGABYTE))
+        .isEqualTo(216 * MEGABYTE);
   }
 }

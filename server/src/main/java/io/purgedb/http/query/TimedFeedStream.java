@@ -101,7 +101,8 @@ final class TimedFeedStream implements BodySource {
       }
     } else if (operation == null && !feed.isFinished()) {
       // Each batch queues behind those of the other feeds.
-resources.releaseBatch(); startOperation(
+      resources.releaseBatch();
+      startOperation(
           resources.reserveBatch().thenComposeAsync(_ -> feed.readBatch(), resources),
           this::writeRows);
     } else if (operation == null) {
@@ -109,7 +110,8 @@ resources.releaseBatch(); startOperation(
     }
   }
 
-  private void waitOrFinish() { resources.releaseBatch();
+  private void waitOrFinish() {
+    resources.releaseBatch();
     long remainingNanos =
         TimeUnit.MILLISECONDS.toNanos(policy.timeoutMillis()) - (System.nanoTime() - lastRowNanos);
     writeRows(List.of());
@@ -145,7 +147,7 @@ resources.releaseBatch(); startOperation(
 
   private void writeRows(List<ChangeFeed.Row> rows) {
     format.writeRows(writer, rows);
-    
+
     if (!rows.isEmpty()) {
       lastRowNanos = System.nanoTime();
     }

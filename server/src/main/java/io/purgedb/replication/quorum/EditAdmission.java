@@ -1,8 +1,5 @@
 package io.purgedb.replication.quorum;
 
-import io.purgedb.runtime.memory.MemoryShare.Reservation;
-import io.purgedb.runtime.memory.MemoryPool;
-import io.purgedb.runtime.EventLoop;
 import io.purgedb.model.Covers;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
@@ -21,6 +18,9 @@ import io.purgedb.replication.copy.QuorumContext;
 import io.purgedb.replication.copy.Refusals;
 import io.purgedb.replication.copy.ReplicaSet;
 import io.purgedb.replication.copy.ShardCopy;
+import io.purgedb.runtime.EventLoop;
+import io.purgedb.runtime.memory.MemoryPool;
+import io.purgedb.runtime.memory.MemoryShare.Reservation;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -63,9 +63,9 @@ public final class EditAdmission {
   private record Attempt(Verdict.Admitted verdict, Proposal proposal) {}
 
   /** The edits in flight bound the total of smaller documents. */
-private static final int MIN_RESERVED_BYTES = 64 << 10;
+  private static final int MIN_RESERVED_BYTES = 64 << 10;
 
-private final Services services;
+  private final Services services;
   private final QuorumContext context;
   private final ReplicaSet replicaSet;
   private final ShardCopy copy;
@@ -73,7 +73,7 @@ private final Services services;
   private final long startNanos;
   private final CompletableFuture<EditProtocol.Response> response = new CompletableFuture<>();
   private boolean mayBeStored;
-private @Nullable Reservation reservation;
+  private @Nullable Reservation reservation;
 
   /** The failed proposals whose mutation a copy may have stored, oldest first. */
   private final List<Attempt> unresolvedAttempts = new ArrayList<>(0);
@@ -105,19 +105,29 @@ private @Nullable Reservation reservation;
         this::fail);
   }
 
-  /** An edit retains the document until its verdict, so it drops it and waits if it has no memory. */
-private boolean tryReserveMemory(int sizeBytes) {
-if (reservation != null || sizeBytes < MIN_RESERVED_BYTES) { return true; }
-EventLoop loop = context.loop();
-Reservation created = loop.getMemoryBudget().getShare(MemoryPool.BATCH, loop.getWorkClass()).createReservation();
-reservation = created;
-response.whenComplete((_, _) -> created.release());
-CompletableFuture<Void> grant = created.awaitResize(sizeBytes, loop);
-if (!grant.isDone()) { context.handleOutcome(grant, _ -> restart(), this::fail); }
-return grant.isDone();
-}
+  /**
+   * An edit retains the document until its verdict, so it drops it and waits if it has no memory.
+   */
+  private boolean tryReserveMemory(int sizeBytes) {
+    if (reservation != null || sizeBytes < MIN_RESERVED_BYTES) {
+      return true;
+    }
+    EventLoop loop = context.loop();
+    Reservation created =
+        loop.getMemoryBudget().getShare(MemoryPool.BATCH, loop.getWorkClass()).createReservation();
+    reservation = created;
+    response.whenComplete((_, _) -> created.release());
+    CompletableFuture<Void> grant = created.awaitResize(sizeBytes, loop);
+    if (!grant.isDone()) {
+      context.handleOutcome(grant, _ -> restart(), this::fail);
+    }
+    return grant.isDone();
+  }
 
-private void evaluateLocally(Document document) { if (!tryReserveMemory(document.getContentSizeBytes())) { return; }
+  private void evaluateLocally(Document document) {
+    if (!tryReserveMemory(document.getContentSizeBytes())) {
+      return;
+    }
     if (!copy.isServing()) {
       fail(
           Refusals.createCopyUnavailable(

@@ -41,7 +41,11 @@ public enum MemoryPool {
             case CATCH_UP, MAINTENANCE -> 0;
           };
       case FEED -> workClass == WorkClass.QUERY ? 4 : 0;
-      case BATCH -> switch (workClass) { case WRITE, QUERY, MAINTENANCE -> 4; case CONTROL, READ, CATCH_UP -> 1; };
+      case BATCH ->
+          switch (workClass) {
+            case WRITE, QUERY, MAINTENANCE -> 4;
+            case CONTROL, READ, CATCH_UP -> 1;
+          };
       case LOAD ->
           switch (workClass) {
             case READ, WRITE, QUERY -> 3;

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 
 /**
  * The bytes that one work class may reserve in one pool. Waiting reservations are granted in FIFO
@@ -21,7 +22,8 @@ public final class MemoryShare {
   public record Statistics(
       long limitBytes, long reservedBytes, int waitingCount, long exhaustionCount) {}
 
-  private record Waiter(long sizeBytes, Executor executor, CompletableFuture<Void> grant) {}
+  private record Waiter(
+      LongSupplier getSizeBytes, Executor executor, CompletableFuture<Void> grant) {}
 
   private static final int MAX_RESERVATION_PERCENT = 60;
   private static final int SMALL_RESERVATION_PERCENT = 1;
@@ -60,11 +62,12 @@ public final class MemoryShare {
     while (!waiters.isEmpty()) {
       Map.Entry<Reservation, Waiter> first = waiters.firstEntry();
       Waiter waiter = first.getValue();
-      if (!first.getKey().hasCapacityFor(waiter.sizeBytes())) {
+      long sizeBytes = capSize(waiter.getSizeBytes().getAsLong());
+      if (!first.getKey().hasCapacityFor(sizeBytes)) {
         return;
       }
       waiters.pollFirstEntry();
-      first.getKey().recordSize(waiter.sizeBytes());
+      first.getKey().recordSize(sizeBytes);
       WorkClass previousClass = workClass.makeCurrent();
       waiter.executor().execute(() -> waiter.grant().complete(null));
       previousClass.makeCurrent();
@@ -105,12 +108,17 @@ public final class MemoryShare {
      * wait never completes.
      */
     public CompletableFuture<Void> awaitResize(long sizeBytes, Executor executor) {
+      return awaitResize(() -> sizeBytes, executor);
+    }
+
+    /** As the other overload, for an estimate that may change during the wait. */
+    public CompletableFuture<Void> awaitResize(LongSupplier getSizeBytes, Executor executor) {
       synchronized (MemoryShare.this) {
-        if (tryResize(sizeBytes)) {
+        if (tryResize(getSizeBytes.getAsLong())) {
           return CompletableFuture.completedFuture(null);
         }
         CompletableFuture<Void> grant = new CompletableFuture<>();
-        waiters.putLast(this, new Waiter(capSize(sizeBytes), executor, grant));
+        waiters.putLast(this, new Waiter(getSizeBytes, executor, grant));
         recordSize(0);
         grantWaiters();
         return grant;

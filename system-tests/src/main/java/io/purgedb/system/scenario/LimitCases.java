@@ -220,9 +220,20 @@ final class LimitCases {
 
   private void addOrderCases() {
     Runnable setup = data::loadSmallDatabase;
-    addCase("large-purge", data::loadLargeDatabase, () -> client.repeatRequest("/large/_purge", createList(data.largeCount, LimitData::formatId).stream().collect(toMap(id -> id, _ -> "*"))));
-addCase(
-        "large-order", () -> { data.loadLargeDatabase(); data.loadDocuments("/large", data.largeCount, 8, 4 << 20); },
+    addCase(
+        "large-purge",
+        data::loadLargeDatabase,
+        () ->
+            client.repeatRequest(
+                "/large/_purge",
+                createList(data.largeCount, LimitData::formatId).stream()
+                    .collect(toMap(id -> id, _ -> "*"))));
+    addCase(
+        "large-order",
+        () -> {
+          data.loadLargeDatabase();
+          data.loadDocuments("/large", data.largeCount, 8, 4 << 20);
+        },
         () ->
             saveOrder(
                 0, "/large", createOrder("ids", createList(data.largeCount, LimitData::formatId))));
