@@ -49,6 +49,9 @@ one for each row, not alternated. The later build also has the CPU scheduler, so
 
 The rows at 50/s by id ran first, directly after the load, and show no gain. Percentiles cover only the orders that reached the state.
 
+In one run at 300/s, a node was killed after 12 s. All 7,217 stored orders were `saved` within 2.7 s. The two other nodes coordinated
+7,217 between them, none was `erased` while the node was down, and all were within 24 s of its restart.
+
 ## Memory
 
 Bounding the reads of an order in bytes was assumed to suffice. With 256 documents of 4 MiB and 1 GB of heap the dry runs passed,
