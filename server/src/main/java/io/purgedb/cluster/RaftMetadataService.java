@@ -129,7 +129,7 @@ public final class RaftMetadataService implements MetadataService {
     this.rpc = rpc;
     this.localNodeId = rpc.getLocalNodeId();
     this.secureRandom = secureRandom;
-    rpc.disableRoundTripProbes();
+
     lostDisks = new LostDisks(loop, fileSystem, directory, localNodeId);
     cache = new MetadataCache(loop, fileSystem, directory, nodes, lostDisks);
     distributor = new MetadataDistributor(loop, rpc, cache, lostDisks);

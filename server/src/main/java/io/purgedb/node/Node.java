@@ -14,6 +14,7 @@ import io.purgedb.runtime.linux.EpollEventLoop;
 import io.purgedb.runtime.linux.LinuxFileSystem;
 import io.purgedb.runtime.linux.SharedMemoryMarker;
 import io.purgedb.runtime.memory.MemoryBudget;
+import io.purgedb.transport.Rpc;
 import io.purgedb.transport.tcp.TcpTransport;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -128,7 +129,8 @@ public final class Node implements AutoCloseable {
             tls.cluster(),
             workerLoops,
             metadataLoop,
-            startLoop("network"));
+            startLoop("network"),
+            startLoop("background-network"));
     transport.listen(resolveAddress(config.cluster().listen()));
     RaftMetadataService metadata =
         startMetadataService(metadataLoop, transport, fileSystem, directory);
@@ -239,6 +241,7 @@ public final class Node implements AutoCloseable {
     }
     waitForResult(CompletableFuture.allOf(futures.toArray(CompletableFuture[]::new)));
     List<Worker> workers = futures.stream().map(CompletableFuture::join).toList();
+    Rpc.connectWorkers(workers.stream().map(worker -> worker.getParts().rpc()).toList());
     pushStopStep(workers, Worker::close);
     pushStopStep(workers, worker -> worker.getReplication().drainEdits());
     return workers;

@@ -78,7 +78,7 @@ public final class Worker {
     DataDirectory.checkWorkerDirectory(
         fileSystem, directory, network.getLocalNodeId(), workerIndex);
     store = SegmentStore.open(loop, fileSystem, directory.resolve("store"), config.store());
-    rpc = new Rpc(loop, network);
+    rpc = new Rpc(loop, network, workerIndex, workerCount);
     indexManager = new IndexManager(loop, fileSystem, indexDirectory, config.index());
     replication =
         new Replication(

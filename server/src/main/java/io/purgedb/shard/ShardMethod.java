@@ -5,6 +5,7 @@ import io.purgedb.model.Encoding;
 import io.purgedb.shard.ShardQuery.Answer;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
+import io.purgedb.transport.Routing;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -84,7 +85,9 @@ public record ShardMethod<Q, R>(
                             new Answer<>(readShards(input), resultCodec.reader().apply(input))),
                     readShards(buffer)));
     return new ShardMethod<>(
-        new Method<>(id, requestCodec, responseCodec).asSheddable(),
+        new Method<>(id, requestCodec, responseCodec)
+            .asSheddable()
+            .withRouting(Routing.toAnyWorker()),
         DEFAULT_HEDGE_DELAY_NANOS,
         CopyAffinity.NONE);
   }

@@ -1,5 +1,7 @@
 package io.purgedb.transport;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * A remote procedure with request type {@code Q} and response type {@code R}. A call to the local
  * node passes the objects without encoding, so they must be immutable.
@@ -7,14 +9,23 @@ package io.purgedb.transport;
  * @param id unique, from 0 to 255: replication uses 0 to 31, queries 32 to 63, the rest 64 and up
  * @param isSheddable whether an overloaded node may refuse a request, and drop an expired one,
  *     before the handler runs; see {@link Rpc#isShed}
+ * @param routing every method of the workers needs one
  */
 public record Method<Q, R>(
-    int id, Codec<Q> requestCodec, Codec<R> responseCodec, boolean isSheddable) {
+    int id,
+    Codec<Q> requestCodec,
+    Codec<R> responseCodec,
+    boolean isSheddable,
+    @Nullable Routing<Q, R> routing) {
   public Method(int id, Codec<Q> requestCodec, Codec<R> responseCodec) {
-    this(id, requestCodec, responseCodec, false);
+    this(id, requestCodec, responseCodec, false, null);
   }
 
   public Method<Q, R> asSheddable() {
-    return new Method<>(id, requestCodec, responseCodec, true);
+    return new Method<>(id, requestCodec, responseCodec, true, routing);
+  }
+
+  public Method<Q, R> withRouting(Routing<Q, R> newRouting) {
+    return new Method<>(id, requestCodec, responseCodec, isSheddable, newRouting);
   }
 }

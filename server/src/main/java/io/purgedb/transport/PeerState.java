@@ -1,8 +1,8 @@
 package io.purgedb.transport;
 
 import io.purgedb.runtime.scheduler.WorkClass;
-import java.util.EnumMap;
-import java.util.Map;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 
 /** What one worker's {@link Rpc} knows about another node. */
 final class PeerState {
@@ -10,15 +10,14 @@ final class PeerState {
 
   /**
    * Call ids start at a random value, so a larger distance means another process. One that starts
-   * within this distance below its predecessor is ignored, which has a probability of 1e-12.
+   * within this distance below its predecessor is ignored, which has a probability of 5e-10.
    */
   private static final long MAX_CALL_ID_DISTANCE = 1L << 24;
 
   final int nodeId;
-  final RoundTripProbe probe;
 
-  /** By work class, because the classes use different connections. */
-  private final Map<WorkClass, long[]> latestCallIdsByClass = new EnumMap<>(WorkClass.class);
+  /** By calling worker and by work class, because the classes use different connections. */
+  private final Int2ObjectMap<long[]> latestCallIdsBySender = new Int2ObjectOpenHashMap<>();
 
   /** Whether a message was sent since the last one was received. */
   boolean isAwaitingMessage;
@@ -37,12 +36,8 @@ final class PeerState {
   /** Whether it has been unreachable and silent for as long as a request would wait for it. */
   boolean isDown;
 
-  /** Whether its round trip is much longer than that of most other nodes. */
-  boolean isSlow;
-
-  PeerState(int nodeId, long nowNanos) {
+  PeerState(int nodeId) {
     this.nodeId = nodeId;
-    probe = new RoundTripProbe(nowNanos);
   }
 
   /**
@@ -50,8 +45,9 @@ final class PeerState {
    * hundreds of later ones. A refusal is only definite if no duplicate of the request can run.
    */
   boolean admitRequest(WorkClass workClass, long callId) {
+    int senderKey = (Rpc.getCallerIndex(callId) << Byte.SIZE) | workClass.getIndex();
     long[] latestCallIds =
-        latestCallIdsByClass.computeIfAbsent(workClass, _ -> new long[REPLAY_SLOT_COUNT]);
+        latestCallIdsBySender.computeIfAbsent(senderKey, _ -> new long[REPLAY_SLOT_COUNT]);
     int slot = (int) callId & (REPLAY_SLOT_COUNT - 1);
     long distance = latestCallIds[slot] - callId;
     if (distance >= 0 && distance < MAX_CALL_ID_DISTANCE) {

@@ -28,9 +28,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The handler and the completion of a call run in the work class of its caller.
  *
- * <p>A message is a kind byte and a 64-bit call id. A request adds the method id, the work class,
- * the timeout in milliseconds and its body, a response its body, and a failure its status, error
- * and reason.
+ * <p>A message is a kind byte and a 64-bit call id, whose highest byte is the caller's worker
+ * index. A request adds the method id, the work class, the timeout in milliseconds, the caller's
+ * worker count and its body, a response its body, and a failure its status, error and reason.
  */
 public final class Rpc implements Network.Listener {
   /** Serves one method. {@code sendInterim} sends a response ahead of the final one. */
@@ -65,9 +65,13 @@ public final class Rpc implements Network.Listener {
   private static final int FAILURE = 3;
   private static final int PING = 4;
   private static final int PONG = 5;
+  private static final int WORKER_INDEX_SHIFT = 56;
   private static final long SWEEP_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-  private final EventLoop loop;
+  final EventLoop loop;
+  private final int workerIndex;
+  private final int workerCount;
+  private final WorkerRelay relay;
   private final Network network;
   private final FailureDetector detector;
   private final int localNodeId;
@@ -80,18 +84,27 @@ public final class Rpc implements Network.Listener {
   private boolean isSweepScheduled;
 
   public Rpc(EventLoop loop, Network network) {
+    this(loop, network, 0, 1);
+  }
+
+  public Rpc(EventLoop loop, Network network, int workerIndex, int workerCount) {
+    this.workerIndex = workerIndex;
+    this.workerCount = workerCount;
+    this.relay = new WorkerRelay(loop);
     this.loop = loop;
     this.network = network;
-    this.detector = new FailureDetector(nodeId -> sendEmpty(nodeId, PING));
+    this.detector = new FailureDetector(nodeId -> sendEmpty(nodeId, PING, nextCallId));
     this.localNodeId = network.getLocalNodeId();
     // A random start keeps a response to an earlier process from matching a call of this one.
-    this.nextCallId = loop.getRandom().nextLong();
+    this.nextCallId =
+        ((long) workerIndex << WORKER_INDEX_SHIFT)
+            | (loop.getRandom().nextLong() >>> (Byte.SIZE + 1));
     network.setListener(this);
   }
 
-  /** Saves the ping beside each call, for a channel that never asks {@link #isSlow}. */
-  public void disableRoundTripProbes() {
-    detector.disableRoundTripProbes();
+  /** Lets the {@code workers} of one node, in their order, serve nodes of another worker count. */
+  public static void connectWorkers(List<Rpc> workers) {
+    workers.forEach(worker -> worker.relay.workers = workers);
   }
 
   /** Returns whether {@code error} proves that an overloaded node did not run the handler. */
@@ -135,9 +148,7 @@ public final class Rpc implements Network.Listener {
   public <Q, R> CompletableFuture<R> call(
       int nodeId, Method<Q, R> method, Q request, long timeoutNanos, Consumer<R> onInterim) {
     if (nodeId == localNodeId) {
-      @SuppressWarnings("unchecked") // A method id has one pair of types.
-      Registration<Q, R> registration = (Registration<Q, R>) getRegistration(method.id());
-      return invoke(registration, nodeId, request, onInterim);
+      return invokeHandler(method, nodeId, request, onInterim);
     }
     long callId = nextCallId++;
     PeerState peer = getPeer(nodeId);
@@ -152,7 +163,8 @@ public final class Rpc implements Network.Listener {
                   buffer.writeByte(REQUEST).writeLong(callId).writeByte(method.id());
                   buffer
                       .writeByte(workClass.getIndex())
-                      .writeShort(Math.clamp(timeoutNanos / 1_000_000, 1, 0xFFFF));
+                      .writeShort(Math.clamp(timeoutNanos / 1_000_000, 1, 0xFFFF))
+                      .writeByte(workerCount);
                   method.requestCodec().writer().accept(buffer, request);
                 });
     long nowNanos = loop.getNanos();
@@ -186,11 +198,6 @@ public final class Rpc implements Network.Listener {
     return nodeId == localNodeId || !getPeer(nodeId).isUnresponsive;
   }
 
-  /** Returns whether {@code nodeId} answers much later than most nodes. Only a hint for routing. */
-  public boolean isSlow(int nodeId) {
-    return nodeId != localNodeId && getPeer(nodeId).isSlow;
-  }
-
   /** Returns false while {@code nodeId} is disconnected, or silent for too long to be only busy. */
   public boolean isReachable(int nodeId) {
     return nodeId == localNodeId || !getPeer(nodeId).isUnreachable;
@@ -210,8 +217,12 @@ public final class Rpc implements Network.Listener {
       return;
     }
     FailureDetector.recordMessage(peer);
-    int kind = message.readByte();
+    int kind = message.markReaderIndex().readByte();
     long callId = message.readLong();
+    if (kind != REQUEST && kind != PING && getCallerIndex(callId) != workerIndex) {
+      relay.relayResponse(getCallerIndex(callId), sourceNodeId, message.resetReaderIndex());
+      return;
+    }
     switch (kind) {
       case REQUEST -> {
         int methodId = message.readUnsignedByte();
@@ -223,8 +234,8 @@ public final class Rpc implements Network.Listener {
               message);
         }
       }
-      case PING -> sendEmpty(sourceNodeId, PONG);
-      case PONG -> peer.probe.recordPong(loop.getNanos());
+      case PING -> sendEmpty(sourceNodeId, PONG, callId);
+      case PONG -> {}
       default -> receiveResponse(kind, callId, message);
     }
   }
@@ -266,9 +277,17 @@ public final class Rpc implements Network.Listener {
     }
   }
 
-  private <Q, R> void serve(Registration<Q, R> registration, IncomingCall call, ByteBuf message) {
+  private <Q, R> void serve(Registration<Q, R> local, IncomingCall call, ByteBuf message) {
     WorkClass workClass = call.workClass();
     long timeoutNanos = TimeUnit.MILLISECONDS.toNanos(message.readUnsignedShort());
+    int callerWorkerCount = message.readUnsignedByte();
+    Registration<Q, R> registration =
+        callerWorkerCount == workerCount
+            ? local
+            : new Registration<>(
+                local.method(),
+                relay.createHandler(
+                    local.method(), getCallerIndex(call.callId()), callerWorkerCount));
     Q request = registration.method().requestCodec().reader().apply(message);
     if (!registration.method().isSheddable() || workClass.runsOnArrival()) {
       dispatchTask(workClass, () -> runHandler(registration, call, request));
@@ -313,6 +332,20 @@ public final class Rpc implements Network.Listener {
             });
   }
 
+  static int getCallerIndex(long callId) {
+    return (int) (callId >>> WORKER_INDEX_SHIFT);
+  }
+
+  <Q, R> CompletableFuture<R> invokeHandler(
+      Method<Q, R> method, int sourceNodeId, Q request, Consumer<R> sendInterim) {
+    if (sourceNodeId != localNodeId && getPeer(sourceNodeId).isFenced) {
+      return CompletableFuture.failedFuture(createNoResponseError(localNodeId));
+    }
+    @SuppressWarnings("unchecked") // A method id has one pair of types.
+    Registration<Q, R> registration = (Registration<Q, R>) getRegistration(method.id());
+    return invoke(registration, sourceNodeId, request, sendInterim);
+  }
+
   private static <Q, R> CompletableFuture<R> invoke(
       Registration<Q, R> registration, int sourceNodeId, Q request, Consumer<R> sendInterim) {
     try {
@@ -347,12 +380,12 @@ public final class Rpc implements Network.Listener {
         });
   }
 
-  private void sendEmpty(int nodeId, int kind) {
+  private void sendEmpty(int nodeId, int kind, long callId) {
     sendMessage(
         nodeId,
         MessageCounters.PING_ID,
         WorkClass.CONTROL,
-        buffer -> buffer.writeByte(kind).writeLong(0));
+        buffer -> buffer.writeByte(kind).writeLong(callId));
   }
 
   private boolean sendMessage(
@@ -378,7 +411,7 @@ public final class Rpc implements Network.Listener {
   private PeerState getPeer(int nodeId) {
     PeerState peer = peers.get(nodeId);
     if (peer == null) {
-      peer = new PeerState(nodeId, loop.getNanos());
+      peer = new PeerState(nodeId);
       updateFence(peer);
       peers.put(nodeId, peer);
     }

@@ -18,7 +18,7 @@ final class DatabaseDeletionTest {
 
   @BeforeAll
   static void startCluster(@TempDir Path directory) throws Exception {
-    cluster = new LocalCluster(directory, 3).startNodes();
+    cluster = new LocalCluster(directory, 3).withWorkerCounts(2, 3, 1).startNodes();
   }
 
   @AfterAll

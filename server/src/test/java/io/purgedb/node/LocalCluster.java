@@ -148,6 +148,18 @@ final class LocalCluster implements AutoCloseable {
     nodes.add(Node.start(config, configFile.getParent(), haltCauses::add, () -> false));
   }
 
+  /** Gives node {@code i} the worker count {@code workerCounts[i]}, before the first start. */
+  LocalCluster withWorkerCounts(int... workerCounts) throws IOException {
+    for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
+      Path file = getConfigFile(nodeId);
+      Files.writeString(
+          file,
+          Files.readString(file)
+              .replace("worker_count: 1", "worker_count: " + workerCounts[nodeId]));
+    }
+    return this;
+  }
+
   /** Sets the limits of the nodes that start afterwards. */
   LocalCluster withWorkerConfig(Worker.Config config) {
     workerConfig = config;

@@ -203,6 +203,6 @@ final class TlsTest {
 
   private TcpTransport createTransport(int nodeId, EpollEventLoop loop) throws Exception {
     return new TcpTransport(
-        nodeId, "secret", loadContexts(nodeId).cluster(), List.of(loop), loop, loop);
+        nodeId, "secret", loadContexts(nodeId).cluster(), List.of(loop), loop, loop, loop);
   }
 }

@@ -49,6 +49,7 @@ public final class SimulatedNetwork {
 
   private final Scheduler scheduler;
   private final SplittableRandom random;
+  private final Map<Integer, Integer> workerCounts = new HashMap<>();
   private final Map<Address, Endpoint> endpoints = new LinkedHashMap<>();
   private final Set<Link> blockedLinks = new HashSet<>();
   private final List<Runnable> heldDeliveries = new ArrayList<>();
@@ -69,6 +70,7 @@ public final class SimulatedNetwork {
   public Network createEndpoint(int nodeId, int workerIndex, SimulatedEventLoop loop) {
     Endpoint endpoint = new Endpoint(new Address(nodeId, workerIndex), loop);
     endpoints.put(endpoint.address, endpoint);
+    workerCounts.merge(nodeId, workerIndex + 1, Math::max);
     loop.getProcess().addCrashListener(() -> reportCrash(endpoint.address));
     return endpoint;
   }
@@ -157,7 +159,8 @@ public final class SimulatedNetwork {
 
   private void reportCrash(Address crashed) {
     for (Endpoint endpoint : endpoints.values()) {
-      if (endpoint.address.workerIndex() == crashed.workerIndex()
+      if (endpoint.address.workerIndex() % workerCounts.get(crashed.nodeId())
+              == crashed.workerIndex()
           && !isBlocked(crashed.nodeId(), endpoint.address.nodeId())) {
         endpoint.reportDisconnect(crashed.nodeId());
       }
@@ -232,7 +235,11 @@ public final class SimulatedNetwork {
       if (isBlocked(address.nodeId(), targetNodeId)) {
         return;
       }
-      Endpoint target = endpoints.get(new Address(targetNodeId, address.workerIndex()));
+      Endpoint target =
+          endpoints.get(
+              new Address(
+                  targetNodeId,
+                  address.workerIndex() % workerCounts.getOrDefault(targetNodeId, 1)));
       if (target == null || target.listener == null || target.loop.getProcess().isCrashed()) {
         reportDisconnect(targetNodeId);
       } else if (packet.receiver == null || packet.receiver == target) {

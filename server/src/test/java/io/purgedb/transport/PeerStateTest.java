@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 class PeerStateTest {
   private static final long CALL_ID = 1L << 50;
 
-  private final PeerState peer = new PeerState(1, 0);
+  private final PeerState peer = new PeerState(1);
 
   @Test
   void refusesADuplicateAfterAMillionLaterCalls() {
@@ -26,7 +26,7 @@ class PeerStateTest {
 
   @Test
   void admitsARequestThatOtherWorkClassesOvertook() {
-    PeerState state = new PeerState(1, 0);
+    PeerState state = new PeerState(1);
     for (long callId = 2; callId < 1000; callId++) {
       state.admitRequest(WorkClass.READ, callId);
     }

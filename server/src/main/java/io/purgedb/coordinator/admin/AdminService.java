@@ -111,11 +111,7 @@ public final class AdminService {
         .thenApply(
             answers -> {
               ExpiryResult result =
-                  new ExpiryResult(
-                      answers.streamAll().mapToInt(ExpiryResult::expiredCount).sum(),
-                      answers.streamAll().mapToInt(ExpiryResult::alreadyExpiredCount).sum(),
-                      answers.streamAll().flatMap(each -> each.refusals().stream()).toList(),
-                      answers.unreachableNodeIds());
+                  ExpiryResult.combine(answers.streamAll().toList(), answers.unreachableNodeIds());
               if (result.equals(new ExpiryResult(0, 0, List.of(), List.of()))) {
                 throw DatabaseException.createNotFound("No checkpoint matches.");
               }
@@ -284,7 +280,13 @@ public final class AdminService {
   private static WorkerReport parseNodeReport(List<byte[]> workerReports) {
     return WorkerReport.combine(
         workerReports.stream()
-            .map(json -> AdminJson.MAPPER.readValue(json, WorkerReport.class))
+            .flatMap(
+                json ->
+                    AdminJson.MAPPER
+                        .readerFor(WorkerReport.class)
+                        .<WorkerReport>readValues(json)
+                        .readAll()
+                        .stream())
             .toList());
   }
 

@@ -2,12 +2,15 @@ package io.purgedb.coordinator.admin;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Encoding;
 import io.purgedb.model.ShardId;
 import io.purgedb.runtime.Futures;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
+import io.purgedb.transport.Routing;
 import io.purgedb.transport.Rpc;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,28 +30,41 @@ public final class AdminWorker {
   record LossAcceptance(Set<ShardId> shards) {}
 
   /**
-   * Answers with the JSON of a {@link WorkerReport}, which is too large to convert on a loop. The
-   * request tells whether to run a {@link SyncProbe} first.
+   * Answers with the concatenated JSON of each counterpart's {@link WorkerReport}, which is too
+   * large to convert on a loop. The request tells whether to run a {@link SyncProbe} first.
    */
   static final Method<Boolean, byte[]> GET_REPORT =
-      new Method<>(
-          64,
-          AdminJson.createCodec(Boolean.class),
-          new Codec<>(Encoding::writeBytes, Encoding::readBytes));
+      new Method<Boolean, byte[]>(
+              64,
+              AdminJson.createCodec(Boolean.class),
+              new Codec<>(Encoding::writeBytes, Encoding::readBytes))
+          .withRouting(
+              Routing.toCounterparts(
+                  reports ->
+                      ByteBufUtil.getBytes(
+                          Unpooled.wrappedBuffer(reports.toArray(byte[][]::new)))));
 
   static final Method<CheckpointFilter, ExpiryResult> EXPIRE_CHECKPOINTS =
-      AdminJson.createMethod(65, CheckpointFilter.class, ExpiryResult.class);
+      AdminJson.createMethod(65, CheckpointFilter.class, ExpiryResult.class)
+          .withRouting(Routing.toCounterparts(parts -> ExpiryResult.combine(parts, List.of())));
 
   /** Answers whether the callee reaches the given node. */
   static final Method<Integer, Boolean> PROBE_NODE =
-      AdminJson.createMethod(66, Integer.class, Boolean.class);
+      AdminJson.createMethod(66, Integer.class, Boolean.class).withRouting(Routing.toAnyWorker());
 
   static final Method<Integer, Release> DECLARE_LOST =
-      AdminJson.createMethod(67, Integer.class, Release.class);
+      AdminJson.createMethod(67, Integer.class, Release.class)
+          .withRouting(
+              Routing.toCounterparts(
+                  parts ->
+                      new Release(
+                          parts.stream().mapToInt(Release::copyCount).sum(),
+                          parts.stream().anyMatch(Release::isVoterReleased))));
   static final Method<LossAcceptance, Integer> ACCEPT_LOSS =
-      AdminJson.createMethod(79, LossAcceptance.class, Integer.class);
+      AdminJson.createMethod(79, LossAcceptance.class, Integer.class)
+          .withRouting(Routing.toCounterparts(counts -> counts.stream().reduce(0, Integer::sum)));
   static final Method<Boolean, Boolean> PING =
-      AdminJson.createMethod(68, Boolean.class, Boolean.class);
+      AdminJson.createMethod(68, Boolean.class, Boolean.class).withRouting(Routing.toAnyWorker());
 
   private static final Logger LOGGER = LoggerFactory.getLogger(AdminWorker.class);
   private static final long PROBE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);

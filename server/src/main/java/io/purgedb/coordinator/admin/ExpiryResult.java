@@ -11,4 +11,12 @@ public record ExpiryResult(
 
   /** A checkpoint that stays live. */
   public record Refusal(String database, int shard, int node, String consumer, String reason) {}
+
+  static ExpiryResult combine(List<ExpiryResult> parts, List<Integer> unreachableNodes) {
+    return new ExpiryResult(
+        parts.stream().mapToInt(ExpiryResult::expiredCount).sum(),
+        parts.stream().mapToInt(ExpiryResult::alreadyExpiredCount).sum(),
+        parts.stream().flatMap(part -> part.refusals().stream()).toList(),
+        unreachableNodes);
+  }
 }

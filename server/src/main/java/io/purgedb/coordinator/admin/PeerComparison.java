@@ -8,6 +8,7 @@ import io.purgedb.model.Encoding;
 import io.purgedb.model.ShardId;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
+import io.purgedb.transport.Routing;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -30,18 +31,19 @@ final class PeerComparison {
       boolean hasRemoteChanged) {}
 
   static final Method<KeyList, long[]> READ_FINGERPRINTS =
-      new Method<>(
-          70,
-          new Codec<>(
-              (buffer, request) -> {
-                DocumentCodec.writeShard(buffer, request.shard());
-                Encoding.writeList(buffer, request.keys(), DocumentCodec::writeKey);
-              },
-              buffer ->
-                  new KeyList(
-                      DocumentCodec.readShard(buffer),
-                      Encoding.readList(buffer, DocumentCodec::readKey))),
-          new Codec<>(Encoding::writeLongs, Encoding::readLongs));
+      new Method<KeyList, long[]>(
+              70,
+              new Codec<>(
+                  (buffer, request) -> {
+                    DocumentCodec.writeShard(buffer, request.shard());
+                    Encoding.writeList(buffer, request.keys(), DocumentCodec::writeKey);
+                  },
+                  buffer ->
+                      new KeyList(
+                          DocumentCodec.readShard(buffer),
+                          Encoding.readList(buffer, DocumentCodec::readKey))),
+              new Codec<>(Encoding::writeLongs, Encoding::readLongs))
+          .withRouting(Routing.toOwner(KeyList::shard));
 
   private static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
 

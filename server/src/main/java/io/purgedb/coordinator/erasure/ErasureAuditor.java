@@ -8,13 +8,16 @@ import io.purgedb.storage.PurgeCheckpoint;
 import io.purgedb.storage.PurgeLog;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.transport.Method;
+import io.purgedb.transport.Routing;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,7 +82,8 @@ final class ErasureAuditor {
   private record SessionState(Map<ProgressKey, Progress> progress, long lastRequestNanos) {}
 
   static final Method<Request, Report> AUDIT =
-      AdminJson.createMethod(104, Request.class, Report.class);
+      AdminJson.createMethod(104, Request.class, Report.class)
+          .withRouting(ErasureAuditor::routeRequest);
 
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(1);
 
@@ -247,5 +251,30 @@ final class ErasureAuditor {
 
   private Obligation createObligation(Obligation.Task task, @Nullable String consumer, int shard) {
     return new Obligation(parts.rpc().getLocalNodeId(), task, consumer, List.of(shard));
+  }
+
+  /** Each calling worker gets its own session, because a request replaces the session's state. */
+  private static CompletableFuture<Report> routeRequest(
+      Request request, Routing.Workers<Request, Report> workers) {
+    Session session =
+        new Session(request.session().id() + workers.callerIndex(), request.session().databaseId());
+    return workers
+        .callOwners(
+            request.shards(),
+            shard -> new ShardId(session.databaseId(), shard.index()),
+            shards -> new Request(session, request.cohorts(), shards))
+        .thenApply(reports -> combineReports(reports.values(), request.cohorts().size()));
+  }
+
+  private static Report combineReports(Collection<Report> reports, int cohortCount) {
+    return new Report(
+        IntStream.range(0, cohortCount)
+            .mapToObj(
+                index ->
+                    reports.stream()
+                        .flatMap(report -> report.owedByCohort().get(index).stream())
+                        .toList())
+            .toList(),
+        reports.stream().anyMatch(Report::retainsOverwrittenData));
   }
 }

@@ -8,6 +8,7 @@ import io.purgedb.coordinator.admin.WorkerParts;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.Futures;
 import io.purgedb.transport.Method;
+import io.purgedb.transport.Routing;
 import io.purgedb.transport.Rpc;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -31,10 +32,11 @@ public final class ErasureWorker {
 
   /** The request is the id of a database. */
   static final Method<Long, Boolean> ANNOUNCE_ORDER =
-      AdminJson.createMethod(110, Long.class, Boolean.class);
+      AdminJson.createMethod(110, Long.class, Boolean.class).withRouting(Routing.toAnyWorker());
 
   private static final Method<OrderQuery, CoordinatedOrders> QUERY_ORDERS =
-      AdminJson.createMethod(105, OrderQuery.class, CoordinatedOrders.class);
+      AdminJson.createMethod(105, OrderQuery.class, CoordinatedOrders.class)
+          .withRouting(Routing.toAnyWorker());
   private static final long QUERY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   final WorkerParts parts;

@@ -12,6 +12,7 @@ import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.selector.Selector;
 import io.purgedb.transport.Method;
+import io.purgedb.transport.Routing;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -53,7 +54,8 @@ final class MatchCounter {
   private record QueueKey(long databaseId, boolean isFullScan, boolean isBounded) {}
 
   static final Method<Request, PollResult> POLL_COUNT =
-      AdminJson.createMethod(111, Request.class, PollResult.class);
+      AdminJson.createMethod(111, Request.class, PollResult.class)
+          .withRouting(Routing.toAnyWorker());
 
   private static final long POLL_NANOS = TimeUnit.SECONDS.toNanos(4);
 

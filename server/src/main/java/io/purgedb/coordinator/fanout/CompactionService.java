@@ -11,6 +11,7 @@ import io.purgedb.storage.ShardStore;
 import io.purgedb.storage.Store;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
+import io.purgedb.transport.Routing;
 import io.purgedb.transport.Rpc;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -30,16 +31,17 @@ final class CompactionService {
 
   /** Returns whether a requested compaction of the database is running. */
   private static final Method<Request, Boolean> METHOD =
-      new Method<>(
-          37,
-          new Codec<>(
-              (buffer, request) -> {
-                Encoding.writeVarLong(buffer, request.databaseId());
-                buffer.writeBoolean(request.startsCompaction());
-              },
-              buffer -> new Request(Encoding.readVarLong(buffer), buffer.readBoolean())),
-          new Codec<>(
-              (buffer, value) -> buffer.writeBoolean(value), buffer -> buffer.readBoolean()));
+      new Method<Request, Boolean>(
+              37,
+              new Codec<>(
+                  (buffer, request) -> {
+                    Encoding.writeVarLong(buffer, request.databaseId());
+                    buffer.writeBoolean(request.startsCompaction());
+                  },
+                  buffer -> new Request(Encoding.readVarLong(buffer), buffer.readBoolean())),
+              new Codec<>(
+                  (buffer, value) -> buffer.writeBoolean(value), buffer -> buffer.readBoolean()))
+          .withRouting(Routing.toAllWorkers());
 
   private static final Logger LOGGER = LoggerFactory.getLogger(CompactionService.class);
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);

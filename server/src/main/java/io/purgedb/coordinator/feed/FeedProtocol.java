@@ -1,8 +1,12 @@
 package io.purgedb.coordinator.feed;
 
 import io.purgedb.coordinator.admin.AdminJson;
+import io.purgedb.model.ShardId;
 import io.purgedb.transport.Method;
+import io.purgedb.transport.Routing;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** The messages between the coordinator of a feed request and the workers that hold its copies. */
 final class FeedProtocol {
@@ -49,15 +53,36 @@ final class FeedProtocol {
   record Response(List<Page> pages) {}
 
   static final Method<Request, Response> READ =
-      AdminJson.createMethod(106, Request.class, Response.class);
+      AdminJson.createMethod(106, Request.class, Response.class)
+          .withRouting(FeedProtocol::routeRequest);
 
   /** Advances live checkpoints durably. */
   static final Method<Request, Response> COMMIT =
-      AdminJson.createMethod(107, Request.class, Response.class);
+      AdminJson.createMethod(107, Request.class, Response.class)
+          .withRouting(FeedProtocol::routeRequest);
 
   /** Makes expired checkpoints live again, for a consumer that is live on the other copies. */
   static final Method<Request, Response> RENEW =
-      AdminJson.createMethod(108, Request.class, Response.class);
+      AdminJson.createMethod(108, Request.class, Response.class)
+          .withRouting(FeedProtocol::routeRequest);
 
   private FeedProtocol() {}
+
+  private static CompletableFuture<Response> routeRequest(
+      Request request, Routing.Workers<Request, Response> workers) {
+    Function<Position, ShardId> getShard =
+        position -> new ShardId(request.databaseId(), position.shard());
+    return workers
+        .callOwners(
+            request.positions(),
+            getShard,
+            positions ->
+                new Request(
+                    request.databaseId(), request.registration(), positions, request.maxCount()))
+        .thenApply(
+            responses ->
+                new Response(
+                    workers.orderResults(
+                        request.positions(), getShard, responses, Response::pages)));
+  }
 }

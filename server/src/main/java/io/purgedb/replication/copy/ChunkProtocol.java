@@ -7,6 +7,7 @@ import io.purgedb.model.Encoding;
 import io.purgedb.model.ShardId;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
+import io.purgedb.transport.Routing;
 import java.util.concurrent.TimeUnit;
 
 /** The messages that carry the {@link io.purgedb.model.Chunks} of attachments. */
@@ -33,26 +34,28 @@ public final class ChunkProtocol {
 
   /** Answers false if the owner has covers that the request lacks; the chunk is then not stored. */
   public static final Method<StoreRequest, Boolean> STORE =
-      new Method<>(
-          96,
-          new Codec<>(
-              (buffer, request) -> {
-                writeAddress(buffer, request.address());
-                Encoding.writeBytes(buffer, request.bytes());
-              },
-              buffer -> new StoreRequest(readAddress(buffer), Encoding.readBytes(buffer))),
-          new Codec<>(ByteBuf::writeBoolean, ByteBuf::readBoolean));
+      new Method<StoreRequest, Boolean>(
+              96,
+              new Codec<>(
+                  (buffer, request) -> {
+                    writeAddress(buffer, request.address());
+                    Encoding.writeBytes(buffer, request.bytes());
+                  },
+                  buffer -> new StoreRequest(readAddress(buffer), Encoding.readBytes(buffer))),
+              new Codec<>(ByteBuf::writeBoolean, ByteBuf::readBoolean))
+          .withRouting(Routing.toOwner(request -> request.address().shard()));
 
   public static final Method<ChunkAddress, ReadResponse> READ =
-      new Method<>(
-          97,
-          new Codec<>(ChunkProtocol::writeAddress, ChunkProtocol::readAddress),
-          new Codec<>(
-              (buffer, response) -> {
-                Encoding.writeBytes(buffer, response.bytes());
-                buffer.writeBoolean(response.isLost());
-              },
-              buffer -> new ReadResponse(Encoding.readBytes(buffer), buffer.readBoolean())));
+      new Method<ChunkAddress, ReadResponse>(
+              97,
+              new Codec<>(ChunkProtocol::writeAddress, ChunkProtocol::readAddress),
+              new Codec<>(
+                  (buffer, response) -> {
+                    Encoding.writeBytes(buffer, response.bytes());
+                    buffer.writeBoolean(response.isLost());
+                  },
+                  buffer -> new ReadResponse(Encoding.readBytes(buffer), buffer.readBoolean())))
+          .withRouting(Routing.toOwner(ChunkAddress::shard));
 
   private ChunkProtocol() {}
 

@@ -16,7 +16,9 @@ import io.purgedb.model.ShardId;
 import io.purgedb.storage.PurgeRecord;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
+import io.purgedb.transport.Routing;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -121,53 +123,57 @@ public final class SyncProtocol {
   private static final int PAGE_TAG = 2;
 
   public static final Method<PullRequest, PullResponse> PULL =
-      new Method<>(
-          4,
-          new Codec<>(
-              (buffer, request) -> {
-                writeList(buffer, request.positions(), SyncProtocol::writePosition);
-                writeVarLong(buffer, request.maxCount());
-                buffer.writeBoolean(request.isCatchUp()).writeLong(request.changeVersion());
-              },
-              buffer ->
-                  new PullRequest(
-                      readList(buffer, SyncProtocol::readPosition),
-                      readVarInt(buffer),
-                      buffer.readBoolean(),
-                      buffer.readLong())),
-          new Codec<>(SyncProtocol::writeResponse, SyncProtocol::readResponse));
+      new Method<PullRequest, PullResponse>(
+              4,
+              new Codec<>(
+                  (buffer, request) -> {
+                    writeList(buffer, request.positions(), SyncProtocol::writePosition);
+                    writeVarLong(buffer, request.maxCount());
+                    buffer.writeBoolean(request.isCatchUp()).writeLong(request.changeVersion());
+                  },
+                  buffer ->
+                      new PullRequest(
+                          readList(buffer, SyncProtocol::readPosition),
+                          readVarInt(buffer),
+                          buffer.readBoolean(),
+                          buffer.readLong())),
+              new Codec<>(SyncProtocol::writeResponse, SyncProtocol::readResponse))
+          .withRouting(SyncProtocol::routePull);
 
   /** Returns the documents of a non-empty prefix of the request, limited by their size. */
   public static final Method<FetchRequest, List<Document>> FETCH =
-      new Method<>(
-          5,
-          new Codec<>(
-              (buffer, request) -> {
-                writeShard(buffer, request.shard());
-                writeDocuments(buffer, request.registryEntries());
-              },
-              buffer -> new FetchRequest(readShard(buffer), readDocuments(buffer))),
-          new Codec<>(SyncProtocol::writeDocuments, SyncProtocol::readDocuments));
+      new Method<FetchRequest, List<Document>>(
+              5,
+              new Codec<>(
+                  (buffer, request) -> {
+                    writeShard(buffer, request.shard());
+                    writeDocuments(buffer, request.registryEntries());
+                  },
+                  buffer -> new FetchRequest(readShard(buffer), readDocuments(buffer))),
+              new Codec<>(SyncProtocol::writeDocuments, SyncProtocol::readDocuments))
+          .withRouting(Routing.toOwner(FetchRequest::shard));
 
   /** Returns the latest incarnation that the peer knows of the asking copy. */
   public static final Method<IncarnationRequest, IncarnationResponse> GET_INCARNATION =
-      new Method<>(
-          6,
-          new Codec<>(
-              (buffer, request) -> {
-                writeShard(buffer, request.shard());
-                writeVarLong(buffer.writeByte(request.copyIndex()), request.generation());
-              },
-              buffer ->
-                  new IncarnationRequest(readShard(buffer), buffer.readByte(), readVarInt(buffer))),
-          new Codec<>(
-              (buffer, response) -> {
-                CopyProgress.write(buffer, response.observed());
-                buffer.writeBoolean(response.isActive()).writeBoolean(response.hasLostState());
-              },
-              buffer ->
-                  new IncarnationResponse(
-                      CopyProgress.read(buffer), buffer.readBoolean(), buffer.readBoolean())));
+      new Method<IncarnationRequest, IncarnationResponse>(
+              6,
+              new Codec<>(
+                  (buffer, request) -> {
+                    writeShard(buffer, request.shard());
+                    writeVarLong(buffer.writeByte(request.copyIndex()), request.generation());
+                  },
+                  buffer ->
+                      new IncarnationRequest(
+                          readShard(buffer), buffer.readByte(), readVarInt(buffer))),
+              new Codec<>(
+                  (buffer, response) -> {
+                    CopyProgress.write(buffer, response.observed());
+                    buffer.writeBoolean(response.isActive()).writeBoolean(response.hasLostState());
+                  },
+                  buffer ->
+                      new IncarnationResponse(
+                          CopyProgress.read(buffer), buffer.readBoolean(), buffer.readBoolean())))
+          .withRouting(Routing.toOwner(IncarnationRequest::shard));
 
   private SyncProtocol() {}
 
@@ -271,5 +277,28 @@ public final class SyncProtocol {
 
   private static List<Document> readDocuments(ByteBuf buffer) {
     return readList(buffer, DocumentCodec::readKeyedDocument);
+  }
+
+  /**
+   * A change version belongs to one worker, so the response says that any shard may have changed.
+   */
+  private static CompletableFuture<PullResponse> routePull(
+      PullRequest request, Routing.Workers<PullRequest, PullResponse> workers) {
+    return workers
+        .callOwners(
+            request.positions(),
+            Position::shard,
+            positions -> new PullRequest(positions, request.maxCount(), request.isCatchUp(), 0))
+        .thenApply(
+            responses ->
+                new PullResponse(
+                    workers.orderResults(
+                        request.positions(), Position::shard, responses, PullResponse::results),
+                    0,
+                    null,
+                    responses.values().stream()
+                        .mapToLong(PullResponse::syncDelayNanos)
+                        .max()
+                        .orElse(0)));
   }
 }

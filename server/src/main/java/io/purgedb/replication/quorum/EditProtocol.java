@@ -15,6 +15,7 @@ import io.purgedb.model.EditResult;
 import io.purgedb.model.ShardId;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
+import io.purgedb.transport.Routing;
 
 /** The message with which a coordinator hands an edit to one copy. */
 public final class EditProtocol {
@@ -42,7 +43,8 @@ public final class EditProtocol {
               3,
               new Codec<>(EditProtocol::writeRequest, EditProtocol::readRequest),
               new Codec<>(EditProtocol::writeResponse, EditProtocol::readResponse))
-          .asSheddable();
+          .asSheddable()
+          .withRouting(Routing.toOwner(Request::shard));
 
   private EditProtocol() {}
 

@@ -20,6 +20,7 @@ import io.purgedb.replication.copy.Refusals;
 import io.purgedb.replication.copy.ReplicaSet;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
+import io.purgedb.transport.Routing;
 import io.purgedb.transport.Rpc;
 import java.util.concurrent.CompletableFuture;
 
@@ -44,7 +45,8 @@ final class ForwardedRead implements HedgeTimer.Operation {
                       writeKeyedDocument(
                           buffer.writeBoolean(response.isStale()), response.document()),
                   buffer -> new Response(buffer.readBoolean(), readKeyedDocument(buffer))))
-          .asSheddable();
+          .asSheddable()
+          .withRouting(Routing.toOwner(Request::shard));
 
   private final QuorumContext context;
   private final Hop hop;

@@ -18,6 +18,7 @@ import io.purgedb.model.ShardId;
 import io.purgedb.replication.copy.Vote;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
+import io.purgedb.transport.Routing;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -74,83 +75,87 @@ public final class QuorumProtocol {
               new StoreResponse(Vote.read(buffer), buffer.readBoolean(), buffer.readBoolean()));
 
   static final Method<ReadRequest, ReadResponse> READ =
-      new Method<>(
-          0,
-          new Codec<>(
-              (buffer, request) -> {
-                writeShard(buffer, request.shard());
-                writeKey(buffer, request.key());
-                buffer
-                    .writeByte(DETAILS.indexOf(request.detail()))
-                    .writeBoolean(request.acceptsPriorState());
-                Encoding.writeVarLong(buffer, request.priorDigest());
-              },
-              buffer ->
-                  new ReadRequest(
-                      readShard(buffer),
-                      readKey(buffer),
-                      DETAILS.get(buffer.readByte()),
-                      buffer.readBoolean(),
-                      Encoding.readVarLong(buffer))),
-          new Codec<>(
-              (buffer, response) -> {
-                Vote.write(buffer, response.vote());
-                Document document = response.document();
-                buffer.writeBoolean(response.isStale()).writeLong(response.digest());
-                buffer.writeBoolean(document != null);
-                if (document != null) {
-                  writeKeyedDocument(buffer, document);
-                }
-              },
-              buffer ->
-                  new ReadResponse(
-                      Vote.read(buffer),
-                      buffer.readBoolean(),
-                      buffer.readLong(),
-                      buffer.readBoolean() ? readKeyedDocument(buffer) : null)));
+      new Method<ReadRequest, ReadResponse>(
+              0,
+              new Codec<>(
+                  (buffer, request) -> {
+                    writeShard(buffer, request.shard());
+                    writeKey(buffer, request.key());
+                    buffer
+                        .writeByte(DETAILS.indexOf(request.detail()))
+                        .writeBoolean(request.acceptsPriorState());
+                    Encoding.writeVarLong(buffer, request.priorDigest());
+                  },
+                  buffer ->
+                      new ReadRequest(
+                          readShard(buffer),
+                          readKey(buffer),
+                          DETAILS.get(buffer.readByte()),
+                          buffer.readBoolean(),
+                          Encoding.readVarLong(buffer))),
+              new Codec<>(
+                  (buffer, response) -> {
+                    Vote.write(buffer, response.vote());
+                    Document document = response.document();
+                    buffer.writeBoolean(response.isStale()).writeLong(response.digest());
+                    buffer.writeBoolean(document != null);
+                    if (document != null) {
+                      writeKeyedDocument(buffer, document);
+                    }
+                  },
+                  buffer ->
+                      new ReadResponse(
+                          Vote.read(buffer),
+                          buffer.readBoolean(),
+                          buffer.readLong(),
+                          buffer.readBoolean() ? readKeyedDocument(buffer) : null)))
+          .withRouting(Routing.toOwner(ReadRequest::shard));
 
   static final Method<ProposeRequest, StoreResponse> PROPOSE =
-      new Method<>(
-          1,
-          new Codec<>(
-              (buffer, request) -> {
-                writeShard(buffer, request.shard());
-                writeKey(buffer, request.key());
-                buffer.writeLong(request.expectedDigest());
-                EditCodec.writeMutation(buffer, request.mutation());
-              },
-              buffer ->
-                  new ProposeRequest(
-                      readShard(buffer),
-                      readKey(buffer),
-                      buffer.readLong(),
-                      EditCodec.readMutation(buffer))),
-          STORE_RESPONSE);
+      new Method<ProposeRequest, StoreResponse>(
+              1,
+              new Codec<>(
+                  (buffer, request) -> {
+                    writeShard(buffer, request.shard());
+                    writeKey(buffer, request.key());
+                    buffer.writeLong(request.expectedDigest());
+                    EditCodec.writeMutation(buffer, request.mutation());
+                  },
+                  buffer ->
+                      new ProposeRequest(
+                          readShard(buffer),
+                          readKey(buffer),
+                          buffer.readLong(),
+                          EditCodec.readMutation(buffer))),
+              STORE_RESPONSE)
+          .withRouting(Routing.toOwner(ProposeRequest::shard));
 
   /** Makes a copy refuse the proposals for a key that still wait for its disk. */
   static final Method<DocumentKey, Boolean> WITHDRAW =
       new Method<>(
-          14,
-          new Codec<>(DocumentCodec::writeKey, DocumentCodec::readKey),
-          new Codec<>(ByteBuf::writeBoolean, ByteBuf::readBoolean));
+              14,
+              new Codec<>(DocumentCodec::writeKey, DocumentCodec::readKey),
+              new Codec<>(ByteBuf::writeBoolean, ByteBuf::readBoolean))
+          .withRouting(Routing.toAllWorkers());
 
   static final Method<MergeRequest, StoreResponse> MERGE =
-      new Method<>(
-          2,
-          new Codec<>(
-              (buffer, request) -> {
-                writeShard(buffer, request.shard());
-                writeKeyedDocument(buffer, request.document());
-                Encoding.writeBytes(buffer, request.id());
-                buffer.writeBoolean(request.isUnanimousPurge());
-              },
-              buffer ->
-                  new MergeRequest(
-                      readShard(buffer),
-                      readKeyedDocument(buffer),
-                      Encoding.readBytes(buffer),
-                      buffer.readBoolean())),
-          STORE_RESPONSE);
+      new Method<MergeRequest, StoreResponse>(
+              2,
+              new Codec<>(
+                  (buffer, request) -> {
+                    writeShard(buffer, request.shard());
+                    writeKeyedDocument(buffer, request.document());
+                    Encoding.writeBytes(buffer, request.id());
+                    buffer.writeBoolean(request.isUnanimousPurge());
+                  },
+                  buffer ->
+                      new MergeRequest(
+                          readShard(buffer),
+                          readKeyedDocument(buffer),
+                          Encoding.readBytes(buffer),
+                          buffer.readBoolean())),
+              STORE_RESPONSE)
+          .withRouting(Routing.toOwner(MergeRequest::shard));
 
   private QuorumProtocol() {}
 }

@@ -16,6 +16,7 @@ import io.purgedb.replication.copy.Vote;
 import io.purgedb.storage.Store;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
+import io.purgedb.transport.Routing;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -29,24 +30,28 @@ public final class RestoreProtocol {
 
   /** Merges states into a copy, which responds after its sync. */
   private static final Method<MergeRequest, Vote> MERGE_BATCH =
-      new Method<>(
-          120,
-          new Codec<>(
-              (buffer, request) -> {
-                DocumentCodec.writeShard(buffer, request.shard());
-                Encoding.writeList(buffer, request.documents(), DocumentCodec::writeKeyedDocument);
-              },
-              buffer ->
-                  new MergeRequest(
-                      DocumentCodec.readShard(buffer),
-                      Encoding.readList(buffer, DocumentCodec::readKeyedDocument))),
-          new Codec<>(Vote::write, Vote::read));
+      new Method<MergeRequest, Vote>(
+              120,
+              new Codec<>(
+                  (buffer, request) -> {
+                    DocumentCodec.writeShard(buffer, request.shard());
+                    Encoding.writeList(
+                        buffer, request.documents(), DocumentCodec::writeKeyedDocument);
+                  },
+                  buffer ->
+                      new MergeRequest(
+                          DocumentCodec.readShard(buffer),
+                          Encoding.readList(buffer, DocumentCodec::readKeyedDocument))),
+              new Codec<>(Vote::write, Vote::read))
+          .withRouting(Routing.toOwner(MergeRequest::shard));
 
   /** Takes a database id. The sync keeps a restarted node from applying older metadata. */
-  private static final Method<Long, Boolean> AWAIT_FROZEN = createDatabaseMethod(121);
+  private static final Method<Long, Boolean> AWAIT_FROZEN =
+      createDatabaseMethod(121).withRouting(Routing.toAllWorkers());
 
   /** Takes the id of a former staging database, and syncs for the same reason. */
-  private static final Method<Long, Boolean> CONFIRM_PUBLISHED = createDatabaseMethod(123);
+  private static final Method<Long, Boolean> CONFIRM_PUBLISHED =
+      createDatabaseMethod(123).withRouting(Routing.toAllWorkers());
 
   private final QuorumContext context;
   private final LocalCopies copies;

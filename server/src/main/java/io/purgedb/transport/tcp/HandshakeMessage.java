@@ -17,7 +17,6 @@ import javax.crypto.spec.SecretKeySpec;
  * <pre>
  * int32     magic number, "PRGD"
  * int32     protocol version
- * int32     worker count
  * int32     node id of the sender
  * int32     lane index
  * int64     hash of the cluster id, or 0 if the sender has no metadata yet
@@ -25,14 +24,14 @@ import javax.crypto.spec.SecretKeySpec;
  * </pre>
  */
 record HandshakeMessage(
-    int version, int workerCount, int nodeId, int laneIndex, long clusterHash, byte[] challenge) {
+    int version, int nodeId, int laneIndex, long clusterHash, byte[] challenge) {
   /** Increase it in each release that changes a message. Release 0.1.0 has version 1. */
   static final int PROTOCOL_VERSION = 3;
 
   static final int PROOF_BYTES = 32;
 
   private static final int CHALLENGE_BYTES = 16;
-  static final int SIZE_BYTES = 5 * Integer.BYTES + Long.BYTES + CHALLENGE_BYTES;
+  static final int SIZE_BYTES = 4 * Integer.BYTES + Long.BYTES + CHALLENGE_BYTES;
 
   private static final int MAGIC_NUMBER = 0x50524744;
   private static final String PROOF_ALGORITHM = "HmacSHA256";
@@ -43,7 +42,6 @@ record HandshakeMessage(
     RANDOM.nextBytes(challenge);
     return new HandshakeMessage(
         PROTOCOL_VERSION,
-        transport.getWorkerCount(),
         transport.getNodeId(),
         laneIndex,
         transport.getClusterFence().getClusterHash(),
@@ -56,7 +54,6 @@ record HandshakeMessage(
     }
     HandshakeMessage localMessage =
         new HandshakeMessage(
-            input.readInt(),
             input.readInt(),
             input.readInt(),
             input.readInt(),
@@ -76,7 +73,7 @@ record HandshakeMessage(
    */
   void checkCompatibility(HandshakeMessage remote) {
     checkEqual("protocol version", remote.version, version);
-    checkEqual("cluster.worker_count", remote.workerCount, workerCount);
+
     checkEqual("lane index", remote.laneIndex, laneIndex);
     if (remote.nodeId == nodeId) {
       throw new DecoderException("the peer has this node's node_id, " + nodeId);
@@ -111,7 +108,6 @@ record HandshakeMessage(
     return ByteBuffer.allocate(SIZE_BYTES)
         .putInt(MAGIC_NUMBER)
         .putInt(version)
-        .putInt(workerCount)
         .putInt(nodeId)
         .putInt(laneIndex)
         .putLong(clusterHash)

@@ -24,7 +24,7 @@ final class ServerHandshake extends Handshake {
     // Also sent to an incompatible client, which then logs the difference.
     HandshakeMessage local =
         HandshakeMessage.create(
-            transport, Math.clamp(remote.laneIndex(), 0, transport.getSharedLane().index));
+            transport, Math.clamp(remote.laneIndex(), 0, TcpTransport.LANE_COUNT - 1));
     socket.writeAndFlush(local.encode());
     transport.getClusterFence().admitSocket(socket, remote.clusterHash());
     return local;

@@ -4,8 +4,8 @@ import io.netty.buffer.ByteBuf;
 import io.purgedb.runtime.linux.EpollEventLoop;
 import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.transport.Network;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -33,16 +33,15 @@ final class TcpNetwork implements Network {
 
   final EpollEventLoop loop;
   private final TcpTransport transport;
-  private final Lane ownLane;
-  private final Int2ObjectMap<Outbox> ownOutboxes = new Int2ObjectOpenHashMap<>();
-  private final Int2ObjectMap<Outbox> sharedOutboxes = new Int2ObjectOpenHashMap<>();
+  private final int channelIndex;
+  private final Long2ObjectMap<Outbox> outboxesByNodeAndLane = new Long2ObjectOpenHashMap<>();
   private final Queue<Outbox> openOutboxes = new ArrayDeque<>();
   private volatile @Nullable Listener listener;
 
-  TcpNetwork(Lane ownLane) {
-    this.ownLane = ownLane;
-    this.transport = ownLane.transport;
-    this.loop = ownLane.loop;
+  TcpNetwork(TcpTransport transport, int channelIndex, EpollEventLoop loop) {
+    this.transport = transport;
+    this.channelIndex = channelIndex;
+    this.loop = loop;
   }
 
   @Override
@@ -63,7 +62,7 @@ final class TcpNetwork implements Network {
     }
     ByteBuf frame = outbox.frame;
     if (frame == null) {
-      frame = Frame.allocate(ownLane.index);
+      frame = Frame.allocate(channelIndex);
       outbox.frame = frame;
       if (openOutboxes.isEmpty()) {
         loop.executeAfterIteration(this::submitFrames);
@@ -107,14 +106,14 @@ final class TcpNetwork implements Network {
   }
 
   private @Nullable Outbox findOutbox(int nodeId, WorkClass workClass) {
-    boolean isShared = transport.usesSharedLane(ownLane.index, workClass);
-    Int2ObjectMap<Outbox> outboxes = isShared ? sharedOutboxes : ownOutboxes;
-    Outbox outbox = outboxes.get(nodeId);
+    Lane lane = transport.selectLane(channelIndex, workClass);
+    long key = (long) nodeId * TcpTransport.LANE_COUNT + lane.index;
+    Outbox outbox = outboxesByNodeAndLane.get(key);
     if (outbox == null) {
-      Peer peer = (isShared ? transport.getSharedLane() : ownLane).findPeer(nodeId);
+      Peer peer = lane.findPeer(nodeId);
       if (peer != null) {
         outbox = new Outbox(peer);
-        outboxes.put(nodeId, outbox);
+        outboxesByNodeAndLane.put(key, outbox);
       }
     }
     return outbox;

@@ -24,17 +24,22 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TcpTransport {
 
+  static final int METADATA_CHANNEL = 255;
+  static final int LANE_COUNT = 3;
+  private static final int METADATA_LANE = 0;
+  private static final int REQUEST_LANE = 1;
+  private static final int BACKGROUND_LANE = 2;
+
   private final int nodeId;
   private final String secret;
   private final ClusterFence clusterFence = new ClusterFence();
   private final @Nullable MutualTls tls;
   private final EpollEventLoop metadataLoop;
 
-  /** Indexed by channel: the workers in order, then the metadata group. */
+  private final TcpNetwork metadataNetwork;
   private final List<TcpNetwork> networks = new ArrayList<>();
 
-  /** The lane of each channel, and then the shared lane. */
-  private final List<Lane> lanes = new ArrayList<>();
+  private final List<Lane> lanes;
 
   private volatile Map<Integer, InetSocketAddress> addresses = Map.of();
 
@@ -44,17 +49,21 @@ public final class TcpTransport {
       @Nullable MutualTls tls,
       List<EpollEventLoop> workerLoops,
       EpollEventLoop metadataLoop,
-      EpollEventLoop networkLoop) {
+      EpollEventLoop requestLoop,
+      EpollEventLoop backgroundLoop) {
     this.nodeId = nodeId;
     this.secret = secret;
     this.tls = tls;
     this.metadataLoop = metadataLoop;
     for (EpollEventLoop loop : workerLoops) {
-      lanes.add(new Lane(this, lanes.size(), loop));
+      networks.add(new TcpNetwork(this, networks.size(), loop));
     }
-    lanes.add(new Lane(this, lanes.size(), metadataLoop));
-    lanes.forEach(lane -> networks.add(new TcpNetwork(lane)));
-    lanes.add(new Lane(this, lanes.size(), networkLoop));
+    metadataNetwork = new TcpNetwork(this, METADATA_CHANNEL, metadataLoop);
+    lanes =
+        List.of(
+            new Lane(this, METADATA_LANE, metadataLoop),
+            new Lane(this, REQUEST_LANE, requestLoop),
+            new Lane(this, BACKGROUND_LANE, backgroundLoop));
   }
 
   public Network getWorkerNetwork(int workerIndex) {
@@ -66,7 +75,7 @@ public final class TcpTransport {
   }
 
   public Network getMetadataNetwork() {
-    return networks.getLast();
+    return metadataNetwork;
   }
 
   /**
@@ -125,10 +134,6 @@ public final class TcpTransport {
     return nodeId;
   }
 
-  int getWorkerCount() {
-    return networks.size() - 1;
-  }
-
   String getSecret() {
     return secret;
   }
@@ -141,30 +146,28 @@ public final class TcpTransport {
     return lanes.get(laneIndex);
   }
 
-  Lane getSharedLane() {
-    return lanes.getLast();
-  }
-
   /** Returns the channels that send on {@code lane}. */
   List<TcpNetwork> listNetworks(Lane lane) {
-    return lane.index < networks.size()
-        ? List.of(networks.get(lane.index))
-        : networks.subList(0, getWorkerCount());
+    return lane.index == METADATA_LANE ? List.of(metadataNetwork) : networks;
   }
 
-  /** Background work keeps to its worker's lane, so that no request queues behind it. */
-  boolean usesSharedLane(int channelIndex, WorkClass workClass) {
-    return channelIndex < getWorkerCount()
-        && workClass != WorkClass.CATCH_UP
-        && workClass != WorkClass.MAINTENANCE;
+  Lane selectLane(int channelIndex, WorkClass workClass) {
+    if (channelIndex == METADATA_CHANNEL) {
+      return lanes.get(METADATA_LANE);
+    }
+    boolean isBackground = workClass == WorkClass.CATCH_UP || workClass == WorkClass.MAINTENANCE;
+    return lanes.get(isBackground ? BACKGROUND_LANE : REQUEST_LANE);
   }
 
   long countSocketWrites() {
     return lanes.stream().mapToLong(Lane::countSocketWrites).sum();
   }
 
+  /** Returns the receiver of the frames of a remote channel. */
   TcpNetwork getNetwork(int channelIndex) {
-    return networks.get(channelIndex);
+    return channelIndex == METADATA_CHANNEL
+        ? metadataNetwork
+        : networks.get(channelIndex % networks.size());
   }
 
   @Nullable InetSocketAddress findAddress(int peerNodeId) {

@@ -27,16 +27,10 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.params.Parameter;
-import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.EnumSource;
 
 @Timeout(60)
-@ParameterizedClass
-@EnumSource(names = {"READ", "CATCH_UP"})
 class TcpTransportTest {
-  /** Selects the lane. */
-  @Parameter WorkClass workClass;
+  private WorkClass workClass = WorkClass.READ;
 
   private static final String SECRET = "0123456789abcdef0123456789abcdef";
 
@@ -65,6 +59,7 @@ class TcpTransportTest {
               null,
               loops.subList(0, workerCount),
               loops.get(workerCount),
+              loops.getLast(),
               loops.getLast());
       nodes.add(this);
       for (int index = 0; index <= workerCount; index++) {
@@ -89,13 +84,18 @@ class TcpTransportTest {
             }
           };
       CompletableFuture.runAsync(
-              () -> transport.getNetwork(channelIndex).setListener(listener),
-              loops.get(channelIndex))
+              () -> getNetwork(channelIndex).setListener(listener), loops.get(channelIndex))
           .join();
     }
 
     <T> T callOnLoop(int channelIndex, Supplier<T> task) {
       return CompletableFuture.supplyAsync(task, loops.get(channelIndex)).join();
+    }
+
+    Network getNetwork(int channelIndex) {
+      return channelIndex == loops.size() - 2
+          ? transport.getMetadataNetwork()
+          : transport.getWorkerNetwork(channelIndex);
     }
 
     void addPeer(TestNode peer) {
@@ -106,8 +106,7 @@ class TcpTransportTest {
       return callOnLoop(
           channelIndex,
           () ->
-              transport
-                  .getNetwork(channelIndex)
+              getNetwork(channelIndex)
                   .send(targetNodeId, workClass, buffer -> buffer.writeBytes(bytes)));
     }
 
@@ -230,8 +229,13 @@ class TcpTransportTest {
   }
 
   @Test
-  void refusesADifferentWorkerCount() throws Exception {
-    assertRefused(new TestNode(1, SECRET, 3, 0), 1);
+  void deliversBackgroundWorkToANodeWithFewerWorkers() throws Exception {
+    TestNode client = new TestNode(1, SECRET, 3, 0);
+    TestNode server = startNode(0);
+    client.addPeer(server);
+    workClass = WorkClass.CATCH_UP;
+    assertThat(client.send(2, 0, new byte[1])).isTrue();
+    assertThat(server.messages.take().channelIndex()).isZero();
   }
 
   @Test
@@ -261,9 +265,9 @@ class TcpTransportTest {
   @Test
   void refusesTheHandshakeOfRelease010() {
     HandshakeMessage local =
-        new HandshakeMessage(HandshakeMessage.PROTOCOL_VERSION, 2, 0, 0, 0, new byte[16]);
+        new HandshakeMessage(HandshakeMessage.PROTOCOL_VERSION, 0, 0, 0, new byte[16]);
     assertThatThrownBy(
-            () -> local.checkCompatibility(new HandshakeMessage(1, 2, 1, 0, 0, new byte[16])))
+            () -> local.checkCompatibility(new HandshakeMessage(1, 1, 0, 0, new byte[16])))
         .hasMessageContaining("protocol version is 1");
   }
 

@@ -35,6 +35,11 @@ public record ClusterConfig(
     this(nodeCount, 0, workerCount, shardCount, revsLimit, routing, worker);
   }
 
+  /** The nodes 3, 5 and so on are larger machines, with one more worker. */
+  public int getWorkerCount(int nodeId) {
+    return nodeId >= 3 ? workerCount + nodeId % 2 : workerCount;
+  }
+
   /** Returns limits so small that expiry, reseed, stemming and compaction occur within seconds. */
   public static ClusterConfig createRandom(RandomGenerator random) {
     ReplicationConfig.Expiry expiry =

@@ -154,7 +154,7 @@ final class OperatorFaults {
   /** Returns whether every store of {@code node} has been marked complete since it opened. */
   private boolean hasCompleteMarkers(SimulatedNode node) {
     return node.hasRecovered()
-        && IntStream.range(0, cluster.config.workerCount())
+        && IntStream.range(0, cluster.config.getWorkerCount(node.id))
             .mapToObj(index -> node.disk.openMarker(Path.of("/data/worker" + index, "store")))
             .allMatch(marker -> new SyncMarker(marker).isComplete());
   }

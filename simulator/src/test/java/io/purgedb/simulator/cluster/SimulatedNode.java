@@ -16,6 +16,7 @@ import io.purgedb.storage.ShardStore;
 import io.purgedb.testing.SimulatedEventLoop;
 import io.purgedb.testing.SimulatedFileSystem;
 import io.purgedb.testing.SimulatedProcess;
+import io.purgedb.transport.Rpc;
 import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -143,7 +144,7 @@ public final class SimulatedNode {
     process.crash();
     SimulatedFileSystem.Snapshot formerDirectory = disk.createSnapshot();
     List<Runnable> steps = new ArrayList<>(List.of(() -> restoreDisk(formerDirectory)));
-    for (int index = 0; index < cluster.config.workerCount(); index++) {
+    for (int index = 0; index < cluster.config.getWorkerCount(id); index++) {
       Path directory = Path.of("/data/worker" + index, "store");
       for (int field : IntStream.range(0, Marker.FIELD_COUNT).toArray()) {
         long value = disk.openMarker(directory).get(field);
@@ -308,7 +309,7 @@ public final class SimulatedNode {
   private void openWorkers() {
     ClusterConfig config = cluster.config;
     try {
-      for (int index = 0; index < config.workerCount(); index++) {
+      for (int index = 0; index < config.getWorkerCount(id); index++) {
         SimulatedEventLoop loop = process.createLoop();
         workers.add(
             new Worker(
@@ -318,13 +319,14 @@ public final class SimulatedNode {
                 metadata,
                 Path.of("/data/worker" + index),
                 index,
-                config.workerCount(),
+                config.getWorkerCount(id),
                 config.worker()));
       }
     } catch (IOException exception) {
       clientLoop.halt(exception);
       return;
     }
+    Rpc.connectWorkers(workers.stream().map(worker -> worker.getParts().rpc()).toList());
     DocumentCoordinator documents =
         new DocumentCoordinator(
             workers.stream().map(Worker::getReplication).toList(), config.routing());
