@@ -3,7 +3,6 @@ package io.purgedb.index;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
-import java.time.Duration;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -15,12 +14,18 @@ class FileReuseTest {
     IndexFixture fixture = new IndexFixture(1, IndexFixture.createConfig(4, 1 << 20, 1000));
     fixture.indexDisk.setUnerasedReleaseListener(
         "ecretterm", () -> fail("a deleted file has the term"));
+    // The size of the index bounds that of its spare files.
+    for (int index = 0; index < 100; index++) {
+      fixture.write("earlier" + index, "word" + index);
+    }
+    fixture.waitUntilIdle();
+    fixture.scheduler.await(fixture.compactIndexes());
     fixture.write("purged", "secretterm");
     // Only one live segment has the term, so a second file with it is a spare one.
     for (int index = 0; fixture.indexDisk.findFilesContaining("ecretterm").size() < 2; index++) {
       assertThat(index).isLessThan(200);
       fixture.write("id" + index, "other");
-      fixture.scheduler.runFor(Duration.ofMillis(300));
+      fixture.waitUntilIdle();
     }
     fixture.purge("purged");
     fixture.waitUntilIdle();

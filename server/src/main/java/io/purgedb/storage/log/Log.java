@@ -12,7 +12,6 @@ import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.storage.StoreConfig;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -34,33 +33,6 @@ public final class Log {
 
   /** The records of one purge. A batch with no more, and no successor, indicates a lone client. */
   private static final int IDLE_RECORD_COUNT = 2;
-
-  /** A future that completes in the class of the work that waits for it. */
-  private record Waiter(WorkClass workClass, CompletableFuture<Void> future) {}
-
-  /** The records from {@code position} that are not yet synced, and those who wait for them. */
-  private static final class Batch {
-    final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
-    ByteBuf buffer = createBuffer();
-    long position;
-    int recordCount;
-
-    long getEndPosition() {
-      return position + buffer.writerIndex();
-    }
-
-    void reset(long newPosition) {
-      buffer = clearBuffer(buffer);
-      position = newPosition;
-      recordCount = 0;
-    }
-
-    CompletableFuture<Void> addWaiter() {
-      CompletableFuture<Void> waiter = new CompletableFuture<>();
-      waiters.add(new Waiter(WorkClass.getCurrent(), waiter));
-      return waiter;
-    }
-  }
 
   private final EventLoop loop;
   private final SegmentFiles files;
@@ -358,7 +330,7 @@ public final class Log {
                   batch
                       .waiters
                       .remove()
-                      .future
+                      .future()
                       .completeExceptionally(SegmentFiles.createClosedFailure());
                 }
               }
@@ -445,8 +417,8 @@ public final class Log {
     marker.setSyncedPosition(syncedPosition);
     isIdle = openBatch.recordCount == 0 && closedBatch.recordCount - 1 <= IDLE_RECORD_COUNT;
     while (!closedBatch.waiters.isEmpty()) {
-      Waiter waiter = closedBatch.waiters.remove();
-      loop.runAs(waiter.workClass, () -> waiter.future.complete(null));
+      Batch.Waiter waiter = closedBatch.waiters.remove();
+      loop.runAs(waiter.workClass(), () -> waiter.future().complete(null));
     }
     isCommitPending = false;
     scheduleCommit();
@@ -474,7 +446,7 @@ public final class Log {
         });
   }
 
-  private static ByteBuf clearBuffer(ByteBuf buffer) {
+  static ByteBuf clearBuffer(ByteBuf buffer) {
     return buffer.capacity() > MAX_RETAINED_BUFFER_BYTES ? createBuffer() : buffer.clear();
   }
 }

@@ -1,0 +1,33 @@
+package io.purgedb.storage.log;
+
+import io.netty.buffer.ByteBuf;
+import io.purgedb.runtime.scheduler.WorkClass;
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+
+/** The records from {@code position} that are not yet synced, and those who wait for them. */
+final class Batch {
+  /** A future that completes in the class of the work that waits for it. */
+  record Waiter(WorkClass workClass, CompletableFuture<Void> future) {}
+
+  final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+  ByteBuf buffer = Log.createBuffer();
+  long position;
+  int recordCount;
+
+  long getEndPosition() {
+    return position + buffer.writerIndex();
+  }
+
+  void reset(long newPosition) {
+    buffer = Log.clearBuffer(buffer);
+    position = newPosition;
+    recordCount = 0;
+  }
+
+  CompletableFuture<Void> addWaiter() {
+    CompletableFuture<Void> waiter = new CompletableFuture<>();
+    waiters.add(new Waiter(WorkClass.getCurrent(), waiter));
+    return waiter;
+  }
+}
