@@ -20,7 +20,7 @@ class LargeDocumentTest {
     fixture.write("a", text);
     fixture.await(fixture.manager.awaitCurrent(fixture.copy, IndexFixture.TEXT_INDEX));
     assertThat(fixture.getStatus(IndexFixture.TEXT_INDEX).heapSizeBytes())
-        .isLessThan(3L * text.length());
+        .isLessThan(9L * text.length());
     for (int round = 0; round < 3; round++) {
       assertThat(fixture.countHits("w7")).isEqualTo(2);
       assertThat(fixture.countHits("w5999-w0 NOT former")).isEqualTo(1);

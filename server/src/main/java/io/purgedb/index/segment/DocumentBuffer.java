@@ -21,6 +21,8 @@ public final class DocumentBuffer extends PostingBuffer {
   /** The value of a term's record has one bit for each document. */
   static final int MAX_BATCH_DOCUMENT_COUNT = Integer.SIZE;
 
+  private static final int BUDGET_WEIGHT = 8;
+  private static final int RECORD_BYTES_PER_BYTE = 3;
   private static final int FLUSH_BYTES_PER_BYTE = 14;
 
   private final TextAnalyzer analyzer;
@@ -54,7 +56,7 @@ public final class DocumentBuffer extends PostingBuffer {
 
   @Override
   TermIterator iterateTerms() {
-    TermRecords records = new TermRecords(0);
+    TermRecords records = new TermRecords(Math.toIntExact(RECORD_BYTES_PER_BYTE * contentBytes));
     new TermCollector(records).collectTerms();
     return records.iterateSorted(
         (documentBits, newNumbers, postings) -> {
@@ -76,9 +78,12 @@ public final class DocumentBuffer extends PostingBuffer {
     return FLUSH_BYTES_PER_BYTE * contentBytes;
   }
 
+  /**
+   * It counts the documents several times, because those that wait long reach the old generation.
+   */
   @Override
   long getHeapSizeBytes() {
-    return super.getHeapSizeBytes() + contentBytes;
+    return super.getHeapSizeBytes() + BUDGET_WEIGHT * contentBytes;
   }
 
   /** Adds one record for each distinct term. A key of its map is a record plus 1. */
