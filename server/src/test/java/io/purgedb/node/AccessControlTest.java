@@ -100,7 +100,17 @@ final class AccessControlTest {
     // A route outside a database that needs no admin must reveal and change no data of others.
     assertThat(publicRoutes)
         .containsExactlyInAnyOrder(
-            "GET /_up", "GET /_session", "POST /_session", "DELETE /_session");
+            "GET /_up",
+            "GET /_session",
+            "POST /_session",
+            "DELETE /_session",
+            "GET /_utils",
+            "GET /_utils/status.css",
+            "GET /_utils/status.js",
+            "GET /_utils/elements.js",
+            "GET /_utils/latency.js",
+            "GET /_utils/receipts.js",
+            "GET /_utils/session.js");
     assertThat(userRoutes)
         .containsExactlyInAnyOrder(
             "GET /",
@@ -120,6 +130,7 @@ final class AccessControlTest {
             route ->
                 route.matches(
                     "(PUT|DELETE) /\\{db}/(\\{id}|_local)(/.*)?|(POST|PUT) /\\{db}/_design/\\{name}/_.*"
+                        + "|POST /\\{db}/_partition/[^/]+/(_all_docs|_explain|_find|_design/[^/]+/_nouveau/[^/]+)"
                         + "|POST /\\{db}(/_(all_docs|bulk_docs|bulk_get|changes|design_docs|local_docs"
                         + "|ensure_full_commit|explain|find|missing_revs|revs_diff))?"));
   }
