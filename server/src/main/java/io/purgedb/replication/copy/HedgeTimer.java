@@ -29,11 +29,19 @@ public final class HedgeTimer {
   private static final long MIN_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
   private static final double DELAY_QUANTILE = 0.95;
 
+  /**
+   * Applies above the target delay. A lower quantile would exhaust the budget, and the slowest
+   * operations would then be no likelier to hedge than the others.
+   */
+  private static final double MIN_DELAY_QUANTILE = 0.9;
+
+  private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
   /** The relative step of the stochastic approximation of {@link #DELAY_QUANTILE}. */
   private static final double DELAY_STEP = 1.0 / 128;
 
   private final EventLoop loop;
-  private final long maxDelayNanos;
+  private final long targetDelayNanos;
   private final ArrayDeque<Entry> entries = new ArrayDeque<>();
   private long delayNanos = MIN_DELAY_NANOS;
 
@@ -42,9 +50,9 @@ public final class HedgeTimer {
 
   private boolean isTickScheduled;
 
-  HedgeTimer(EventLoop loop, long maxDelayNanos) {
+  HedgeTimer(EventLoop loop, long targetDelayNanos) {
     this.loop = loop;
-    this.maxDelayNanos = maxDelayNanos;
+    this.targetDelayNanos = targetDelayNanos;
   }
 
   public void watch(Operation operation, long nowNanos) {
@@ -57,9 +65,10 @@ public final class HedgeTimer {
 
   /** Adapts the delay to a finished operation, and adds to the budget. */
   public void recordLatency(long latencyNanos) {
-    double direction = latencyNanos > delayNanos ? DELAY_QUANTILE : DELAY_QUANTILE - 1;
+    double quantile = delayNanos > targetDelayNanos ? MIN_DELAY_QUANTILE : DELAY_QUANTILE;
+    double direction = latencyNanos > delayNanos ? quantile : quantile - 1;
     long stepNanos = (long) (direction * DELAY_STEP * delayNanos);
-    delayNanos = Math.clamp(delayNanos + stepNanos, MIN_DELAY_NANOS, maxDelayNanos);
+    delayNanos = Math.clamp(delayNanos + stepNanos, MIN_DELAY_NANOS, MAX_DELAY_NANOS);
     tokenCount = Math.min(tokenCount + 1, MAX_HEDGE_BURST_COUNT * OPERATIONS_PER_HEDGE);
   }
 

@@ -16,13 +16,13 @@ public final class QuorumContext {
   /** The observed latency of one type of call in one work class. */
   public record Hop(HedgeTimer timer, ResponseTimes responseTimes) {}
 
-  /** With these bounds, a read that is hedged on either hop can still finish within 50 ms. */
-  private static final long MAX_QUORUM_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(14);
+  /** With these hedge delays, a read that is hedged on either hop can still finish within 50 ms. */
+  private static final long TARGET_QUORUM_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(14);
 
-  private static final long MAX_FORWARDING_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(22);
+  private static final long TARGET_FORWARDING_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(22);
 
   /** The other work classes have no latency limit, and queue for longer. */
-  private static final long MAX_NON_READ_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long TARGET_NON_READ_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private final EventLoop loop;
   private final Rpc rpc;
@@ -34,18 +34,18 @@ public final class QuorumContext {
     this.loop = loop;
     this.rpc = rpc;
     this.retryPolicy = retryPolicy;
-    quorumHops = createHops(loop, MAX_QUORUM_DELAY_NANOS);
-    forwardingHops = createHops(loop, MAX_FORWARDING_DELAY_NANOS);
+    quorumHops = createHops(loop, TARGET_QUORUM_DELAY_NANOS);
+    forwardingHops = createHops(loop, TARGET_FORWARDING_DELAY_NANOS);
   }
 
-  private static Map<WorkClass, Hop> createHops(EventLoop loop, long maxReadDelayNanos) {
+  private static Map<WorkClass, Hop> createHops(EventLoop loop, long targetReadDelayNanos) {
     Map<WorkClass, Hop> hops = new EnumMap<>(WorkClass.class);
     for (WorkClass workClass : WorkClass.values()) {
-      long maxDelayNanos =
-          workClass == WorkClass.READ ? maxReadDelayNanos : MAX_NON_READ_DELAY_NANOS;
+      long targetDelayNanos =
+          workClass == WorkClass.READ ? targetReadDelayNanos : TARGET_NON_READ_DELAY_NANOS;
       hops.put(
           workClass,
-          new Hop(new HedgeTimer(loop, maxDelayNanos), new ResponseTimes(loop.getNanos())));
+          new Hop(new HedgeTimer(loop, targetDelayNanos), new ResponseTimes(loop.getNanos())));
     }
     return hops;
   }
