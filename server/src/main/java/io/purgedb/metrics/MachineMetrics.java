@@ -33,10 +33,14 @@ public record MachineMetrics(DiskStatistics disk, Map<String, Instant> certifica
         .name("purgedb_certificate_expiry_timestamp_seconds")
         .help("The earliest expiry in a certificate file.")
         .labelNames("setting")
-        .callback(callback -> {
- certificateExpiryTimes.forEach((setting, time) -> callback.call((double) time.getEpochSecond(), setting));
- if (certificateExpiryTimes.isEmpty()) { callback.call(Double.POSITIVE_INFINITY, "none"); }
- })
+        .callback(
+            callback -> {
+              certificateExpiryTimes.forEach(
+                  (setting, time) -> callback.call((double) time.getEpochSecond(), setting));
+              if (certificateExpiryTimes.isEmpty()) {
+                callback.call(Double.POSITIVE_INFINITY, "none");
+              }
+            })
         .register(registry);
   }
 

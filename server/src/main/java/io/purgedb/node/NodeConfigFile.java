@@ -70,7 +70,8 @@ public final class NodeConfigFile {
       if (root.has(TUNING)) {
         throw new ConfigException(TUNING + " is not a known setting");
       }
-      Tuning tuning = Tuning.parse(root.deepCopy().retain(Tuning.KEYS));
+      Tuning tuning =
+          Tuning.parse(root.deepCopy().retain(Tuning.KEYS), root.at("/cluster/nodes").size());
       return MAPPER.treeToValue(root.remove(Tuning.KEYS).putPOJO(TUNING, tuning), NodeConfig.class);
     } catch (ConfigException failure) {
       throw new ConfigException(file + ": " + failure.getMessage());

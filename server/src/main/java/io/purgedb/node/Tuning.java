@@ -20,13 +20,23 @@ public record Tuning(ObjectNode source, Worker.Config worker, WriteRouting write
   static final List<String> KEYS =
       List.of("erasure_deadline", "write_routing", "storage", "checkpoint_expiry", "catch_up");
 
-  public static final Tuning DEFAULT = parse(JsonNodeFactory.instance.objectNode());
+  public static final Tuning DEFAULT = parse(JsonNodeFactory.instance.objectNode(), 1);
+
+  /**
+   * From this many nodes, a worker is busy only if many clients are, so a longer commit interval
+   * saves CPU and costs no throughput. See journal/disk-writes.md.
+   */
+  private static final int LARGE_CLUSTER_NODE_COUNT = 12;
+
+  private static final int LARGE_CLUSTER_COMMIT_INTERVAL_MILLIS = 5;
 
   /** A catch-up rate that no worker reaches. */
   private static final int UNLIMITED_RATE = 1_000_000_000;
 
-  /** Validates {@code source}, which holds only {@link #KEYS}. */
-  static Tuning parse(ObjectNode source) {
+  /**
+   * Validates {@code source}, which holds only {@link #KEYS}, for a cluster of {@code nodeCount}.
+   */
+  static Tuning parse(ObjectNode source, int nodeCount) {
     SettingReader reader = new SettingReader(source);
     ReplicationConfig replication = ReplicationConfig.DEFAULT;
     Duration erasureDeadline =
@@ -38,7 +48,7 @@ public record Tuning(ObjectNode source, Worker.Config worker, WriteRouting write
     ReplicationConfig.Expiry expiry = readExpiry(reader, replication.expiry());
     Worker.Config worker =
         new Worker.Config(
-            readStore(reader),
+            readStore(reader, nodeCount),
             new ReplicationConfig(
                 replication.requestTimeout(),
                 replication.syncPeriod(),
@@ -53,12 +63,14 @@ public record Tuning(ObjectNode source, Worker.Config worker, WriteRouting write
     return new Tuning(source, worker, writeRouting);
   }
 
-  private static StoreConfig readStore(SettingReader reader) {
+  private static StoreConfig readStore(SettingReader reader, int nodeCount) {
     StoreConfig defaults = StoreConfig.DEFAULT;
     Duration commitInterval =
         reader.readDuration(
             "storage.commit_interval",
-            Duration.ofNanos(defaults.commitIntervalNanos()),
+            nodeCount >= LARGE_CLUSTER_NODE_COUNT
+                ? Duration.ofMillis(LARGE_CLUSTER_COMMIT_INTERVAL_MILLIS)
+                : Duration.ofNanos(defaults.commitIntervalNanos()),
             "0ms",
             "100ms");
     return new StoreConfig(

@@ -33,6 +33,18 @@ class NodeConfigFileTest {
     return NodeConfigFile.read(Files.writeString(directory.resolve("node.yaml"), yaml));
   }
 
+  @ParameterizedTest
+  @CsvSource({"11, 2000000", "12, 5000000"})
+  void defaultCommitIntervalDependsOnClusterSize(int nodeCount, long expectedNanos)
+      throws Exception {
+    StringBuilder members = new StringBuilder("{id: 0, port: 7000},");
+    for (int nodeId = 3; nodeId < nodeCount; nodeId++) {
+      members.append("{id: %d, port: %d},".formatted(nodeId, 7000 + nodeId));
+    }
+    NodeConfig config = readConfig(YAML.replace("{id: 0, port: 7000},", members));
+    assertThat(config.tuning().worker().store().commitIntervalNanos()).isEqualTo(expectedNanos);
+  }
+
   @Test
   void listensOnLoopbackByDefault() throws IOException {
     NodeConfig config = readConfig(YAML);

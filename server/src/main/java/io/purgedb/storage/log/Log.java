@@ -34,6 +34,12 @@ public final class Log {
   /** The records of one purge. A batch with no more, and no successor, indicates a lone client. */
   private static final int IDLE_RECORD_COUNT = 2;
 
+  /**
+   * After this many such batches in a row, commits ignore their interval. Independent clients often
+   * cause a single one.
+   */
+  private static final int MIN_IDLE_BATCH_COUNT = 4;
+
   private final EventLoop loop;
   private final SegmentFiles files;
   private final SyncMarker marker;
@@ -52,7 +58,7 @@ public final class Log {
   private long syncedPosition;
   private long sealedPosition;
   private long nextCommitNanos;
-  private boolean isIdle = true;
+  private int idleBatchCount = MIN_IDLE_BATCH_COUNT;
   private boolean isCommitPending;
   private boolean isAwaitingSpace;
   private boolean isSealRequested;
@@ -342,7 +348,8 @@ public final class Log {
       return;
     }
     isCommitPending = true;
-    long delayNanos = isIdle ? 0 : nextCommitNanos - loop.getNanos();
+    long delayNanos =
+        idleBatchCount == MIN_IDLE_BATCH_COUNT ? 0 : nextCommitNanos - loop.getNanos();
     if (delayNanos > 0) {
       loop.schedule(WorkClass.WRITE, delayNanos, this::closeBatch);
     } else {
@@ -415,7 +422,8 @@ public final class Log {
     sealedPosition = closedBatch.position;
     syncedPosition = closedBatch.getEndPosition();
     marker.setSyncedPosition(syncedPosition);
-    isIdle = openBatch.recordCount == 0 && closedBatch.recordCount - 1 <= IDLE_RECORD_COUNT;
+    boolean isIdle = openBatch.recordCount == 0 && closedBatch.recordCount - 1 <= IDLE_RECORD_COUNT;
+    idleBatchCount = isIdle ? Math.min(idleBatchCount + 1, MIN_IDLE_BATCH_COUNT) : 0;
     while (!closedBatch.waiters.isEmpty()) {
       Batch.Waiter waiter = closedBatch.waiters.remove();
       loop.runAs(waiter.workClass(), () -> waiter.future().complete(null));

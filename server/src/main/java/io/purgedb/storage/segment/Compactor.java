@@ -39,7 +39,7 @@ final class Compactor {
   private static final int MAX_UNSYNCED_STEP_COUNT = 16;
 
   /** The share of the configured scan rate at the lowest pressure. */
-  private static final double MIN_RATE_SHARE = 0.125;
+  private static final double MIN_RATE_SHARE = 1.0 / 32;
 
   private static final int WINDOW_BYTES = 256 << 10;
   private static final int STEP_OVERREAD_BYTES = 8 << 10;
@@ -372,7 +372,7 @@ final class Compactor {
   /** Returns the least duration of a step, which falls as the pressure rises. */
   private long computeStepNanos(long scannedBytes) {
     double rateShare =
-        isRewriting() || !files.hasFreeSpace() ? 1 : Math.max(MIN_RATE_SHARE, pressure);
+        isRewriting() || !files.hasFreeSpace() ? 1 : Math.max(MIN_RATE_SHARE, pressure * pressure);
     double stepSeconds =
         pressure >= 1 ? 0 : scannedBytes / (rateShare * config.compactionBytesPerSecond());
     return (long) (stepSeconds * TimeUnit.SECONDS.toNanos(1));
