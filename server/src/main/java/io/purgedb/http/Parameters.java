@@ -12,8 +12,14 @@ import tools.jackson.databind.JsonNode;
 /** The query parameters of a request. An invalid value raises 400 {@code query_parse_error}. */
 public final class Parameters {
   private final Map<String, String> values;
+  private final Map<String, JsonNode> trees;
 
   public Parameters(Map<String, String> values) {
+    this(values, Map.of());
+  }
+
+  private Parameters(Map<String, String> values, Map<String, JsonNode> trees) {
+    this.trees = trees;
     this.values = values;
   }
 
@@ -22,11 +28,17 @@ public final class Parameters {
         400, "query_parse_error", "Invalid value for `" + name + "`: expected " + expected + ".");
   }
 
-  /** Returns these parameters, and those of {@code defaults} that they lack. */
-  public Parameters withDefaults(Map<String, String> defaults) {
+  /**
+   * Returns these parameters, and those of {@code defaults} that they lack. {@code parsedDefaults}
+   * has the trees of some of them.
+   */
+  public Parameters withDefaults(
+      Map<String, String> defaults, Map<String, JsonNode> parsedDefaults) {
     Map<String, String> merged = new HashMap<>(defaults);
     merged.putAll(values);
-    return new Parameters(merged);
+    Map<String, JsonNode> mergedTrees = new HashMap<>(parsedDefaults);
+    mergedTrees.keySet().removeAll(values.keySet());
+    return new Parameters(merged, mergedTrees);
   }
 
   public Set<String> getNames() {
@@ -85,7 +97,9 @@ public final class Parameters {
       String value = values.get(name);
       if (value != null) {
         try {
-          return Json.parse(value.getBytes(StandardCharsets.UTF_8));
+          return trees.containsKey(name)
+              ? trees.get(name)
+              : Json.parse(value.getBytes(StandardCharsets.UTF_8));
         } catch (DatabaseException exception) {
           throw createError(name, "a JSON value");
         }

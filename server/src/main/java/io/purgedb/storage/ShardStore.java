@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * Update and purge sequences start above 0 and have gaps; see {@link Sequences}.
  */
 public interface ShardStore {
+  /** From this size, work reserves the memory of a document. Smaller ones are bounded by count. */
+  int LARGE_RECORD_BYTES = 64 << 10;
+
   /** Flag: the document has a leaf. */
   int HAS_LEAVES = 1;
 
@@ -84,11 +87,14 @@ public interface ShardStore {
 
   /**
    * Loads the state that is current when the future completes, so a dependent stage may call {@link
-   * #put} with it. A cached record yields a completed future. An unknown key yields {@link
-   * Document#createAbsent}. A damaged record changes {@link #getIntegrityId} and fails the future
-   * with status 503, as does a dropped copy.
+   * #put} with it. A small cached record yields a completed future, and a large one may wait for
+   * memory. An unknown key yields {@link Document#createAbsent}. A damaged record changes {@link
+   * #getIntegrityId} and fails the future with status 503, as does a dropped copy.
    */
   CompletableFuture<Document> load(DocumentKey key, boolean needsFullHistory);
+
+  /** Returns the size of the current records of {@code key} without reading them, or 0 for none. */
+  long getRecordSizeBytes(DocumentKey key);
 
   /**
    * Replaces the current state of {@code next.key()} and gives it a new update sequence. If {@link

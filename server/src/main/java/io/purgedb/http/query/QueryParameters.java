@@ -26,14 +26,18 @@ final class QueryParameters {
       return request.getParameters();
     }
     Map<String, String> bodyValues = new HashMap<>();
+    Map<String, JsonNode> trees = new HashMap<>();
     for (Map.Entry<String, JsonNode> member : request.parseJsonObject().properties()) {
       JsonNode value = member.getValue();
+      if (value.isContainer()) {
+        trees.put(member.getKey(), value);
+      }
       if (!value.isNull()) {
         boolean isText = value.isString() && !JSON_NAMES.contains(member.getKey());
         bodyValues.put(member.getKey(), isText ? value.stringValue() : value.toString());
       }
     }
-    return request.getParameters().withDefaults(bodyValues);
+    return request.getParameters().withDefaults(bodyValues, trees);
   }
 
   /** Returns a handler that parses and plans a large request on another thread. */

@@ -8,7 +8,10 @@ import io.purgedb.replication.copy.ReplicaSet;
 import io.purgedb.replication.copy.ShardCopy;
 import io.purgedb.replication.quorum.ForwardedRead.Request;
 import io.purgedb.replication.quorum.ForwardedRead.Response;
+import io.purgedb.runtime.memory.MemoryPool;
+import io.purgedb.storage.ShardStore;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Starts the document reads of one worker, and serves those that other nodes forward to it. */
 public final class DocumentReader {
@@ -33,7 +36,7 @@ public final class DocumentReader {
         return new ForwardedRead(context, replicaSet, request, order, nowNanos).start();
       }
     }
-    return QuorumRead.start(context, replicaSet, request);
+    return readQuorum(copies.findCopy(request.shard()), replicaSet, request);
   }
 
   private CompletableFuture<Response> serveForwardedRead(Request request) {
@@ -42,7 +45,23 @@ public final class DocumentReader {
     if (replicaSet == null) {
       throw copies.createRefusal(request.shard());
     }
-    return QuorumRead.start(context, replicaSet, request)
+    return readQuorum(copy, replicaSet, request)
         .thenApply(document -> new Response(copy.isStale(), document));
+  }
+
+  /**
+   * A read retains a response of each copy until two agree, so a large one first waits for memory.
+   */
+  private CompletableFuture<Document> readQuorum(
+      @Nullable ShardCopy copy, ReplicaSet replicaSet, Request request) {
+    long sizeBytes = copy == null ? 0 : copy.store.getRecordSizeBytes(request.key());
+    return sizeBytes < ShardStore.LARGE_RECORD_BYTES
+        ? QuorumRead.start(context, replicaSet, request)
+        : context
+            .loop()
+            .runWithMemory(
+                MemoryPool.BATCH,
+                sizeBytes * replicaSet.getCopyCount(),
+                () -> QuorumRead.start(context, replicaSet, request));
   }
 }

@@ -21,6 +21,7 @@ import io.purgedb.replication.copy.ShardCopy;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.memory.MemoryPool;
 import io.purgedb.runtime.memory.MemoryShare.Reservation;
+import io.purgedb.storage.ShardStore;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -61,9 +62,6 @@ public final class EditAdmission {
   }
 
   private record Attempt(Verdict.Admitted verdict, Proposal proposal) {}
-
-  /** The edits in flight bound the total of smaller documents. */
-  private static final int MIN_RESERVED_BYTES = 64 << 10;
 
   private final Services services;
   private final QuorumContext context;
@@ -109,7 +107,7 @@ public final class EditAdmission {
    * An edit retains the document until its verdict, so it drops it and waits if it has no memory.
    */
   private boolean tryReserveMemory(int sizeBytes) {
-    if (reservation != null || sizeBytes < MIN_RESERVED_BYTES) {
+    if (reservation != null || sizeBytes < ShardStore.LARGE_RECORD_BYTES) {
       return true;
     }
     EventLoop loop = context.loop();

@@ -43,8 +43,8 @@ public enum MemoryPool {
       case FEED -> workClass == WorkClass.QUERY ? 4 : 0;
       case BATCH ->
           switch (workClass) {
-            case WRITE, QUERY, MAINTENANCE -> 4;
-            case CONTROL, READ, CATCH_UP -> 1;
+            case READ, WRITE, QUERY, MAINTENANCE -> 4;
+            case CONTROL, CATCH_UP -> 1;
           };
       case LOAD ->
           switch (workClass) {

@@ -10,8 +10,6 @@ import java.util.function.Supplier;
 
 /** Reserves the memory of a large document before it is read, whoever loads it. */
 final class LargeRecordLoader {
-  /** Callers bound smaller records by their count. */
-  static final int MIN_SIZE_BYTES = 64 << 10;
 
   private LargeRecordLoader() {}
 

@@ -98,6 +98,12 @@ final class SegmentShard implements ShardStore {
     return loadDocument(key, needsFullHistory, /* isReserved= */ false);
   }
 
+  @Override
+  public long getRecordSizeBytes(DocumentKey key) {
+    int ordinal = keys.findOrdinal(key);
+    return ordinal < 0 ? 0 : state.getStateSizeBytes(ordinal);
+  }
+
   private CompletableFuture<Document> loadDocument(
       DocumentKey key, boolean needsFullHistory, boolean isReserved) {
     if (isDropped) {
@@ -115,7 +121,7 @@ final class SegmentShard implements ShardStore {
     if (keys.getDigest(ordinal) == Document.ABSENT_DIGEST) {
       return CompletableFuture.completedFuture(Document.createAbsent(key));
     }
-    if (!isReserved && state.getStateSizeBytes(ordinal) >= LargeRecordLoader.MIN_SIZE_BYTES) {
+    if (!isReserved && state.getStateSizeBytes(ordinal) >= LARGE_RECORD_BYTES) {
       return LargeRecordLoader.loadDocument(
           store.loop,
           this,

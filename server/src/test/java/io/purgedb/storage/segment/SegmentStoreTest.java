@@ -8,6 +8,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
+import io.purgedb.runtime.memory.MemoryPool;
+import io.purgedb.runtime.memory.MemoryShare;
+import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.storage.PurgeLog;
 import io.purgedb.storage.PurgeRecord;
 import io.purgedb.storage.Sequences;
@@ -43,6 +46,30 @@ class SegmentStoreTest {
     fixture.scheduler.await(fixture.store.compact());
     fixture.restart();
     assertThat(encode(fixture.load("a"))).isEqualTo(encode(StoreFixture.applyEdit(full, edit)));
+  }
+
+  @Test
+  void loadsLargeDocumentOnlyWithReservedMemory() {
+    fixture.write("large", "x".repeat(ShardStore.LARGE_RECORD_BYTES));
+    Document small = fixture.write("small", "x");
+    MemoryShare share =
+        fixture
+            .process
+            .createLoop()
+            .getMemoryBudget()
+            .getShare(MemoryPool.LOAD, WorkClass.getCurrent());
+    MemoryShare.Reservation reservation = share.createReservation();
+    reservation.forceResize(share.getLimitBytes());
+
+    var load = fixture.getShard().load(toKey("large"), false);
+    fixture.runMaintenance();
+    assertThat(load).isNotDone();
+    assertThat(encode(fixture.load("small"))).isEqualTo(encode(small));
+
+    reservation.release();
+    fixture.runMaintenance();
+    assertThat(load).isCompleted();
+    assertThat(share.getStatistics().reservedBytes()).isZero();
   }
 
   @Test
