@@ -31,3 +31,47 @@ the median round trip, at most 8 ms, between two flushes to one peer. It was swi
 | Open loop at 163,000/s, read p99 of the median generator | 59 and 56 ms | 53 ms |
 
 About 3% on a network that is unusually expensive per packet did not justify a second feedback loop, so it was removed.
+
+## One connection for all workers (0.3.0)
+
+Spacing failed above because each worker pair had its own connection, with too few messages to combine. The first two rows
+of the table are therefore reversed. Workers hand their frames to a network thread, which writes in rounds.
+
+| Rule for the next round | Verdict |
+|---|---|
+| 160 us for each socket written | Not run. With two peers it allows 6,250 writes/s, over two per request |
+| 160 us for each frame, at most 1 ms, or 2 ms with many sockets | Chosen. Below 6,250 frames/s the delay decays to one frame's |
+
+The first version kept the workers' own connections in clusters of up to four nodes, to save a thread handoff. Side by side, with 3 nodes of
+4 workers at 8,100 requests/s on one overloaded machine (load average 51 on 32 cores; one run):
+
+| Connections | Socket writes per request | CPU us per request | Read p50 ms |
+|---|---|---|---|
+| Per worker | 1.43 | 442 | 19 |
+| Shared | 0.53 | 450 | 23 |
+
+The network thread cost 49 us and the workers saved 39, so all clusters share. The closed loop was not compared. On 60 machines at
+163,000 requests/s, with forwarded reads, a node made 2.5 socket writes per request. Pings were a fifth of its messages, so the
+round-trip probes were removed once copies were ranked by response times; on 3 nodes that took them from 0.25 per request to under 0.02.
+
+Tried without a gain:
+
+- **Reading the sockets only once per round.** Wake-ups fell from 3.4 to 3.1 per request, but CPU did not (487 and 531 us, at a load average
+  above 100). It adds up to one round per hop, so it was not kept. With 21 peers it may gain more.
+- **Pacing the loops at 1 ms from 5% utilization.** Both clusters were starved of CPU, so there is no result.
+
+Defects on the way:
+
+- Netty's decoder requests a read although `autoRead` is off, which defeated the bound on frames for a stalled worker.
+- A full queue refuses messages, so nothing armed the progress timeout once the network thread had sent its heartbeat.
+- The replay filter would have dropped a catch-up request that 256 requests on the other connection overtook. It is now per work class.
+
+## Different worker counts
+
+| Option | Verdict |
+|---|---|
+| A fixed number of workers on a variable number of threads | Not built. Each worker has a log, so a small machine would pay for the syncs of a large one |
+| The sender splits a request | Not built. It learns the peer's count only after it has queued its first messages |
+| The receiving worker relays | Chosen. Equal counts run none of it, and a method without a `Routing` is refused, never misdelivered |
+
+A change version belongs to one worker, so between such nodes anti-entropy polls idle shards too.

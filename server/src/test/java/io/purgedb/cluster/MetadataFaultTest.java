@@ -173,6 +173,8 @@ final class MetadataFaultTest {
     group.scheduler.runFor(Duration.ofSeconds(30));
 
     assertThat(savedNames).isNotEmpty();
+    // A marker may prove a version that reached neither node 3 nor node 4.
+    group.scheduler.await(group.services[3].acceptLoss(false));
     assertThat(group.createDatabase(3, "last").properties().keySet()).containsAll(savedNames);
   }
 
