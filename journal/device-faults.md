@@ -1,0 +1,55 @@
+# Failed syncs, torn blocks and freed blocks
+
+The simulated disk had atomic sectors, and a failed sync left its sectors dirty, so that the next sync wrote them.
+Linux marks them clean instead. The tests therefore could not see the first two problems. The simulated disk now
+does both, and tearing is a random fault. Neither fix was tried on a real failing device.
+
+## A failed sync
+
+A restarted process replayed a batch from clean cached pages that the device lacked.
+
+| Option | Outcome |
+|---|---|
+| Write the last batch again | Misses failed wipes, which recovery skips if the cache shows zeros, and may tear a saved batch |
+| Drop all cached pages at each start | Every restart would serve from a cold cache |
+| Drop them only after a recorded failure | A kill may come between the failure and its record |
+| Drop the segments that are not wholly between the start and the marker's position | Chosen. A failure invalidates the marker, so then all are dropped |
+
+A related hole, found by reading: Linux reports a write-back error once to each open file description, and the
+eraser synced through the description that commits used. It could consume a commit's error. Commits now have their own.
+
+## A torn block
+
+A commit rewrote the block in which earlier commits ended, and replay took the damage for a torn tail.
+
+| Option | Outcome |
+|---|---|
+| Treat unexplained bytes in the tail as a loss | Misses a block of zeros, and loses the data anyway |
+| Record the synced position in a second location | A second device write for each commit |
+| Pad each batch to a block boundary | Chosen. The padding is in the commit record, so no reader changed |
+
+Commits write as many blocks as before, but the log grows faster, and so does compaction's work: by 2 to 4 KiB for each
+commit, at most 2 MB/s for a worker under load. A node with 1,400 commits and about 2,100 changes per second wrote
+9.0 MB/s of commits.
+
+Damage to the very last batch still looks like a torn write. So an idle or closing log appends an empty batch, and a start
+records the replayed end in the manifest. A torn overwrite of the eraser can still damage neighboring records. Checksums
+detect that, and the copy refetches them.
+
+## Replaced files
+
+A rename frees the blocks of its target. Overwriting through a handle that stays open is not crash-safe, and
+`RENAME_EXCHANGE` is missing on several file systems. `AtomicFile` renames the old file aside first, and reverts that
+after a crash. It relies on the file system's journal to keep the two renames in order. Users' files, such as backups, are only
+unlinked, because they may have hard links.
+
+## File systems that keep overwritten data
+
+With `tune2fs -o journal_data`, the mount table showed no `data=journal`; only `/proc/fs/ext4` did. A node on such an image
+listed itself in its receipt. Unknown types are not flagged, because every container's overlay would be.
+
+## The systemd unit
+
+The test machine runs no systemd. An unprivileged node ran the main workload under a seccomp filter built from the unit's
+`SystemCallFilter`, and `strace` showed no call outside it. That run preceded the use of `sync_file_range`, which the filter
+includes, and did not reach `mincore`. The unit's other restrictions were not tried.
