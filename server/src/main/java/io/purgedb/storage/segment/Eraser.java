@@ -21,7 +21,7 @@ final class Eraser {
    * A round syncs every file that it touches, so a few purges wait for more, for up to this many
    * maintenance periods. See journal/storage-speed.md.
    */
-  private static final int MAX_PERIODS_PER_ROUND = 4;
+  private static final int MAX_PERIODS_PER_ROUND = 3;
 
   /** A backlog of this many purge records does not wait. */
   private static final int MIN_IMMEDIATE_BACKLOG = 2048;

@@ -111,14 +111,14 @@ class SegmentStoreTest {
   }
 
   @Test
-  void erasesEachOfSteadyPurgesWithinFiveMaintenancePeriods() {
+  void erasesEachOfSteadyPurgesWithinFourMaintenancePeriods() {
     for (int index = 0; index < 12; index++) {
       fixture.write("id" + index, "secret" + index + ".");
       fixture.sync();
     }
-    for (int index = 0; index < 17; index++) {
-      if (index >= 5) {
-        assertThat(fixture.fileSystem.hasSyncedText("secret" + (index - 5) + ".")).isFalse();
+    for (int index = 0; index < 16; index++) {
+      if (index >= 4) {
+        assertThat(fixture.fileSystem.hasSyncedText("secret" + (index - 4) + ".")).isFalse();
       }
       fixture.purge("id" + index);
       fixture.scheduler.runFor(StoreFixture.MAINTENANCE_PERIOD);
