@@ -108,7 +108,7 @@ class PurgeSemanticsTest extends ThreeNodeTestBase {
 
     String second = node.putDocument(database.getPath(ID), body);
 
-    assertThat(second).startsWith("1-").isNotIn(first);
+    assertThat(second).startsWith("2-").isNotIn(first);
     assertPurge(ID, first, List.of(), List.of(second));
   }
 

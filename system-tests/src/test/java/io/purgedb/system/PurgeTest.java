@@ -108,7 +108,7 @@ class PurgeTest extends ThreeNodeTestBase {
 
     List<TestDocument> recreated = database.createDocuments(currentNode, "patient", 16);
 
-    assertThat(recreated).allSatisfy(document -> assertThat(document.revision()).startsWith("1-"));
+    assertThat(recreated).allSatisfy(document -> assertThat(document.revision()).startsWith("2-"));
     assertContentInEveryQuorum();
   }
 
