@@ -13,11 +13,12 @@ public final class HistoryReport {
 
   /**
    * The {@code record} command assumes no healthy period, and has no access to nodes. In {@code
-   * faults}, selector orders are an option.
+   * faults}, selector orders are an option. Partitions are an option of both.
    */
   private static final Set<Exchange.Kind> OPTIONAL_KINDS =
       Set.of(
           Exchange.Kind.SELECTOR_ORDER,
+          Exchange.Kind.PARTITION_INFO,
           Exchange.Kind.RACING_PUT,
           Exchange.Kind.FILE_SEARCH,
           Exchange.Kind.DISK_ROLLBACK,
@@ -52,8 +53,10 @@ public final class HistoryReport {
       }
     }
     System.out.printf(
-        "%n%,d requests on %,d documents%n",
-        history.getExchanges().size(), history.getDocuments().size());
+        "%n%,d requests on %,d documents; %,d were shed%n",
+        history.getExchanges().size(),
+        history.getDocuments().size(),
+        history.getExchanges().stream().filter(Exchange::isShed).count());
     for (Promise promise : Promise.values()) {
       List<String> violations = promise.findViolations(history);
       System.out.printf("%-36s %,d violations%n", promise, violations.size());

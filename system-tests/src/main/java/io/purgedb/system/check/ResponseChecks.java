@@ -6,6 +6,7 @@ import io.purgedb.system.history.Exchange;
 import io.purgedb.system.history.History;
 import io.purgedb.system.history.Observation;
 import io.purgedb.system.history.Revision;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -67,7 +68,7 @@ final class ResponseChecks {
       violations.accept("the history has no round of final reads");
       return;
     }
-    int liveCount = 0;
+    Set<String> liveIds = new HashSet<>();
     for (DocumentHistory document : history.getDocuments()) {
       List<Observation> observations =
           document.getObservations().stream()
@@ -79,16 +80,19 @@ final class ResponseChecks {
         violations.accept(document.getId() + ": the final responses differ: " + observations);
       }
       if (observations.stream().anyMatch(observation -> !observation.leaves().isEmpty())) {
-        liveCount++;
+        liveIds.add(document.getId());
       }
     }
-    int expectedCount = liveCount + History.DESIGN_IDS.size();
     for (Exchange exchange : history.getExchanges()) {
       if (exchange.finalRound() != lastRound) {
         continue;
       }
       JsonNode body = exchange.response();
-      int count = body.path("doc_count").asInt(body.path("total_rows").asInt(expectedCount));
+      long expectedCount =
+          exchange.path().contains("/_partition/")
+              ? exchange.ids().stream().filter(liveIds::contains).count()
+              : liveIds.size() + History.DESIGN_IDS.size();
+      long count = body.path("doc_count").asLong(body.path("total_rows").asLong(expectedCount));
       if (exchange.status() >= 500) {
         violations.accept(exchange + " failed after the faults had ended");
       } else if (count != expectedCount) {

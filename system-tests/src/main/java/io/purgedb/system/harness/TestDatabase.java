@@ -33,9 +33,18 @@ public final class TestDatabase {
   }
 
   public static TestDatabase createDatabase(List<HttpEndpoint> endpoints, int shardCount) {
+    return createDatabase(endpoints, shardCount, /* isPartitioned= */ false);
+  }
+
+  public static TestDatabase createDatabase(
+      List<HttpEndpoint> endpoints, int shardCount, boolean isPartitioned) {
     TestDatabase database = new TestDatabase();
     // 412 and 409 follow an attempt that took effect without a verdict.
-    createResource(endpoints.getFirst(), database.path + "?q=" + shardCount, Map.of(), 412);
+    createResource(
+        endpoints.getFirst(),
+        database.path + "?q=" + shardCount + "&partitioned=" + isPartitioned,
+        Map.of(),
+        412);
     Object design = Map.of("nouveau", Map.of("text", Map.of("fields", List.of("*"))));
     createResource(endpoints.getFirst(), database.getPath(DESIGN_ID), design, 409);
     for (HttpEndpoint endpoint : endpoints) {

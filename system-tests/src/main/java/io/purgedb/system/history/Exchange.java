@@ -66,6 +66,8 @@ public record Exchange(
     /** The lines of a continuous feed, recorded in the form of a page. */
     CONTINUOUS(200),
     DATABASE_INFO(200),
+    /** {@code GET} of the partition that consists of the {@code ids}. */
+    PARTITION_INFO(200),
     ERASURE_ORDER(202),
     /** An erasure order for the member {@code write} of one body of the id. */
     SELECTOR_ORDER(202),
@@ -137,7 +139,12 @@ public record Exchange(
     if (status < 400) {
       return Outcome.SAVED;
     }
-    return status < 500 || status == Reply.NOT_SENT ? Outcome.REFUSED : Outcome.UNKNOWN;
+    return status < 500 || status == Reply.NOT_SENT || isShed() ? Outcome.REFUSED : Outcome.UNKNOWN;
+  }
+
+  /** Returns whether the response is the 503 of docs/operations.md that excludes any effect. */
+  public boolean isShed() {
+    return status == 503 && response.path("reason").asString().endsWith("Nothing was stored.");
   }
 
   /** Returns whether this exchange ended before {@code other} started. */

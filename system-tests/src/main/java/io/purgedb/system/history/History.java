@@ -149,6 +149,7 @@ public final class History {
       case SELECTOR_ORDER -> {}
       // These show no revision.
       case DATABASE_INFO,
+          PARTITION_INFO,
           ACCESS_SETUP,
           GRANT,
           REVOKE,

@@ -22,6 +22,7 @@ import tools.jackson.databind.node.ObjectNode;
  */
 final class KeySpace {
   static final int GROUP_SIZE = 8;
+  static final int PARTITION_SIZE = 2 * GROUP_SIZE;
 
   /** The keys below this one are written only by {@link RaceClient}. */
   static final int RACE_KEY_COUNT = GROUP_SIZE;
@@ -37,7 +38,11 @@ final class KeySpace {
   private int selectorKey = RACE_KEY_COUNT + 1;
 
   static String formatId(int key) {
-    return "key%07d".formatted(key);
+    return "%s:key%07d".formatted(formatPartition(key), key);
+  }
+
+  static String formatPartition(int key) {
+    return "clinic%06d".formatted(key / PARTITION_SIZE);
   }
 
   /** Returns the word that every body of the key's group contains. */
@@ -46,8 +51,16 @@ final class KeySpace {
   }
 
   static List<String> listGroupIds(int key) {
-    int firstKey = key - key % GROUP_SIZE;
-    return IntStream.range(firstKey, firstKey + GROUP_SIZE).mapToObj(KeySpace::formatId).toList();
+    return listAlignedIds(key, GROUP_SIZE);
+  }
+
+  static List<String> listPartitionIds(int key) {
+    return listAlignedIds(key, PARTITION_SIZE);
+  }
+
+  private static List<String> listAlignedIds(int key, int keyCount) {
+    int firstKey = key - key % keyCount;
+    return IntStream.range(firstKey, firstKey + keyCount).mapToObj(KeySpace::formatId).toList();
   }
 
   static ObjectNode createBody(int key, String writeId) {

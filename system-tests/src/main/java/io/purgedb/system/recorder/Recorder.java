@@ -29,6 +29,7 @@ import tools.jackson.databind.node.NullNode;
 /** Records a history in a database that is empty except for the text index. */
 public final class Recorder {
   private static final int FEED_CLIENT_COUNT = 3;
+  private static final int SHARD_AWARE_CLIENT_COUNT = 3;
   private static final int MAX_FINAL_ROUND_COUNT = 10;
   private static final Duration THINK_TIME = Duration.ofMillis(10);
   private static final Duration FEED_PERIOD = Duration.ofMillis(50);
@@ -37,6 +38,18 @@ public final class Recorder {
   private static final Duration STATUS_PERIOD = Duration.ofMillis(250);
   private static final Duration FEED_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(15);
+
+  /** Each is the timeout of one more client, which closes its connection during many requests. */
+  private static final List<Duration> SHORT_TIMEOUTS =
+      List.of(Duration.ofMillis(4), Duration.ofMillis(25));
+
+  private static final List<Exchange.Kind> PARTITION_QUERY_KINDS =
+      List.of(
+          Exchange.Kind.PARTITION_INFO,
+          Exchange.Kind.SEARCH_GROUP,
+          Exchange.Kind.FIND_INDEXED,
+          Exchange.Kind.FIND_RANGE,
+          Exchange.Kind.ALL_DOCS);
   private static final Duration FINAL_ROUND_DELAY = Duration.ofSeconds(3);
   private static final Duration ERASURE_POLL_PERIOD = Duration.ofMillis(500);
   private static final Duration ERASURE_TIMEOUT = Duration.ofMinutes(2);
@@ -50,6 +63,7 @@ public final class Recorder {
   private final KeySpace keys = new KeySpace();
   private final List<FeedClient> feedClients = new ArrayList<>();
   private final List<CompletableFuture<Void>> clientTasks = new ArrayList<>();
+  private final RoutingTable routingTable;
   private final RaceClient raceClient;
   private final ErasureClient erasureClient;
   private final PurgeFeedClient purgeFeedClient;
@@ -64,6 +78,7 @@ public final class Recorder {
     this.endpoints = endpoints;
     this.databaseName = databaseName;
     this.file = file;
+    routingTable = RoutingTable.fetchTable(endpoints, "/" + databaseName);
     raceClient = new RaceClient(createClients(NO_CLIENT_INDEX, REQUEST_TIMEOUT));
     erasureClient =
         new ErasureClient(createClients(NO_CLIENT_INDEX, FEED_TIMEOUT), keys, random.split());
@@ -150,6 +165,12 @@ public final class Recorder {
   /** Runs rounds of concurrent updates. The caller guarantees that the cluster is healthy. */
   public void runRaces(int raceCount) {
     IntStream.range(0, raceCount).forEach(_ -> raceClient.runRace());
+  }
+
+  /** Overloads the node at {@code endpoint} while {@code action} runs. */
+  public void overloadDuring(HttpEndpoint endpoint, Runnable action) {
+    new OverloadClient(createClient(endpoint, NO_CLIENT_INDEX, 0, REQUEST_TIMEOUT))
+        .sendRequestsDuring(action);
   }
 
   /** Reads the latest keys through {@code node}, which the other clients need not use. */
@@ -243,12 +264,20 @@ public final class Recorder {
   }
 
   private void startClients(int clientCount, SplittableRandom random) {
-    for (int index = 0; index < clientCount; index++) {
-      RecordingClient client =
-          createClient(endpoints.get(index % endpoints.size()), index, 0, REQUEST_TIMEOUT);
+    List<RecordingClient> clients = new ArrayList<>();
+    while (clients.size() < clientCount) {
+      clients.add(createDocumentClient(clients.size(), REQUEST_TIMEOUT));
+    }
+    while (clients.size() < clientCount + SHARD_AWARE_CLIENT_COUNT) {
+      clients.add(
+          createDocumentClient(clients.size(), REQUEST_TIMEOUT).withRoutingTable(routingTable));
+    }
+    SHORT_TIMEOUTS.forEach(timeout -> clients.add(createDocumentClient(clients.size(), timeout)));
+    for (RecordingClient client : clients) {
       startLoop(new DocumentClient(client, keys, random.split())::runOperation, THINK_TIME);
     }
-    for (int index : IntStream.range(clientCount, clientCount + FEED_CLIENT_COUNT).toArray()) {
+    for (int index :
+        IntStream.range(clients.size(), clients.size() + FEED_CLIENT_COUNT).toArray()) {
       FeedClient feedClient = new FeedClient(createClients(index, FEED_TIMEOUT), random.split());
       feedClients.add(feedClient);
       startLoop(feedClient::readPage, FEED_PERIOD);
@@ -259,6 +288,10 @@ public final class Recorder {
     for (RecordingClient client : createClients(NO_CLIENT_INDEX, FEED_TIMEOUT)) {
       SplittableRandom readerRandom = random.split();
       startLoop(() -> accessClient.readAsUser(client, readerRandom), THINK_TIME);
+      if (routingTable.isPartitioned()) {
+        SplittableRandom queryRandom = random.split();
+        startLoop(() -> queryRandomPartition(client, queryRandom), THINK_TIME);
+      }
       startLoop(() -> client.readServerResource(Exchange.Kind.HEALTH, "/_up"), STATUS_PERIOD);
       startLoop(
           () -> client.readServerResource(Exchange.Kind.CLUSTER_STATUS, "/_cluster/status"),
@@ -267,6 +300,12 @@ public final class Recorder {
     RegistryFiller filler =
         new RegistryFiller(createClients(NO_CLIENT_INDEX, FEED_TIMEOUT), random.split());
     startLoop(filler::purgeBatch, FILLER_PERIOD);
+  }
+
+  private void queryRandomPartition(RecordingClient client, RandomGenerator random) {
+    client.queryPartition(
+        PARTITION_QUERY_KINDS.get(random.nextInt(PARTITION_QUERY_KINDS.size())),
+        keys.selectReadKey(random));
   }
 
   private void startLoop(Runnable operation, Duration delay) {
@@ -307,6 +346,11 @@ public final class Recorder {
     List<Exchange> exchanges = new ArrayList<>();
     exchanges.add(client.sendRequest(Exchange.Kind.DATABASE_INFO, List.of(), "GET", "", null));
     for (int key = 0; key < keys.getKeyCount() && exchanges.getLast().status() < 500; key++) {
+      if (routingTable.isPartitioned() && key % KeySpace.PARTITION_SIZE == 0) {
+        for (Exchange.Kind kind : PARTITION_QUERY_KINDS) {
+          exchanges.add(client.queryPartition(kind, key));
+        }
+      }
       if (key % KeySpace.GROUP_SIZE == 0) {
         exchanges.add(client.searchGroup(key));
         exchanges.add(client.findGroup(key));
@@ -315,6 +359,10 @@ public final class Recorder {
       exchanges.add(client.readDocument(key));
     }
     return exchanges;
+  }
+
+  private RecordingClient createDocumentClient(int clientIndex, Duration timeout) {
+    return createClient(endpoints.get(clientIndex % endpoints.size()), clientIndex, 0, timeout);
   }
 
   private List<RecordingClient> createClients(int clientIndex, Duration timeout) {
@@ -326,6 +374,6 @@ public final class Recorder {
   private RecordingClient createClient(
       HttpEndpoint endpoint, int clientIndex, int finalRound, Duration timeout) {
     return new RecordingClient(
-        file, endpoint, "/" + databaseName, clientIndex, finalRound, timeout);
+        file, endpoint, "/" + databaseName, clientIndex, finalRound, timeout, null);
   }
 }

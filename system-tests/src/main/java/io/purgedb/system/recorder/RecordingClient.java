@@ -14,15 +14,24 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Sends requests for one database to one URL, and records them. It repeats no request. */
+/**
+ * Sends requests for one database, and records them. It repeats no request.
+ *
+ * @param routingTable if not null, a request goes to a holder of its first id instead of {@code
+ *     endpoint}
+ */
 record RecordingClient(
     HistoryFile file,
     HttpEndpoint endpoint,
     String databasePath,
     int clientIndex,
     int finalRound,
-    Duration timeout) {
+    Duration timeout,
+    @Nullable RoutingTable routingTable) {
   private static final Duration FAILURE_BACKOFF = Duration.ofMillis(100);
+
+  /** With a shorter timeout, the HTTP client may report a connect timeout and still send. */
+  private static final Duration MIN_RELIABLE_TIMEOUT = Duration.ofSeconds(1);
 
   RecordingClient withCredentials(String user, String password) {
     return new RecordingClient(
@@ -31,11 +40,34 @@ record RecordingClient(
         databasePath,
         clientIndex,
         finalRound,
-        timeout);
+        timeout,
+        routingTable);
   }
 
   RecordingClient withDatabasePath(String path) {
-    return new RecordingClient(file, endpoint, path, clientIndex, finalRound, timeout);
+    return new RecordingClient(
+        file, endpoint, path, clientIndex, finalRound, timeout, routingTable);
+  }
+
+  RecordingClient withRoutingTable(RoutingTable table) {
+    return new RecordingClient(
+        file, endpoint, databasePath, clientIndex, finalRound, timeout, table);
+  }
+
+  /** Sends a query of {@code kind} that only its path restricts to the partition of {@code key}. */
+  Exchange queryPartition(Kind kind, int key) {
+    List<String> ids = KeySpace.listPartitionIds(key);
+    RecordingClient scoped =
+        withDatabasePath(databasePath + "/_partition/" + KeySpace.formatPartition(key));
+    return switch (kind) {
+      case PARTITION_INFO -> scoped.sendRequest(kind, ids, "GET", "", null);
+      case ALL_DOCS -> scoped.sendRequest(kind, ids, "GET", "/_all_docs?include_docs=true", null);
+      case SEARCH_GROUP -> scoped.searchTerm(kind, ids, "*:*");
+      case FIND_INDEXED -> scoped.findIndexed(ids, Map.of("$gt", ""));
+      case FIND_RANGE ->
+          scoped.sendRequest(kind, ids, "POST", "/_find", Map.of("selector", Map.of()));
+      default -> throw new IllegalArgumentException("kind " + kind + " has no partition query");
+    };
   }
 
   Exchange readDocument(int key) {
@@ -65,13 +97,13 @@ record RecordingClient(
   }
 
   Exchange findGroup(int key) {
+    return findIndexed(KeySpace.listGroupIds(key), KeySpace.formatGroupTerm(key));
+  }
+
+  private Exchange findIndexed(List<String> ids, Object groupCondition) {
     Object body =
-        Map.of(
-            "selector",
-            Map.of("group", KeySpace.formatGroupTerm(key)),
-            "use_index",
-            History.JSON_INDEX_ID);
-    return sendRequest(Kind.FIND_INDEXED, KeySpace.listGroupIds(key), "POST", "/_find", body);
+        Map.of("selector", Map.of("group", groupCondition), "use_index", History.JSON_INDEX_ID);
+    return sendRequest(Kind.FIND_INDEXED, ids, "POST", "/_find", body);
   }
 
   Exchange findRange(int key) {
@@ -112,12 +144,20 @@ record RecordingClient(
     withDatabasePath("").sendRequest(kind, List.of(), "GET", path, null);
   }
 
+  Reply sendUnrecordedRequest(String method, String suffix, Object body) {
+    return endpoint.sendRequest(method, databasePath + suffix, body, timeout);
+  }
+
   Exchange sendRequest(
       Kind kind, List<String> ids, String method, String suffix, @Nullable Object body) {
     JsonNode request = JsonMapper.shared().valueToTree(body);
+    HttpEndpoint target =
+        routingTable == null || ids.isEmpty()
+            ? endpoint
+            : routingTable.selectHolder(ids.getFirst(), endpoint);
     long startMicros = file.getElapsedMicros();
     Reply reply =
-        endpoint.sendRequest(
+        target.sendRequest(
             method,
             databasePath + suffix,
             body,
@@ -136,12 +176,14 @@ record RecordingClient(
             finalRound,
             startMicros,
             file.getElapsedMicros(),
-            endpoint.getUrl(),
+            target.getUrl(),
             ids,
             method,
             databasePath + suffix,
             request,
-            reply.status(),
+            reply.status() == Reply.NOT_SENT && timeout.compareTo(MIN_RELIABLE_TIMEOUT) < 0
+                ? Reply.NO_RESPONSE
+                : reply.status(),
             reply.body());
     file.appendExchange(exchange);
     if (!reply.isDefinite()) {

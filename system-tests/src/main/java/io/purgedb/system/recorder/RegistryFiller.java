@@ -30,13 +30,10 @@ final class RegistryFiller {
   void purgeBatch() {
     Map<String, String> body = new HashMap<>();
     while (body.size() < BATCH_SIZE) {
-      body.put("filler" + purgeCount++ % ID_COUNT, "*");
+      body.put("filler" + purgeCount++ % ID_COUNT + ":key", "*");
     }
     RecordingClient client = clients.get(random.nextInt(clients.size()));
-    Reply reply =
-        client
-            .endpoint()
-            .sendRequest("POST", client.databasePath() + "/_purge", body, client.timeout());
+    Reply reply = client.sendUnrecordedRequest("POST", "/_purge", body);
     assertThat(reply.status())
         .as("status of %s", reply)
         .isIn(201, 503, Reply.NOT_SENT, Reply.NO_RESPONSE);

@@ -27,6 +27,9 @@ import tools.jackson.databind.node.ArrayNode;
 
 /** One fault on a node and a peer: the true states that it causes, and the steps that undo it. */
 final class ActiveFault {
+  private static final Duration MAX_MESSAGE_DELAY = Duration.ofSeconds(6);
+  private static final int DELAY_STEP_COUNT = 60;
+  private static final Duration OVERLOAD_DURATION = Duration.ofSeconds(5);
 
   private final TestCluster cluster;
   private final Recorder recorder;
@@ -103,6 +106,27 @@ final class ActiveFault {
     otherNodes.forEach(TestNode::waitUntilListening);
     waitRandomly();
     client.contradictChanges();
+  }
+
+  /** Delays what the node at {@code senderIndex} sends to other nodes, until {@link #endFault}. */
+  void delayMessages(int senderIndex, Duration delay) {
+    cluster.getNetwork().setSendDelay(senderIndex, delay);
+    endActions.add(() -> cluster.getNetwork().setSendDelay(senderIndex, Duration.ZERO));
+  }
+
+  /** The delay grows in steps, because the silence after one large step would close connections. */
+  void delayMessagesPastTimeouts() {
+    Duration step = MAX_MESSAGE_DELAY.dividedBy(DELAY_STEP_COUNT);
+    for (int stepCount = 1; stepCount <= DELAY_STEP_COUNT; stepCount++) {
+      delayMessages(nodeIndex, step.multipliedBy(stepCount));
+      delayMessages(peerIndex, step.multipliedBy(stepCount));
+      Polling.sleepFor(step);
+    }
+  }
+
+  void overloadNode() {
+    recorder.overloadDuring(
+        node.getEndpoint(), () -> node.halveCpuDuring(() -> Polling.sleepFor(OVERLOAD_DURATION)));
   }
 
   void wipeDisk() {

@@ -35,6 +35,11 @@ final class FaultInjector {
     REBOOT,
     REBOOT_ALL,
     UNSAVED_CHANGES,
+    /** The other nodes hedge their requests to the node, and then get two replies. */
+    SLOW_NODE,
+    /** Messages of the node and its peer arrive after the calls that sent them have timed out. */
+    EXPIRED_DEADLINES,
+    OVERLOAD,
     WIPE,
     ROLL_BACK,
     DECLARE_LOST,
@@ -153,6 +158,9 @@ final class FaultInjector {
       case REBOOT_ALL ->
           membership.listMembers().parallelStream().forEach(FaultInjector::rebootNode);
       case UNSAVED_CHANGES -> active.leaveUnsavedChanges(listPeerIndexes(nodeIndex));
+      case SLOW_NODE -> active.delayMessages(nodeIndex, Duration.ofMillis(random.nextInt(20, 300)));
+      case EXPIRED_DEADLINES -> active.delayMessagesPastTimeouts();
+      case OVERLOAD -> active.overloadNode();
       case WIPE -> active.wipeDisk();
       case ROLL_BACK -> active.rollBackDisk();
       case DECLARE_LOST -> active.declareStoppedNodeLost();

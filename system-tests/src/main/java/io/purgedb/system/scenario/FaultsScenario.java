@@ -26,6 +26,7 @@ import tools.jackson.databind.JsonNode;
     description = "Records a history under random faults, and checks every promise.")
 final class FaultsScenario extends ClusterScenario {
   private static final int RACE_COUNT = 50;
+  private static final int SHARD_COUNT = 8;
   private static final int ADDED_NODES_PER_ROUND = 6;
 
   @Option(
@@ -41,6 +42,11 @@ final class FaultsScenario extends ClusterScenario {
 
   @Option(names = "--clients", description = "Concurrent clients; at least one per node.")
   private int clientCount = 12;
+
+  @Option(
+      names = "--partitioned",
+      description = "Uses a partitioned database, and adds partition queries.")
+  private boolean isPartitioned;
 
   @Option(names = "--moves", description = "Adds, replaces and removes nodes during the faults.")
   private boolean changesNodes;
@@ -77,14 +83,14 @@ final class FaultsScenario extends ClusterScenario {
 
   @Override
   Map<String, Object> getSettings() {
-    // Erasure passes then overlap the faults. At the default catch-up rate, most of a run would be
-    // spent on the transfer of the registry to empty disks.
-    return Map.of("erasure_deadline", "5s", "catch_up.min_rate", 30_000);
+    // Erasure passes then overlap the faults.
+    return Map.of("erasure_deadline", "5s");
   }
 
   @Override
   void runScenario(TestCluster cluster) {
-    TestDatabase database = TestDatabase.createDatabase(cluster);
+    TestDatabase database =
+        TestDatabase.createDatabase(cluster.getEndpoints(), SHARD_COUNT, isPartitioned);
     Membership membership = new Membership(cluster, getSpareNodeCount(), this::printProgress);
     ClusterAdmin admin = new ClusterAdmin(cluster);
     BenchRun bench = requestRate == 0 ? null : startMainWorkload(cluster);
@@ -147,7 +153,7 @@ final class FaultsScenario extends ClusterScenario {
             cluster.getNodes(),
             List.of(
                 "--documents=" + documentCount,
-                "--shards=8",
+                "--shards=" + SHARD_COUNT,
                 "--rate=" + requestRate,
                 "--threads=2",
                 "--warmup=0",

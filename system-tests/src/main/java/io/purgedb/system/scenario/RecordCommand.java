@@ -21,6 +21,9 @@ import picocli.CommandLine.Parameters;
       "It creates a new database. The credentials are PURGEDB_ADMIN_USER and PURGEDB_ADMIN_PASSWORD."
     })
 final class RecordCommand implements Runnable {
+  private static final int OVERLOAD_PERIOD_SECONDS = 20;
+  private static final Duration OVERLOAD_DURATION = Duration.ofSeconds(5);
+
   @Parameters(
       paramLabel = "URL",
       arity = "1..*",
@@ -41,6 +44,16 @@ final class RecordCommand implements Runnable {
 
   @Option(names = "--shards", description = "The q of the database.")
   private int shardCount = 8;
+
+  @Option(
+      names = "--partitioned",
+      description = "Uses a partitioned database, and adds partition queries.")
+  private boolean isPartitioned;
+
+  @Option(
+      names = "--overload",
+      description = "Overloads one URL after another, for 5 s of every 20 s.")
+  private boolean overloadsNodes;
 
   @Option(names = "--seed", description = "Selects the clients' operations.")
   private long seed = 1;
@@ -65,7 +78,8 @@ final class RecordCommand implements Runnable {
         urls.stream()
             .map(url -> new HttpEndpoint(client, url.replaceFirst("/$", ""), user, password))
             .toList();
-    String databaseName = TestDatabase.createDatabase(endpoints, shardCount).getName();
+    String databaseName =
+        TestDatabase.createDatabase(endpoints, shardCount, isPartitioned).getName();
     System.out.printf("Recording database %s for %d s in %s%n", databaseName, seconds, outputFile);
     HistoryReport.assertPromises(
         Recorder.recordHistory(
@@ -77,11 +91,21 @@ final class RecordCommand implements Runnable {
             recorder -> {
               recorder.enableLogRewrites();
               recorder.runRaces(raceCount);
-              Polling.sleepFor(Duration.ofSeconds(seconds));
+              runLoad(recorder, endpoints);
               System.out.println("Waiting for every URL to serve");
               endpoints.forEach(this::waitUntilUp);
             },
             _ -> {}));
+  }
+
+  private void runLoad(Recorder recorder, List<HttpEndpoint> endpoints) {
+    int periodCount = overloadsNodes ? seconds / OVERLOAD_PERIOD_SECONDS : 0;
+    for (int period = 0; period < periodCount; period++) {
+      Polling.sleepFor(Duration.ofSeconds(OVERLOAD_PERIOD_SECONDS).minus(OVERLOAD_DURATION));
+      recorder.overloadDuring(
+          endpoints.get(period % endpoints.size()), () -> Polling.sleepFor(OVERLOAD_DURATION));
+    }
+    Polling.sleepFor(Duration.ofSeconds(seconds - (long) periodCount * OVERLOAD_PERIOD_SECONDS));
   }
 
   private void waitUntilUp(HttpEndpoint endpoint) {

@@ -56,6 +56,20 @@ final class HistoryBuilder {
         kind, "", body, status, revision == null ? Map.of() : Map.of("rev", revision));
   }
 
+  HistoryBuilder addUnavailablePut(String writeId, String reason) {
+    return addExchange(
+        Kind.PUT, "", Map.of("_id", ID, "write", writeId), 503, Map.of("reason", reason));
+  }
+
+  HistoryBuilder addPartitionInfo(int documentCount) {
+    return addExchange(
+        Kind.PARTITION_INFO,
+        "/db/_partition/clinic",
+        null,
+        200,
+        Map.of("doc_count", documentCount));
+  }
+
   HistoryBuilder addDelete(String parent, int failureStatus) {
     return addExchange(Kind.DELETE, "?rev=" + parent, null, failureStatus, Map.of());
   }

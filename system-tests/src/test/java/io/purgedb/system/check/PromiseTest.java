@@ -170,6 +170,21 @@ class PromiseTest {
               history -> history.addPut("w2", null, 503, null).addRead("1-b", "w2", "1-a"),
               history -> history.addPut("w2", null, 409, null).addRead("1-b", "w2", "1-a")),
           new Case(
+              REFUSED_WRITE_IS_NOT_STORED,
+              "shed request",
+              _ -> {},
+              history -> history.addUnavailablePut("w2", "No quorum.").addRead("1-b", "w2", "1-a"),
+              history ->
+                  history
+                      .addUnavailablePut("w2", "The node is overloaded. Nothing was stored.")
+                      .addRead("1-b", "w2", "1-a")),
+          new Case(
+              NODES_CONVERGE,
+              "count of a partition",
+              history -> history.startFinalRound().addRead("1-a", "w1"),
+              history -> history.addPartitionInfo(1),
+              history -> history.addPartitionInfo(2)),
+          new Case(
               CONTENT_MATCHES_WRITE,
               "body of another revision",
               UPDATE,
