@@ -132,11 +132,25 @@ public final class DocumentHistory {
     boolean overlaps = startedBeforePurgeEnded && revision.savedTime > firstPhaseTime;
     for (Revision name : named.revisions()) {
       KnownRevision target = revisions.get(name);
-      if (target.descendsFrom(revision) || (overlaps && revision.epoch <= target.epoch)) {
+      if (target.descendsFrom(revision)
+          || (overlaps && mayRemoveOverlappingEdit(purge, target, revision))) {
         return true;
       }
     }
     return false;
+  }
+
+  /** A purge that left a leaf in the epoch of {@code target} spares the longer, other branches. */
+  private boolean mayRemoveOverlappingEdit(
+      EditRequest purge, KnownRevision target, KnownRevision revision) {
+    if (revision.epoch != target.epoch) {
+      return revision.epoch < target.epoch;
+    }
+    return revision.revision.generation() <= target.revision.generation()
+        || revision.descendsFrom(target)
+        || purge.result == null
+        || purge.result.remaining().stream()
+            .allMatch(leaf -> History.getRevision(this, leaf).epoch > target.epoch);
   }
 
   private void addRevision(
