@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PeerSession {
   /**
-   * Under concurrent barriers, rounds start two average durations apart, within these bounds. Each
+   * Under concurrent barriers, rounds start three average durations apart, within these bounds. Each
    * round costs two messages, and a batch of every index that it changes.
    */
   private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
@@ -166,7 +166,7 @@ final class PeerSession {
     }
     long delayNanos =
         roundStartNanos
-            + Math.clamp(2 * averageDurationNanos, MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS)
+            + Math.clamp(3 * averageDurationNanos, MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS)
             - loop.getNanos();
     if (isContended && delayNanos > 0) {
       loop.schedule(WorkClass.QUERY, delayNanos, this::startRequestedRound);
