@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class PeerSession {
   /**
-   * Under concurrent barriers, rounds start three average durations apart, within these bounds. Each
-   * round costs two messages, and a batch of every index that it changes.
+   * Under concurrent barriers, rounds start three average durations apart, within these bounds.
+   * Each round costs two messages, and a batch of every index that it changes.
    */
   private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 

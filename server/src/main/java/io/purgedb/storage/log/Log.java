@@ -40,6 +40,12 @@ public final class Log {
    */
   private static final int MIN_IDLE_BATCH_COUNT = 4;
 
+  /**
+   * Reads of a changing document wait for its commit, so the steps of a commit do not queue behind
+   * writes. They still run at the expense of writes.
+   */
+  private static final WorkClass COMMIT_QUEUE_CLASS = WorkClass.CONTROL;
+
   private final EventLoop loop;
   private final SegmentFiles files;
   private final SyncMarker marker;
@@ -348,12 +354,13 @@ public final class Log {
       return;
     }
     isCommitPending = true;
+    Runnable commit = () -> loop.runAs(WorkClass.WRITE, this::closeBatch);
     long delayNanos =
         idleBatchCount == MIN_IDLE_BATCH_COUNT ? 0 : nextCommitNanos - loop.getNanos();
     if (delayNanos > 0) {
-      loop.schedule(WorkClass.WRITE, delayNanos, this::closeBatch);
+      loop.schedule(COMMIT_QUEUE_CLASS, delayNanos, commit);
     } else {
-      loop.execute(WorkClass.WRITE, this::closeBatch);
+      loop.execute(COMMIT_QUEUE_CLASS, commit);
     }
   }
 
@@ -409,10 +416,14 @@ public final class Log {
     }
     ByteBuffer staging = stagingBuffer;
     // A sync of the whole file would also wait for the pages that the eraser overwrote in it.
-    haltOnFailure(
-        files
-            .run(view -> view.writeDurably(position, bytes, length, staging))
-            .thenRun(this::finishCommit));
+    SegmentFiles.Action write =
+        view -> {
+          WorkClass completionClass = WorkClass.WRITE.makeCurrent();
+          view.writeDurably(position, bytes, length, staging);
+          completionClass.makeCurrent();
+        };
+    Runnable finish = () -> loop.runAs(WorkClass.WRITE, this::finishCommit);
+    loop.runAs(COMMIT_QUEUE_CLASS, () -> haltOnFailure(files.run(write).thenRun(finish)));
   }
 
   private void finishCommit() {
