@@ -260,8 +260,11 @@ public final class Rpc implements Network.Listener {
           call,
           new DatabaseException(
               status, Encoding.readString(message), Encoding.readString(message)));
+    } else if (kind == INTERIM_RESPONSE) {
+      // Until a proposer has applied its change, reads of that document need a repair.
+      loop.runAs(call.workClass(), call.decodeCompletion(message, false));
     } else {
-      dispatchTask(call.workClass(), call.decodeCompletion(message, kind == RESPONSE));
+      dispatchTask(call.workClass(), call.decodeCompletion(message, true));
     }
   }
 
