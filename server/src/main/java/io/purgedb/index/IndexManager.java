@@ -71,6 +71,12 @@ public final class IndexManager {
   private final Map<Path, ManagedIndex> indexesByPath = new LinkedHashMap<>();
   private final Map<ShardStore, List<FedCopy>> indexesByCopy = new LinkedHashMap<>();
   private @Nullable CopyLookup lastLookup;
+
+  /** The indexes that are polled between two polls of all. */
+  private List<ManagedIndex> activeIndexes = new ArrayList<>();
+
+  private long nextFullPollNanos;
+  private boolean haveCopiesChanged;
   private boolean isStarted;
   private boolean isClosed;
 
@@ -105,7 +111,7 @@ public final class IndexManager {
     if (!isStarted) {
       isStarted = true;
       eraser.eraseUnused(directory, indexesByPath::containsKey);
-      pollIndexes();
+      resources.loop.execute(WorkClass.MAINTENANCE, this::pollIndexes);
     }
   }
 
@@ -152,11 +158,13 @@ public final class IndexManager {
     FedCopy fed = index.addCopy(copy, isFirstCopy, isRebuild);
     Objects.requireNonNull(indexesByCopy.get(copy)).add(fed);
     lastLookup = null;
+    haveCopiesChanged = true;
     fed.feeder().open();
   }
 
   /** Removes a copy from its index, and drops the index with its last copy. */
   private void removeCopy(FedCopy fed) {
+    haveCopiesChanged = true;
     lastLookup = null;
     ManagedIndex index = fed.index();
     indexesByCopy.getOrDefault(fed.member().copy, new ArrayList<>()).remove(fed);
@@ -361,15 +369,26 @@ public final class IndexManager {
   }
 
   private void pollIndexes() {
-    resources.loop.execute(
-        WorkClass.MAINTENANCE, () -> pollRemaining(List.copyOf(indexesByPath.values()).iterator()));
+    long nowNanos = resources.loop.getNanos();
+    List<ManagedIndex> indexes = activeIndexes;
+    activeIndexes = new ArrayList<>();
+    if (haveCopiesChanged || nowNanos - nextFullPollNanos >= 0) {
+      haveCopiesChanged = false;
+      nextFullPollNanos = nowNanos + resources.config.batchIntervalNanos();
+      indexes = new ArrayList<>(indexesByPath.values());
+    }
+    pollRemaining(indexes.iterator());
   }
 
   private void pollRemaining(Iterator<ManagedIndex> indexes) {
     EventLoop loop = resources.loop;
     long nowNanos = loop.getNanos();
     while (!isClosed && indexes.hasNext()) {
-      if (indexes.next().pollIfDue(nowNanos) && loop.shouldYield()) {
+      ManagedIndex index = indexes.next();
+      if (index.pollWork(nowNanos)) {
+        activeIndexes.add(index);
+      }
+      if (loop.shouldYield()) {
         loop.execute(() -> pollRemaining(indexes));
         return;
       }

@@ -54,7 +54,6 @@ public final class ManagedIndex {
   private final TaskLimiter commitLock = new TaskLimiter(1);
   private boolean isClosed;
   private boolean isDropped;
-  private long polledAtNanos;
   private long polledSequenceSum;
   private long changedAtNanos;
   private long nextCommitNanos;
@@ -77,8 +76,7 @@ public final class ManagedIndex {
     this.segments = new SegmentIndex(resources, analyzer, path, this::handleFailure);
     auditReader = new AuditReader(resources, this);
     erasedAtNanos = resources.loop.getNanos();
-    polledAtNanos = resources.loop.getNanos();
-    changedAtNanos = polledAtNanos;
+    changedAtNanos = resources.loop.getNanos();
     // The age of the purges in the files is unknown, so the first erasure is early.
     nextErasureNanos = resources.drawTime(0, resources.config.erasureDeadlineNanos() / 10);
     nextCommitNanos = resources.drawTime(0, resources.config.commitIntervalNanos());
@@ -118,28 +116,22 @@ public final class ManagedIndex {
   }
 
   /**
-   * Starts the background work that is due, and returns true. An index whose copies have not
-   * changed for two batch intervals does so only once in each interval.
+   * Starts the background work that is due. Returns false if the next call may wait for a batch
+   * interval, because no copy has changed for two intervals and no erasure pass is due.
    */
-  public boolean pollIfDue(long nowNanos) {
-    long intervalNanos = resources.config.batchIntervalNanos();
-    if (polledAtNanos - changedAtNanos > 2 * intervalNanos
-        && nowNanos - polledAtNanos < intervalNanos
-        && nowNanos - nextErasureNanos < 0) {
-      return false;
-    }
+  public boolean pollWork(long nowNanos) {
     long sequenceSum = 0;
     for (FedCopy copy : copies) {
       sequenceSum += copy.member.copy.getUpdateSequence() + copy.member.position.updateSequence();
     }
     changedAtNanos = sequenceSum == polledSequenceSum ? changedAtNanos : nowNanos;
     polledSequenceSum = sequenceSum;
-    polledAtNanos = nowNanos;
-    pollWork(nowNanos);
-    return true;
+    startDueWork(nowNanos);
+    long idleNanos = 2 * resources.config.batchIntervalNanos();
+    return nowNanos - changedAtNanos <= idleNanos || nextErasureNanos - nowNanos <= idleNanos;
   }
 
-  private void pollWork(long nowNanos) {
+  private void startDueWork(long nowNanos) {
     List.copyOf(copies).forEach(copy -> copy.feeder.pollWork(nowNanos));
     if (isClosed || !segments.awaitOpen().isDone()) {
       return;
