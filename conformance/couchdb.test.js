@@ -3,9 +3,13 @@
 // Compares PurgeDB with the real CouchDB at REFERENCE_COUCHDB_URL, and runs CouchDB's replicator.
 
 const assert = require('node:assert/strict');
+const { execFile } = require('node:child_process');
 const crypto = require('node:crypto');
+const fs = require('node:fs/promises');
+const os = require('node:os');
 const { test } = require('node:test');
 const { setTimeout: sleep } = require('node:timers/promises');
+const { promisify } = require('node:util');
 const { Database, createDatabase, createLeaf, createRevision, getSortedIds } = require('./client');
 
 const couchUrl = process.env.REFERENCE_COUCHDB_URL;
@@ -16,10 +20,25 @@ function defineTest(name, runTest) {
   });
 }
 
-function runReplicator(source, target, options) {
+function describeJob(source, target, options) {
   const describeEndpoint = ({ url, authorization }) => ({ url, headers: { Authorization: authorization } });
-  return new Database(couchUrl, '_replicate')
-    .fetchJson('POST', '', { source: describeEndpoint(source), target: describeEndpoint(target), ...options });
+  return { source: describeEndpoint(source), target: describeEndpoint(target), ...options };
+}
+
+function runReplicator(source, target, options) {
+  return new Database(couchUrl, '_replicate').fetchJson('POST', '', describeJob(source, target, options));
+}
+
+async function waitForDocument(database, id) {
+  const deadline = Date.now() + 100000;
+  while ((await database.sendRequest('GET', `/${id}`)).status !== 200) {
+    assert.ok(Date.now() < deadline, `timeout while waiting for document ${id} in ${database.url}`);
+    await sleep(50);
+  }
+}
+
+function runCommand(...commandArguments) {
+  return promisify(execFile)(`${__dirname}/../bin/purgedb`, [...commandArguments, '--url', new URL(process.env.COUCH_URL).origin]);
 }
 
 /** Returns every leaf with its history and attachments, and the winner of each document. */
@@ -112,13 +131,67 @@ defineTest('the replicator counts a write failure for each purged document', asy
   assert.deepEqual(getSortedIds((await purge.fetchJson('GET', '/_changes')).results), ['new', 'other']);
 });
 
+defineTest('a migration counts each unsupported document as a write failure, and stores the others', async ({ couch, purge }) => {
+  // The replicator sends a large attachment in a multipart request of its own.
+  const _attachments = { image: createAttachment('image/png', crypto.randomBytes(2000000)) };
+  const unsupported = [
+    { _id: 'short-hash', _rev: '1-abc' },
+    { _id: 'short-hash-multipart', _rev: '1-abc', _attachments },
+    { _id: 'short-ancestor', _revisions: { start: 2, ids: ['b'.repeat(32), 'abc'] } },
+    createLeaf('oversized', 'a', { text: 'x'.repeat(9 << 20) }),
+    createLeaf('oversized-multipart', 'a', { text: 'x'.repeat(9 << 20), _attachments }),
+    createLeaf('_design/validation', 'a', { validate_doc_update: 'function () {}', _attachments }),
+  ];
+  const supported = [createLeaf('repeated-hash', 'aba'), createLeaf('valid', 'a'), createLeaf('valid-multipart', 'a', { _attachments })];
+  assert.deepEqual(await couch.fetchJson('POST', '/_bulk_docs', { new_edits: false, docs: [...unsupported, ...supported] }), []);
+
+  const [result] = (await runReplicator(couch, purge)).history;
+
+  assert.deepEqual(getSortedIds((await purge.fetchJson('GET', '/_changes')).results), supported.map(({ _id }) => _id));
+  assert.deepEqual([result.docs_written, result.doc_write_failures], [supported.length, unsupported.length]);
+});
+
+/** Each function receives an empty database, and returns a function that makes it empty again. */
+const rollbackFactories = {
+  're-creation': async (database) => async () => {
+    await database.fetchJson('DELETE', '');
+    await database.fetchJson('PUT', '');
+  },
+  restore: async (database, context) => {
+    const backupFile = `${os.tmpdir()}/${database.name}.backup`;
+    await runCommand('backup', database.name, backupFile);
+    context.after(() => fs.rm(backupFile));
+    return () => runCommand('restore', backupFile, '--replace');
+  },
+};
+
+for (const [operation, prepareRollback] of Object.entries(rollbackFactories)) {
+  defineTest(`a running replicator resends its documents after a ${operation} of the target`, async ({ context, couch, purge }) => {
+    const rollBackTarget = await prepareRollback(purge, context);
+    // CouchDB restarts a failed job only if it is a document of _replicator.
+    const jobs = new Database(couchUrl, '_replicator');
+    await couch.fetchJson('PUT', '/before', {});
+    const { rev } = await jobs.fetchJson('PUT', `/${purge.name}`, describeJob(couch, purge, { continuous: true, checkpoint_interval: 200 }));
+    while ((await purge.fetchJson('GET', '/_local_docs')).rows.length === 0) await sleep(50);
+    await waitForDocument(purge, 'before');
+
+    await rollBackTarget();
+    assert.equal((await purge.sendRequest('GET', '/before')).status, 404);
+    // The replicator compares instance_start_time at its next checkpoint.
+    await couch.fetchJson('PUT', '/after', {});
+
+    for (const id of ['before', 'after']) await waitForDocument(purge, id);
+    await jobs.fetchJson('DELETE', `/${purge.name}?rev=${rev}`);
+  });
+}
+
 defineTest('a continuous replication with a selector follows PurgeDB', async ({ couch, purge }) => {
   const options = { continuous: true, selector: { clinic: 'north' } };
   await runReplicator(purge, couch, options);
   for (const id of ['a', 'b']) {
     await purge.fetchJson('PUT', `/other-${id}`, { clinic: 'south' });
     await purge.fetchJson('PUT', `/${id}`, { clinic: 'north' });
-    while ((await couch.sendRequest('GET', `/${id}`)).status !== 200) await sleep(50);
+    await waitForDocument(couch, id);
   }
   await runReplicator(purge, couch, { ...options, cancel: true });
   assert.deepEqual(getSortedIds((await couch.fetchJson('GET', '/_all_docs')).rows), ['a', 'b']);

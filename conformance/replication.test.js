@@ -3,6 +3,7 @@
 // PurgeDB's replication protocol where it goes beyond the tests in api/ or differs from CouchDB.
 
 const assert = require('node:assert/strict');
+const crypto = require('node:crypto');
 const { test } = require('node:test');
 const PouchDB = require('pouchdb').plugin(require('pouchdb-adapter-memory'));
 const { Database, createDatabase, createLeaf, createRevision, getSortedIds } = require('./client');
@@ -49,6 +50,19 @@ defineTest('documents that cannot be stored are named and do not block a push', 
 
   assert.deepEqual(listErrors(push), ['foreign forbidden', 'large forbidden', 'truncated forbidden']);
   assert.deepEqual(getSortedIds((await database.fetchJson('GET', '/_changes')).results), ['valid']);
+});
+
+defineTest('a default batch of 100 documents with a 600 kB photo each is pushed', async ({ database, device, remote }) => {
+  const photos = Array.from({ length: 100 }, () => crypto.randomBytes(600000));
+  await device.bulkDocs(photos.map((data, index) => ({ _id: `visit${index}`, _attachments: { photo: { content_type: 'image/jpeg', data } } })));
+
+  const push = await device.replicate.to(remote);
+
+  assert.deepEqual([push.docs_written, push.doc_write_failures], [photos.length, 0]);
+  for (const [index, expected] of photos.entries()) {
+    const response = await database.openRequest('GET', `/visit${index}/photo`);
+    assert.ok(expected.equals(Buffer.from(await response.arrayBuffer())), `the attachment of visit${index} differs`);
+  }
 });
 
 defineTest('a device cannot return a record that was deleted before a selector order', async ({ database, device, remote }) => {
