@@ -51,7 +51,8 @@ final class FormatCompatibilityTest {
   void opensDataDirectoriesOfThisVersion() throws Exception {
     Path source = directory.resolve("source");
     try (LocalCluster cluster = new LocalCluster(source, CLUSTER_SIZE)) {
-      new SampleData(cluster.withWorkerConfig(SMALL_LIMITS).startNodes()).writeAll();
+      new ThirdReleaseData(cluster.withWorkerConfig(SMALL_LIMITS).startNodes()).writeAll();
+      new SampleData(cluster).writeAll();
     }
     Path archive = MODULE.resolve("target/data-directories.zip");
     Files.deleteIfExists(archive);
@@ -85,6 +86,9 @@ final class FormatCompatibilityTest {
       sample.checkEdits();
       if (!isFirstRelease) {
         sample.checkSecondRelease();
+      }
+      if (!isFirstRelease && !archive.endsWith("0.2.0.zip")) {
+        new ThirdReleaseData(cluster).checkAll();
       }
     } finally {
       System.setErr(standardError);

@@ -208,7 +208,7 @@ record SampleData(LocalCluster cluster, String database) {
     }
   }
 
-  private void submitOrder(String body, String expectedState) throws Exception {
+  void submitOrder(String body, String expectedState) throws Exception {
     sendRequest("POST", "_erasures", body, 202);
     waitForLatestOrder(expectedState);
   }
@@ -220,7 +220,7 @@ record SampleData(LocalCluster cluster, String database) {
   }
 
   /** Reads every stored record and index of every copy. */
-  private void verifyCopies(int shardCount) throws Exception {
+  void verifyCopies(int shardCount) throws Exception {
     for (int nodeId = 0; nodeId < 3; nodeId++) {
       for (int shardIndex = 0; shardIndex < shardCount; shardIndex++) {
         int checkedCount = 0;
@@ -241,11 +241,17 @@ record SampleData(LocalCluster cluster, String database) {
   }
 
   /** {@code digits} has the hexadecimal digit that each revision's hash repeats, newest first. */
-  private static String createRevision(String digits) {
+  static String createRevision(String digits) {
     return digits.length() + "-" + digits.substring(0, 1).repeat(32);
   }
 
-  private void storeLeaf(String id, String digits, int expectedStatus) throws Exception {
+  void storeLeaf(String id, String digits, int expectedStatus) throws Exception {
+    storeLeaf(id, digits, "", expectedStatus);
+  }
+
+  /** {@code bodyMembers} has a comma before each member. */
+  void storeLeaf(String id, String digits, String bodyMembers, int expectedStatus)
+      throws Exception {
     String hashes =
         IntStream.range(0, digits.length())
             .mapToObj(index -> digits.substring(index, index + 1).repeat(32))
@@ -253,17 +259,17 @@ record SampleData(LocalCluster cluster, String database) {
     sendRequest(
         "PUT",
         id + "?new_edits=false",
-        "{'_rev':'%s','_revisions':{'start':%d,'ids':['%s']}}"
-            .formatted(createRevision(digits), digits.length(), hashes),
+        "{'_rev':'%s','_revisions':{'start':%d,'ids':['%s']}%s}"
+            .formatted(createRevision(digits), digits.length(), hashes, bodyMembers),
         expectedStatus);
   }
 
-  private JsonNode readResource(String path) throws Exception {
+  JsonNode readResource(String path) throws Exception {
     return sendRequest("GET", path, "", 200);
   }
 
   /** Sends {@code body} with double quotes for its single ones. Repeats a query after a 503. */
-  private JsonNode sendRequest(String method, String path, String body, int expectedStatus)
+  JsonNode sendRequest(String method, String path, String body, int expectedStatus)
       throws Exception {
     boolean isQuery = method.equals("GET") || path.equals("_find") || path.startsWith("_verify");
     while (true) {
