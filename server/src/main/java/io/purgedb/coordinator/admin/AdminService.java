@@ -1,5 +1,6 @@
 package io.purgedb.coordinator.admin;
 
+import java.util.Collections;
 import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataService;
@@ -162,6 +163,21 @@ public final class AdminService {
                       }
                       return sendDeclaration(lostNodeId, probes.byNode().keySet(), losses);
                     }));
+  }
+
+  /** Fails with status 409 if the loss of {@code nodeIds} would be the second loss of a shard. */
+  public CompletableFuture<?> checkLossOfNodes(List<Integer> nodeIds) {
+    Set<Integer> lostNodeIds = new TreeSet<>(metadata.listFencedNodeIds());
+    lostNodeIds.addAll(nodeIds);
+    return collectReport(report -> ShardLoss.listLosses(report, lostNodeIds, shard -> !Collections.disjoint(shard.nodeIds(), nodeIds)))
+        .thenAccept(losses -> {
+          String warning = ShardLoss.formatWarning(losses.stream().filter(loss -> loss.lostNodes().size() > 1).toList());
+          if (warning != null) {
+            throw new DatabaseException(409, "conflict",
+                "Nodes " + nodeIds + " may hold the only instance of a saved change, and were not removed. To accept"
+                    + " the following, add --accept-loss (`accept_loss`), and run accept-loss when status asks for it. " + warning);
+          }
+        });
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.purgedb.http.topology;
 
+import java.util.function.Function;
 import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
@@ -27,7 +28,10 @@ public final class TopologyRoutes {
 
   private final MetadataService metadata;
 
-  public TopologyRoutes(MetadataService metadata) {
+  private final Function<List<Integer>, CompletableFuture<?>> lossCheck;
+
+  /** {@code lossCheck} fails if the loss of the given nodes may remove a saved change. */
+  public TopologyRoutes(MetadataService metadata, Function<List<Integer>, CompletableFuture<?>> lossCheck) { this.lossCheck = lossCheck;
     this.metadata = metadata;
   }
 
@@ -43,18 +47,24 @@ public final class TopologyRoutes {
   private CompletableFuture<Response> changeNodes(Request request) {
 
     JsonNode body = request.parseJsonObject();
-    checkMemberNames(body, List.of("add", "remove", "lost"));
-    if (body.has("lost") && !body.get("lost").isBoolean()) {
-      throw DatabaseException.createBadRequest("`lost` must be true or false.");
-    }
+    checkMemberNames(body, List.of("add", "remove", "lost", "accept_loss"));
+    boolean acceptsLoss = parseBoolean(body, "accept_loss");
     ChangeNodes command =
         new ChangeNodes(
             getElements(body, "add").stream().map(TopologyRoutes::parseNode).toList(),
             getElements(body, "remove").stream()
                 .map(id -> parseInteger(id, "A node id in `remove`"))
                 .toList(),
-            body.path("lost").asBoolean(false));
-    return metadata.submit(command).thenApply(state -> describeTopology(202, state));
+            parseBoolean(body, "lost"));
+    CompletableFuture<?> check = command.isLost() && !acceptsLoss ? lossCheck.apply(command.removedNodeIds()) : CompletableFuture.completedFuture(null);
+    return check.thenCompose(_ -> metadata.submit(command)).thenApply(state -> describeTopology(202, state));
+  }
+
+  private static boolean parseBoolean(JsonNode body, String name) {
+    if (body.has(name) && !body.get(name).isBoolean()) {
+      throw DatabaseException.createBadRequest("`" + name + "` must be true or false.");
+    }
+    return body.path(name).asBoolean(false);
   }
 
   private static NodeInfo parseNode(JsonNode node) {

@@ -101,6 +101,14 @@ class AdminServiceTest {
   }
 
   @Test
+  void refusesTheLossOfTwoHoldersOfAShard() {
+    cluster.await(admin.checkLossOfNodes(List.of(2)));
+
+    assertThat(cluster.awaitFailure(admin.checkLossOfNodes(List.of(1, 2))).getReason())
+        .contains("patients/3 (lost on nodes [1, 2])", "a purged document may come back");
+  }
+
+  @Test
   void estimatesAndMeasuresTheTimeToConverge() {
     ConvergenceTracker tracker = new ConvergenceTracker();
     long second = Duration.ofSeconds(1).toNanos();

@@ -1,5 +1,7 @@
 package io.purgedb.http.topology;
 
+import java.util.concurrent.CompletableFuture;
+import io.purgedb.model.DatabaseException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -27,7 +29,7 @@ final class TopologyRoutesTest {
   @BeforeEach
   void startServer() throws IOException {
     RouteTable routes = new RouteTable();
-    new TopologyRoutes(cluster).addTo(routes);
+    new TopologyRoutes(cluster, nodeIds -> nodeIds.contains(1) ? CompletableFuture.failedFuture(new DatabaseException(409, "conflict", "A second loss.")) : CompletableFuture.completedFuture(null)).addTo(routes);
     cluster.createDatabase("db", 128);
     server = new TestServer(routes, cluster, HttpLimits.DEFAULT);
     client = server.connect();
@@ -78,6 +80,15 @@ final class TopologyRoutesTest {
 
     assertThat(client.sendJson("POST", PATH, body).status()).isEqualTo(expectedStatus);
     assertThat(cluster.getCurrent().version()).isEqualTo(version);
+  }
+
+  @Test
+  void secondLossNeedsItsAcceptance() throws IOException {
+    String body = "{\"add\":[{\"id\":3,\"host\":\"n3\",\"port\":1}],\"remove\":[1],\"lost\":true";
+
+    assertThat(client.sendJson("POST", PATH, body + "}").status()).isEqualTo(409);
+    assertThat(getTopology().required("stable").booleanValue()).isTrue();
+    assertThat(client.sendJson("POST", PATH, body + ",\"accept_loss\":true}").status()).isEqualTo(202);
   }
 
   private JsonNode getTopology() throws IOException {
