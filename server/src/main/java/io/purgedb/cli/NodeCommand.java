@@ -33,7 +33,10 @@ final class NodeCommand {
     @Option(names = "--no-wait", description = "Return once the change is accepted.")
     boolean returnsAtOnce;
 
- @Option(names = "--accept-loss", description = "With --lost: continue although purged documents may come back.") boolean acceptsLoss;
+    @Option(
+        names = "--accept-loss",
+        description = "With --lost: continue although purged documents may come back.")
+    boolean acceptsLoss;
   }
 
   @Command(name = "list", description = "Show the nodes and the moves in progress.")
@@ -83,7 +86,18 @@ final class NodeCommand {
     }
     try (ApiClient client = options.connection.createClient()) {
       JsonNode topology =
-          client.sendJson("POST", PATH, Map.of("add", added, "remove", removedIds, "lost", isLost, "accept_loss", options.acceptsLoss));
+          client.sendJson(
+              "POST",
+              PATH,
+              Map.of(
+                  "add",
+                  added,
+                  "remove",
+                  removedIds,
+                  "lost",
+                  isLost,
+                  "accept_loss",
+                  options.acceptsLoss));
       printTopology(options.returnsAtOnce ? topology : waitUntilStable(client, topology));
     }
   }

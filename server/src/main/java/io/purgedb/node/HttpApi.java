@@ -102,10 +102,11 @@ final class HttpApi {
     new DatabaseRoutes(
             metadata, retention::finishDeletion, retained -> backups.recordHistoryGap(retained, 0))
         .addTo(routes);
-    
+
     AdminService admin =
         new AdminService(workers.stream().map(Worker::getAdminWorker).toList(), metadata);
-    new AdminRoutes(admin).addTo(routes); new TopologyRoutes(metadata, admin::checkLossOfNodes).addTo(routes);
+    new AdminRoutes(admin).addTo(routes);
+    new TopologyRoutes(metadata, admin::checkLossOfNodes).addTo(routes);
     new SecurityRoutes(metadata, documents, authenticator).addTo(routes);
     StatusPageRoutes.addTo(routes);
     AuditLog.attachTo(routes);

@@ -1,6 +1,5 @@
 package io.purgedb.coordinator.admin;
 
-import java.util.Collections;
 import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataService;
@@ -12,6 +11,7 @@ import io.purgedb.runtime.Futures;
 import io.purgedb.transport.Method;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -169,15 +169,26 @@ public final class AdminService {
   public CompletableFuture<?> checkLossOfNodes(List<Integer> nodeIds) {
     Set<Integer> lostNodeIds = new TreeSet<>(metadata.listFencedNodeIds());
     lostNodeIds.addAll(nodeIds);
-    return collectReport(report -> ShardLoss.listLosses(report, lostNodeIds, shard -> !Collections.disjoint(shard.nodeIds(), nodeIds)))
-        .thenAccept(losses -> {
-          String warning = ShardLoss.formatWarning(losses.stream().filter(loss -> loss.lostNodes().size() > 1).toList());
-          if (warning != null) {
-            throw new DatabaseException(409, "conflict",
-                "Nodes " + nodeIds + " may hold the only instance of a saved change, and were not removed. To accept"
-                    + " the following, add --accept-loss (`accept_loss`), and run accept-loss when status asks for it. " + warning);
-          }
-        });
+    return collectReport(
+            report ->
+                ShardLoss.listLosses(
+                    report, lostNodeIds, shard -> !Collections.disjoint(shard.nodeIds(), nodeIds)))
+        .thenAccept(
+            losses -> {
+              String warning =
+                  ShardLoss.formatWarning(
+                      losses.stream().filter(loss -> loss.lostNodes().size() > 1).toList());
+              if (warning != null) {
+                throw new DatabaseException(
+                    409,
+                    "conflict",
+                    "Nodes "
+                        + nodeIds
+                        + " may hold the only instance of a saved change, and were not removed. To accept"
+                        + " the following, add --accept-loss (`accept_loss`), and run accept-loss when status asks for it. "
+                        + warning);
+              }
+            });
   }
 
   /**

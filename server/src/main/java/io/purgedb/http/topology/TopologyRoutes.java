@@ -1,6 +1,5 @@
 package io.purgedb.http.topology;
 
-import java.util.function.Function;
 import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import tools.jackson.databind.JsonNode;
 
 /** {@code GET} and {@code POST /_cluster/nodes}, described in {@code docs/topology.md}. */
@@ -31,7 +31,9 @@ public final class TopologyRoutes {
   private final Function<List<Integer>, CompletableFuture<?>> lossCheck;
 
   /** {@code lossCheck} fails if the loss of the given nodes may remove a saved change. */
-  public TopologyRoutes(MetadataService metadata, Function<List<Integer>, CompletableFuture<?>> lossCheck) { this.lossCheck = lossCheck;
+  public TopologyRoutes(
+      MetadataService metadata, Function<List<Integer>, CompletableFuture<?>> lossCheck) {
+    this.lossCheck = lossCheck;
     this.metadata = metadata;
   }
 
@@ -56,8 +58,13 @@ public final class TopologyRoutes {
                 .map(id -> parseInteger(id, "A node id in `remove`"))
                 .toList(),
             parseBoolean(body, "lost"));
-    CompletableFuture<?> check = command.isLost() && !acceptsLoss ? lossCheck.apply(command.removedNodeIds()) : CompletableFuture.completedFuture(null);
-    return check.thenCompose(_ -> metadata.submit(command)).thenApply(state -> describeTopology(202, state));
+    CompletableFuture<?> check =
+        command.isLost() && !acceptsLoss
+            ? lossCheck.apply(command.removedNodeIds())
+            : CompletableFuture.completedFuture(null);
+    return check
+        .thenCompose(_ -> metadata.submit(command))
+        .thenApply(state -> describeTopology(202, state));
   }
 
   private static boolean parseBoolean(JsonNode body, String name) {

@@ -135,7 +135,7 @@ public final class PeerLink {
     return registryCursor != NO_RESEED;
   }
 
-  /** Returns whether the link is left to rate-limited catch-up instead of regular rounds. */
+  /** Returns whether the link is left to catch-up instead of regular rounds. */
   public boolean needsCatchUp() {
     return state == State.LAGGING || state == State.BEHIND || isReseeding();
   }

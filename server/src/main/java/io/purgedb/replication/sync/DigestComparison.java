@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Finds the states of one {@link SyncProtocol.Page} that a local copy may lack. It looks up all
  * keys without an ordinal in one batch: counting cold keys as missing would put a current copy into
- * rate-limited catch-up, where it passes no barrier. All calls must be in one event loop task.
+ * catch-up, where it passes no barrier. All calls must be in one event loop task.
  */
 final class DigestComparison {
   private record ColdState(int index, DocumentKey key, long peerDigest) {}

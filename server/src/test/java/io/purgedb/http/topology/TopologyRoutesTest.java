@@ -1,7 +1,5 @@
 package io.purgedb.http.topology;
 
-import java.util.concurrent.CompletableFuture;
-import io.purgedb.model.DatabaseException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,7 +9,9 @@ import io.purgedb.http.Json;
 import io.purgedb.http.RouteTable;
 import io.purgedb.http.TestConnection;
 import io.purgedb.http.TestServer;
+import io.purgedb.model.DatabaseException;
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -29,7 +29,14 @@ final class TopologyRoutesTest {
   @BeforeEach
   void startServer() throws IOException {
     RouteTable routes = new RouteTable();
-    new TopologyRoutes(cluster, nodeIds -> nodeIds.contains(1) ? CompletableFuture.failedFuture(new DatabaseException(409, "conflict", "A second loss.")) : CompletableFuture.completedFuture(null)).addTo(routes);
+    new TopologyRoutes(
+            cluster,
+            nodeIds ->
+                nodeIds.contains(1)
+                    ? CompletableFuture.failedFuture(
+                        new DatabaseException(409, "conflict", "A second loss."))
+                    : CompletableFuture.completedFuture(null))
+        .addTo(routes);
     cluster.createDatabase("db", 128);
     server = new TestServer(routes, cluster, HttpLimits.DEFAULT);
     client = server.connect();
@@ -88,7 +95,8 @@ final class TopologyRoutesTest {
 
     assertThat(client.sendJson("POST", PATH, body + "}").status()).isEqualTo(409);
     assertThat(getTopology().required("stable").booleanValue()).isTrue();
-    assertThat(client.sendJson("POST", PATH, body + ",\"accept_loss\":true}").status()).isEqualTo(202);
+    assertThat(client.sendJson("POST", PATH, body + ",\"accept_loss\":true}").status())
+        .isEqualTo(202);
   }
 
   private JsonNode getTopology() throws IOException {
