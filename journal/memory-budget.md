@@ -45,6 +45,18 @@ that exists only in memory, so there is nothing to erase. It is parsed twice in 
   further requests. Edits now wait before their timeout starts.
 - An overloaded class still admits 64 requests, so a small number of clients is slowed and never refused.
 
+## Refusals in an overload
+
+`bin/scenario overload` with one worker per node and 15 s of overload, at a load average of 100 to 140, where a worker got half a core. Every run missed.
+
+| Version | Failed reads | Read p99, median second | Write p99 with refusals |
+|---|---|---|---|
+| Refusals are written in the I/O phase, and tasks get 1 ms per iteration | 4,245 and 55,716 | 1,483 ms, and failed | 3.8 and 8.3 s |
+| Tasks get as long as the I/O took, up to 5 ms; refusals queue in their own class | 0 | 279 ms | 8.8 s, and still growing after the end |
+
+In the first, most stack samples of a late loop were in the `send` of a response: a receive livelock. In the second, refusals waited behind the work that
+was shed, so the generator's backlog grew. They now use the queue for new control requests, which has a quarter of the weight of reads.
+
 ## Open
 
 - A document of several MiB is copied, checksummed and framed on a loop in one step. Dozens at once allocate faster than ZGC collects a 1 GB heap.

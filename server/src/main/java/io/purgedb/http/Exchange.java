@@ -29,6 +29,8 @@ final class Exchange {
 
   private static final int MAX_UNMONITORED_BODY_BYTES = 4 << 10;
 
+  private static final long MEMORY_CHECK_PERIOD_MILLIS = 200;
+
   private final HttpServer server;
   private final HttpConnection connection;
   private final HttpRequest head;
@@ -139,19 +141,24 @@ final class Exchange {
     }
   }
 
-  /** Runs {@code nextStep} once {@code grant} completes, or answers 503 after the timeout. */
+  /**
+   * Runs {@code nextStep} once {@code grant} completes, or answers 503 after the timeout or in an
+   * overload.
+   */
   private void awaitMemory(CompletableFuture<Void> grant, Runnable nextStep) {
     if (grant.isDone()) {
       runStep(nextStep);
       return;
     }
+    long deadlineNanos = System.nanoTime() + server.limits.memoryTimeout().toNanos();
     Future<?> timer =
         connection
             .getLoop()
-            .schedule(
-                this::refuseForMemory,
-                server.limits.memoryTimeout().toNanos(),
-                TimeUnit.NANOSECONDS);
+            .scheduleWithFixedDelay(
+                () -> checkMemoryWait(deadlineNanos),
+                MEMORY_CHECK_PERIOD_MILLIS,
+                MEMORY_CHECK_PERIOD_MILLIS,
+                TimeUnit.MILLISECONDS);
     memoryTimer = timer;
     grant.thenRun(
         () -> {
@@ -162,8 +169,16 @@ final class Exchange {
         });
   }
 
-  private void refuseForMemory() {
-    respondWithFailure(Objects.requireNonNull(resources).createMemoryError());
+  private void checkMemoryWait(long deadlineNanos) {
+    try {
+      server.checkOverload(Objects.requireNonNull(route));
+      if (System.nanoTime() - deadlineNanos >= 0) {
+        throw Objects.requireNonNull(resources).createMemoryError();
+      }
+    } catch (DatabaseException refusal) {
+      Objects.requireNonNull(memoryTimer).cancel(false);
+      respondWithFailure(refusal);
+    }
   }
 
   private void runStep(Runnable step) {
@@ -224,7 +239,7 @@ final class Exchange {
         && resources != null
         && !resources.getOutput().tryResize(buffer.readableBytes())) {
       buffer.release();
-      refuseForMemory();
+      respondWithFailure(resources.createMemoryError());
     } else {
       writeLast(buffer, keepsAlive);
     }
@@ -319,12 +334,18 @@ final class Exchange {
       return;
     }
     route = admitted;
+    try {
+      server.checkOverload(admitted);
+    } catch (DatabaseException refusal) {
+      connection.queueRefusal(() -> respondWithFailure(refusal));
+      return;
+    }
     runStep(() -> reserveBody(admitted, Objects.requireNonNull(request)));
   }
 
   /** The socket is not read until the body has its memory. */
   private void reserveBody(Route route, Request request) {
-    server.checkOverload(route);
+
     int maxStreamedBytes =
         route.streamsBody() ? route.maxBodyBytes() : route.handler().getMaxStreamedBytes(request);
     BodyReceiver.checkSize(contentLength, Math.max(route.maxBodyBytes(), maxStreamedBytes));

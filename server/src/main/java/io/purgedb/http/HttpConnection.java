@@ -98,6 +98,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     loop.execute(workClass, () -> runOrClose(task));
   }
 
+  /**
+   * Queues {@code task} with a quarter of the weight of reads, and not behind the work that is
+   * shed.
+   */
+  void queueRefusal(Runnable task) {
+    loop.executeRequest(WorkClass.CONTROL, () -> runOrClose(task));
+  }
+
   /** Runs or queues the first step of a request. */
   void startRequest(WorkClass workClass, Runnable task) {
     if (workClass.runsOnArrival()) {

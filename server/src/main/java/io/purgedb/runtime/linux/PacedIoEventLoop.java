@@ -25,6 +25,11 @@ final class PacedIoEventLoop extends SingleThreadIoEventLoop {
   /** A lone client becomes slow and cheap under pacing, which then stays off for this long. */
   private static final long SUSPENSION_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  /**
+   * Up to this, tasks get as much time as the I/O before them, which prevents a receive livelock.
+   */
+  private static final long MAX_TASK_QUANTUM_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private final TaskScheduler scheduler;
@@ -33,6 +38,7 @@ final class PacedIoEventLoop extends SingleThreadIoEventLoop {
   private long windowStartCpuNanos;
   private long suspendedUntilNanos = windowStartNanos;
   private long lastPollNanos;
+  private long ioNanos;
   private boolean isPacing;
 
   PacedIoEventLoop(ThreadFactory threadFactory, TaskScheduler scheduler, long taskQuantumNanos) {
@@ -53,7 +59,11 @@ final class PacedIoEventLoop extends SingleThreadIoEventLoop {
       nowNanos += remainingNanos;
     }
     lastPollNanos = nowNanos;
-    return super.runIo();
+    // With queued tasks the poll does not block, so its duration is the time of the I/O handlers.
+    boolean hasBacklog = scheduler.hasTasks();
+    int eventCount = super.runIo();
+    ioNanos = hasBacklog ? System.nanoTime() - nowNanos : 0;
+    return eventCount;
   }
 
   @Override
@@ -64,7 +74,7 @@ final class PacedIoEventLoop extends SingleThreadIoEventLoop {
   /** Netty's queue only carries tasks from other threads and timers to the scheduler. */
   @Override
   protected void afterRunningAllTasks() {
-    scheduler.runTasks(taskQuantumNanos);
+    scheduler.runTasks(Math.max(taskQuantumNanos, Math.min(ioNanos, MAX_TASK_QUANTUM_NANOS)));
     super.afterRunningAllTasks();
   }
 
