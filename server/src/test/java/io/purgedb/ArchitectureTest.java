@@ -3,15 +3,23 @@ package io.purgedb;
 import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaField;
+import com.tngtech.archunit.core.domain.JavaModifier;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.junit.AnalyzeClasses;
 import com.tngtech.archunit.junit.ArchTest;
 import com.tngtech.archunit.lang.ArchRule;
+import io.purgedb.shard.ShardMethod;
+import io.purgedb.transport.Method;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -131,6 +139,39 @@ class ArchitectureTest {
           .allowEmptyShould(true)
           .check(classes);
       higherPackages.add(pattern);
+    }
+  }
+
+  /**
+   * A node refuses a method without routing if the caller has another worker count. The methods of
+   * {@code cluster} run on the one metadata loop and need none.
+   */
+  @ArchTest
+  static void workerMethodsHaveRouting(JavaClasses classes) throws IllegalAccessException {
+    List<Field> fields =
+        classes
+            .that(resideOutsideOfPackages("io.purgedb.cluster..", "io.purgedb.transport.."))
+            .stream()
+            .filter(type -> !type.isEquivalentTo(ShardMethod.class))
+            .flatMap(type -> type.getFields().stream())
+            .filter(
+                field ->
+                    field.getRawType().isEquivalentTo(Method.class)
+                        || (field.getRawType().isEquivalentTo(ShardMethod.class)
+                            && field.getModifiers().contains(JavaModifier.STATIC)))
+            .map(JavaField::reflect)
+            .toList();
+    assertThat(fields)
+        .isNotEmpty()
+        .allMatch(field -> Modifier.isStatic(field.getModifiers()), "is static");
+    for (Field field : fields) {
+      field.setAccessible(true);
+      Object value = field.get(null);
+      Method<?, ?> method =
+          value instanceof ShardMethod<?, ?> shardMethod
+              ? shardMethod.method()
+              : (Method<?, ?>) value;
+      assertThat(method.routing()).as("routing of %s", field).isNotNull();
     }
   }
 }

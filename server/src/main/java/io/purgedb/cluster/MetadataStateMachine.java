@@ -64,9 +64,9 @@ final class MetadataStateMachine implements ReplicatedState {
     this.state = MetadataRules.createEmpty(0, "", initialState.nodes().values());
   }
 
-  static byte[] encodeOperation(Proposal proposal) {
+  static byte[] encodeOperation(MetadataProposal proposal) {
     ByteBuf buffer = Unpooled.buffer().writeByte(PROPOSE);
-    Proposal.write(buffer, proposal);
+    MetadataProposal.write(buffer, proposal);
     return ByteBufUtil.getBytes(buffer);
   }
 
@@ -91,7 +91,7 @@ final class MetadataStateMachine implements ReplicatedState {
     switch (type) {
       case NO_OPERATION -> {}
       case INITIALIZE -> state = state.version() == 0 ? MetadataCodec.readState(buffer) : state;
-      case PROPOSE -> applyProposal(Proposal.read(buffer));
+      case PROPOSE -> applyProposal(MetadataProposal.read(buffer));
       case RESTORE -> {
         state = MetadataCodec.readState(buffer);
         outcomes.clear();
@@ -199,7 +199,7 @@ final class MetadataStateMachine implements ReplicatedState {
         Codecs.encode(MetadataCodec::writeState, second));
   }
 
-  private void applyProposal(Proposal proposal) {
+  private void applyProposal(MetadataProposal proposal) {
     boolean mayBeForgotten = proposal.baseVersion() < state.version() - outcomes.size();
     if (hasEpochEnded() || mayBeForgotten || outcomes.containsKey(proposal.id())) {
       // A late attempt may hold the hash key of a database that has since been deleted.

@@ -4,7 +4,9 @@ import io.netty.buffer.ByteBuf;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Encoding;
 
-/** The result of a {@link Proposal}: success, or the fields of a {@link DatabaseException}. */
+/**
+ * The result of a {@link MetadataProposal}: success, or the fields of a {@link DatabaseException}.
+ */
 record Outcome(int status, String error, String reason) {
   static final Outcome SUCCESS = new Outcome(200, "", "");
 

@@ -49,10 +49,10 @@ public final class RaftMetadataService implements MetadataService {
               },
               buffer -> new KnownState(Encoding.readString(buffer), buffer.readLong())),
           Codecs.createOptional(MetadataCodec.STATE));
-  private static final Method<Proposal, Reply> PROPOSE =
+  private static final Method<MetadataProposal, Reply> PROPOSE =
       new Method<>(
           69,
-          Proposal.CODEC,
+          MetadataProposal.CODEC,
           new Codec<>(
               (buffer, reply) -> {
                 Outcome.write(buffer, reply.outcome());
@@ -312,7 +312,8 @@ public final class RaftMetadataService implements MetadataService {
     byte[] hashKey = createRandomBytes(MetadataRules.HASH_KEY_BYTES);
     // A command that fails on the latest state is refused here, and costs no log entry.
     MetadataRules.apply(latest, command, hashKey);
-    Proposal proposal = new Proposal(secureRandom.nextLong(), latest.version(), hashKey, command);
+    MetadataProposal proposal =
+        new MetadataProposal(secureRandom.nextLong(), latest.version(), hashKey, command);
     return leader
         .retryUntilTimeout(() -> leader.callLeader(PROPOSE, proposal))
         .thenCompose(
@@ -341,7 +342,7 @@ public final class RaftMetadataService implements MetadataService {
             });
   }
 
-  private CompletableFuture<Reply> serveProposal(Proposal proposal) {
+  private CompletableFuture<Reply> serveProposal(MetadataProposal proposal) {
     MetadataStateMachine stateMachine = group.stateMachine();
     return group
         .voter()
@@ -400,7 +401,7 @@ public final class RaftMetadataService implements MetadataService {
         () ->
             group
                 .voter()
-                .revealWhenDurable(group.stateMachine().getState())
+                .completeWhenDurable(group.stateMachine().getState())
                 .thenAccept(cache::advanceTo));
   }
 

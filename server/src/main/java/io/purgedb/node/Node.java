@@ -154,7 +154,7 @@ public final class Node implements AutoCloseable {
     startedParts.push(httpServer);
     routes = httpServer.getRoutes();
     metadataLoop.execute(
-        new Departure(metadataLoop, config.nodeId(), metadata, workers)::scheduleCheck);
+        new DecommissionMonitor(metadataLoop, config.nodeId(), metadata, workers)::scheduleCheck);
 
     LOGGER.info(
         "node {} listens for clients on {}:{}, with {} worker(s)",

@@ -31,8 +31,8 @@ import io.purgedb.replication.sync.Barrier;
 import io.purgedb.replication.sync.BarrierService;
 import io.purgedb.replication.sync.ChangeCursors;
 import io.purgedb.replication.sync.CheckpointExpiry;
+import io.purgedb.replication.sync.CopyRecovery;
 import io.purgedb.replication.sync.MoveDriver;
-import io.purgedb.replication.sync.Recovery;
 import io.purgedb.replication.sync.SyncDelayMonitor;
 import io.purgedb.replication.sync.SyncProbe;
 import io.purgedb.replication.sync.SyncSource;
@@ -76,7 +76,7 @@ public final class Replication implements ChangeCursors {
   private final SyncDelayMonitor syncDelay;
   private final int maxCatchUpRate;
   private final AntiEntropy antiEntropy;
-  private final Recovery recovery;
+  private final CopyRecovery recovery;
   private final Barrier barrier;
   private final SyncProbe syncProbe;
   private final CheckpointExpiry expiry;
@@ -108,7 +108,7 @@ public final class Replication implements ChangeCursors {
     maxCatchUpRate = config.maxCatchUpRate();
     SyncTarget target = new SyncTarget(context, writer, config);
     antiEntropy = new AntiEntropy(context, copies, target, syncDelay, periodNanos);
-    recovery = new Recovery(context, copies, antiEntropy, this::recreateCopy, periodNanos);
+    recovery = new CopyRecovery(context, copies, antiEntropy, this::recreateCopy, periodNanos);
     loop.scheduleRepeatedly(
         periodNanos, new MoveDriver(context, store, metadataService, copies, target)::checkMoves);
     barrier = new BarrierService(context, copies, target, antiEntropy);
@@ -218,7 +218,7 @@ public final class Replication implements ChangeCursors {
         : copies.findUnavailabilityReason().or(syncDelay::findSlowDiskReason);
   }
 
-  /** See {@link Recovery#acceptLosses}. */
+  /** See {@link CopyRecovery#acceptLosses}. */
   public CompletableFuture<Integer> acceptLosses(Set<ShardId> shards) {
     int copyCount = recovery.acceptLosses(shards);
     return store.awaitSync().thenApply(_ -> copyCount);
@@ -261,7 +261,7 @@ public final class Replication implements ChangeCursors {
     return getCopy(shard).chunks.hasDeferredErasure();
   }
 
-  /** See {@link Recovery#declareLost}. Call {@link MetadataService#declareLost} first. */
+  /** See {@link CopyRecovery#declareLost}. Call {@link MetadataService#declareLost} first. */
   public CompletableFuture<Integer> declareLost(int nodeId) {
     updateFences();
     int releasedCount = recovery.declareLost(nodeId);

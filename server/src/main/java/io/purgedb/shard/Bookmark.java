@@ -1,11 +1,11 @@
 package io.purgedb.shard;
 
+import io.purgedb.model.Checksums;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.DocumentKey;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Base64;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,8 +69,6 @@ public record Bookmark(long indexId, byte[] entry) {
   }
 
   private static int computeChecksum(byte[] bytes) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(bytes, Integer.BYTES, bytes.length - Integer.BYTES);
-    return (int) checksum.getValue();
+    return Checksums.computeCrc32c(bytes, Integer.BYTES, bytes.length - Integer.BYTES);
   }
 }

@@ -5,7 +5,7 @@ import io.purgedb.model.Encoding;
 import io.purgedb.shard.ShardQuery.Answer;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
-import io.purgedb.transport.Routing;
+import io.purgedb.transport.WorkerRouting;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -87,7 +87,7 @@ public record ShardMethod<Q, R>(
     return new ShardMethod<>(
         new Method<>(id, requestCodec, responseCodec)
             .asSheddable()
-            .withRouting(Routing.toAnyWorker()),
+            .withRouting(WorkerRouting.toAnyWorker()),
         DEFAULT_HEDGE_DELAY_NANOS,
         CopyAffinity.NONE);
   }

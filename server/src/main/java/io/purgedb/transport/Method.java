@@ -16,7 +16,7 @@ public record Method<Q, R>(
     Codec<Q> requestCodec,
     Codec<R> responseCodec,
     boolean isSheddable,
-    @Nullable Routing<Q, R> routing) {
+    @Nullable WorkerRouting<Q, R> routing) {
   public Method(int id, Codec<Q> requestCodec, Codec<R> responseCodec) {
     this(id, requestCodec, responseCodec, false, null);
   }
@@ -25,7 +25,7 @@ public record Method<Q, R>(
     return new Method<>(id, requestCodec, responseCodec, true, routing);
   }
 
-  public Method<Q, R> withRouting(Routing<Q, R> newRouting) {
+  public Method<Q, R> withRouting(WorkerRouting<Q, R> newRouting) {
     return new Method<>(id, requestCodec, responseCodec, isSheddable, newRouting);
   }
 }

@@ -27,11 +27,11 @@ final class WorkerRelay {
     }
   }
 
-  /** Returns a handler that follows the {@link Routing} of {@code method}. */
+  /** Returns a handler that follows the {@link WorkerRouting} of {@code method}. */
   <Q, R> Rpc.Handler<Q, R> createHandler(
       Method<Q, R> method, int callerIndex, int callerWorkerCount) {
     return (sourceNodeId, request, sendInterim) -> {
-      Routing<Q, R> routing = method.routing();
+      WorkerRouting<Q, R> routing = method.routing();
       if (routing == null || workers.isEmpty()) {
         throw DatabaseException.createUnavailable(
             routing == null
@@ -40,7 +40,7 @@ final class WorkerRelay {
       }
       return routing.routeRequest(
           request,
-          new Routing.Workers<>(
+          new WorkerRouting.Workers<>(
               workers.size(),
               callerIndex,
               callerWorkerCount,

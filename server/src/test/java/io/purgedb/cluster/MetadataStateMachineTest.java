@@ -114,8 +114,8 @@ final class MetadataStateMachineTest {
 
   @Test
   void retryAfterSnapshotRepeatsOutcomeWithoutEffect() {
-    Proposal failed = createProposal(new CreateDatabase("patients", 8));
-    Proposal succeeded = createProposal(new DeleteDatabase("patients"));
+    MetadataProposal failed = createProposal(new CreateDatabase("patients", 8));
+    MetadataProposal succeeded = createProposal(new DeleteDatabase("patients"));
     machine.apply(MetadataStateMachine.encodeOperation(failed));
     machine.apply(MetadataStateMachine.encodeOperation(succeeded));
     MetadataStateMachine restored = createMachine();
@@ -131,7 +131,7 @@ final class MetadataStateMachineTest {
 
   @Test
   void retryOfForgottenProposalHasNoEffect() {
-    Proposal proposal = createProposal(new SetRevsLimit(databaseId, 1));
+    MetadataProposal proposal = createProposal(new SetRevsLimit(databaseId, 1));
     machine.apply(MetadataStateMachine.encodeOperation(proposal));
     for (int count = 0; count < MetadataStateMachine.MAX_OUTCOME_COUNT; count++) {
       submitCommand(new SetRevsLimit(databaseId, 2));
@@ -163,12 +163,13 @@ final class MetadataStateMachineTest {
     return machine.getState().databases().get("patients");
   }
 
-  private Proposal createProposal(MetadataCommand command) {
-    return new Proposal(nextProposalId++, machine.getState().version(), new byte[16], command);
+  private MetadataProposal createProposal(MetadataCommand command) {
+    return new MetadataProposal(
+        nextProposalId++, machine.getState().version(), new byte[16], command);
   }
 
   private Outcome applyCommand(MetadataCommand command) {
-    Proposal proposal = createProposal(command);
+    MetadataProposal proposal = createProposal(command);
     machine.apply(MetadataStateMachine.encodeOperation(proposal));
     return machine.getOutcome(proposal.id());
   }

@@ -124,7 +124,7 @@ public final class RaftVoter {
    * has a backlog. Anything derived from the {@link ReplicatedState} must pass through here,
    * because the only voter of a group applies an operation before its write finishes.
    */
-  public <T> CompletableFuture<T> revealWhenDurable(T value) {
+  public <T> CompletableFuture<T> completeWhenDurable(T value) {
     if (store.isBacklogged()) {
       return CompletableFuture.failedFuture(createUnavailableError());
     }
@@ -146,7 +146,7 @@ public final class RaftVoter {
         .thenCompose(
             isSuccessful ->
                 isSuccessful
-                    ? revealWhenDurable(query.get())
+                    ? completeWhenDurable(query.get())
                     : CompletableFuture.failedFuture(createUnavailableError()));
   }
 
@@ -213,12 +213,12 @@ public final class RaftVoter {
     }
   }
 
-  CompletableFuture<VoterHost.ImageResponse> revealImage(int callerId, long incarnation) {
+  CompletableFuture<VoterHost.ImageResponse> readDurableImage(int callerId, long incarnation) {
     if (isStopped || store.isBacklogged()) {
       throw createUnavailableError();
     }
     store.recordIncarnation(callerId, incarnation);
-    return revealWhenDurable(
+    return completeWhenDurable(
         new VoterHost.ImageResponse(store.getImage(), store.getKnownIncarnations()));
   }
 

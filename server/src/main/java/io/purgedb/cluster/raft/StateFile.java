@@ -2,6 +2,7 @@ package io.purgedb.cluster.raft;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.purgedb.model.Checksums;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.io.AtomicFile;
 import io.purgedb.runtime.io.FileHandle;
@@ -14,7 +15,6 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -148,8 +148,7 @@ public final class StateFile<T> {
   }
 
   private static int computeChecksum(ByteBuf content) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(content.nioBuffer(Integer.BYTES, content.writerIndex() - Integer.BYTES));
-    return (int) checksum.getValue();
+    return Checksums.computeCrc32c(
+        content.nioBuffer(Integer.BYTES, content.writerIndex() - Integer.BYTES));
   }
 }

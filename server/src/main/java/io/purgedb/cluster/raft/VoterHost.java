@@ -83,7 +83,7 @@ public final class VoterHost {
     rpc.register(
         FETCH_IMAGE,
         (nodeId, request, _) ->
-            getVoter(request.epoch()).revealImage(nodeId, request.incarnation()));
+            getVoter(request.epoch()).readDurableImage(nodeId, request.incarnation()));
   }
 
   /**

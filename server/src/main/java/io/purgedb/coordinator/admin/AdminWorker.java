@@ -10,8 +10,8 @@ import io.purgedb.model.ShardId;
 import io.purgedb.runtime.Futures;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
-import io.purgedb.transport.Routing;
 import io.purgedb.transport.Rpc;
+import io.purgedb.transport.WorkerRouting;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -39,32 +39,36 @@ public final class AdminWorker {
               AdminJson.createCodec(Boolean.class),
               new Codec<>(Encoding::writeBytes, Encoding::readBytes))
           .withRouting(
-              Routing.toCounterparts(
+              WorkerRouting.toCounterparts(
                   reports ->
                       ByteBufUtil.getBytes(
                           Unpooled.wrappedBuffer(reports.toArray(byte[][]::new)))));
 
   static final Method<CheckpointFilter, ExpiryResult> EXPIRE_CHECKPOINTS =
       AdminJson.createMethod(65, CheckpointFilter.class, ExpiryResult.class)
-          .withRouting(Routing.toCounterparts(parts -> ExpiryResult.combine(parts, List.of())));
+          .withRouting(
+              WorkerRouting.toCounterparts(parts -> ExpiryResult.combine(parts, List.of())));
 
   /** Answers whether the callee reaches the given node. */
   static final Method<Integer, Boolean> PROBE_NODE =
-      AdminJson.createMethod(66, Integer.class, Boolean.class).withRouting(Routing.toAnyWorker());
+      AdminJson.createMethod(66, Integer.class, Boolean.class)
+          .withRouting(WorkerRouting.toAnyWorker());
 
   static final Method<Integer, Release> DECLARE_LOST =
       AdminJson.createMethod(67, Integer.class, Release.class)
           .withRouting(
-              Routing.toCounterparts(
+              WorkerRouting.toCounterparts(
                   parts ->
                       new Release(
                           parts.stream().mapToInt(Release::copyCount).sum(),
                           parts.stream().anyMatch(Release::isVoterReleased))));
   static final Method<LossAcceptance, Integer> ACCEPT_LOSS =
       AdminJson.createMethod(79, LossAcceptance.class, Integer.class)
-          .withRouting(Routing.toCounterparts(counts -> counts.stream().reduce(0, Integer::sum)));
+          .withRouting(
+              WorkerRouting.toCounterparts(counts -> counts.stream().reduce(0, Integer::sum)));
   static final Method<Boolean, Boolean> PING =
-      AdminJson.createMethod(68, Boolean.class, Boolean.class).withRouting(Routing.toAnyWorker());
+      AdminJson.createMethod(68, Boolean.class, Boolean.class)
+          .withRouting(WorkerRouting.toAnyWorker());
 
   private static final Logger LOGGER = LoggerFactory.getLogger(AdminWorker.class);
   private static final long PROBE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);

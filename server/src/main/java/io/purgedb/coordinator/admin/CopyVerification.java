@@ -16,7 +16,7 @@ import io.purgedb.storage.ColdEntry;
 import io.purgedb.storage.ColdPage;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.transport.Method;
-import io.purgedb.transport.Routing;
+import io.purgedb.transport.WorkerRouting;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -37,7 +37,7 @@ final class CopyVerification {
 
   static final Method<Step, VerifyResult> VERIFY =
       AdminJson.createMethod(69, Step.class, VerifyResult.class)
-          .withRouting(Routing.toOwner(Step::shard));
+          .withRouting(WorkerRouting.toOwner(Step::shard));
 
   private static final int MAX_STEP_KEY_COUNT = IndexAudit.MAX_ORDINAL_COUNT;
 

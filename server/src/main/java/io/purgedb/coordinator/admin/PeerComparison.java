@@ -8,7 +8,7 @@ import io.purgedb.model.Encoding;
 import io.purgedb.model.ShardId;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
-import io.purgedb.transport.Routing;
+import io.purgedb.transport.WorkerRouting;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -43,7 +43,7 @@ final class PeerComparison {
                           DocumentCodec.readShard(buffer),
                           Encoding.readList(buffer, DocumentCodec::readKey))),
               new Codec<>(Encoding::writeLongs, Encoding::readLongs))
-          .withRouting(Routing.toOwner(KeyList::shard));
+          .withRouting(WorkerRouting.toOwner(KeyList::shard));
 
   private static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
 

@@ -43,7 +43,7 @@ record ClusterAudit(
   }
 
   /** The obligations of each cohort of a round, under the placement of {@code database}. */
-  record Findings(DatabaseInfo database, List<List<Obligation>> owedByCohort) {}
+  record Findings(DatabaseInfo database, List<List<Obligation>> obligationsByCohort) {}
 
   static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -145,7 +145,7 @@ record ClusterAudit(
               if (report.retainsOverwrittenData()) {
                 retainingNodeIds.add(nodeId);
               }
-              return report.owedByCohort();
+              return report.obligationsByCohort();
             })
         .exceptionally(
             _ ->

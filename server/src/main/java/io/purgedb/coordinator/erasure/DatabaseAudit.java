@@ -37,9 +37,9 @@ final class DatabaseAudit {
     final BitSet shards = new BitSet();
 
     /** The latest obligations of the order's cohort, or null before its first round. */
-    @Nullable List<Obligation> cohortOwed;
+    @Nullable List<Obligation> cohortObligations;
 
-    int storedOwedHash;
+    int storedObligationsHash;
     boolean isWriting;
     final boolean hasSuppressionEntry;
     @Nullable String error;
@@ -51,7 +51,7 @@ final class DatabaseAudit {
     }
 
     List<Obligation> listObligations() {
-      return Obligation.restrictToShards(Objects.requireNonNull(cohortOwed), shards);
+      return Obligation.restrictToShards(Objects.requireNonNull(cohortObligations), shards);
     }
   }
 
@@ -112,7 +112,7 @@ final class DatabaseAudit {
   /** Returns an empty list if the order is absent or has not been audited. */
   List<Obligation> listObligations(String orderId) {
     SavedOrder order = ordersById.get(orderId);
-    return order == null || order.cohortOwed == null ? List.of() : order.listObligations();
+    return order == null || order.cohortObligations == null ? List.of() : order.listObligations();
   }
 
   private void runRound() {
@@ -179,11 +179,11 @@ final class DatabaseAudit {
       ClusterAudit.Round round, ClusterAudit.Findings findings) {
     List<SavedOrder> cleanOrders = new ArrayList<>();
     for (int index = 0; index < cohorts.size(); index++) {
-      List<Obligation> owed = findings.owedByCohort().get(index);
-      BitSet owingShards = Obligation.collectShards(owed);
+      List<Obligation> owed = findings.obligationsByCohort().get(index);
+      BitSet pendingShards = Obligation.collectShards(owed);
       for (SavedOrder order : cohorts.get(index).orders) {
-        if (order.shards.intersects(owingShards)) {
-          order.cohortOwed = owed;
+        if (order.shards.intersects(pendingShards)) {
+          order.cohortObligations = owed;
         } else if (!order.isWriting) {
           cleanOrders.add(order);
         }
@@ -245,7 +245,7 @@ final class DatabaseAudit {
     for (SavedOrder order : orders) {
       lastWrittenId = order.id;
       List<Obligation> owed = listObligations(order.id);
-      if (!owed.isEmpty() && computeHash(owed) != order.storedOwedHash) {
+      if (!owed.isEmpty() && computeHash(owed) != order.storedObligationsHash) {
         writeReceipt(order, owed, audit.listUnerasedDisks());
       }
     }
@@ -269,7 +269,7 @@ final class DatabaseAudit {
                 order.shards.clear();
               } else {
                 order.isWriting = false;
-                order.storedOwedHash = failure == null ? computeHash(owed) : 0;
+                order.storedObligationsHash = failure == null ? computeHash(owed) : 0;
               }
             });
   }

@@ -44,7 +44,7 @@ record DroppedDatabaseAudit(List<WorkerParts> workers, MetadataService metadata)
                 .call(nodeId, ErasureAuditor.AUDIT, request, ClusterAudit.CALL_TIMEOUT_NANOS)
                 .thenApply(
                     report ->
-                        report.owedByCohort().getFirst().isEmpty()
+                        report.obligationsByCohort().getFirst().isEmpty()
                             ? List.<Obligation>of()
                             : erasure)
                 .exceptionally(

@@ -8,7 +8,7 @@ import io.purgedb.storage.PurgeCheckpoint;
 import io.purgedb.storage.PurgeLog;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.transport.Method;
-import io.purgedb.transport.Routing;
+import io.purgedb.transport.WorkerRouting;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -50,8 +50,8 @@ final class ErasureAuditor {
 
   record Request(Session session, List<Cohort> cohorts, List<AuditedShard> shards) {}
 
-  /** {@code owedByCohort} has the order of {@link Request#cohorts}. */
-  record Report(List<List<Obligation>> owedByCohort, boolean retainsOverwrittenData) {}
+  /** {@code obligationsByCohort} has the order of {@link Request#cohorts}. */
+  record Report(List<List<Obligation>> obligationsByCohort, boolean retainsOverwrittenData) {}
 
   /** A copy that has applied a cohort's purges, through at most {@code purgeSequence}. */
   private record AppliedCopy(ShardStore store, long integrityId, long purgeSequence) {}
@@ -104,7 +104,7 @@ final class ErasureAuditor {
     SessionState previous =
         Objects.requireNonNullElse(sessions.put(request.session(), state), state);
     long databaseId = request.session().databaseId();
-    List<List<Obligation>> owedByCohort = new ArrayList<>();
+    List<List<Obligation>> obligationsByCohort = new ArrayList<>();
     for (Cohort cohort : request.cohorts()) {
       List<Progress> entries = new ArrayList<>();
       for (AuditedShard shard : request.shards()) {
@@ -117,11 +117,11 @@ final class ErasureAuditor {
         entries.add(entry);
       }
       advanceCohort(databaseId, cohort, entries);
-      owedByCohort.add(
+      obligationsByCohort.add(
           Obligation.mergeShards(
               entries.stream().flatMap(entry -> listObligations(cohort, entry).stream()).toList()));
     }
-    return new Report(owedByCohort, parts.store().retainsOverwrittenData());
+    return new Report(obligationsByCohort, parts.store().retainsOverwrittenData());
   }
 
   private boolean isValid(Progress entry) {
@@ -255,7 +255,7 @@ final class ErasureAuditor {
 
   /** Each calling worker gets its own session, because a request replaces the session's state. */
   private static CompletableFuture<Report> routeRequest(
-      Request request, Routing.Workers<Request, Report> workers) {
+      Request request, WorkerRouting.Workers<Request, Report> workers) {
     Session session =
         new Session(request.session().id() + workers.callerIndex(), request.session().databaseId());
     return workers
@@ -272,7 +272,7 @@ final class ErasureAuditor {
             .mapToObj(
                 index ->
                     reports.stream()
-                        .flatMap(report -> report.owedByCohort().get(index).stream())
+                        .flatMap(report -> report.obligationsByCohort().get(index).stream())
                         .toList())
             .toList(),
         reports.stream().anyMatch(Report::retainsOverwrittenData));

@@ -189,12 +189,12 @@ public final class ErasureService {
     return completedFuture(savedIds)
         .thenComposeAsync(_ -> worker.queryAcceptingNodes(database.id(), savedIds, true), loop)
         .thenApply(
-            owedByOrder ->
+            obligationsByOrder ->
                 receipts.stream()
                     .map(
                         receipt ->
                             replaceObligations(
-                                receipt, owedByOrder.getOrDefault(receipt.id(), List.of())))
+                                receipt, obligationsByOrder.getOrDefault(receipt.id(), List.of())))
                     .toList());
   }
 

@@ -8,8 +8,8 @@ import io.purgedb.coordinator.admin.WorkerParts;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.Futures;
 import io.purgedb.transport.Method;
-import io.purgedb.transport.Routing;
 import io.purgedb.transport.Rpc;
+import io.purgedb.transport.WorkerRouting;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -25,18 +25,19 @@ public final class ErasureWorker {
   record OrderQuery(long databaseId, List<String> orderIds, boolean includesOwed) {}
 
   /** Has an entry for each queried order that the node coordinates. */
-  record CoordinatedOrders(Map<String, List<Obligation>> owedByOrder) {}
+  record CoordinatedOrders(Map<String, List<Obligation>> obligationsByOrder) {}
 
   /** The parts of the {@link ErasureService}, which starts after the workers. */
   record Coordinator(OrderScheduler scheduler, OrphanSearch search, MatchCounter counter) {}
 
   /** The request is the id of a database. */
   static final Method<Long, Boolean> ANNOUNCE_ORDER =
-      AdminJson.createMethod(110, Long.class, Boolean.class).withRouting(Routing.toAnyWorker());
+      AdminJson.createMethod(110, Long.class, Boolean.class)
+          .withRouting(WorkerRouting.toAnyWorker());
 
   private static final Method<OrderQuery, CoordinatedOrders> QUERY_ORDERS =
       AdminJson.createMethod(105, OrderQuery.class, CoordinatedOrders.class)
-          .withRouting(Routing.toAnyWorker());
+          .withRouting(WorkerRouting.toAnyWorker());
   private static final long QUERY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   final WorkerParts parts;
@@ -81,7 +82,7 @@ public final class ErasureWorker {
    */
   CompletableFuture<Map<String, List<Obligation>>> queryNodes(
       long databaseId, Map<Integer, List<String>> idsByNode, boolean includesOwed) {
-    Map<String, List<Obligation>> owedByOrder = new HashMap<>();
+    Map<String, List<Obligation>> obligationsByOrder = new HashMap<>();
     List<CompletableFuture<Void>> calls = new ArrayList<>();
     idsByNode.forEach(
         (nodeId, orderIds) -> {
@@ -93,11 +94,11 @@ public final class ErasureWorker {
                         QUERY_ORDERS,
                         new OrderQuery(databaseId, orderIds, includesOwed),
                         QUERY_TIMEOUT_NANOS)
-                    .thenAccept(answer -> owedByOrder.putAll(answer.owedByOrder()))
+                    .thenAccept(answer -> obligationsByOrder.putAll(answer.obligationsByOrder()))
                     .exceptionally(_ -> null));
           }
         });
-    return Futures.collectAll(calls).thenApply(_ -> owedByOrder);
+    return Futures.collectAll(calls).thenApply(_ -> obligationsByOrder);
   }
 
   private CompletableFuture<Coordinator> getCoordinator() {
@@ -108,12 +109,12 @@ public final class ErasureWorker {
   }
 
   private static CoordinatedOrders answerQuery(OrderScheduler scheduler, OrderQuery query) {
-    Map<String, List<Obligation>> owedByOrder = new TreeMap<>();
+    Map<String, List<Obligation>> obligationsByOrder = new TreeMap<>();
     for (String orderId : query.orderIds()) {
-      owedByOrder.computeIfAbsent(
+      obligationsByOrder.computeIfAbsent(
           orderId,
           _ -> scheduler.findObligations(query.databaseId(), orderId, query.includesOwed()));
     }
-    return new CoordinatedOrders(owedByOrder);
+    return new CoordinatedOrders(obligationsByOrder);
   }
 }

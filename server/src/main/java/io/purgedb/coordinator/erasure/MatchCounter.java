@@ -12,7 +12,7 @@ import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.selector.Selector;
 import io.purgedb.transport.Method;
-import io.purgedb.transport.Routing;
+import io.purgedb.transport.WorkerRouting;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -55,7 +55,7 @@ final class MatchCounter {
 
   static final Method<Request, PollResult> POLL_COUNT =
       AdminJson.createMethod(111, Request.class, PollResult.class)
-          .withRouting(Routing.toAnyWorker());
+          .withRouting(WorkerRouting.toAnyWorker());
 
   private static final long POLL_NANOS = TimeUnit.SECONDS.toNanos(4);
 

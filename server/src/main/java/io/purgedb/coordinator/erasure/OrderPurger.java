@@ -116,7 +116,7 @@ final class OrderPurger {
   private CompletableFuture<Receipt> countMatches(
       OrderRecords.StoredOrder stored, Selector selector) {
     long matchLimit = stored.order().resolveMatchLimit();
-    return continueUnlessTooCostly(
+    return composeOrFailOrder(
         stored,
         resources.counter().countOrder(records.database(), stored.order()),
         matches ->
@@ -156,7 +156,7 @@ final class OrderPurger {
   /** Purges the matches that were written after the count, which are usually none. */
   private CompletableFuture<Receipt> purgeLaterMatches(
       OrderRecords.StoredOrder stored, Selector selector) {
-    return continueUnlessTooCostly(
+    return composeOrFailOrder(
         stored,
         resources
             .counter()
@@ -192,7 +192,7 @@ final class OrderPurger {
       OrderRecords.StoredOrder stored, ChangeFeed scan, Selector selector) {
     return scan.isFinished()
         ? completeScan(stored, selector)
-        : continueUnlessTooCostly(
+        : composeOrFailOrder(
             stored,
             finder.readMatches(scan, selector),
             targets ->
@@ -219,7 +219,7 @@ final class OrderPurger {
   }
 
   /** Passes the result of {@code scanStep} on, or ends the order if it failed with status 400. */
-  private <T> CompletableFuture<Receipt> continueUnlessTooCostly(
+  private <T> CompletableFuture<Receipt> composeOrFailOrder(
       OrderRecords.StoredOrder stored,
       CompletableFuture<T> scanStep,
       Function<T, CompletableFuture<Receipt>> continuation) {

@@ -11,8 +11,8 @@ import io.purgedb.storage.ShardStore;
 import io.purgedb.storage.Store;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
-import io.purgedb.transport.Routing;
 import io.purgedb.transport.Rpc;
+import io.purgedb.transport.WorkerRouting;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -41,7 +41,7 @@ final class CompactionService {
                   buffer -> new Request(Encoding.readVarLong(buffer), buffer.readBoolean())),
               new Codec<>(
                   (buffer, value) -> buffer.writeBoolean(value), buffer -> buffer.readBoolean()))
-          .withRouting(Routing.toAllWorkers());
+          .withRouting(WorkerRouting.toAllWorkers());
 
   private static final Logger LOGGER = LoggerFactory.getLogger(CompactionService.class);
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);

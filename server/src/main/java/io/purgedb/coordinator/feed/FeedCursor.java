@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.model.Checksums;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Encoding;
 import io.purgedb.storage.Sequences;
@@ -11,7 +12,6 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
-import java.util.zip.CRC32C;
 
 /**
  * A consumer's position in all shards. The text is URL-safe Base64 of: the version byte 2; the
@@ -88,9 +88,7 @@ record FeedCursor(Registration registration, List<ShardCursor> shards) {
   }
 
   private static int computeChecksum(byte[] bytes, int length) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(bytes, 0, length);
-    return (int) checksum.getValue();
+    return Checksums.computeCrc32c(bytes, 0, length);
   }
 
   private static DatabaseException createFormatError() {

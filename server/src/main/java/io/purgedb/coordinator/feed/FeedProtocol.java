@@ -3,7 +3,7 @@ package io.purgedb.coordinator.feed;
 import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.model.ShardId;
 import io.purgedb.transport.Method;
-import io.purgedb.transport.Routing;
+import io.purgedb.transport.WorkerRouting;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -69,7 +69,7 @@ final class FeedProtocol {
   private FeedProtocol() {}
 
   private static CompletableFuture<Response> routeRequest(
-      Request request, Routing.Workers<Request, Response> workers) {
+      Request request, WorkerRouting.Workers<Request, Response> workers) {
     Function<Position, ShardId> getShard =
         position -> new ShardId(request.databaseId(), position.shard());
     return workers

@@ -47,7 +47,7 @@ record Term(long pathHash, String value) {
               and.conditions().stream().map(each -> selectTerms(pathHash, each, entryCounts)),
               entryCounts);
       case Condition.Or or ->
-          uniteTerms(
+          computeUnion(
               or.conditions().stream().map(each -> selectTerms(pathHash, each, entryCounts)));
       case Condition.Field field -> {
         long fieldHash = pathHash;
@@ -61,7 +61,7 @@ record Term(long pathHash, String value) {
       case Condition.Comparison test when test.operator() == Condition.Operator.EQ ->
           selectValueTerm(pathHash, test.operand(), entryCounts);
       case Condition.In in ->
-          uniteTerms(
+          computeUnion(
               in.operands().stream().map(each -> selectValueTerm(pathHash, each, entryCounts)));
       case Condition.All all ->
           selectRarest(
@@ -86,7 +86,7 @@ record Term(long pathHash, String value) {
         .orElse(List.of(UNIVERSAL));
   }
 
-  private static List<Term> uniteTerms(Stream<List<Term>> termLists) {
+  private static List<Term> computeUnion(Stream<List<Term>> termLists) {
     return termLists.flatMap(List::stream).distinct().toList();
   }
 }

@@ -44,11 +44,6 @@ final class BatchReader {
     this.maxDocumentCount = maxDocumentCount;
   }
 
-  /** Returns the work of the batch, in documents. */
-  int getCost() {
-    return loads.size() + scannedCount / SCANS_PER_LOAD;
-  }
-
   boolean isComplete() {
     return isComplete;
   }

@@ -1,7 +1,7 @@
 package io.purgedb.index.postings;
 
+import io.purgedb.model.Checksums;
 import java.util.Arrays;
-import java.util.zip.CRC32C;
 
 /** A growing byte array that always keeps {@link Bytes#PADDING} spare bytes. */
 public final class ByteBuilder {
@@ -48,7 +48,7 @@ public final class ByteBuilder {
 
   /** Appends the CRC-32C of the bytes from {@code offset} on. */
   public void appendChecksum(int offset) {
-    appendInt(computeChecksum(bytes, offset, size - offset));
+    appendInt(Checksums.computeCrc32c(bytes, offset, size - offset));
   }
 
   /** Writes an unsigned LEB128 number and returns the offset after it. */
@@ -61,11 +61,5 @@ public final class ByteBuilder {
     }
     target[position] = (byte) rest;
     return position + 1;
-  }
-
-  public static int computeChecksum(byte[] source, int offset, int length) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(source, offset, length);
-    return (int) checksum.getValue();
   }
 }

@@ -1,7 +1,7 @@
 package io.purgedb.index.segment;
 
-import io.purgedb.index.postings.ByteBuilder;
 import io.purgedb.index.postings.Bytes;
+import io.purgedb.model.Checksums;
 import io.purgedb.runtime.io.FileHandle;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -40,7 +40,7 @@ public interface RegionReader {
   static byte[] verifyRegion(Path path, byte[] region, long offset, int length)
       throws CorruptIndexException {
     int expected = Bytes.getInt(region, length);
-    int actual = ByteBuilder.computeChecksum(region, 0, length);
+    int actual = Checksums.computeCrc32c(region, 0, length);
     if (actual != expected) {
       throw new CorruptIndexException(
           path,

@@ -7,7 +7,7 @@ import io.purgedb.model.Encoding;
 import io.purgedb.model.ShardId;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
-import io.purgedb.transport.Routing;
+import io.purgedb.transport.WorkerRouting;
 import java.util.concurrent.TimeUnit;
 
 /** The messages that carry the {@link io.purgedb.model.Chunks} of attachments. */
@@ -43,7 +43,7 @@ public final class ChunkProtocol {
                   },
                   buffer -> new StoreRequest(readAddress(buffer), Encoding.readBytes(buffer))),
               new Codec<>(ByteBuf::writeBoolean, ByteBuf::readBoolean))
-          .withRouting(Routing.toOwner(request -> request.address().shard()));
+          .withRouting(WorkerRouting.toOwner(request -> request.address().shard()));
 
   public static final Method<ChunkAddress, ReadResponse> READ =
       new Method<ChunkAddress, ReadResponse>(
@@ -55,7 +55,7 @@ public final class ChunkProtocol {
                     buffer.writeBoolean(response.isLost());
                   },
                   buffer -> new ReadResponse(Encoding.readBytes(buffer), buffer.readBoolean())))
-          .withRouting(Routing.toOwner(ChunkAddress::shard));
+          .withRouting(WorkerRouting.toOwner(ChunkAddress::shard));
 
   private ChunkProtocol() {}
 

@@ -17,12 +17,12 @@ final class RetryBudget {
     fullNanos = nowNanos;
   }
 
-  boolean tryTakeRetry(long nowNanos) {
-    long debtNanos = Math.max(0, fullNanos - nowNanos) + NANOS_PER_RETRY;
-    if (debtNanos > BURST_COUNT * NANOS_PER_RETRY) {
+  boolean tryAcquirePermit(long nowNanos) {
+    long refillNanos = Math.max(0, fullNanos - nowNanos) + NANOS_PER_RETRY;
+    if (refillNanos > BURST_COUNT * NANOS_PER_RETRY) {
       return false;
     }
-    fullNanos = nowNanos + debtNanos;
+    fullNanos = nowNanos + refillNanos;
     return true;
   }
 }

@@ -45,7 +45,7 @@ public final class RetryPolicy {
           DatabaseException.createUnavailable(
               "Shard " + replicaSet.getShard() + " has no quorum. " + cause.getReason()));
     } else if (ageNanos > LATE_RETRY_NANOS
-        && !replicaSet.retryBudget.tryTakeRetry(loop.getNanos())) {
+        && !replicaSet.retryBudget.tryAcquirePermit(loop.getNanos())) {
       result.completeExceptionally(Refusals.createOverloaded(replicaSet.getShard(), cause));
     } else {
       long backoffNanos = Math.clamp(ageNanos / 2, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);

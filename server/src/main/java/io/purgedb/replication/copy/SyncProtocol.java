@@ -16,7 +16,7 @@ import io.purgedb.model.ShardId;
 import io.purgedb.storage.PurgeRecord;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
-import io.purgedb.transport.Routing;
+import io.purgedb.transport.WorkerRouting;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -151,7 +151,7 @@ public final class SyncProtocol {
                   },
                   buffer -> new FetchRequest(readShard(buffer), readDocuments(buffer))),
               new Codec<>(SyncProtocol::writeDocuments, SyncProtocol::readDocuments))
-          .withRouting(Routing.toOwner(FetchRequest::shard));
+          .withRouting(WorkerRouting.toOwner(FetchRequest::shard));
 
   /** Returns the latest incarnation that the peer knows of the asking copy. */
   public static final Method<IncarnationRequest, IncarnationResponse> GET_INCARNATION =
@@ -173,7 +173,7 @@ public final class SyncProtocol {
                   buffer ->
                       new IncarnationResponse(
                           CopyProgress.read(buffer), buffer.readBoolean(), buffer.readBoolean())))
-          .withRouting(Routing.toOwner(IncarnationRequest::shard));
+          .withRouting(WorkerRouting.toOwner(IncarnationRequest::shard));
 
   private SyncProtocol() {}
 
@@ -283,7 +283,7 @@ public final class SyncProtocol {
    * A change version belongs to one worker, so the response says that any shard may have changed.
    */
   private static CompletableFuture<PullResponse> routePull(
-      PullRequest request, Routing.Workers<PullRequest, PullResponse> workers) {
+      PullRequest request, WorkerRouting.Workers<PullRequest, PullResponse> workers) {
     return workers
         .callOwners(
             request.positions(),

@@ -15,7 +15,7 @@ import io.purgedb.model.EditResult;
 import io.purgedb.model.ShardId;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
-import io.purgedb.transport.Routing;
+import io.purgedb.transport.WorkerRouting;
 
 /** The message with which a coordinator hands an edit to one copy. */
 public final class EditProtocol {
@@ -44,7 +44,7 @@ public final class EditProtocol {
               new Codec<>(EditProtocol::writeRequest, EditProtocol::readRequest),
               new Codec<>(EditProtocol::writeResponse, EditProtocol::readResponse))
           .asSheddable()
-          .withRouting(Routing.toOwner(Request::shard));
+          .withRouting(WorkerRouting.toOwner(Request::shard));
 
   private EditProtocol() {}
 

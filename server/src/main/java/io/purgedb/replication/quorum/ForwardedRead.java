@@ -20,8 +20,8 @@ import io.purgedb.replication.copy.Refusals;
 import io.purgedb.replication.copy.ReplicaSet;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
-import io.purgedb.transport.Routing;
 import io.purgedb.transport.Rpc;
+import io.purgedb.transport.WorkerRouting;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -46,7 +46,7 @@ final class ForwardedRead implements HedgeTimer.Operation {
                           buffer.writeBoolean(response.isStale()), response.document()),
                   buffer -> new Response(buffer.readBoolean(), readKeyedDocument(buffer))))
           .asSheddable()
-          .withRouting(Routing.toOwner(Request::shard));
+          .withRouting(WorkerRouting.toOwner(Request::shard));
 
   private final QuorumContext context;
   private final Hop hop;

@@ -18,7 +18,7 @@ import io.purgedb.model.ShardId;
 import io.purgedb.replication.copy.Vote;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
-import io.purgedb.transport.Routing;
+import io.purgedb.transport.WorkerRouting;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -109,7 +109,7 @@ public final class QuorumProtocol {
                           buffer.readBoolean(),
                           buffer.readLong(),
                           buffer.readBoolean() ? readKeyedDocument(buffer) : null)))
-          .withRouting(Routing.toOwner(ReadRequest::shard));
+          .withRouting(WorkerRouting.toOwner(ReadRequest::shard));
 
   static final Method<ProposeRequest, StoreResponse> PROPOSE =
       new Method<ProposeRequest, StoreResponse>(
@@ -128,7 +128,7 @@ public final class QuorumProtocol {
                           buffer.readLong(),
                           EditCodec.readMutation(buffer))),
               STORE_RESPONSE)
-          .withRouting(Routing.toOwner(ProposeRequest::shard));
+          .withRouting(WorkerRouting.toOwner(ProposeRequest::shard));
 
   /** Makes a copy refuse the proposals for a key that still wait for its disk. */
   static final Method<DocumentKey, Boolean> WITHDRAW =
@@ -136,7 +136,7 @@ public final class QuorumProtocol {
               14,
               new Codec<>(DocumentCodec::writeKey, DocumentCodec::readKey),
               new Codec<>(ByteBuf::writeBoolean, ByteBuf::readBoolean))
-          .withRouting(Routing.toAllWorkers());
+          .withRouting(WorkerRouting.toAllWorkers());
 
   static final Method<MergeRequest, StoreResponse> MERGE =
       new Method<MergeRequest, StoreResponse>(
@@ -155,7 +155,7 @@ public final class QuorumProtocol {
                           Encoding.readBytes(buffer),
                           buffer.readBoolean())),
               STORE_RESPONSE)
-          .withRouting(Routing.toOwner(MergeRequest::shard));
+          .withRouting(WorkerRouting.toOwner(MergeRequest::shard));
 
   private QuorumProtocol() {}
 }

@@ -80,7 +80,7 @@ final class ReadRepair implements HedgeTimer.Operation {
   void start() {
     if (!replicaSet.hasResponsiveQuorum()) {
       // One copy's state completes nothing, and the requests of all coordinators would overload it.
-      noteUnresponsiveCopy();
+      recordUnresponsiveCopy();
       retryIfStalled();
       return;
     }
@@ -151,7 +151,7 @@ final class ReadRepair implements HedgeTimer.Operation {
 
   /** Returns the responsive copies that are not yet holders of the merged state. */
   private List<Integer> listTargets() {
-    noteUnresponsiveCopy();
+    recordUnresponsiveCopy();
     List<Integer> targets = new ArrayList<>();
     for (int copyIndex = 0; copyIndex < pendingCounts.length; copyIndex++) {
       int candidate = copyIndex;
@@ -184,7 +184,7 @@ final class ReadRepair implements HedgeTimer.Operation {
     }
   }
 
-  private void noteUnresponsiveCopy() {
+  private void recordUnresponsiveCopy() {
     for (int copyIndex = 0; copyIndex < pendingCounts.length; copyIndex++) {
       if (!replicaSet.isResponsive(copyIndex)) {
         lastError = Refusals.createUnresponsive(replicaSet.getNodeId(copyIndex));

@@ -16,7 +16,7 @@ import io.purgedb.replication.copy.Vote;
 import io.purgedb.storage.Store;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
-import io.purgedb.transport.Routing;
+import io.purgedb.transport.WorkerRouting;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -43,15 +43,15 @@ public final class RestoreProtocol {
                           DocumentCodec.readShard(buffer),
                           Encoding.readList(buffer, DocumentCodec::readKeyedDocument))),
               new Codec<>(Vote::write, Vote::read))
-          .withRouting(Routing.toOwner(MergeRequest::shard));
+          .withRouting(WorkerRouting.toOwner(MergeRequest::shard));
 
   /** Takes a database id. The sync keeps a restarted node from applying older metadata. */
   private static final Method<Long, Boolean> AWAIT_FROZEN =
-      createDatabaseMethod(121).withRouting(Routing.toAllWorkers());
+      createDatabaseMethod(121).withRouting(WorkerRouting.toAllWorkers());
 
   /** Takes the id of a former staging database, and syncs for the same reason. */
   private static final Method<Long, Boolean> CONFIRM_PUBLISHED =
-      createDatabaseMethod(123).withRouting(Routing.toAllWorkers());
+      createDatabaseMethod(123).withRouting(WorkerRouting.toAllWorkers());
 
   private final QuorumContext context;
   private final LocalCopies copies;

@@ -47,7 +47,7 @@ public final class Log {
   private static final WorkClass COMMIT_QUEUE_CLASS = WorkClass.CONTROL;
 
   private final EventLoop loop;
-  private final SegmentFiles files;
+  private final LogSegmentFiles files;
   private final SyncMarker marker;
   private final StoreConfig config;
 
@@ -73,7 +73,11 @@ public final class Log {
 
   /** Continues a replayed log at {@code endPosition}, after syncing it. Blocks. */
   public Log(
-      EventLoop loop, SegmentFiles files, SyncMarker marker, StoreConfig config, long endPosition)
+      EventLoop loop,
+      LogSegmentFiles files,
+      SyncMarker marker,
+      StoreConfig config,
+      long endPosition)
       throws IOException {
     this.loop = loop;
     this.files = files;
@@ -107,7 +111,7 @@ public final class Log {
     scheduleCommit();
   }
 
-  public SegmentFiles getFiles() {
+  public LogSegmentFiles getFiles() {
     return files;
   }
 
@@ -172,7 +176,7 @@ public final class Log {
           : closedBatch.addWaiter();
     }
     if (files.isClosed()) {
-      return CompletableFuture.failedFuture(SegmentFiles.createClosedFailure());
+      return CompletableFuture.failedFuture(LogSegmentFiles.createClosedFailure());
     }
     return (position <= openBatch.position ? closedBatch : openBatch).addWaiter();
   }
@@ -343,7 +347,7 @@ public final class Log {
                       .waiters
                       .remove()
                       .future()
-                      .completeExceptionally(SegmentFiles.createClosedFailure());
+                      .completeExceptionally(LogSegmentFiles.createClosedFailure());
                 }
               }
             });
@@ -416,7 +420,7 @@ public final class Log {
     }
     ByteBuffer staging = stagingBuffer;
     // A sync of the whole file would also wait for the pages that the eraser overwrote in it.
-    SegmentFiles.Action write =
+    LogSegmentFiles.Action write =
         view -> {
           WorkClass completionClass = WorkClass.WRITE.makeCurrent();
           view.writeDurably(position, bytes, length, staging);

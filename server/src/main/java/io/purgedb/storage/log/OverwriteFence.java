@@ -49,7 +49,7 @@ final class OverwriteFence {
   }
 
   /** Zeroes the part of a range of the retired {@code segment} that no commit owns. Blocks. */
-  void writeZeros(Segment segment, long fromPosition, long toPosition) throws IOException {
+  void writeZeros(LogSegment segment, long fromPosition, long toPosition) throws IOException {
     long startPosition;
     synchronized (this) {
       startPosition = Math.max(fromPosition, reusedPosition);

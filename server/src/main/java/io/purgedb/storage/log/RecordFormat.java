@@ -2,12 +2,12 @@ package io.purgedb.storage.log;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.purgedb.model.Checksums;
 import io.purgedb.model.Encoding;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,13 +43,13 @@ public final class RecordFormat {
   public static void appendChecksum(ByteBuf buffer, int startIndex, int mask) {
     int length = buffer.writerIndex() - startIndex;
     buffer.writeInt(
-        computeChecksum(buffer.array(), buffer.arrayOffset() + startIndex, length) ^ mask);
+        Checksums.computeCrc32c(buffer.array(), buffer.arrayOffset() + startIndex, length) ^ mask);
   }
 
   /** Returns whether the range is followed by its checksum, XOR {@code mask}. */
   public static boolean hasChecksum(byte[] bytes, int offset, int length, int mask) {
     return (int) INT_VIEW.get(bytes, offset + length)
-        == (computeChecksum(bytes, offset, length) ^ mask);
+        == (Checksums.computeCrc32c(bytes, offset, length) ^ mask);
   }
 
   /** Appends a record to the heap buffer {@code target}, consuming both source buffers. */
@@ -151,11 +151,5 @@ public final class RecordFormat {
 
   private static int computeMask(long salt, long position) {
     return (int) HashCommon.murmurHash3(salt ^ position);
-  }
-
-  private static int computeChecksum(byte[] bytes, int offset, int length) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(bytes, offset, length);
-    return (int) checksum.getValue();
   }
 }

@@ -53,7 +53,7 @@ public final class SegmentView {
           });
     }
 
-    private boolean hasWritten(Segment segment) {
+    private boolean hasWritten(LogSegment segment) {
       int index = Arrays.binarySearch(basePositions, segment.basePosition());
       return index >= 0 && dirtyIndexes.get(index);
     }
@@ -68,7 +68,7 @@ public final class SegmentView {
     }
   }
 
-  final List<Segment> segments;
+  final List<LogSegment> segments;
   final long salt;
   private final int retiredCount;
   private final OverwriteFence fence;
@@ -79,12 +79,12 @@ public final class SegmentView {
 
   private final int bucketBits;
 
-  SegmentView(List<Segment> segments, int retiredCount, OverwriteFence fence, long salt) {
+  SegmentView(List<LogSegment> segments, int retiredCount, OverwriteFence fence, long salt) {
     this.retiredCount = retiredCount;
     this.fence = fence;
     this.segments = List.copyOf(segments);
     this.salt = salt;
-    this.basePositions = segments.stream().mapToLong(Segment::basePosition).toArray();
+    this.basePositions = segments.stream().mapToLong(LogSegment::basePosition).toArray();
     long spanBytes = segments.isEmpty() ? 0 : getEndPosition() - basePositions[0];
     this.bucketIndexes = new int[BUCKETS_PER_SEGMENT * segments.size() + 1];
     this.bucketBits = Long.SIZE - Long.numberOfLeadingZeros(spanBytes / bucketIndexes.length);
@@ -104,7 +104,7 @@ public final class SegmentView {
    * that has left the view was wiped or reused as a whole.
    */
   public void syncWrites(List<Writer> writers) throws IOException {
-    for (Segment segment : segments) {
+    for (LogSegment segment : segments) {
       if (writers.stream().anyMatch(writer -> writer.hasWritten(segment))) {
         segment.file().sync();
       }
@@ -121,7 +121,7 @@ public final class SegmentView {
 
   /** Returns whether {@code candidate} is a record of the former range of a reused file. */
   boolean isFormerRecord(LogRecord candidate) {
-    Segment segment = segments.get(findIndex(candidate.position()));
+    LogSegment segment = segments.get(findIndex(candidate.position()));
     return segment.isReused()
         && RecordFormat.wasWrittenAt(
             candidate, salt, segment.toFormerPosition(candidate.position()));
@@ -145,7 +145,7 @@ public final class SegmentView {
         position + length,
         staging.capacity(),
         (index, from, to) -> {
-          Segment segment = segments.get(index);
+          LogSegment segment = segments.get(index);
           if (segment.isReused()) {
             fence.reserveForCommit(segment.toFormerPosition(to));
           }
@@ -161,7 +161,7 @@ public final class SegmentView {
         position + length,
         MAX_TRANSFER_BYTES,
         (index, from, to) -> {
-          Segment segment = segments.get(index);
+          LogSegment segment = segments.get(index);
           ByteBuffer range = ByteBuffer.wrap(target, (int) (from - position), (int) (to - from));
           segment.file().read(range, segment.toOffset(from));
         });
@@ -174,7 +174,7 @@ public final class SegmentView {
     if (index < 0) {
       return false;
     }
-    Segment segment = segments.get(index);
+    LogSegment segment = segments.get(index);
     return position + length <= segment.getEndPosition()
         && segment.file().tryReadCached(target, length, segment.toOffset(position));
   }

@@ -5,7 +5,7 @@ import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.storage.ColdEntry;
 import io.purgedb.storage.ColdPage;
-import io.purgedb.storage.log.SegmentFiles;
+import io.purgedb.storage.log.LogSegmentFiles;
 import io.purgedb.storage.registry.DamagedFileException;
 import io.purgedb.storage.registry.PageReader;
 import io.purgedb.storage.registry.RegistryFile;
@@ -146,7 +146,7 @@ final class ColdRegistry {
     }
   }
 
-  private <T> CompletableFuture<T> read(SegmentFiles.Task<T> task) {
+  private <T> CompletableFuture<T> read(LogSegmentFiles.Task<T> task) {
     return store
         .registries
         .offloadRead(task)

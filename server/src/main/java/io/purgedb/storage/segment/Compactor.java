@@ -8,8 +8,8 @@ import io.purgedb.storage.StoreConfig;
 import io.purgedb.storage.log.Log;
 import io.purgedb.storage.log.LogRecord;
 import io.purgedb.storage.log.LogScanner;
+import io.purgedb.storage.log.LogSegmentFiles;
 import io.purgedb.storage.log.RecordType;
-import io.purgedb.storage.log.SegmentFiles;
 import io.purgedb.storage.log.SegmentView;
 import io.purgedb.storage.table.ArchiveTable;
 import io.purgedb.storage.table.KeyTable;
@@ -58,7 +58,7 @@ final class Compactor {
 
   private final SegmentStore store;
   private final Log log;
-  private final SegmentFiles files;
+  private final LogSegmentFiles files;
   private final StoreConfig config;
   private final TreeMap<Long, List<CompletableFuture<Void>>> wipeWaiters = new TreeMap<>();
   private final LongArrayFIFOQueue stepEndPositions = new LongArrayFIFOQueue();

@@ -8,7 +8,7 @@ import io.purgedb.runtime.io.FileSystem;
 import io.purgedb.storage.ReleaseBounds;
 import io.purgedb.storage.StoreConfig;
 import io.purgedb.storage.log.Log;
-import io.purgedb.storage.log.SegmentFiles;
+import io.purgedb.storage.log.LogSegmentFiles;
 import io.purgedb.storage.registry.DamagedFileException;
 import io.purgedb.storage.registry.RegistryFile;
 import io.purgedb.storage.registry.RegistryFormat;
@@ -51,7 +51,7 @@ final class RegistryMaintenance {
 
   private final SegmentStore store;
   private final Log log;
-  private final SegmentFiles tasks;
+  private final LogSegmentFiles tasks;
   private final FileSystem fileSystem;
   private final Path directory;
   private final StoreConfig config;
@@ -118,7 +118,7 @@ final class RegistryMaintenance {
    * Runs {@code task} on another thread. No file that is in use at the call is closed meanwhile.
    */
   @SuppressWarnings("UndefinedEquals") // A ReferenceSet compares by identity.
-  <T> CompletableFuture<T> offloadRead(SegmentFiles.Task<T> task) {
+  <T> CompletableFuture<T> offloadRead(LogSegmentFiles.Task<T> task) {
     CompletableFuture<T> read = tasks.call(task);
     runningReads.add(read);
     return read.whenComplete((_, _) -> runningReads.remove(read));
@@ -318,7 +318,7 @@ final class RegistryMaintenance {
 
   private CompletableFuture<Void> deleteById(List<Long> fileIds) {
     if (tasks.isClosed()) {
-      return CompletableFuture.failedFuture(SegmentFiles.createClosedFailure());
+      return CompletableFuture.failedFuture(LogSegmentFiles.createClosedFailure());
     }
     List<Closeable> files = new ArrayList<>();
     fileIds.forEach(id -> Optional.ofNullable(openFilesById.remove(id)).ifPresent(files::add));

@@ -10,7 +10,7 @@ import io.purgedb.storage.Store;
 import io.purgedb.storage.StoreConfig;
 import io.purgedb.storage.log.Log;
 import io.purgedb.storage.log.LogRecord;
-import io.purgedb.storage.log.SegmentFiles;
+import io.purgedb.storage.log.LogSegmentFiles;
 import io.purgedb.storage.log.SyncMarker;
 import io.purgedb.storage.registry.RegistryFile;
 import io.purgedb.storage.registry.RegistryFormat;
@@ -61,7 +61,7 @@ public final class SegmentStore implements Store {
       StoreConfig config,
       Log log,
       SyncMarker marker,
-      Recovery recovery) {
+      StoreRecovery recovery) {
     this.loop = loop;
     this.log = log;
     this.marker = marker;
@@ -82,9 +82,10 @@ public final class SegmentStore implements Store {
   public static Store open(
       EventLoop loop, FileSystem fileSystem, Path directory, StoreConfig config)
       throws IOException {
-    SegmentFiles files = new SegmentFiles(loop, fileSystem, directory, config);
+    LogSegmentFiles files = new LogSegmentFiles(loop, fileSystem, directory, config);
     SyncMarker marker = new SyncMarker(fileSystem.openMarker(directory));
-    Recovery recovery = Recovery.run(fileSystem, directory, files, marker.getSyncedPosition());
+    StoreRecovery recovery =
+        StoreRecovery.run(fileSystem, directory, files, marker.getSyncedPosition());
     boolean hasLoss = recovery.hasLoss;
     boolean isCurrent =
         !hasLoss && marker.provesCurrent(recovery.state.continuityId, recovery.endPosition);
@@ -252,7 +253,7 @@ public final class SegmentStore implements Store {
               .saveBeforeClose()
               .thenCompose(_ -> log.close())
               .thenCompose(_ -> registries.closeFiles())
-              .thenRun(() -> compactor.failWaiters(SegmentFiles.createClosedFailure()));
+              .thenRun(() -> compactor.failWaiters(LogSegmentFiles.createClosedFailure()));
     }
     return closure;
   }
@@ -341,7 +342,7 @@ public final class SegmentStore implements Store {
   }
 
   /** Takes a new continuity id. After a loss of unknown records, every copy counts as damaged. */
-  private void startContinuity(boolean hasLoss, Recovery recovery) {
+  private void startContinuity(boolean hasLoss, StoreRecovery recovery) {
     state.continuityId = createRandomId();
     if (hasLoss) {
       LOGGER.error(

@@ -10,7 +10,7 @@ import io.purgedb.storage.StoreConfig;
 import io.purgedb.storage.log.FileHeader;
 import io.purgedb.storage.log.Log;
 import io.purgedb.storage.log.LogRecord;
-import io.purgedb.storage.log.SegmentFiles;
+import io.purgedb.storage.log.LogSegmentFiles;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
@@ -34,7 +34,7 @@ final class Snapshotter {
 
   private final SegmentStore store;
   private final Log log;
-  private final SegmentFiles files;
+  private final LogSegmentFiles files;
   private final AtomicFile snapshot;
   private final StoreConfig config;
 
@@ -52,7 +52,7 @@ final class Snapshotter {
       FileSystem fileSystem,
       Path directory,
       StoreConfig config,
-      Recovery recovery) {
+      StoreRecovery recovery) {
     this.store = store;
     this.log = store.log;
     this.files = log.getFiles();

@@ -3,8 +3,8 @@ package io.purgedb.transport.tcp;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.codec.CorruptedFrameException;
+import io.purgedb.model.Checksums;
 import java.util.function.Consumer;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,8 +99,6 @@ final class Frame {
   }
 
   private static int computeChecksum(ByteBuf buffer, int index, int length) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(buffer.internalNioBuffer(index, length));
-    return (int) checksum.getValue();
+    return Checksums.computeCrc32c(buffer.internalNioBuffer(index, length));
   }
 }

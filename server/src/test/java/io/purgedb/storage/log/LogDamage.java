@@ -9,7 +9,7 @@ public final class LogDamage {
 
   /** Inverts one bit of the byte at {@code position} of {@code log} in {@code directory}. */
   public static void flipBit(SimulatedFileSystem disk, Path directory, Log log, long position) {
-    Segment segment =
+    LogSegment segment =
         log.getFiles().getView().segments.stream()
             .filter(each -> position < each.getEndPosition())
             .findFirst()

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.fail;
 
 import io.purgedb.storage.PurgeCheckpoint;
 import io.purgedb.storage.PurgeLog;
-import io.purgedb.storage.log.SegmentFiles;
+import io.purgedb.storage.log.LogSegmentFiles;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -63,7 +63,7 @@ class SegmentReuseTest {
   }
 
   private static long getRetiredBytes(StoreFixture fixture) {
-    SegmentFiles files = ((SegmentStore) fixture.store).log.getFiles();
+    LogSegmentFiles files = ((SegmentStore) fixture.store).log.getFiles();
     return files.getStartPosition() - files.getView().getReachablePosition();
   }
 }

@@ -3,7 +3,7 @@ package io.purgedb.simulator.cluster;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.simulator.cluster.Coverage.Event;
 import io.purgedb.storage.PurgeCheckpoint;
-import io.purgedb.storage.log.SegmentFiles;
+import io.purgedb.storage.log.LogSegmentFiles;
 import io.purgedb.storage.registry.RegistryFormat;
 import io.purgedb.testing.SimulatedFileSystem;
 import io.purgedb.testing.SimulatedNetwork;
@@ -189,7 +189,7 @@ public final class FaultInjector {
             recordFault(Event.TORN_BLOCK, node);
             damageLimit.recordLatentDamage();
             node.disk.tearUnsyncedBlocks(
-                SegmentFiles.getBlockBytes(cluster.config.worker().store()));
+                LogSegmentFiles.getBlockBytes(cluster.config.worker().store()));
             node.cutPower();
           } else {
             node.crashProcess();

@@ -76,7 +76,7 @@ public enum RemovedRule {
       new Patch("replication/copy/CopyRole", "return assignment.generation();", "return 0;")),
   CURRENT_PLACEMENT_WITHOUT_PEERS(
       "MoveTest#oldDiskWhoseMetadataMarksBothPeersLostDoesNotRecoverAlone",
-      new Patch("replication/sync/Recovery", "copies.hasReachedHorizon()", "true")),
+      new Patch("replication/sync/CopyRecovery", "copies.hasReachedHorizon()", "true")),
   LOST_NODE_FENCE(
       "MoveTest#lostNodeThatStillRunsIsNoPartOfAQuorum",
       new Patch("transport/Rpc", "fencedNodeIds = nodeIds;", "")),

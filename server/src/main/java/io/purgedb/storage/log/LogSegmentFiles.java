@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * the reserve for a full disk. A segment before the start is <em>retired</em>. Its file is reused
  * without a wipe, and its records stay readable and erasable until commits overwrite them.
  */
-public final class SegmentFiles {
+public final class LogSegmentFiles {
   private static final long FIRST_POSITION = 4096;
   private static final int SEGMENTS_PER_LOG = 32;
   private static final int RESERVE_SEGMENT_COUNT = 3;
@@ -57,17 +57,17 @@ public final class SegmentFiles {
   private final FileHeader headerAtOpen;
   private final OverwriteFence fence = new OverwriteFence();
   private final TaskTracker tasks = new TaskTracker();
-  private final List<Segment> segments = new ArrayList<>();
+  private final List<LogSegment> segments = new ArrayList<>();
 
   /** The retired segments that may hold records, whether or not their files are reused. */
-  private final List<Segment> retiredSegments = new ArrayList<>();
+  private final List<LogSegment> retiredSegments = new ArrayList<>();
 
   /** The retired segments that await reuse or deletion, in log order. */
-  private final ArrayDeque<Segment> freeSegments = new ArrayDeque<>();
+  private final ArrayDeque<LogSegment> freeSegments = new ArrayDeque<>();
 
   private SegmentView view;
   private CompletableFuture<Void> lastWipe = CompletableFuture.completedFuture(null);
-  private @Nullable SegmentBuilder builder;
+  private @Nullable LogSegmentBuilder builder;
   private long startPosition;
   private long allocatedPosition;
   private long largestCapacityBytes;
@@ -77,20 +77,20 @@ public final class SegmentFiles {
   private long freeBytes;
 
   /** Opens the files in {@code directory}, or creates an empty log. Blocks. */
-  public SegmentFiles(EventLoop loop, FileSystem fileSystem, Path directory, StoreConfig config)
+  public LogSegmentFiles(EventLoop loop, FileSystem fileSystem, Path directory, StoreConfig config)
       throws IOException {
     this.loop = loop;
     this.fileSystem = fileSystem;
     this.directory = directory;
     this.config = config;
     fileSystem.createDirectories(directory);
-    fileSystem.delete(directory.resolve(SegmentBuilder.TEMPORARY_NAME));
+    fileSystem.delete(directory.resolve(LogSegmentBuilder.TEMPORARY_NAME));
     Path manifestPath = directory.resolve(Manifest.FILE_NAME);
     manifest = new Manifest(manifestPath, fileSystem.open(manifestPath));
     FileHeader header = manifest.read();
     for (Path path : fileSystem.list(directory)) {
-      if (Segment.isSegmentFile(path)) {
-        Segment segment = Segment.open(fileSystem, path);
+      if (LogSegment.isSegmentFile(path)) {
+        LogSegment segment = LogSegment.open(fileSystem, path);
         segments.add(segment);
         FileHeader segmentHeader = FileHeader.read(segment.file(), path, 0);
         if (header == null && segmentHeader != null) {
@@ -119,7 +119,7 @@ public final class SegmentFiles {
    * it repeats unconfirmed writes, so those segments stay cached. Blocks.
    */
   public void dropUnprovenPages(long syncedPosition) throws IOException {
-    for (Segment segment : segments) {
+    for (LogSegment segment : segments) {
       if (segment.basePosition() < startPosition || segment.getEndPosition() > syncedPosition) {
         segment.file().syncAndDropCache();
       }
@@ -151,7 +151,7 @@ public final class SegmentFiles {
    */
   public long getReclaimEndPosition() {
     long endPosition = startPosition;
-    for (Segment segment : segments) {
+    for (LogSegment segment : segments) {
       if (endPosition > startPosition
           && segment.getEndPosition() - startPosition > largestCapacityBytes) {
         break;
@@ -252,7 +252,7 @@ public final class SegmentFiles {
     SegmentView.Writer writer = view.createWriter();
     writer.clearNonZero(0, startPosition);
     writer.clearNonZero(endPosition, view.getEndPosition());
-    for (Segment segment : segments) {
+    for (LogSegment segment : segments) {
       segment.file().sync();
     }
     deleteDetachedSegments(endPosition);
@@ -263,7 +263,7 @@ public final class SegmentFiles {
   /** Deletes the unused segments that a lost or truncated file separates from the log's end. */
   private void deleteDetachedSegments(long endPosition) throws IOException {
     allocatedPosition = endPosition;
-    for (Segment segment : List.copyOf(segments)) {
+    for (LogSegment segment : List.copyOf(segments)) {
       if (segment.basePosition() <= allocatedPosition && segment.capacityBytes() > 0) {
         allocatedPosition = Math.max(allocatedPosition, segment.getEndPosition());
       } else {
@@ -319,7 +319,7 @@ public final class SegmentFiles {
         basePosition
             - endPosition
             - RESERVE_SEGMENT_COUNT * Math.max(capacityBytes, largestCapacityBytes);
-    Segment retired = freeSegments.peek();
+    LogSegment retired = freeSegments.peek();
     CompletableFuture<Void> step;
     if (retired != null) {
       boolean isReusable =
@@ -349,10 +349,10 @@ public final class SegmentFiles {
    * @param surplusBytes the ready bytes beyond the reserve; the segment is complete when they are 0
    */
   private @Nullable CompletableFuture<Void> continueSegment(long capacityBytes, long surplusBytes) {
-    SegmentBuilder current =
+    LogSegmentBuilder current =
         builder != null
             ? builder
-            : new SegmentBuilder(fileSystem, directory, view.salt, capacityBytes);
+            : new LogSegmentBuilder(fileSystem, directory, view.salt, capacityBytes);
     if (current.getCapacityBytes() > capacityBytes) {
       builder = null;
       return run(_ -> current.deleteFile());
@@ -385,12 +385,12 @@ public final class SegmentFiles {
         .thenCompose(_ -> loop.delay(0))
         .thenCompose(
             _ -> {
-              List<Segment> openSegments = new ArrayList<>(segments);
+              List<LogSegment> openSegments = new ArrayList<>(segments);
               openSegments.addAll(freeSegments);
-              SegmentBuilder unfinished = builder;
+              LogSegmentBuilder unfinished = builder;
               return loop.offload(
                   () -> {
-                    for (Segment segment : openSegments) {
+                    for (LogSegment segment : openSegments) {
                       segment.file().close();
                     }
                     if (unfinished != null) {
@@ -423,20 +423,20 @@ public final class SegmentFiles {
     return CompletableFuture.failedFuture(failure);
   }
 
-  private void addSegment(Segment segment) {
+  private void addSegment(LogSegment segment) {
     segments.add(segment);
     rebuildView();
     allocatedPosition = segment.getEndPosition();
   }
 
-  private CompletableFuture<Void> reuseSegment(Segment segment) {
+  private CompletableFuture<Void> reuseSegment(LogSegment segment) {
     long basePosition = allocatedPosition;
     return call(taskView -> segment.recycle(fileSystem, directory, taskView.salt, basePosition))
         .thenAccept(this::addSegment);
   }
 
   /** The wipe includes all earlier records, to which the links through {@code segment} lead. */
-  private CompletableFuture<Void> deleteSegment(Segment segment) {
+  private CompletableFuture<Void> deleteSegment(LogSegment segment) {
     return wipeBefore(segment.getEndPosition())
         .thenCompose(_ -> tasks.awaitRunningTasks())
         .thenCompose(_ -> run(_ -> segment.delete(fileSystem, directory)));
@@ -453,13 +453,13 @@ public final class SegmentFiles {
   private void rebuildView() {
     long reusedPosition = fence.getReusedPosition();
     retiredSegments.removeIf(segment -> segment.getEndPosition() <= reusedPosition);
-    List<Segment> allSegments = new ArrayList<>(retiredSegments);
+    List<LogSegment> allSegments = new ArrayList<>(retiredSegments);
     allSegments.addAll(segments);
     view = new SegmentView(allSegments, retiredSegments.size(), fence, view.salt);
     largestCapacityBytes = findLargestCapacity(segments);
   }
 
-  private static long findLargestCapacity(List<Segment> segments) {
-    return segments.stream().mapToLong(Segment::capacityBytes).max().orElse(0);
+  private static long findLargestCapacity(List<LogSegment> segments) {
+    return segments.stream().mapToLong(LogSegment::capacityBytes).max().orElse(0);
   }
 }

@@ -9,7 +9,7 @@ import io.purgedb.storage.ShardStore;
 import io.purgedb.storage.log.FileHeader;
 import io.purgedb.storage.log.LogRecord;
 import io.purgedb.storage.log.LogReplay;
-import io.purgedb.storage.log.SegmentFiles;
+import io.purgedb.storage.log.LogSegmentFiles;
 import io.purgedb.storage.table.KeyTable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -18,7 +18,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Rebuilds a {@link StoreState} from the snapshot, if it is usable, and the log. Blocking. */
-final class Recovery {
+final class StoreRecovery {
   final StoreState state = new StoreState();
 
   /** The committed ranges that hold no valid record. */
@@ -33,14 +33,14 @@ final class Recovery {
   long endPosition;
   long recordCount;
 
-  private Recovery() {}
+  private StoreRecovery() {}
 
   /** Recovers the state; {@code syncedPosition} is the position that the marker names, or 0. */
-  static Recovery run(
-      FileSystem fileSystem, Path directory, SegmentFiles files, long syncedPosition)
+  static StoreRecovery run(
+      FileSystem fileSystem, Path directory, LogSegmentFiles files, long syncedPosition)
       throws IOException {
     files.dropUnprovenPages(syncedPosition);
-    Recovery recovery = readState(fileSystem, directory, files, syncedPosition);
+    StoreRecovery recovery = readState(fileSystem, directory, files, syncedPosition);
     recovery.hasLoss =
         !recovery.gaps.isEmpty() || recovery.endPosition < files.getDurablePositionAtOpen();
     if (recovery.hasLoss) {
@@ -50,29 +50,29 @@ final class Recovery {
     return recovery;
   }
 
-  private static Recovery readState(
-      FileSystem fileSystem, Path directory, SegmentFiles files, long syncedPosition)
+  private static StoreRecovery readState(
+      FileSystem fileSystem, Path directory, LogSegmentFiles files, long syncedPosition)
       throws IOException {
     AtomicFile snapshot = SnapshotFormat.getFile(fileSystem, directory);
     Path snapshotPath = snapshot.getPath();
     if (snapshot.recoverFile()) {
       try (FileHandle file = fileSystem.open(snapshotPath)) {
-        Recovery recovery = tryFromSnapshot(file, snapshotPath, files, syncedPosition);
+        StoreRecovery recovery = tryFromSnapshot(file, snapshotPath, files, syncedPosition);
         if (recovery != null) {
           return recovery;
         }
       }
       snapshot.eraseFile();
     }
-    Recovery recovery = new Recovery();
+    StoreRecovery recovery = new StoreRecovery();
     recovery.replayLog(files, files.getStartPosition(), syncedPosition);
     return recovery;
   }
 
-  private static @Nullable Recovery tryFromSnapshot(
-      FileHandle file, Path path, SegmentFiles files, long syncedPosition) throws IOException {
+  private static @Nullable StoreRecovery tryFromSnapshot(
+      FileHandle file, Path path, LogSegmentFiles files, long syncedPosition) throws IOException {
     FileHeader header = FileHeader.read(file, path, 0);
-    Recovery recovery = new Recovery();
+    StoreRecovery recovery = new StoreRecovery();
     if (header == null
         || header.salt() != files.getSalt()
         || header.startPosition() < files.getStartPosition()
@@ -87,7 +87,7 @@ final class Recovery {
         : null;
   }
 
-  private void replayLog(SegmentFiles files, long startPosition, long syncedPosition)
+  private void replayLog(LogSegmentFiles files, long startPosition, long syncedPosition)
       throws IOException {
     endPosition =
         LogReplay.replay(files.getView(), startPosition, syncedPosition, this::replayRecord);

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * Fills a new segment with zeros in steps, under a temporary name. One step runs at a time, and the
  * getters are valid between steps.
  */
-final class SegmentBuilder {
+final class LogSegmentBuilder {
   /** The name of a segment until all its zeros are durable. */
   static final String TEMPORARY_NAME = "segment.tmp";
 
@@ -21,7 +21,7 @@ final class SegmentBuilder {
   private @Nullable FileHandle file;
   private long filledBytes;
 
-  SegmentBuilder(FileSystem fileSystem, Path directory, long salt, long capacityBytes) {
+  LogSegmentBuilder(FileSystem fileSystem, Path directory, long salt, long capacityBytes) {
     this.fileSystem = fileSystem;
     this.directory = directory;
     this.salt = salt;
@@ -41,20 +41,20 @@ final class SegmentBuilder {
    *
    * @return the durable segment for {@code basePosition}, or null if more steps are needed
    */
-  @Nullable Segment fillZeros(long sizeBytes, long basePosition) throws IOException {
+  @Nullable LogSegment fillZeros(long sizeBytes, long basePosition) throws IOException {
     Path temporaryPath = directory.resolve(TEMPORARY_NAME);
     if (file == null) {
       file = fileSystem.openMapped(temporaryPath, FileHeader.SIZE_BYTES + capacityBytes);
     }
-    Segment segment = new Segment(basePosition, capacityBytes, file, LogRecord.NO_POSITION);
+    LogSegment segment = new LogSegment(basePosition, capacityBytes, file, LogRecord.NO_POSITION);
     try {
       if (filledBytes == 0) {
         new FileHeader(salt, 0, 0).write(file, 0);
       }
       long endBytes = Math.min(capacityBytes, filledBytes + sizeBytes);
-      if (endBytes < capacityBytes && sizeBytes > Segment.ZEROS_PER_WRITE_BYTES) {
+      if (endBytes < capacityBytes && sizeBytes > LogSegment.ZEROS_PER_WRITE_BYTES) {
         // The next step then starts at an aligned file offset.
-        endBytes -= (FileHeader.SIZE_BYTES + endBytes) % Segment.ZEROS_PER_WRITE_BYTES;
+        endBytes -= (FileHeader.SIZE_BYTES + endBytes) % LogSegment.ZEROS_PER_WRITE_BYTES;
       }
       segment.writeZeros(basePosition + filledBytes, basePosition + endBytes);
       file.sync();

@@ -18,23 +18,23 @@ import java.util.stream.IntStream;
  * With equal counts a shard has the same worker on both nodes, and no routing runs.
  */
 @FunctionalInterface
-public interface Routing<Q, R> {
+public interface WorkerRouting<Q, R> {
   CompletableFuture<R> routeRequest(Q request, Workers<Q, R> workers);
 
   /** For a handler that uses no state of its worker, or that only first workers call. */
-  static <Q, R> Routing<Q, R> toAnyWorker() {
+  static <Q, R> WorkerRouting<Q, R> toAnyWorker() {
     return (request, workers) ->
         workers.invoker.callWorker(workers.callerIndex % workers.workerCount, request);
   }
 
-  static <Q, R> Routing<Q, R> toOwner(Function<Q, ShardId> getShard) {
+  static <Q, R> WorkerRouting<Q, R> toOwner(Function<Q, ShardId> getShard) {
     return (request, workers) ->
         workers.invoker.callWorker(
             getShard.apply(request).getWorkerIndex(workers.workerCount), request);
   }
 
   /** For a request that each worker of the caller sends. Each local worker serves one of them. */
-  static <Q, R> Routing<Q, R> toCounterparts(Function<List<R>, R> mergeResponses) {
+  static <Q, R> WorkerRouting<Q, R> toCounterparts(Function<List<R>, R> mergeResponses) {
     return (request, workers) ->
         workers
             .callEach(index -> index % workers.callerWorkerCount == workers.callerIndex, request)
@@ -42,7 +42,7 @@ public interface Routing<Q, R> {
   }
 
   /** For an idempotent request. The response is true if that of any worker is. */
-  static <Q> Routing<Q, Boolean> toAllWorkers() {
+  static <Q> WorkerRouting<Q, Boolean> toAllWorkers() {
     return (request, workers) ->
         workers.callEach(_ -> true, request).thenApply(results -> results.contains(true));
   }

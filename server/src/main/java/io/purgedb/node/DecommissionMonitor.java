@@ -10,7 +10,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Tells the metadata group when this node is leaving and has erased its last copy. */
-record Departure(EventLoop loop, int nodeId, MetadataService metadata, List<Worker> workers) {
+record DecommissionMonitor(
+    EventLoop loop, int nodeId, MetadataService metadata, List<Worker> workers) {
   private static final long CHECK_PERIOD_NANOS = Duration.ofMillis(500).toNanos();
 
   void scheduleCheck() {

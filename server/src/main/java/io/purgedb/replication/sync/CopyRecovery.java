@@ -27,8 +27,8 @@ import org.slf4j.LoggerFactory;
  * <p>The peers' answers also show whether the copy or a peer lost saved state. If both did, a saved
  * change may be on no disk, so the copy takes no incarnation and keeps asking.
  */
-public final class Recovery {
-  private static final Logger LOGGER = LoggerFactory.getLogger(Recovery.class);
+public final class CopyRecovery {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CopyRecovery.class);
 
   private final QuorumContext context;
   private final LocalCopies copies;
@@ -36,7 +36,7 @@ public final class Recovery {
   private final Consumer<ShardCopy> recreateCopy;
   private final Set<ShardCopy> askingCopies = new HashSet<>();
 
-  public Recovery(
+  public CopyRecovery(
       QuorumContext context,
       LocalCopies copies,
       AntiEntropy antiEntropy,

@@ -11,17 +11,18 @@ import io.purgedb.transport.Codec;
  * @param baseVersion a version that was committed before the first attempt
  * @param hashKey the key of the database that the command may create
  */
-record Proposal(long id, long baseVersion, byte[] hashKey, MetadataCommand command) {
-  static final Codec<Proposal> CODEC = new Codec<>(Proposal::write, Proposal::read);
+record MetadataProposal(long id, long baseVersion, byte[] hashKey, MetadataCommand command) {
+  static final Codec<MetadataProposal> CODEC =
+      new Codec<>(MetadataProposal::write, MetadataProposal::read);
 
-  static void write(ByteBuf buffer, Proposal proposal) {
+  static void write(ByteBuf buffer, MetadataProposal proposal) {
     buffer.writeLong(proposal.id).writeLong(proposal.baseVersion);
     Encoding.writeBytes(buffer, proposal.hashKey);
     MetadataCodec.writeCommand(buffer, proposal.command);
   }
 
-  static Proposal read(ByteBuf buffer) {
-    return new Proposal(
+  static MetadataProposal read(ByteBuf buffer) {
+    return new MetadataProposal(
         buffer.readLong(),
         buffer.readLong(),
         Encoding.readBytes(buffer),

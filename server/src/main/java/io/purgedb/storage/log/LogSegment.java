@@ -15,7 +15,7 @@ import java.util.regex.Pattern;
  * @param formerBasePosition the base position before the last reuse, or {@link
  *     LogRecord#NO_POSITION}
  */
-record Segment(long basePosition, long capacityBytes, FileHandle file, long formerBasePosition) {
+record LogSegment(long basePosition, long capacityBytes, FileHandle file, long formerBasePosition) {
 
   private static final Pattern FILE_NAME = Pattern.compile("[0-7][0-9a-f]{15}\\.segment");
 
@@ -31,7 +31,7 @@ record Segment(long basePosition, long capacityBytes, FileHandle file, long form
     return FILE_NAME.matcher(path.getFileName().toString()).matches();
   }
 
-  static Segment open(FileSystem fileSystem, Path path) throws IOException {
+  static LogSegment open(FileSystem fileSystem, Path path) throws IOException {
     long basePosition = Long.parseLong(path.getFileName().toString(), 0, 16, 16);
     long sizeBytes;
     FileHeader header;
@@ -39,7 +39,7 @@ record Segment(long basePosition, long capacityBytes, FileHandle file, long form
       sizeBytes = file.getSize();
       header = FileHeader.read(file, path, 0);
     }
-    return new Segment(
+    return new LogSegment(
         basePosition,
         Math.max(0, sizeBytes - FileHeader.SIZE_BYTES),
         fileSystem.openMapped(path, sizeBytes),
@@ -47,9 +47,9 @@ record Segment(long basePosition, long capacityBytes, FileHandle file, long form
   }
 
   /** Durably reassigns this retired segment to the range from {@code newBasePosition}. */
-  Segment recycle(FileSystem fileSystem, Path directory, long salt, long newBasePosition)
+  LogSegment recycle(FileSystem fileSystem, Path directory, long salt, long newBasePosition)
       throws IOException {
-    Segment recycled = new Segment(newBasePosition, capacityBytes, file, basePosition);
+    LogSegment recycled = new LogSegment(newBasePosition, capacityBytes, file, basePosition);
     new FileHeader(salt, basePosition, 0).write(file, 0);
     file.sync();
     fileSystem.rename(getPath(directory), recycled.getPath(directory));
