@@ -135,7 +135,7 @@ public final class LocalCopies {
 
   private Optional<String> findUnconfirmedCopyReason() {
     return activity.listBusyCopies().stream()
-        .filter(copy -> copy.isServing() && copy.isCheckpointStateUnknown())
+        .filter(copy -> copy.isServing() && copy.reseed.isCheckpointStateUnknown())
         .findFirst()
         .map(copy -> "No peer of shard " + copy.getShard() + " has answered yet.");
   }

@@ -7,7 +7,6 @@ import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Encoding;
 import io.purgedb.model.ShardId;
-import io.purgedb.storage.PurgeLog;
 import io.purgedb.storage.Sequences;
 import io.purgedb.storage.ShardStore;
 import java.util.ArrayList;
@@ -45,6 +44,7 @@ public final class ShardCopy {
   public final ShardStore store;
   public final List<PeerLink> links = new ArrayList<>();
   public final CopyRole role;
+  public final CopyReseed reseed = new CopyReseed(this);
   public final ChunkTable chunks;
   public final LossGuard lossGuard;
   public final UnsyncedChanges unsyncedChanges;
@@ -110,7 +110,7 @@ public final class ShardCopy {
     for (int offset = 1; offset < copyCount; offset++) {
       links.add(new PeerLink(this, (copyIndex + offset) % copyCount, nowNanos));
     }
-    registerUnreadableCheckpoints();
+    reseed.registerUnreadableCheckpoints();
     role = new CopyRole(this, copyIndex, nowNanos);
     unsyncedChanges = new UnsyncedChanges(store, this::recordChange);
     chunks = new ChunkTable(store, unsyncedChanges, nowNanos);
@@ -127,7 +127,7 @@ public final class ShardCopy {
       read(Unpooled.wrappedBuffer(saved));
 
       if (links.stream().anyMatch(PeerLink::isReseeding)) {
-        awaitConfirmations(nowNanos);
+        reseed.awaitConfirmations(nowNanos);
       }
     } else if (isFresh) {
       continuityId = store.getContinuityId();
@@ -352,42 +352,6 @@ public final class ShardCopy {
     }
   }
 
-  /** Starts the registry merge that a peer demands, and applies the rules of refusal. */
-  public void startReseed(PeerLink source, long nowNanos) {
-    source.registryCursor = 0;
-    // The merge that the first peer demanded may be complete before the second peer answers.
-    if (source.isExpiryUnconfirmed || links.stream().allMatch(PeerLink::isReseeding)) {
-      for (PeerLink link : links) {
-        link.isSyncRequired = true;
-        link.isExpiryUnconfirmed = false;
-      }
-    } else {
-      awaitConfirmations(nowNanos);
-    }
-    save();
-  }
-
-  /** Returns whether the copy cannot know of an expiry, because no peer has answered it yet. */
-  boolean isCheckpointStateUnknown() {
-    return !links.isEmpty()
-        && links.stream().allMatch(link -> link.getState() == PeerLink.State.UNCONFIRMED);
-  }
-
-  /** Records a merged registry page. The log resumes at the sequence of the first page. */
-  public void advanceReseed(
-      PeerLink source, long registryCursor, long purgeSequence, boolean isComplete) {
-    if (source.registryCursor == 0) {
-      source.purgeCursor = purgeSequence;
-    }
-    source.registryCursor = isComplete ? PeerLink.NO_RESEED : registryCursor;
-    reseededPurgeSequence = store.getPurgeLog().getSequence();
-    if (isComplete) {
-      save();
-    } else {
-      markDirty();
-    }
-  }
-
   /** Stops waiting for {@code link}, after a complete round or because its node is lost. */
   public void releaseLink(PeerLink link) {
     if (link.isSyncRequired) {
@@ -440,33 +404,6 @@ public final class ShardCopy {
     activity.removeCopy(this);
   }
 
-  /**
-   * Registers each missing or unreadable peer checkpoint at sequence 0. Two expired peers mean that
-   * the record that ended one expiry was lost; either may be stale, so both count as unreadable. A
-   * peer whose cursor is below the log's floor still has to reseed.
-   */
-  private void registerUnreadableCheckpoints() {
-    PurgeLog log = store.getPurgeLog();
-    long expiredCount =
-        links.stream()
-            .map(link -> log.findCheckpoint(link.consumer))
-            .filter(checkpoint -> checkpoint != null && checkpoint.isExpired())
-            .count();
-    for (PeerLink link : links) {
-      if (expiredCount > 1 || log.findCheckpoint(link.consumer) == null) {
-        log.registerCheckpoint(link.consumer, 0);
-      }
-    }
-  }
-
-  private void awaitConfirmations(long nowNanos) {
-    for (PeerLink link : links) {
-      if (!link.isReseeding()) {
-        link.awaitConfirmation(nowNanos);
-      }
-    }
-  }
-
   private void finishSync() {
     isRecovering &=
         needsIncarnation || role.getPulledLinks().stream().anyMatch(link -> link.isSyncRequired);
@@ -483,7 +420,7 @@ public final class ShardCopy {
     vote = new Vote(copyIndex, incarnations);
   }
 
-  private void save() {
+  void save() {
     writeAttribute();
     stateSync = store.awaitSync();
     recordChange();

@@ -181,7 +181,7 @@ public final class SyncTarget {
         case SyncProtocol.Unavailable _ -> failLink(link);
         case SyncProtocol.ReseedRequired(Incarnation incarnation) -> {
           if (isCurrent(link, resetCount, incarnation)) {
-            link.copy.startReseed(link, context.loop().getNanos());
+            link.copy.reseed.startReseed(link, context.loop().getNanos());
             link.confirmCheckpoint();
           }
           finishLink(link);
@@ -369,7 +369,7 @@ public final class SyncTarget {
           !isCatchUp && nowNanos - link.copy.lastCompleteRoundNanos >= ShardCopy.GAP_NANOS;
       link.recordPage(page, followsGap || appliedCount > getMaxRegularFetchCount());
       if (link.isReseeding()) {
-        link.copy.advanceReseed(link, page.cursor(), page.purgeCursor(), isComplete);
+        link.copy.reseed.advanceReseed(link, page.cursor(), page.purgeCursor(), isComplete);
         return;
       }
       if (link.updateCursor != page.cursor() || link.purgeCursor != page.purgeCursor()) {
