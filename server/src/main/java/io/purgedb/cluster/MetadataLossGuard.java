@@ -1,7 +1,7 @@
 package io.purgedb.cluster;
 
 import io.netty.buffer.ByteBuf;
-import io.purgedb.cluster.raft.Membership;
+import io.purgedb.cluster.raft.RaftMembership;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
@@ -76,7 +76,7 @@ final class MetadataLossGuard {
     return result;
   }
 
-  /** See {@link Membership#collectCaches}. */
+  /** See {@link RaftMembership#collectCaches}. */
   CompletableFuture<Optional<String>> collectCaches(Set<Integer> lostNodeIds, long logVersion) {
     return distributor
         .collectCaches(lostNodeIds)

@@ -1,7 +1,7 @@
 package io.purgedb.cluster;
 
 import io.purgedb.cluster.raft.Codecs;
-import io.purgedb.cluster.raft.Membership;
+import io.purgedb.cluster.raft.RaftMembership;
 import io.purgedb.cluster.raft.RaftVoter;
 import io.purgedb.cluster.raft.VoterHost;
 import io.purgedb.model.DatabaseException;
@@ -241,7 +241,7 @@ public final class RaftMetadataService implements MetadataService {
     }
   }
 
-  private final class VoterMembership implements Membership {
+  private final class VoterMembership implements RaftMembership {
     @Override
     public CompletableFuture<Optional<String>> collectCaches(
         Set<Integer> lostNodeIds, long logVersion) {

@@ -16,9 +16,9 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One request and its response: routing, admission, the request body, the handler, and the write. A
- * refusal skips to the write, and the rest of the request body is then discarded. All methods run
- * on the connection's loop.
+ * One request and its response: routing, authorization, the request body, the handler, and the
+ * write. A refusal skips to the write, and the rest of the request body is then discarded. All
+ * methods run on the connection's loop.
  */
 final class Exchange {
   /** A larger body that a refusal leaves unread costs the client its connection. */
@@ -68,7 +68,7 @@ final class Exchange {
       request = new Request(head, connection.getLoop());
       request.client = connection.getClient();
       server
-          .admission
+          .authorizer
           .admit(request)
           .whenComplete(
               (admitted, failure) ->
@@ -211,7 +211,7 @@ final class Exchange {
       reportResponse();
     }
     if (request != null) {
-      server.admission.addHeaders(request, response);
+      server.authorizer.addHeaders(request, response);
     }
 
     boolean mayKeepAlive =
@@ -220,7 +220,7 @@ final class Exchange {
         new ResponseEncoder(connection.getAllocator(), head, response, mayKeepAlive);
     if (response.source != null) {
       BodySource source =
-          server.admission.guardStream(
+          server.authorizer.guardStream(
               Objects.requireNonNull(route), Objects.requireNonNull(request), response.source);
       streamer = new ResponseStreamer(this, connection, encoder, source);
     }
@@ -303,7 +303,7 @@ final class Exchange {
   private void reportResponse() {
     if (unreportedStatus != 0) {
       server
-          .admission
+          .authorizer
           .getObserver()
           .observeResponse(route, unreportedStatus, System.nanoTime() - startNanos);
       unreportedStatus = 0;

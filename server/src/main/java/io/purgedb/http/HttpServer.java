@@ -48,7 +48,7 @@ public final class HttpServer implements AutoCloseable {
   private static final long DRAIN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final long DRAIN_POLL_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-  final Admission admission;
+  final Authorizer authorizer;
   final HttpLimits limits;
   final RequestSlots feedSlots;
   final BatchSizeEstimates batchSizeEstimates = new BatchSizeEstimates();
@@ -77,12 +77,12 @@ public final class HttpServer implements AutoCloseable {
   private HttpServer(
       InetSocketAddress address,
       List<EpollEventLoop> loops,
-      Admission admission,
+      Authorizer authorizer,
       @Nullable SslContext tls,
       HttpLimits limits) {
     this.loops = loops;
     this.tls = tls;
-    this.admission = admission;
+    this.authorizer = authorizer;
     this.limits = limits;
     feedSlots = new RequestSlots(limits.getMaxFeedCount(), "open change feeds");
     requestSlots =
@@ -115,11 +115,11 @@ public final class HttpServer implements AutoCloseable {
   public static HttpServer start(
       InetSocketAddress address,
       List<EpollEventLoop> loops,
-      Admission admission,
+      Authorizer authorizer,
       @Nullable SslContext tls,
       HttpLimits limits)
       throws IOException {
-    HttpServer server = new HttpServer(address, loops, admission, tls, limits);
+    HttpServer server = new HttpServer(address, loops, authorizer, tls, limits);
     if (!server.binding.awaitUninterruptibly().isSuccess()) {
       server.acceptor.shutdownGracefully(0, 0, TimeUnit.SECONDS);
       Throwable cause = server.binding.cause();
@@ -132,7 +132,7 @@ public final class HttpServer implements AutoCloseable {
   }
 
   public List<Route> getRoutes() {
-    return admission.getRoutes();
+    return authorizer.getRoutes();
   }
 
   public InetSocketAddress getAddress() {

@@ -12,8 +12,8 @@ import io.purgedb.coordinator.erasure.ErasureService;
 import io.purgedb.coordinator.feed.PurgeFeed;
 import io.purgedb.coordinator.query.QueryService;
 import io.purgedb.coordinator.suppression.SuppressionGuard;
-import io.purgedb.http.Admission;
 import io.purgedb.http.AuditLog;
+import io.purgedb.http.Authorizer;
 import io.purgedb.http.DatabaseRoutes;
 import io.purgedb.http.HttpLimits;
 import io.purgedb.http.HttpServer;
@@ -120,7 +120,8 @@ final class HttpApi {
     return HttpServer.start(
         address,
         loops,
-        new Admission(routes, authenticator, metadata, Set.copyOf(config.security().corsOrigins())),
+        new Authorizer(
+            routes, authenticator, metadata, Set.copyOf(config.security().corsOrigins())),
         tls,
         HttpLimits.DEFAULT);
   }

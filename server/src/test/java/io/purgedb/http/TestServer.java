@@ -44,7 +44,7 @@ public final class TestServer implements AutoCloseable {
         HttpServer.start(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             List.of(loop),
-            new Admission(routes, authenticator, metadata, Set.of()),
+            new Authorizer(routes, authenticator, metadata, Set.of()),
             null,
             limits);
   }

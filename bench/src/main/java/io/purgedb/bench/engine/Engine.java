@@ -29,7 +29,7 @@ public final class Engine implements AutoCloseable {
   }
 
   private final EventLoopGroup eventLoops;
-  private final List<Worker> workers = new ArrayList<>();
+  private final List<LoadWorker> workers = new ArrayList<>();
   private final int endpointCount;
   private final int connectionCount;
 
@@ -50,7 +50,7 @@ public final class Engine implements AutoCloseable {
     int countPerEndpoint = Math.ceilDiv(minConnectionCount, threadCount * endpointCount);
     connectionCount = countPerEndpoint * threadCount * endpointCount;
     for (int index = 0; index < threadCount; index++) {
-      Worker worker = new Worker(driver, eventLoops.next(), threadCount, countPerEndpoint);
+      LoadWorker worker = new LoadWorker(driver, eventLoops.next(), threadCount, countPerEndpoint);
       workers.add(worker);
       worker.getEventLoop().execute(() -> worker.openConnections(classes, requestTimeout));
     }
@@ -71,7 +71,7 @@ public final class Engine implements AutoCloseable {
       throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     int workerInFlightCount = Math.ceilDiv(maxInFlightCount, workers.size());
-    for (Worker worker : workers) {
+    for (LoadWorker worker : workers) {
       worker.getEventLoop().execute(() -> worker.startPhase(source, workerInFlightCount));
     }
     int deadlineSecond = expectedSeconds + STALL_TIMEOUT_SECONDS;
@@ -99,7 +99,7 @@ public final class Engine implements AutoCloseable {
       if (remainingNanos <= 0) {
         return false;
       }
-      if (!callWorkers(Worker::isPhaseFinished).contains(false)) {
+      if (!callWorkers(LoadWorker::isPhaseFinished).contains(false)) {
         return true;
       }
       TimeUnit.NANOSECONDS.sleep(Math.min(deadlineNanos - System.nanoTime(), POLL_INTERVAL_NANOS));
@@ -113,7 +113,7 @@ public final class Engine implements AutoCloseable {
     return total;
   }
 
-  private <T> List<T> callWorkers(Function<Worker, T> function) {
+  private <T> List<T> callWorkers(Function<LoadWorker, T> function) {
     List<Future<T>> futures =
         workers.stream()
             .map(worker -> worker.getEventLoop().submit(() -> function.apply(worker)))

@@ -26,11 +26,11 @@ final class RaftCodec {
   private RaftCodec() {}
 
   static void writeEndpoint(ByteBuf buffer, RaftEndpoint endpoint) {
-    buffer.writeInt(Endpoint.getNodeId(endpoint));
+    buffer.writeInt(VoterEndpoint.getNodeId(endpoint));
   }
 
   static RaftEndpoint readEndpoint(ByteBuf buffer) {
-    return new Endpoint(buffer.readInt());
+    return new VoterEndpoint(buffer.readInt());
   }
 
   static RaftGroupMembersView createMembers(

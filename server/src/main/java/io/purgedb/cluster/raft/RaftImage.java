@@ -50,7 +50,7 @@ record RaftImage(
                   .thenComparingLong(BaseLogEntry::getIndex)));
 
   static RaftImage createEmpty(List<Integer> voterIds) {
-    List<RaftEndpoint> voters = voterIds.stream().<RaftEndpoint>map(Endpoint::new).toList();
+    List<RaftEndpoint> voters = voterIds.stream().<RaftEndpoint>map(VoterEndpoint::new).toList();
     return new RaftImage(RaftCodec.createMembers(0, voters, voters), 0, null, null, List.of());
   }
 
@@ -61,7 +61,7 @@ record RaftImage(
   List<Integer> getVoterIds() {
     RaftGroupMembersView members =
         snapshot == null ? initialMembers : snapshot.getGroupMembersView();
-    return members.getVotingMembers().stream().map(Endpoint::getNodeId).sorted().toList();
+    return members.getVotingMembers().stream().map(VoterEndpoint::getNodeId).sorted().toList();
   }
 
   RaftImage withTerm(int newTerm, @Nullable RaftEndpoint newVotedFor) {

@@ -150,7 +150,7 @@ final class RaftNodeFactory {
     return new RestoredRaftState(
         FACTORY
             .createRaftEndpointPersistentStateBuilder()
-            .setLocalEndpoint(new Endpoint(nodeId))
+            .setLocalEndpoint(new VoterEndpoint(nodeId))
             .setVoting(true)
             .build(),
         image.initialMembers(),

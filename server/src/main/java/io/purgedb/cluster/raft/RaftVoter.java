@@ -36,7 +36,7 @@ public final class RaftVoter {
   private final EventLoop loop;
   private final Rpc rpc;
   private final ReplicatedState state;
-  private final Membership membership;
+  private final RaftMembership membership;
   private final VoterStore store;
   private final long epoch;
   private final RaftMessageGuard guard = new RaftMessageGuard();
@@ -53,7 +53,7 @@ public final class RaftVoter {
       VoterStore store,
       long epoch,
       ReplicatedState state,
-      Membership membership) {
+      RaftMembership membership) {
     this.membership = membership;
     this.loop = loop;
     this.rpc = rpc;
@@ -187,7 +187,7 @@ public final class RaftVoter {
             store.runWhenDurable(
                 () ->
                     rpc.call(
-                            Endpoint.getNodeId(target),
+                            VoterEndpoint.getNodeId(target),
                             VoterHost.DELIVER,
                             new VoterHost.Envelope(epoch, store.getIncarnation(), corrected),
                             DELIVER_TIMEOUT_NANOS)
@@ -196,7 +196,7 @@ public final class RaftVoter {
 
           @Override
           public boolean isReachable(RaftEndpoint endpoint) {
-            return rpc.isResponsive(Endpoint.getNodeId(endpoint));
+            return rpc.isResponsive(VoterEndpoint.getNodeId(endpoint));
           }
         };
     node = RaftNodeFactory.createNode(loop, rpc.getLocalNodeId(), store, transport, state);

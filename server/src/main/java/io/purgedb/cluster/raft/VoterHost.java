@@ -63,12 +63,12 @@ public final class VoterHost {
   private final Rpc rpc;
   private final FileSystem fileSystem;
   private final Path directory;
-  private final Membership membership;
+  private final RaftMembership membership;
   private @Nullable RaftVoter voter;
   private long epoch;
 
   public VoterHost(
-      EventLoop loop, Rpc rpc, FileSystem fileSystem, Path directory, Membership membership) {
+      EventLoop loop, Rpc rpc, FileSystem fileSystem, Path directory, RaftMembership membership) {
     this.membership = membership;
     this.loop = loop;
     this.rpc = rpc;

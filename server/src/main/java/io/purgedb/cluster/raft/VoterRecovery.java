@@ -45,7 +45,7 @@ final class VoterRecovery {
   private final BooleanSupplier isCanceled;
   private final VoterStore store;
   private final ReplicatedState state;
-  private final Membership membership;
+  private final RaftMembership membership;
   private final Runnable onRecovered;
   private final Map<Integer, RaftImage> images = new TreeMap<>();
   private final Set<Integer> lostVoterIds = new HashSet<>();
@@ -60,7 +60,7 @@ final class VoterRecovery {
       BooleanSupplier isCanceled,
       VoterStore store,
       ReplicatedState state,
-      Membership membership,
+      RaftMembership membership,
       Runnable onRecovered) {
     this.membership = membership;
     this.loop = loop;
@@ -166,7 +166,8 @@ final class VoterRecovery {
       int term = images.values().stream().mapToInt(RaftImage::term).max().orElseThrow();
       int gap =
           lostVoterIds.isEmpty() && !membership.hasAbandonedHistory() ? 0 : LOST_VOTER_TERM_GAP;
-      store.adoptImage(best.withTerm(term + gap, new Endpoint(rpc.getLocalNodeId())), incarnation);
+      store.adoptImage(
+          best.withTerm(term + gap, new VoterEndpoint(rpc.getLocalNodeId())), incarnation);
       store.runWhenDurable(onRecovered);
     }
   }

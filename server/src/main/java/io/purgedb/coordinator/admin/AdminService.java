@@ -120,9 +120,9 @@ public final class AdminService {
             });
   }
 
-  public CompletableFuture<StopSafety> assessStop(List<Integer> nodeIds) {
+  public CompletableFuture<StopSafety> checkStopSafety(List<Integer> nodeIds) {
     nodeIds.forEach(this::checkMember);
-    return collectReport(report -> StopSafety.assess(report, nodeIds));
+    return collectReport(report -> StopSafety.evaluateReport(report, nodeIds));
   }
 
   /**
@@ -137,12 +137,12 @@ public final class AdminService {
     }
     Set<Integer> lostNodeIds = new TreeSet<>(metadata.listFencedNodeIds());
     lostNodeIds.add(lostNodeId);
-    CompletableFuture<List<ShardLoss>> assessment =
+    CompletableFuture<List<ShardLoss>> expectedLosses =
         collectReport(
             report ->
                 ShardLoss.listLosses(
                     report, lostNodeIds, shard -> shard.nodeIds().contains(lostNodeId)));
-    return assessment.thenCompose(
+    return expectedLosses.thenCompose(
         losses ->
             callNodes(listNodesExcept(lostNodeId), AdminWorker.PROBE_NODE, lostNodeId)
                 .thenCompose(

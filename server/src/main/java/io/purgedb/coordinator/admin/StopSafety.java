@@ -9,7 +9,7 @@ import java.util.Objects;
 public record StopSafety(boolean isSafe, List<String> reasons, List<Integer> unreachableNodes) {
   private static final int MAX_NAMED_SHARD_COUNT = 10;
 
-  static StopSafety assess(ClusterReport report, List<Integer> stoppedNodeIds) {
+  static StopSafety evaluateReport(ClusterReport report, List<Integer> stoppedNodeIds) {
     List<String> reasons = new ArrayList<>();
     if (report.metadata().version() == 0) {
       reasons.add("The answering node has no cluster metadata yet.");

@@ -15,7 +15,7 @@ import io.purgedb.coordinator.find.FindReader;
 import io.purgedb.coordinator.find.FindRequest;
 import io.purgedb.coordinator.range.DocumentFetcher;
 import io.purgedb.coordinator.range.RangeReader;
-import io.purgedb.coordinator.search.TextSearch;
+import io.purgedb.coordinator.search.SearchCoordinator;
 import io.purgedb.index.analysis.PartitionTerms;
 import io.purgedb.index.analysis.Query;
 import io.purgedb.index.search.IdRange;
@@ -132,7 +132,8 @@ public final class QueryService {
     Query query = PartitionTerms.restrictQuery(Query.parse(text), partition);
     Function<IndexDefinition, CompletableFuture<SearchHits>> startSearch =
         index ->
-            new TextSearch(fanOut, database, index, text, partition, query, limit, bookmark).run();
+            new SearchCoordinator(fanOut, database, index, text, partition, query, limit, bookmark)
+                .run();
     CompletableFuture<IndexDefinition> resolved =
         synchronizer.resolveIndex(database, designId, indexName);
     IndexDefinition cached = IndexSynchronizer.findTextIndex(database, designId, indexName);

@@ -51,7 +51,7 @@ public final class AdminRoutes {
         _ -> service.collectReport(ClusterStatus::create));
     addRoute(routes, HttpMethod.GET, "/_cluster/checkpoints", this::listCheckpoints);
     addRoute(routes, HttpMethod.POST, "/_cluster/checkpoints/expire", this::expireCheckpoints);
-    addRoute(routes, HttpMethod.GET, "/_cluster/safe_to_stop", this::assessStop);
+    addRoute(routes, HttpMethod.GET, "/_cluster/safe_to_stop", this::checkStopSafety);
     addRoute(routes, HttpMethod.POST, "/_cluster/declare_lost", this::declareLost);
     addRoute(routes, HttpMethod.POST, "/_cluster/accept_loss", this::acceptLoss);
     addRoute(routes, HttpMethod.POST, "/{db}/_verify", this::verifyCopy);
@@ -110,13 +110,13 @@ public final class AdminRoutes {
     return service.expireCheckpoints(parseFilter(request.getParameters()));
   }
 
-  private CompletableFuture<StopSafety> assessStop(Request request) {
+  private CompletableFuture<StopSafety> checkStopSafety(Request request) {
     checkParameterNames(request, List.of("nodes"));
     String nodes = request.getParameters().findString("nodes");
     if (nodes == null || nodes.length() > 4096 || !nodes.matches("[0-9]{1,9}(,[0-9]{1,9})*+")) {
       throw Parameters.createError("nodes", "node ids, separated by commas");
     }
-    return service.assessStop(Stream.of(nodes.split(",")).map(Integer::valueOf).toList());
+    return service.checkStopSafety(Stream.of(nodes.split(",")).map(Integer::valueOf).toList());
   }
 
   private CompletableFuture<LossResult> declareLost(Request request) {

@@ -6,7 +6,7 @@ import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.http.Access;
-import io.purgedb.http.Admission;
+import io.purgedb.http.Authorizer;
 import io.purgedb.http.Json;
 import io.purgedb.http.JsonWriter;
 import io.purgedb.http.Request;
@@ -39,8 +39,8 @@ final class OwnUserRoutes {
   }
 
   void addTo(RouteTable routes) {
-    routes.add(HttpMethod.GET, Admission.OWN_USER_PATTERN, Access.USER, this::getUser);
-    routes.add(HttpMethod.PUT, Admission.OWN_USER_PATTERN, Access.USER, this::putUser);
+    routes.add(HttpMethod.GET, Authorizer.OWN_USER_PATTERN, Access.USER, this::getUser);
+    routes.add(HttpMethod.PUT, Authorizer.OWN_USER_PATTERN, Access.USER, this::putUser);
   }
 
   private CompletableFuture<Response> getUser(Request request) {

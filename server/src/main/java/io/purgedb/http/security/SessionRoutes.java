@@ -8,7 +8,7 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.purgedb.http.Access;
-import io.purgedb.http.Admission;
+import io.purgedb.http.Authorizer;
 import io.purgedb.http.Json;
 import io.purgedb.http.JsonWriter;
 import io.purgedb.http.Request;
@@ -44,7 +44,8 @@ final class SessionRoutes {
         HttpMethod.GET,
         PATTERN,
         Access.PUBLIC,
-        request -> Admission.authenticate(authenticator, request).thenApply(this::describeSession));
+        request ->
+            Authorizer.authenticate(authenticator, request).thenApply(this::describeSession));
   }
 
   private CompletableFuture<Response> startSession(Request request) {

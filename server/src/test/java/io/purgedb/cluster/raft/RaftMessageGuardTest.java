@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 
 /** Scripts the messages of node 1 to a MicroRaft node 0, one test for each corrected defect. */
 final class RaftMessageGuardTest {
-  private static final RaftEndpoint PEER = new Endpoint(1);
+  private static final RaftEndpoint PEER = new VoterEndpoint(1);
   private static final RaftImage EMPTY_IMAGE = RaftImage.createEmpty(List.of(0, 1, 2));
 
   private final Scheduler scheduler = new Scheduler(1);

@@ -81,11 +81,11 @@ class AdminServiceTest {
 
   @Test
   void permitsAStopOnlyWhileTheOtherCopiesServe() {
-    assertThat(cluster.await(admin.assessStop(List.of(1))).isSafe()).isTrue();
-    assertThat(cluster.await(admin.assessStop(List.of(1, 2))).isSafe()).isFalse();
+    assertThat(cluster.await(admin.checkStopSafety(List.of(1))).isSafe()).isTrue();
+    assertThat(cluster.await(admin.checkStopSafety(List.of(1, 2))).isSafe()).isFalse();
     cluster.network.isolate(2);
-    assertThat(cluster.await(admin.assessStop(List.of(2))).isSafe()).isTrue();
-    assertThat(cluster.await(admin.assessStop(List.of(1))).reasons())
+    assertThat(cluster.await(admin.checkStopSafety(List.of(2))).isSafe()).isTrue();
+    assertThat(cluster.await(admin.checkStopSafety(List.of(1))).reasons())
         .containsExactly(
             "The metadata voters [0, 1, 2] would have no majority.",
             "4 shard(s) of patients would have no quorum of serving copies, namely [0, 1, 2, 3].");

@@ -136,7 +136,7 @@ public final class ReportsMatchTrueState {
     CompletableFuture<Boolean> response =
         stoppedId < 0
             ? requestStatus(node).thenApply(ClusterStatus::isConverged)
-            : node.callAdmin(admin -> admin.assessStop(List.of(stoppedId)))
+            : node.callAdmin(admin -> admin.checkStopSafety(List.of(stoppedId)))
                 .thenApply(StopSafety::isSafe);
     String claim = stoppedId < 0 ? "status is converged" : "node " + stoppedId + " is safe to stop";
     Predicate<SimulatedCopy> isRequired =

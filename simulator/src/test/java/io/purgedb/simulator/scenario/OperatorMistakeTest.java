@@ -195,19 +195,19 @@ class OperatorMistakeTest {
   void fullDiskIsNeitherConvergedNorPartOfAQuorumForAStop(long seed) {
     scenario = new Scenario(seed);
     scenario.runForSeconds(5);
-    assertThat(assessStop(scenario.third).isSafe()).isTrue();
+    assertThat(checkStopSafety(scenario.third).isSafe()).isTrue();
     scenario.second.disk.setCapacityBytes(scenario.second.disk.getUsedBytes());
     scenario.runForSeconds(2);
-    assertThat(assessStop(scenario.third).reasons())
+    assertThat(checkStopSafety(scenario.third).reasons())
         .singleElement()
         .asString()
         .contains("free disk space");
 
     KnownRevision revision = scenario.saveUpdate(scenario.first, null);
     assertThat(requestStatus().isConverged()).isFalse();
-    assertThat(assessStop(scenario.third).isSafe()).isFalse();
+    assertThat(checkStopSafety(scenario.third).isSafe()).isFalse();
     assertThat(getState(scenario.second)).isEqualTo(CopyStatus.State.CATCHING_UP);
-    assertThat(assessStop(scenario.second).isSafe()).isTrue();
+    assertThat(checkStopSafety(scenario.second).isSafe()).isTrue();
 
     scenario.second.disk.cancelFaults();
     scenario.assertConvergesTo(revision);
@@ -220,8 +220,8 @@ class OperatorMistakeTest {
     scenario.runForSeconds(5);
     scenario.network.block(scenario.second.id, scenario.third.id);
 
-    assertThat(assessStop(scenario.first).isSafe()).isFalse();
-    assertThat(assessStop(scenario.second).isSafe()).isTrue();
+    assertThat(checkStopSafety(scenario.first).isSafe()).isFalse();
+    assertThat(checkStopSafety(scenario.second).isSafe()).isTrue();
     assertThat(requestStatus().isConverged()).isFalse();
   }
 
@@ -264,8 +264,8 @@ class OperatorMistakeTest {
     return callAdmin(admin -> admin.collectReport(ClusterStatus::create));
   }
 
-  private StopSafety assessStop(SimulatedNode node) {
-    return callAdmin(admin -> admin.assessStop(List.of(node.id)));
+  private StopSafety checkStopSafety(SimulatedNode node) {
+    return callAdmin(admin -> admin.checkStopSafety(List.of(node.id)));
   }
 
   private <T> T callAdmin(Function<AdminService, CompletableFuture<T>> request) {

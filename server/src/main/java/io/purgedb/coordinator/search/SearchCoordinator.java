@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * count which shards probably hold the first hits, and loads theirs. A further round asks only the
  * shards whose hits are still missing.
  */
-public final class TextSearch {
+public final class SearchCoordinator {
   /** A third round needs a hit that changes between the search of its index and its load. */
   private static final int MAX_ROUND_COUNT = 16;
 
@@ -45,7 +45,7 @@ public final class TextSearch {
   private final @Nullable ShardHits[] resultsByShard;
   private int roundCount;
 
-  public TextSearch(
+  public SearchCoordinator(
       FanOut fanOut,
       DatabaseInfo database,
       IndexDefinition index,

@@ -5,7 +5,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** What a voter needs to know about the nodes of the cluster, including those that do not vote. */
-public interface Membership {
+public interface RaftMembership {
   /**
    * Makes sure that the next leader knows every committed state that a node has cached.
    *

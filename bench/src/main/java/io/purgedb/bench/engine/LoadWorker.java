@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * Sends one event loop's share of a phase. In an open loop, each {@link RequestClass} has its own
  * connections and Poisson arrivals, and latency starts at the arrival time.
  */
-final class Worker {
+final class LoadWorker {
   private static final long POLL_INTERVAL_MILLIS = 20;
   private static final long RETRY_DELAY_NANOS = Duration.ofMillis(100).toNanos();
 
@@ -55,7 +55,7 @@ final class Worker {
   private int maxInFlightCount;
   private int inFlightCount;
 
-  Worker(Driver driver, EventLoop eventLoop, int workerCount, int connectionsPerEndpoint) {
+  LoadWorker(Driver driver, EventLoop eventLoop, int workerCount, int connectionsPerEndpoint) {
     this.driver = driver;
     this.eventLoop = eventLoop;
     this.workerCount = workerCount;

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Routes, authenticates and authorizes a request and resolves its database, before the body is
  * read. Thread-safe.
  */
-public final class Admission {
+public final class Authorizer {
   /** The route that serves a user's request for its own document in {@code _users}. */
   public static final String OWN_USER_PATTERN = "/_session/user";
 
@@ -33,7 +33,7 @@ public final class Admission {
   private final AccessLeases leases;
   private final CorsPolicy cors;
 
-  public Admission(
+  public Authorizer(
       RouteTable routes,
       Authenticator authenticator,
       MetadataService metadata,

@@ -3,9 +3,9 @@ package io.purgedb.cluster.raft;
 import io.microraft.RaftEndpoint;
 
 /** A node, as MicroRaft names it. */
-record Endpoint(int nodeId) implements RaftEndpoint {
+record VoterEndpoint(int nodeId) implements RaftEndpoint {
   static int getNodeId(RaftEndpoint endpoint) {
-    return ((Endpoint) endpoint).nodeId();
+    return ((VoterEndpoint) endpoint).nodeId();
   }
 
   @Override

@@ -18,12 +18,12 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class WorkerTest {
+class LoadWorkerTest {
   private final StubDriver driver = new StubDriver();
-  private final Worker worker = new Worker(driver, new EmbeddedChannel().eventLoop(), 1, 1);
+  private final LoadWorker worker = new LoadWorker(driver, new EmbeddedChannel().eventLoop(), 1, 1);
 
   /** Starts an open loop with one connection per class, in which an arrival is always due. */
-  WorkerTest() {
+  LoadWorkerTest() {
     ExpectedState state = new ExpectedState();
     state.claimCreate();
     KeySpace keys = new KeySpace(0, 1_500);
