@@ -162,9 +162,7 @@ public final class DeletionRules {
   }
 
   private static DatabaseException createConflict(String name, String cause) {
-    return new DatabaseException(
-        409,
-        "conflict",
+    return DatabaseException.createConflict(
         ("The purge registry of the deleted database `%s` cannot be inherited: %s. Use another"
                 + " name, or delete it with erase_registry=true, after which purged revisions can return.")
             .formatted(name, cause));

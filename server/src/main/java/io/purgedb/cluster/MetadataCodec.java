@@ -1,7 +1,7 @@
 package io.purgedb.cluster;
 
-import static io.purgedb.cluster.raft.Codecs.readNullable;
-import static io.purgedb.cluster.raft.Codecs.writeNullable;
+import static io.purgedb.model.Encoding.readNullable;
+import static io.purgedb.model.Encoding.writeNullable;
 import static io.purgedb.model.Encoding.readBytes;
 import static io.purgedb.model.Encoding.readList;
 import static io.purgedb.model.Encoding.readString;

@@ -1,6 +1,5 @@
 package io.purgedb.cluster;
 
-import io.netty.buffer.ByteBuf;
 import io.purgedb.cluster.raft.Codecs;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
@@ -48,7 +47,7 @@ final class MetadataDistributor {
   private static final Method<Long, PollResponse> POLL =
       new Method<>(
           67,
-          new Codec<>(ByteBuf::writeLong, ByteBuf::readLong),
+          Codec.LONG,
           new Codec<>(
               (buffer, response) -> {
                 OPTIONAL_STATE.writer().accept(buffer, response.newerState());

@@ -1,6 +1,5 @@
 package io.purgedb.cluster;
 
-import io.netty.buffer.ByteBuf;
 import io.purgedb.cluster.raft.RaftMembership;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.transport.Codec;
@@ -25,11 +24,9 @@ final class MetadataLossGuard {
   private static final Logger LOGGER = LoggerFactory.getLogger(MetadataLossGuard.class);
   private static final long CALL_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
 
-  private static final Codec<Boolean> BOOLEAN =
-      new Codec<>(ByteBuf::writeBoolean, ByteBuf::readBoolean);
-
   /** Takes whether it is a dry run. Returns whether the voter was waiting because of a loss. */
-  private static final Method<Boolean, Boolean> ACCEPT_LOSS = new Method<>(70, BOOLEAN, BOOLEAN);
+  private static final Method<Boolean, Boolean> ACCEPT_LOSS =
+      new Method<>(70, Codec.BOOLEAN, Codec.BOOLEAN);
 
   private final Rpc rpc;
   private final MetadataCache cache;
@@ -142,9 +139,7 @@ final class MetadataLossGuard {
     if (!report.missingNodeIds().isEmpty()) {
       acceptance = null;
       pending.completeExceptionally(
-          new DatabaseException(
-              409,
-              "conflict",
+          DatabaseException.createConflict(
               "The nodes %s may have the lost metadata. Start them, or declare them lost."
                   .formatted(report.missingNodeIds())));
       return;

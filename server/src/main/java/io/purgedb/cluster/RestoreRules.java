@@ -181,7 +181,7 @@ public final class RestoreRules {
     for (DatabaseInfo other : listStagingDatabases(state)) {
       if (getTargetName(other).equals(command.name())
           || Arrays.equals(other.hashKey(), command.hashKey())) {
-        throw createConflict(
+        throw DatabaseException.createConflict(
             "A restore into `%s` is unfinished. If it was interrupted, run abort-restore."
                 .formatted(getTargetName(other)));
       }
@@ -190,12 +190,12 @@ public final class RestoreRules {
     checkTargetName(state, command.name(), survivor);
     DeletionRules.checkRestore(state, command.name(), command.hashKey());
     if (survivor != null && !command.replacesSurvivor()) {
-      throw createConflict(
+      throw DatabaseException.createConflict(
           "The database `%s` exists. Use --replace to discard its writes since the backup."
               .formatted(survivor.name()));
     }
     if (survivor == null && command.replacesSurvivor()) {
-      throw createConflict(
+      throw DatabaseException.createConflict(
           "No database has the hash key of the backup. Use --registry instead of --replace.");
     }
     Map<String, String> properties = new TreeMap<>(command.properties());
@@ -219,7 +219,8 @@ public final class RestoreRules {
     boolean isFrozen = properties.remove(FROZEN_PROPERTY) != null;
     properties.remove(SURVIVOR_PROPERTY);
     if (getSurvivorId(staging) != 0 && (survivor == null || !isFrozen)) {
-      throw createConflict("The database `%s` was deleted, or is not frozen.".formatted(name));
+      throw DatabaseException.createConflict(
+          "The database `%s` was deleted, or is not frozen.".formatted(name));
     }
     DeletionRules.checkRestore(state, name, staging.hashKey());
     SortedMap<String, DatabaseInfo> databases = new TreeMap<>(state.databases());
@@ -246,7 +247,7 @@ public final class RestoreRules {
   private static void checkTargetName(
       ClusterMetadata state, String name, @Nullable DatabaseInfo survivor) {
     if (survivor != null && !survivor.name().equals(name)) {
-      throw createConflict(
+      throw DatabaseException.createConflict(
           "The backup belongs to `%s`, whose purges would not reach a second database `%s`."
               .formatted(survivor.name(), name));
     }
@@ -256,9 +257,5 @@ public final class RestoreRules {
           "file_exists",
           "The database `%s` has another hash key than the backup.".formatted(name));
     }
-  }
-
-  private static DatabaseException createConflict(String reason) {
-    return new DatabaseException(409, "conflict", reason);
   }
 }

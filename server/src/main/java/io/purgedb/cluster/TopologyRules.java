@@ -53,7 +53,7 @@ final class TopologyRules {
   ClusterMetadata changeNodes(ChangeNodes command) {
     int copyCount = Placement.getCopyCount(nodes.size());
     if (copyCount == 1) {
-      throw createConflict(
+      throw DatabaseException.createConflict(
           "A cluster that was created with one node cannot change its nodes. Use `purgedb backup`"
               + " and `purgedb restore` to move its databases to a new cluster.");
     }
@@ -66,13 +66,13 @@ final class TopologyRules {
     }
     long activeCount = nodes.values().stream().filter(NodeInfo::isActive).count();
     if (activeCount < copyCount) {
-      throw createConflict(
+      throw DatabaseException.createConflict(
           "The change leaves %d active nodes, but each shard needs %d."
               .formatted(activeCount, copyCount));
     }
     for (DatabaseInfo database : List.copyOf(databases.values())) {
       if (database.placement().stream().anyMatch(ids -> ids.stream().allMatch(this::isLost))) {
-        throw createConflict(
+        throw DatabaseException.createConflict(
             "The change declares every copy of a shard of " + database.name() + " lost.");
       }
       editMoves(database, moves -> moves.values().removeIf(move -> isObsolete(database, move)));
@@ -102,7 +102,8 @@ final class TopologyRules {
     if (command.expectedEpoch() != voterEpoch
         || command.voterIds().isEmpty()
         || !command.voterIds().stream().map(this::getNode).allMatch(NodeInfo::isActive)) {
-      throw createConflict("The nodes or voters changed after the new voters were selected.");
+      throw DatabaseException.createConflict(
+          "The nodes or voters changed after the new voters were selected.");
     }
     nodes.replaceAll((nodeId, node) -> node.withVoterRole(command.voterIds().contains(nodeId)));
     voterEpoch = version;
@@ -113,7 +114,8 @@ final class TopologyRules {
   ClusterMetadata confirmErasure(int nodeId) {
     NodeInfo node = getNode(nodeId);
     if (node.state() != State.LEAVING || previous.assignsCopiesTo(nodeId)) {
-      throw createConflict("Node " + nodeId + " is not leaving, or still holds copies.");
+      throw DatabaseException.createConflict(
+          "Node " + nodeId + " is not leaving, or still holds copies.");
     }
     nodes.put(nodeId, node.withState(State.ERASED));
     removeDepartedNodes();
@@ -182,11 +184,12 @@ final class TopologyRules {
       return;
     }
     if (existing != null || removedNodeIds.contains(node.id())) {
-      throw createConflict("The node id " + node.id() + " has been used; choose a new one.");
+      throw DatabaseException.createConflict(
+          "The node id " + node.id() + " has been used; choose a new one.");
     }
     for (NodeInfo other : nodes.values()) {
       if (other.host().equals(node.host()) && other.port() == node.port()) {
-        throw createConflict(
+        throw DatabaseException.createConflict(
             "Node %d has the address %s:%d.".formatted(other.id(), node.host(), node.port()));
       }
     }
@@ -239,9 +242,5 @@ final class TopologyRules {
         List.copyOf(removedNodeIds),
         Collections.unmodifiableSortedMap(databasesByName),
         properties);
-  }
-
-  private static DatabaseException createConflict(String reason) {
-    return new DatabaseException(409, "conflict", reason);
   }
 }

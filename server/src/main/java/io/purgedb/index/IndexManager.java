@@ -27,6 +27,7 @@ import io.purgedb.index.segment.PartSet;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.runtime.EventLoop;
+import io.purgedb.runtime.Futures;
 import io.purgedb.runtime.TaskLimiter;
 import io.purgedb.runtime.io.FileSystem;
 import io.purgedb.runtime.scheduler.WorkClass;
@@ -313,8 +314,7 @@ public final class IndexManager {
         passes.add(limiter.submitTask(index::compact));
       }
     }
-    return CompletableFuture.allOf(passes.toArray(CompletableFuture<?>[]::new))
-        .thenCompose(_ -> eraser.awaitAll());
+    return Futures.awaitAll(passes).thenCompose(_ -> eraser.awaitAll());
   }
 
   /** Returns how far the oldest complete erasure pass lies beyond the erasure deadline, or 0. */
@@ -365,7 +365,7 @@ public final class IndexManager {
     List<CompletableFuture<Void>> tasks = new ArrayList<>();
     tasks.add(eraser.close());
     indexes.forEach(index -> tasks.add(index.close()));
-    return CompletableFuture.allOf(tasks.toArray(CompletableFuture<?>[]::new));
+    return Futures.awaitAll(tasks);
   }
 
   private void pollIndexes() {

@@ -36,7 +36,11 @@ public final class DatabaseException extends RuntimeException {
   }
 
   public static DatabaseException createConflict() {
-    return new DatabaseException(409, "conflict", "Document update conflict.");
+    return createConflict("Document update conflict.");
+  }
+
+  public static DatabaseException createConflict(String reason) {
+    return new DatabaseException(409, "conflict", reason);
   }
 
   public static DatabaseException createUnavailable(String reason) {

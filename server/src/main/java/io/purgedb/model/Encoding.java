@@ -14,6 +14,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The binary forms of primitive values, shared by files and messages. A count is an unsigned LEB128
@@ -129,6 +130,19 @@ public final class Encoding {
       elements.add(reader.apply(buffer));
     }
     return elements;
+  }
+
+  /** Writes a presence byte, and then {@code value} unless it is null. */
+  public static <T> void writeNullable(
+      ByteBuf buffer, @Nullable T value, BiConsumer<ByteBuf, T> writer) {
+    buffer.writeBoolean(value != null);
+    if (value != null) {
+      writer.accept(buffer, value);
+    }
+  }
+
+  public static <T> @Nullable T readNullable(ByteBuf buffer, Function<ByteBuf, T> reader) {
+    return buffer.readBoolean() ? reader.apply(buffer) : null;
   }
 
   /** Writes a list of keys and values in key order. */

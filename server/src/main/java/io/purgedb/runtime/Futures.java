@@ -1,6 +1,7 @@
 package io.purgedb.runtime;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -8,9 +9,15 @@ import java.util.concurrent.CompletableFuture;
 public final class Futures {
   private Futures() {}
 
+  /** Completes once all of {@code futures} have, and fails if any of them failed. */
+  public static CompletableFuture<Void> awaitAll(
+      Collection<? extends CompletableFuture<?>> futures) {
+    return CompletableFuture.allOf(futures.toArray(new CompletableFuture<?>[0]));
+  }
+
   /** Returns the values of {@code futures} in order once all have completed, or a failure. */
   public static <T> CompletableFuture<List<T>> collectAll(List<CompletableFuture<T>> futures) {
-    return CompletableFuture.allOf(futures.toArray(new CompletableFuture<?>[0]))
+    return awaitAll(futures)
         .thenApply(
             _ -> {
               List<T> values = new ArrayList<>(futures.size());

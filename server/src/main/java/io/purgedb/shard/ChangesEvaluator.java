@@ -60,12 +60,12 @@ public final class ChangesEvaluator
     static Change read(ByteBuf buffer) {
       return new Change(
           buffer.readLong(),
-          DocumentLoader.readDocument(buffer),
+          DocumentCodec.readKeyedDocument(buffer),
           DocumentCodec.readRevisions(buffer));
     }
 
     static void write(ByteBuf buffer, Change change) {
-      DocumentLoader.writeDocument(buffer.writeLong(change.sequence), change.document);
+      DocumentCodec.writeKeyedDocument(buffer.writeLong(change.sequence), change.document);
       DocumentCodec.writeRevisions(buffer, change.rejectedLeaves);
     }
   }

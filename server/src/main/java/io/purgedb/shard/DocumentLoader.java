@@ -1,11 +1,9 @@
 package io.purgedb.shard;
 
-import io.netty.buffer.ByteBuf;
 import io.purgedb.model.Archive;
 import io.purgedb.model.Content;
 import io.purgedb.model.Covers;
 import io.purgedb.model.Document;
-import io.purgedb.model.DocumentCodec;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Leaf;
 import io.purgedb.runtime.EventLoop;
@@ -118,15 +116,6 @@ public final class DocumentLoader {
   public static boolean hasLiveWinner(Document document) {
     Leaf winner = document.getWinner();
     return winner != null && !winner.isDeleted();
-  }
-
-  static void writeDocument(ByteBuf buffer, Document document) {
-    DocumentCodec.writeKey(buffer, document.key());
-    DocumentCodec.writeDocument(buffer, document);
-  }
-
-  static Document readDocument(ByteBuf buffer) {
-    return DocumentCodec.readDocument(buffer, DocumentCodec.readKey(buffer));
   }
 
   /** One pass over a list of targets. */

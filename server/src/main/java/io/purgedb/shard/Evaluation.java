@@ -3,6 +3,7 @@ package io.purgedb.shard;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
+import io.purgedb.runtime.Futures;
 import io.purgedb.storage.ShardStore;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -100,7 +101,6 @@ public final class Evaluation {
                     return result != null && results.add(result);
                   }));
     }
-    return CompletableFuture.allOf(futures.toArray(new CompletableFuture<?>[0]))
-        .thenApply(_ -> results);
+    return Futures.awaitAll(futures).thenApply(_ -> results);
   }
 }

@@ -29,7 +29,7 @@ public final class FetchEvaluator
               buffer ->
                   new Parameters(
                       Encoding.readList(buffer, DocumentCodec::readKey), buffer.readBoolean())),
-          Codec.createForList(DocumentLoader::writeDocument, DocumentLoader::readDocument));
+          Codec.createForList(DocumentCodec::writeKeyedDocument, DocumentCodec::readKeyedDocument));
 
   @Override
   public CompletableFuture<List<Document>> evaluate(Evaluation evaluation, Parameters parameters) {

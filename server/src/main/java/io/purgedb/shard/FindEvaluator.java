@@ -6,6 +6,7 @@ import io.purgedb.index.IndexManager;
 import io.purgedb.index.analysis.JsonAnalyzer;
 import io.purgedb.index.search.IdRange;
 import io.purgedb.model.Document;
+import io.purgedb.model.DocumentCodec;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Encoding;
 import io.purgedb.selector.Selector;
@@ -51,12 +52,12 @@ public final class FindEvaluator
   /** A matching document and its current index entry. */
   public record Match(byte[] entry, Document document) {
     static Match read(ByteBuf buffer) {
-      return new Match(Encoding.readBytes(buffer), DocumentLoader.readDocument(buffer));
+      return new Match(Encoding.readBytes(buffer), DocumentCodec.readKeyedDocument(buffer));
     }
 
     static void write(ByteBuf buffer, Match match) {
       Encoding.writeBytes(buffer, match.entry);
-      DocumentLoader.writeDocument(buffer, match.document);
+      DocumentCodec.writeKeyedDocument(buffer, match.document);
     }
   }
 

@@ -85,13 +85,10 @@ public final class IdRanges {
   }
 
   static byte @Nullable [] readOptionalId(ByteBuf buffer) {
-    return buffer.readBoolean() ? Encoding.readBytes(buffer) : null;
+    return Encoding.readNullable(buffer, Encoding::readBytes);
   }
 
   static void writeOptionalId(ByteBuf buffer, byte @Nullable [] id) {
-    buffer.writeBoolean(id != null);
-    if (id != null) {
-      Encoding.writeBytes(buffer, id);
-    }
+    Encoding.writeNullable(buffer, id, Encoding::writeBytes);
   }
 }

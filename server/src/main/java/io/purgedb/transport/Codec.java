@@ -8,6 +8,10 @@ import java.util.function.Function;
 
 /** The binary form of a message body. The reader must copy what it keeps. */
 public record Codec<T>(BiConsumer<ByteBuf, T> writer, Function<ByteBuf, T> reader) {
+  public static final Codec<Boolean> BOOLEAN =
+      new Codec<>(ByteBuf::writeBoolean, ByteBuf::readBoolean);
+  public static final Codec<Long> LONG = new Codec<>(ByteBuf::writeLong, ByteBuf::readLong);
+
   /** Returns the codec of a list whose elements have {@code writer} and {@code reader}. */
   public static <T> Codec<List<T>> createForList(
       BiConsumer<ByteBuf, T> writer, Function<ByteBuf, T> reader) {

@@ -29,16 +29,16 @@ record RaftImage(
           (buffer, image) -> {
             RaftCodec.writeMembers(buffer, image.initialMembers);
             buffer.writeInt(image.term);
-            Codecs.writeNullable(buffer, image.votedFor, RaftCodec::writeEndpoint);
-            Codecs.writeNullable(buffer, image.snapshot, RaftCodec::writeSnapshot);
+            Encoding.writeNullable(buffer, image.votedFor, RaftCodec::writeEndpoint);
+            Encoding.writeNullable(buffer, image.snapshot, RaftCodec::writeSnapshot);
             Encoding.writeList(buffer, image.entries, RaftCodec::writeEntry);
           },
           buffer ->
               new RaftImage(
                   RaftCodec.readMembers(buffer),
                   buffer.readInt(),
-                  Codecs.readNullable(buffer, RaftCodec::readEndpoint),
-                  Codecs.readNullable(buffer, RaftCodec::readSnapshot),
+                  Encoding.readNullable(buffer, RaftCodec::readEndpoint),
+                  Encoding.readNullable(buffer, RaftCodec::readSnapshot),
                   Encoding.readList(buffer, RaftCodec::readEntry)));
 
   /** Raft's order of logs: by the term of the last entry, and then by its index. */

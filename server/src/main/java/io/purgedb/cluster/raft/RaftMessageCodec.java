@@ -17,6 +17,7 @@ import io.microraft.model.message.RaftMessage;
 import io.microraft.model.message.VoteRequest;
 import io.microraft.model.message.VoteResponse;
 import io.netty.buffer.ByteBuf;
+import io.purgedb.model.Encoding;
 
 /** The binary form of MicroRaft's messages: sender, term, a type byte and that type's fields. */
 final class RaftMessageCodec {
@@ -67,7 +68,7 @@ final class RaftMessageCodec {
             .writeInt(request.getTotalSnapshotChunkCount())
             .writeLong(request.getQuerySequenceNumber())
             .writeLong(request.getFlowControlSequenceNumber());
-        Codecs.writeNullable(buffer, request.getSnapshotChunk(), RaftCodec::writeSnapshot);
+        Encoding.writeNullable(buffer, request.getSnapshotChunk(), RaftCodec::writeSnapshot);
         writeList(buffer, request.getSnapshottedMembers(), RaftCodec::writeEndpoint);
         RaftCodec.writeMembers(buffer, request.getGroupMembersView());
       }
@@ -147,7 +148,7 @@ final class RaftMessageCodec {
               .setTotalSnapshotChunkCount(buffer.readInt())
               .setQuerySequenceNumber(buffer.readLong())
               .setFlowControlSequenceNumber(buffer.readLong())
-              .setSnapshotChunk(Codecs.readNullable(buffer, RaftCodec::readSnapshot))
+              .setSnapshotChunk(Encoding.readNullable(buffer, RaftCodec::readSnapshot))
               .setSnapshottedMembers(readList(buffer, RaftCodec::readEndpoint))
               .setGroupMembersView(RaftCodec.readMembers(buffer))
               .build();

@@ -1,7 +1,6 @@
 package io.purgedb.cluster.raft;
 
 import io.microraft.model.message.RaftMessage;
-import io.netty.buffer.ByteBuf;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.io.FileEraser;
@@ -40,7 +39,7 @@ public final class VoterHost {
               buffer ->
                   new Envelope(
                       buffer.readLong(), buffer.readLong(), RaftMessageCodec.readMessage(buffer))),
-          new Codec<>(ByteBuf::writeLong, ByteBuf::readLong));
+          Codec.LONG);
 
   static final Method<ImageRequest, ImageResponse> FETCH_IMAGE =
       new Method<>(

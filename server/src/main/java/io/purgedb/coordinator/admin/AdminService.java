@@ -151,9 +151,7 @@ public final class AdminService {
                         throw createNotLostError(lostNodeId);
                       }
                       if (!losses.isEmpty() && !acceptsLoss) {
-                        throw new DatabaseException(
-                            409,
-                            "conflict",
+                        throw DatabaseException.createConflict(
                             "Node "
                                 + lostNodeId
                                 + " may hold the only instance of a saved change, and was not declared lost."
@@ -179,9 +177,7 @@ public final class AdminService {
                   ShardLoss.formatWarning(
                       losses.stream().filter(loss -> loss.lostNodes().size() > 1).toList());
               if (warning != null) {
-                throw new DatabaseException(
-                    409,
-                    "conflict",
+                throw DatabaseException.createConflict(
                     "Nodes "
                         + nodeIds
                         + " may hold the only instance of a saved change, and were not removed. To accept"
@@ -224,9 +220,7 @@ public final class AdminService {
               List<ShardLoss> ambiguous =
                   losses.stream().filter(loss -> !loss.unknownNodes().isEmpty()).toList();
               if (!ambiguous.isEmpty()) {
-                throw new DatabaseException(
-                    409,
-                    "conflict",
+                throw DatabaseException.createConflict(
                     "No loss was accepted, because a copy did not answer in "
                         + ShardLoss.formatShards(ambiguous)
                         + ". Start its node, or declare it lost.");
@@ -345,7 +339,7 @@ public final class AdminService {
   }
 
   private static DatabaseException createNotLostError(int nodeId) {
-    return new DatabaseException(409, "conflict", "Node " + nodeId + " still responds.");
+    return DatabaseException.createConflict("Node " + nodeId + " still responds.");
   }
 
   private <Q, R> CompletableFuture<List<R>> callWorkers(

@@ -168,8 +168,8 @@ public final class BackupService {
         () -> {
           for (int nodeId : listMemberIds(metadata.getCurrent())) {
             if (!context.rpc().isReachable(nodeId)) {
-              throw new DatabaseException(
-                  409, "conflict", "--replace needs every node, but node " + nodeId + " is down.");
+              throw DatabaseException.createConflict(
+                  "--replace needs every node, but node " + nodeId + " is down.");
             }
           }
         },

@@ -1,6 +1,5 @@
 package io.purgedb.coordinator.fanout;
 
-import io.netty.buffer.ByteBuf;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.model.Document;
@@ -32,10 +31,7 @@ public final class BulkThrottle implements DocumentService {
 
   /** Returns whether the indexes of the copies have a backlog. */
   public static final ShardMethod<Parameters, Boolean> METHOD =
-      ShardMethod.create(
-              58,
-              Codec.createForConstant(new Parameters()),
-              new Codec<>(ByteBuf::writeBoolean, ByteBuf::readBoolean))
+      ShardMethod.create(58, Codec.createForConstant(new Parameters()), Codec.BOOLEAN)
           .withAffinity(ShardMethod.CopyAffinity.STRONG);
 
   public static final int CHECK_INTERVAL_BYTES = 4 << 20;

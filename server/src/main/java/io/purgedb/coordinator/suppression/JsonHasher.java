@@ -7,11 +7,11 @@ import io.purgedb.model.DocumentKey;
 import io.purgedb.selector.Condition;
 import io.purgedb.selector.FieldPath;
 import io.purgedb.selector.JsonTrees;
+import io.purgedb.selector.NfcTrees;
 import io.purgedb.selector.SortKeys;
 import java.io.ByteArrayOutputStream;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
-import java.text.Normalizer;
 import java.util.Base64;
 import java.util.List;
 import java.util.function.Predicate;
@@ -108,9 +108,7 @@ record JsonHasher(byte[] hashKey) {
 
   private JsonNode hashValue(JsonNode value) {
     return switch (value.getNodeType()) {
-      case STRING ->
-          NODES.stringNode(
-              hashText(Normalizer.normalize(value.stringValue(), Normalizer.Form.NFC)));
+      case STRING -> NODES.stringNode(hashText(NfcTrees.normalizeText(value.stringValue())));
       case NUMBER -> {
         // Equal numbers, such as 1 and 1.0, have equal sort keys.
         ByteArrayOutputStream sortKey = new ByteArrayOutputStream();

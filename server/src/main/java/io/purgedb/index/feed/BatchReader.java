@@ -4,6 +4,7 @@ import io.purgedb.index.segment.IndexConsumer;
 import io.purgedb.index.segment.IndexConsumer.Batch;
 import io.purgedb.index.segment.IndexConsumer.Position;
 import io.purgedb.model.Document;
+import io.purgedb.runtime.Futures;
 import io.purgedb.storage.ShardStore;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -84,8 +85,7 @@ final class BatchReader {
     Position end = position;
     return coldCount == 0
         ? CompletableFuture.completedFuture(createBatch(end))
-        : CompletableFuture.allOf(loads.toArray(CompletableFuture<?>[]::new))
-            .thenApply(ignored -> createBatch(end));
+        : Futures.awaitAll(loads).thenApply(ignored -> createBatch(end));
   }
 
   /**

@@ -9,6 +9,7 @@ import io.purgedb.index.segment.IndexMember;
 import io.purgedb.index.segment.IndexResources;
 import io.purgedb.index.segment.SegmentIndex;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.runtime.Futures;
 import io.purgedb.runtime.TaskLimiter;
 import io.purgedb.storage.ShardStore;
 import java.io.IOException;
@@ -199,10 +200,8 @@ public final class ManagedIndex {
       releases.add(() -> copy.feeder.finishErasure(updateSequence));
     }
     CompletableFuture<Void> catchUp =
-        CompletableFuture.allOf(
-            List.copyOf(copies).stream()
-                .map(ManagedIndex::awaitCurrentOrRemoval)
-                .toArray(CompletableFuture<?>[]::new));
+        Futures.awaitAll(
+            List.copyOf(copies).stream().map(ManagedIndex::awaitCurrentOrRemoval).toList());
     return catchUp
         .exceptionally(_ -> null)
         .thenCompose(_ -> segments.expungePurged(includesSuperseded))
@@ -243,10 +242,7 @@ public final class ManagedIndex {
     Map<Integer, Commit> commits = new TreeMap<>();
     openCopies.forEach(copy -> commits.put(copy.member.shard, copy.feeder.prepareCommit()));
     CompletableFuture<Void> copySync =
-        CompletableFuture.allOf(
-            openCopies.stream()
-                .map(copy -> copy.member.copy.awaitSync())
-                .toArray(CompletableFuture<?>[]::new));
+        Futures.awaitAll(openCopies.stream().map(copy -> copy.member.copy.awaitSync()).toList());
     return segments
         .commit(commits, copySync)
         .thenRun(

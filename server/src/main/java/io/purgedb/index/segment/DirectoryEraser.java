@@ -1,6 +1,7 @@
 package io.purgedb.index.segment;
 
 import io.purgedb.model.DatabaseException;
+import io.purgedb.runtime.Futures;
 import io.purgedb.runtime.io.FileSystem;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -87,8 +88,7 @@ public final class DirectoryEraser {
   }
 
   private CompletableFuture<Void> awaitTasks() {
-    return startupScan.thenCompose(
-        ignored -> CompletableFuture.allOf(erasures.values().toArray(CompletableFuture<?>[]::new)));
+    return startupScan.thenCompose(ignored -> Futures.awaitAll(erasures.values()));
   }
 
   private CompletableFuture<List<Path>> runWithRetries(Callable<List<Path>> task) {

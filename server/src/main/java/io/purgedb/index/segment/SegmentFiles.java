@@ -2,6 +2,7 @@ package io.purgedb.index.segment;
 
 import io.purgedb.index.segment.IndexConsumer.Commit;
 import io.purgedb.index.segment.IndexDirectory.Manifest;
+import io.purgedb.runtime.Futures;
 import io.purgedb.runtime.io.FileHandle;
 import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.objects.ReferenceSet;
@@ -270,8 +271,7 @@ final class SegmentFiles {
   }
 
   private static CompletableFuture<Void> awaitAll(ReferenceSet<CompletableFuture<?>> tasks) {
-    return CompletableFuture.allOf(tasks.toArray(CompletableFuture<?>[]::new))
-        .exceptionally(failure -> null);
+    return Futures.awaitAll(tasks).exceptionally(failure -> null);
   }
 
   private static List<Path> listPaths(List<Segment> segments) {

@@ -42,7 +42,7 @@ public final class ChunkProtocol {
                     Encoding.writeBytes(buffer, request.bytes());
                   },
                   buffer -> new StoreRequest(readAddress(buffer), Encoding.readBytes(buffer))),
-              new Codec<>(ByteBuf::writeBoolean, ByteBuf::readBoolean))
+              Codec.BOOLEAN)
           .withRouting(WorkerRouting.toOwner(request -> request.address().shard()));
 
   public static final Method<ChunkAddress, ReadResponse> READ =

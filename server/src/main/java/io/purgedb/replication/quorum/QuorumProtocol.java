@@ -7,7 +7,6 @@ import static io.purgedb.model.DocumentCodec.writeKey;
 import static io.purgedb.model.DocumentCodec.writeKeyedDocument;
 import static io.purgedb.model.DocumentCodec.writeShard;
 
-import io.netty.buffer.ByteBuf;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentCodec;
 import io.purgedb.model.DocumentKey;
@@ -132,10 +131,7 @@ public final class QuorumProtocol {
 
   /** Makes a copy refuse the proposals for a key that still wait for its disk. */
   static final Method<DocumentKey, Boolean> WITHDRAW =
-      new Method<>(
-              14,
-              new Codec<>(DocumentCodec::writeKey, DocumentCodec::readKey),
-              new Codec<>(ByteBuf::writeBoolean, ByteBuf::readBoolean))
+      new Method<>(14, new Codec<>(DocumentCodec::writeKey, DocumentCodec::readKey), Codec.BOOLEAN)
           .withRouting(WorkerRouting.toAllWorkers());
 
   static final Method<MergeRequest, StoreResponse> MERGE =

@@ -1,6 +1,5 @@
 package io.purgedb.replication.quorum;
 
-import io.netty.buffer.ByteBuf;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentCodec;
@@ -13,6 +12,7 @@ import io.purgedb.replication.copy.Refusals;
 import io.purgedb.replication.copy.ReplicaSet;
 import io.purgedb.replication.copy.ShardCopy;
 import io.purgedb.replication.copy.Vote;
+import io.purgedb.runtime.Futures;
 import io.purgedb.storage.Store;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
@@ -99,7 +99,7 @@ public final class RestoreProtocol {
             error -> call.complete(reasons.add(error.getReason())));
       }
     }
-    return CompletableFuture.allOf(calls.toArray(new CompletableFuture<?>[0]))
+    return Futures.awaitAll(calls)
         .thenRun(
             () -> {
               if (votes.stream().noneMatch(vote -> vote.completesQuorum(votes))) {
@@ -122,20 +122,17 @@ public final class RestoreProtocol {
   }
 
   private static Method<Long, Boolean> createDatabaseMethod(int id) {
-    return new Method<>(
-        id,
-        new Codec<>(ByteBuf::writeLong, ByteBuf::readLong),
-        new Codec<>(ByteBuf::writeBoolean, ByteBuf::readBoolean));
+    return new Method<>(id, Codec.LONG, Codec.BOOLEAN);
   }
 
   private CompletableFuture<Vote> mergeBatch(MergeRequest request) {
     ShardCopy copy = copies.getServingCopy(request.shard());
     writer.checkBacklog();
     long continuityId = copy.store.getContinuityId();
-    return CompletableFuture.allOf(
+    return Futures.awaitAll(
             request.documents().stream()
                 .map(document -> writer.merge(copy, document, document.id()))
-                .toArray(CompletableFuture<?>[]::new))
+                .toList())
         .thenCompose(
             _ -> {
               if (!copy.isServing() || copy.store.getContinuityId() != continuityId) {

@@ -56,7 +56,7 @@ public final class CheckpointExpiry {
     }
     String refusalReason = findRefusalReason(copy, consumer);
     if (refusalReason != null) {
-      throw new DatabaseException(409, "conflict", refusalReason);
+      throw DatabaseException.createConflict(refusalReason);
     }
     copy.store.getPurgeLog().expireCheckpoint(consumer);
     copy.recordChange();

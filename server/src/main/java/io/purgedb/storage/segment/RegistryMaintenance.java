@@ -1,6 +1,7 @@
 package io.purgedb.storage.segment;
 
 import io.purgedb.model.DatabaseException;
+import io.purgedb.runtime.Futures;
 import io.purgedb.runtime.io.DiskFullException;
 import io.purgedb.runtime.io.FileEraser;
 import io.purgedb.runtime.io.FileHandle;
@@ -309,7 +310,7 @@ final class RegistryMaintenance {
     if (files.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
-    return CompletableFuture.allOf(runningReads.toArray(CompletableFuture<?>[]::new))
+    return Futures.awaitAll(runningReads)
         .exceptionally(_ -> null)
         .thenCompose(_ -> log.awaitSeal(log.getEndPosition()))
         .thenCompose(
