@@ -1,12 +1,12 @@
 package io.purgedb.cluster;
 
-import static io.purgedb.model.Encoding.readNullable;
-import static io.purgedb.model.Encoding.writeNullable;
 import static io.purgedb.model.Encoding.readBytes;
 import static io.purgedb.model.Encoding.readList;
+import static io.purgedb.model.Encoding.readNullable;
 import static io.purgedb.model.Encoding.readString;
 import static io.purgedb.model.Encoding.writeBytes;
 import static io.purgedb.model.Encoding.writeList;
+import static io.purgedb.model.Encoding.writeNullable;
 import static io.purgedb.model.Encoding.writeString;
 import static io.purgedb.model.Encoding.writeVarLong;
 

@@ -102,17 +102,20 @@ public final class PeerLink {
   /** The peer's estimate of the changes and purge records after the cursors. */
   public long pendingCount;
 
-  /** The start ticket of the latest complete round with a serving peer; see {@code SyncTarget}. */
-  public long barrierTicket;
+  /**
+   * The logical start time of the latest complete round with a serving peer; see {@code
+   * SyncTarget}.
+   */
+  public long barrierLogicalTime;
 
-  /** The start ticket of the latest round that the peer answered. */
-  public long responseTicket;
+  /** The logical start time of the latest round that the peer answered. */
+  public long responseLogicalTime;
 
-  /** The start ticket of the latest round that failed. */
-  public long failureTicket;
+  /** The logical start time of the latest round that failed. */
+  public long failureLogicalTime;
 
-  /** The ticket of the latest catch-up step. */
-  public long lastStepTicket;
+  /** The logical time of the latest catch-up step. */
+  public long lastStepLogicalTime;
 
   /** Catch-up skips this link until then, after a failed round. */
   public long retryAtNanos;

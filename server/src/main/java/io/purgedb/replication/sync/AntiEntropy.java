@@ -165,7 +165,7 @@ public final class AntiEntropy {
           && copy.canPull()
           && context.rpc().isResponsive(link.nodeId)
           && loop.getNanos() - link.retryAtNanos >= 0
-          && (chosen == null || link.lastStepTicket < chosen.lastStepTicket)) {
+          && (chosen == null || link.lastStepLogicalTime < chosen.lastStepLogicalTime)) {
         chosen = link;
       }
     }
@@ -177,7 +177,7 @@ public final class AntiEntropy {
     if (link == null) {
       finishStep(copy);
     } else {
-      link.lastStepTicket = target.takeTicket();
+      link.lastStepLogicalTime = target.incrementLogicalClock();
       target.runStep(getSession(link), link, () -> finishStep(copy));
     }
   }

@@ -49,7 +49,7 @@ public final class BarrierService implements Barrier {
   public CompletableFuture<List<ShardId>> await(List<ShardId> shards) {
     // No round has started since that waiter, so the rounds that pass it also follow this call.
     if (lastWaiter != null
-        && lastWaiter.ticket == target.getLastTicket()
+        && lastWaiter.logicalTime == target.getLogicalTime()
         && !lastWaiter.isFinished()
         && lastWaiter.workClass == context.loop().getWorkClass()
         && lastWaiter.shards.equals(shards)) {
@@ -62,7 +62,7 @@ public final class BarrierService implements Barrier {
 
   /** One call of {@link #await}, and the equal ones that follow before the next round starts. */
   private final class Waiter implements HedgeTimer.Operation {
-    private final long ticket = target.takeTicket();
+    private final long logicalTime = target.incrementLogicalClock();
     private final long startNanos = context.loop().getNanos();
     private final WorkClass workClass = context.loop().getWorkClass();
     private final List<ShardId> shards;
@@ -179,7 +179,7 @@ public final class BarrierService implements Barrier {
 
     private boolean hasPassed(ShardCopy copy) {
       for (PeerLink link : copy.links) {
-        if (link.barrierTicket > ticket) {
+        if (link.barrierLogicalTime > logicalTime) {
           return copy.isServing();
         }
       }

@@ -32,7 +32,7 @@ public final class MoveDriver {
   private final MetadataService metadata;
   private final LocalCopies copies;
   private final SyncTarget target;
-  private final ArrayDeque<Long> checkTickets = new ArrayDeque<>();
+  private final ArrayDeque<Long> checkLogicalTimes = new ArrayDeque<>();
   private int finishDelayCheckCount;
   private boolean isSubmitting;
 
@@ -51,9 +51,9 @@ public final class MoveDriver {
 
   /** Call it once per anti-entropy period. */
   public void checkMoves() {
-    checkTickets.add(target.takeTicket());
-    if (checkTickets.size() > ROUND_WINDOW_CHECK_COUNT) {
-      checkTickets.remove();
+    checkLogicalTimes.add(target.incrementLogicalClock());
+    if (checkLogicalTimes.size() > ROUND_WINDOW_CHECK_COUNT) {
+      checkLogicalTimes.remove();
     }
     List<AdvanceMoves.Step> steps = new ArrayList<>();
     List<AdvanceMoves.Step> finishSteps = new ArrayList<>();
@@ -85,7 +85,7 @@ public final class MoveDriver {
   private boolean isReadyForCutOver(ShardCopy copy) {
     for (PeerLink link : copy.role.getPulledLinks()) {
       boolean isCurrent =
-          link.barrierTicket > checkTickets.element()
+          link.barrierLogicalTime > checkLogicalTimes.element()
               && link.isPeerServing()
               && context.rpc().isResponsive(link.nodeId);
       if (!isCurrent && !copies.getLostNodeIds().contains(link.nodeId)) {

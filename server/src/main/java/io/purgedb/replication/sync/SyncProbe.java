@@ -43,50 +43,53 @@ public final class SyncProbe {
   }
 
   public CompletableFuture<Map<ShardId, Result>> probeCopies() {
-    long ticket = target.takeTicket();
+    long logicalTime = target.incrementLogicalClock();
     antiEntropy.requestRoundsForAllLinks();
-    return awaitRounds(ticket, context.loop().getNanos() + TIMEOUT_NANOS)
+    return awaitRounds(logicalTime, context.loop().getNanos() + TIMEOUT_NANOS)
         .thenApply(
             _ ->
                 copies.getCopies().stream()
                     .collect(
-                        Collectors.toMap(ShardCopy::getShard, copy -> createResult(copy, ticket))));
+                        Collectors.toMap(
+                            ShardCopy::getShard, copy -> createResult(copy, logicalTime))));
   }
 
-  private CompletableFuture<Void> awaitRounds(long ticket, long deadlineNanos) {
+  private CompletableFuture<Void> awaitRounds(long logicalTime, long deadlineNanos) {
     boolean isPending =
         copies.getCopies().stream()
             .filter(copy -> copy.isServing() && !copy.isCatchingUp())
             .flatMap(copy -> copy.links.stream())
-            .anyMatch(link -> isPending(link, ticket));
+            .anyMatch(link -> isPending(link, logicalTime));
     return isPending && context.loop().getNanos() - deadlineNanos < 0
         ? context
             .loop()
             .delay(POLL_PERIOD_NANOS)
-            .thenCompose(_ -> awaitRounds(ticket, deadlineNanos))
+            .thenCompose(_ -> awaitRounds(logicalTime, deadlineNanos))
         : CompletableFuture.completedFuture(null);
   }
 
-  private boolean isPending(PeerLink link, long ticket) {
-    return link.failureTicket <= ticket
+  private boolean isPending(PeerLink link, long logicalTime) {
+    return link.failureLogicalTime <= logicalTime
         && context.rpc().isReachable(link.nodeId)
-        && (link.responseTicket <= ticket
-            || (!isCurrent(link.copy, ticket) && (link.isRoundInFlight || link.isPeerServing())));
+        && (link.responseLogicalTime <= logicalTime
+            || (!isCurrent(link.copy, logicalTime)
+                && (link.isRoundInFlight || link.isPeerServing())));
   }
 
-  private static Result createResult(ShardCopy copy, long ticket) {
+  private static Result createResult(ShardCopy copy, long logicalTime) {
     return new Result(
-        isCurrent(copy, ticket),
+        isCurrent(copy, logicalTime),
         copy.links.stream()
-            .filter(link -> link.responseTicket > Math.max(ticket, link.failureTicket))
+            .filter(
+                link -> link.responseLogicalTime > Math.max(logicalTime, link.failureLogicalTime))
             .map(link -> link.nodeId)
             .sorted()
             .toList());
   }
 
-  private static boolean isCurrent(ShardCopy copy, long ticket) {
+  private static boolean isCurrent(ShardCopy copy, long logicalTime) {
     return copy.isServing()
         && (copy.links.isEmpty()
-            || copy.links.stream().anyMatch(link -> link.barrierTicket > ticket));
+            || copy.links.stream().anyMatch(link -> link.barrierLogicalTime > logicalTime));
   }
 }

@@ -31,8 +31,8 @@ import java.util.function.Function;
  * Runs anti-entropy rounds: it pulls a peer's purges and applies them, compares the digests of the
  * peer's changes, and fetches the documents that differ. The cursors advance after the data.
  *
- * <p>Each round takes a <em>ticket</em> when it starts, and so does each barrier. A complete round
- * with a higher ticket satisfies the barrier.
+ * <p>Each round increments a <em>logical clock</em> when it starts, and so does each barrier. A
+ * complete round with a later logical time satisfies the barrier.
  */
 public final class SyncTarget {
   /** A regular round covers this many batches, divided among its shards. */
@@ -55,7 +55,7 @@ public final class SyncTarget {
   private final CopyWriter writer;
   private final long nanosPerDocument;
   private final int batchCount;
-  private long lastTicket;
+  private long logicalClock;
   private long nextFetchNanos;
 
   public SyncTarget(QuorumContext context, CopyWriter writer, ReplicationConfig config) {
@@ -66,12 +66,12 @@ public final class SyncTarget {
     nextFetchNanos = context.loop().getNanos();
   }
 
-  long getLastTicket() {
-    return lastTicket;
+  long getLogicalTime() {
+    return logicalClock;
   }
 
-  long takeTicket() {
-    return ++lastTicket;
+  long incrementLogicalClock() {
+    return ++logicalClock;
   }
 
   /**
@@ -112,7 +112,7 @@ public final class SyncTarget {
     private final int maxCount;
     private final boolean isCatchUp;
     private final Runnable onFinish;
-    private final long ticket = takeTicket();
+    private final long logicalTime = incrementLogicalClock();
     private final int[] resetCounts;
 
     /** The unfinished links, and the request itself. */
@@ -187,7 +187,7 @@ public final class SyncTarget {
           finishLink(link);
         }
         case Page page -> {
-          link.responseTicket = ticket;
+          link.responseLogicalTime = logicalTime;
           if (page.isServing()) {
             link.copy.lastServingPeerNanos = context.loop().getNanos();
           }
@@ -382,7 +382,7 @@ public final class SyncTarget {
         link.copy.lastCompleteRoundNanos = nowNanos;
         link.copy.releaseLink(link);
         if (page.isServing()) {
-          link.barrierTicket = ticket;
+          link.barrierLogicalTime = logicalTime;
         }
       }
     }
@@ -394,7 +394,7 @@ public final class SyncTarget {
     }
 
     private void delayRetry(PeerLink link) {
-      link.failureTicket = ticket;
+      link.failureLogicalTime = logicalTime;
       link.retryAtNanos = context.loop().getNanos() + RETRY_DELAY_NANOS;
     }
 
