@@ -56,6 +56,8 @@ that exists only in memory, so there is nothing to erase. It is parsed twice in 
 
 In the first, most stack samples of a late loop were in the `send` of a response: a receive livelock. In the second, refusals waited behind the work that
 was shed, so the generator's backlog grew. They now use the queue for new control requests, which has a quarter of the weight of reads.
+In one run at a load average of 90 to 130, no read failed, and read p99 was 33 ms in the median second and 53 ms in the worst. Successes fell to 66% of the
+capacity in the lowest second, write p99 was 4.4 s, and the generator's backlog had not drained 8 s after the end. A higher weight for refusals is untried.
 
 ## Open
 
