@@ -45,10 +45,11 @@ defineTest('an offline device cannot restore a purged revision, its ancestor or 
 defineTest('documents that cannot be stored are named and do not block a push', async ({ database, device, remote }) => {
   await device.bulkDocs([{ _id: 'foreign', _rev: '1-abc' }], { new_edits: false });
   await device.bulkDocs([{ _id: 'large', text: 'x'.repeat(9 << 20) }, { _id: 'truncated', text: '😀'[0] }, { _id: 'valid' }]);
+  await device.put({ _id: 'video', _attachments: { video: { content_type: 'video/mp4', data: Buffer.alloc(49 << 20) } } });
 
   const push = await device.replicate.to(remote);
 
-  assert.deepEqual(listErrors(push), ['foreign forbidden', 'large forbidden', 'truncated forbidden']);
+  assert.deepEqual(listErrors(push), ['foreign forbidden', 'large forbidden', 'truncated forbidden', 'video forbidden']);
   assert.deepEqual(getSortedIds((await database.fetchJson('GET', '/_changes')).results), ['valid']);
 });
 

@@ -11,12 +11,20 @@ import java.util.List;
  * strings and nesting; the groups and the envelope are validated when they are parsed.
  */
 final class BulkBodySplitter {
+  /**
+   * Consecutive elements, which one separator byte follows in the body.
+   *
+   * @param isOversized whether the group is a single element above {@link #MAX_ELEMENT_BYTES}
+   */
+  record Group(int sizeBytes, boolean isOversized) {}
+
+  static final int MAX_ELEMENT_BYTES = 64 << 20;
+
   private static final int MAX_ENVELOPE_BYTES = 64 << 10;
   private static final int GROUP_SIZE_BYTES = 2 << 20;
-  private static final int MAX_ELEMENT_BYTES = 64 << 20;
 
   private final ByteArrayList envelope = new ByteArrayList();
-  private final List<Integer> groupSizes = new ArrayList<>();
+  private final List<Group> groups = new ArrayList<>();
   private int firstGroupOffset;
   private int groupSizeBytes;
   private int elementSizeBytes;
@@ -30,10 +38,9 @@ final class BulkBodySplitter {
     for (int index = 0; index < length; index++) {
       scanByte(bytes[index]);
     }
-    if (elementSizeBytes > MAX_ELEMENT_BYTES || envelope.size() > MAX_ENVELOPE_BYTES) {
+    if (envelope.size() > MAX_ENVELOPE_BYTES) {
       throw DatabaseException.createTooLarge(
-          "An element of `docs` is limited to %d bytes, and the rest of the body to %d bytes."
-              .formatted(MAX_ELEMENT_BYTES, MAX_ENVELOPE_BYTES));
+          "The body outside `docs` exceeds the limit of " + MAX_ENVELOPE_BYTES + " bytes.");
     }
   }
 
@@ -46,9 +53,8 @@ final class BulkBodySplitter {
     return firstGroupOffset;
   }
 
-  /** Returns the size in bytes of each group. One separator byte follows each in the body. */
-  List<Integer> getGroupSizes() {
-    return groupSizes;
+  List<Group> getGroups() {
+    return groups;
   }
 
   private void scanByte(byte next) {
@@ -70,14 +76,10 @@ final class BulkBodySplitter {
     envelope.add(next);
     if (isInDocs) {
       isInDocs = false;
-      groupSizes.add(groupSizeBytes);
+      finishGroup();
     } else if (isStructural && next == '"') {
       nameOffset = envelope.size() - 1;
-    } else if (isStructural
-        && next == '['
-        && depth == 2
-        && nameOffset >= 0
-        && groupSizes.isEmpty()) {
+    } else if (isStructural && next == '[' && depth == 2 && nameOffset >= 0 && groups.isEmpty()) {
       byte[] name = envelope.subList(nameOffset, envelope.size()).toByteArray();
       isInDocs = new JsonScanner(name).readString().equals("docs");
       firstGroupOffset = envelope.size();
@@ -86,12 +88,23 @@ final class BulkBodySplitter {
   }
 
   private void countElementByte(boolean isSeparator) {
-    elementSizeBytes = isSeparator ? 0 : elementSizeBytes + 1;
     if (isSeparator && groupSizeBytes >= GROUP_SIZE_BYTES) {
-      groupSizes.add(groupSizeBytes);
-      groupSizeBytes = 0;
+      finishGroup();
     } else {
       groupSizeBytes++;
     }
+    elementSizeBytes = isSeparator ? 0 : elementSizeBytes + 1;
+  }
+
+  private void finishGroup() {
+    if (elementSizeBytes <= MAX_ELEMENT_BYTES) {
+      groups.add(new Group(groupSizeBytes, false));
+    } else {
+      if (groupSizeBytes > elementSizeBytes) {
+        groups.add(new Group(groupSizeBytes - elementSizeBytes - 1, false));
+      }
+      groups.add(new Group(elementSizeBytes, true));
+    }
+    groupSizeBytes = 0;
   }
 }

@@ -7,6 +7,7 @@ import io.purgedb.http.JsonScanner;
 import io.purgedb.http.JsonWriter;
 import io.purgedb.http.Request;
 import io.purgedb.http.Response;
+import io.purgedb.http.document.BulkBodySplitter.Group;
 import io.purgedb.http.document.SpoolDirectory.SpoolFile;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Edit;
@@ -15,7 +16,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -140,26 +140,38 @@ final class BulkDocsHandler implements Handler {
       throws IOException {
     boolean isNewEdit =
         parseBody(new JsonScanner(splitter.getEnvelope()), new ArrayList<>()).isNewEdit();
-    List<Integer> groupSizes = splitter.getGroupSizes();
+    List<Group> groups = splitter.getGroups();
+    long maxBufferedBytes =
+        groups.stream()
+            .mapToInt(group -> group.isOversized() ? SPOOL_BUFFER_BYTES : group.sizeBytes())
+            .max()
+            .orElseThrow();
     request
         .getResources()
-        .awaitBuffers(
-            (long) GROUP_EXPANSION_FACTOR * Collections.max(groupSizes) + responseSizeBytes)
+        .awaitBuffers(GROUP_EXPANSION_FACTOR * maxBufferedBytes + responseSizeBytes)
         .join();
     long offset = splitter.getFirstGroupOffset();
     InputStream input = file.readFrom(offset);
     int documentCount = 0;
-    for (int sizeBytes : groupSizes) {
-      byte[] array = new byte[sizeBytes + 2];
-      new DataInputStream(input).readFully(array, 1, sizeBytes + 1);
-      array[0] = '[';
-      array[sizeBytes + 1] = ']';
-      request.requireUtf8Charset(array);
+    for (Group group : groups) {
+      int sizeBytes = group.sizeBytes();
       List<InvalidDocument> invalidDocuments = new ArrayList<>();
-      List<ParsedDocument> parsed =
-          parseDocuments(
-              new JsonScanner(array).setBaseOffset(offset - 1), documentCount, invalidDocuments);
-      if (parsed.isEmpty() && invalidDocuments.isEmpty() && groupSizes.size() > 1) {
+      List<ParsedDocument> parsed = List.of();
+      if (group.isOversized()) {
+        DatabaseException error =
+            DatabaseException.createTooLarge(
+                "docs[%d] has %d bytes with its attachments, but the limit is %d."
+                    .formatted(documentCount, sizeBytes, BulkBodySplitter.MAX_ELEMENT_BYTES));
+        invalidDocuments.add(InvalidDocument.skipStreamedDocument(input, sizeBytes, error));
+        input.skipNBytes(1);
+      } else {
+        byte[] array = readGroupAsArray(input, sizeBytes);
+        request.requireUtf8Charset(array);
+        parsed =
+            parseDocuments(
+                new JsonScanner(array).setBaseOffset(offset - 1), documentCount, invalidDocuments);
+      }
+      if (parsed.isEmpty() && invalidDocuments.isEmpty() && groups.size() > 1) {
         throw DatabaseException.createBadRequest(
             "Invalid JSON at byte " + offset + ": expected a value.");
       }
@@ -168,6 +180,15 @@ final class BulkDocsHandler implements Handler {
       visitor.accept(
           createEdits(new ParsedBody(parsed, isNewEdit), invalidDocuments), invalidDocuments);
     }
+  }
+
+  /** Consumes a group of {@code sizeBytes} and its separator. */
+  private static byte[] readGroupAsArray(InputStream input, int sizeBytes) throws IOException {
+    byte[] array = new byte[sizeBytes + 2];
+    new DataInputStream(input).readFully(array, 1, sizeBytes + 1);
+    array[0] = '[';
+    array[sizeBytes + 1] = ']';
+    return array;
   }
 
   /** Adds the documents that cannot be parsed to {@code invalidDocuments}. */
@@ -237,7 +258,7 @@ final class BulkDocsHandler implements Handler {
     List<ParsedDocument> parsed = new ArrayList<>();
     for (boolean hasNext = scanner.beginArray(); hasNext; hasNext = scanner.continueArray()) {
       int index = firstIndex + parsed.size() + invalidDocuments.size();
-      if (index == MAX_DOCUMENT_COUNT) {
+      if (index >= MAX_DOCUMENT_COUNT) {
         throw DatabaseException.createTooLarge(
             "`docs` exceeds the limit of " + MAX_DOCUMENT_COUNT + " documents.");
       }

@@ -254,6 +254,9 @@ final class DocumentRoutesTest {
             "'_rev':'0-1'",
             "'_rev':'2-<a>','_revisions':{'start':2,'ids':['<a>','x']}",
             "'_rev':'1-<a>','_unknown':1",
+            "'_attachments':{'_id':{'data':'"
+                + "A".repeat(BulkBodySplitter.MAX_ELEMENT_BYTES)
+                + "'}},'_rev':'1-<a>'",
             "'text':'\\ud83d','_rev':'1-<a>'",
             "'deep':" + "[".repeat(2000) + "]".repeat(2000) + ",'_rev':'1-<a>'",
             "'_rev':'1-<a>','text':'" + "x".repeat(DocumentParser.MAX_BODY_BYTES) + "'");
