@@ -20,7 +20,7 @@ and compaction fell as shares in every pair of runs. The key lookups tied in one
 
 ## pread against mmap
 
-Both are built: `Segment` uses `preadv2` with `RWF_NOWAIT` if `FileSystem.openMapped` returns a plain
+Both are built: `LogSegment` uses `preadv2` with `RWF_NOWAIT` if `FileSystem.openMapped` returns a plain
 `open`, as it did before commit 80049fe.
 
 | | preadv2 | mmap |

@@ -72,6 +72,6 @@ Defects on the way:
 |---|---|
 | A fixed number of workers on a variable number of threads | Not built. Each worker has a log, so a small machine would pay for the syncs of a large one |
 | The sender splits a request | Not built. It learns the peer's count only after it has queued its first messages |
-| The receiving worker relays | Chosen. Equal counts run none of it, and a method without a `Routing` is refused, never misdelivered |
+| The receiving worker relays | Chosen. Equal counts run none of it, and a method without a `WorkerRouting` is refused, never misdelivered |
 
 A change version belongs to one worker, so between such nodes anti-entropy polls idle shards too.

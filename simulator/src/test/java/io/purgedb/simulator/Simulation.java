@@ -9,8 +9,8 @@ import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.simulator.history.DocumentHistory;
 import io.purgedb.simulator.history.History;
 import io.purgedb.simulator.history.InvariantViolation;
-import io.purgedb.simulator.workload.SimulatedClient;
 import io.purgedb.simulator.workload.Workload;
+import io.purgedb.simulator.workload.WorkloadClient;
 import io.purgedb.testing.Scheduler;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -29,7 +29,7 @@ public final class Simulation {
   public final Scheduler scheduler;
   public final SimulatedCluster cluster;
   public final History history;
-  public final SimulatedClient client;
+  public final WorkloadClient client;
   public final Checkers checkers;
 
   /** {@code traceOutput} receives a line for each request, response and fault, unless null. */
@@ -42,7 +42,7 @@ public final class Simulation {
         new SimulatedCluster(scheduler, configFactory.apply(scheduler.createRandom()), traceOutput);
     cluster.trace(cluster.config);
     history = new History(cluster.getDatabase());
-    client = new SimulatedClient(cluster, history);
+    client = new WorkloadClient(cluster, history);
     checkers = new Checkers(cluster, history);
     if (!scheduler.await(client.createTextIndex(cluster.nodes.getFirst()))) {
       throw new AssertionError("the design document was not saved on a healthy cluster");

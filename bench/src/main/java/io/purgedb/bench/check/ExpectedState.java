@@ -2,9 +2,9 @@ package io.purgedb.bench.check;
 
 import io.purgedb.bench.check.SlotTable.Slot;
 import io.purgedb.bench.data.DocumentId;
-import io.purgedb.bench.data.Revision;
+import io.purgedb.bench.data.RevisionId;
 import io.purgedb.bench.driver.DocumentRevision;
-import io.purgedb.bench.driver.Request.Edit;
+import io.purgedb.bench.driver.DriverRequest.Edit;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -128,7 +128,7 @@ public final class ExpectedState {
   public @Nullable DocumentRevision claimPurge(int slot) {
     synchronized (table.getLock(slot)) {
       Slot state = table.getSlot(slot);
-      Revision revision = state.getRevision();
+      RevisionId revision = state.getRevision();
       if (revision == null || state.hasAnyFlag(CLAIMED | PURGE_EXCLUDED)) {
         return null;
       }
@@ -203,7 +203,7 @@ public final class ExpectedState {
    * holds after a write's acknowledgement or a document read, but not after a hit or a row.
    */
   @Nullable String checkPresent(
-      DocumentId id, Revision revision, int minGeneration, boolean isConfirmation) {
+      DocumentId id, RevisionId revision, int minGeneration, boolean isConfirmation) {
     if (minGeneration == PURGED) {
       return "purged revision " + revision + " was returned";
     }

@@ -1,17 +1,17 @@
 package io.purgedb.bench.check;
 
-import io.purgedb.bench.driver.Request;
-import io.purgedb.bench.driver.Response;
+import io.purgedb.bench.driver.DriverRequest;
+import io.purgedb.bench.driver.DriverResponse;
 
 /**
  * A request and the check of its answer. An operation must be created before its request is sent,
  * because it captures what was confirmed at that time.
  */
-public record Operation(OperationKind kind, Request request, Completion completion) {
+public record Operation(OperationKind kind, DriverRequest request, Completion completion) {
   /** Checks a response and updates the expected state. */
   @FunctionalInterface
   public interface Completion {
-    void complete(Response response, Context context);
+    void complete(DriverResponse response, Context context);
   }
 
   /** The receiver of a completion's effects. */
@@ -32,7 +32,7 @@ public record Operation(OperationKind kind, Request request, Completion completi
         attemptKind,
         request,
         (response, context) -> {
-          if (response instanceof Response.Failed) {
+          if (response instanceof DriverResponse.Failed) {
             context.scheduleRetry(withRetries(OperationKind.RETRY));
           } else {
             completion.complete(response, context);

@@ -8,8 +8,8 @@ import io.purgedb.bench.data.DocumentGenerator;
 import io.purgedb.bench.data.DocumentId;
 import io.purgedb.bench.data.KeySpace;
 import io.purgedb.bench.driver.DocumentRevision;
-import io.purgedb.bench.driver.Request;
-import io.purgedb.bench.driver.Response;
+import io.purgedb.bench.driver.DriverRequest;
+import io.purgedb.bench.driver.DriverResponse;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -40,12 +40,12 @@ public final class ReadOperations {
     int minGeneration = state.getMinGeneration(id);
     return new Operation(
         OperationKind.READ,
-        new Request.Read(id),
+        new DriverRequest.Read(id),
         (response, context) -> {
-          if (response instanceof Response.Found found) {
+          if (response instanceof DriverResponse.Found found) {
             report(context, id, state.checkPresent(id, found.revision(), minGeneration, true));
             report(context, id, checkBody(id, found));
-          } else if (response instanceof Response.Missing) {
+          } else if (response instanceof DriverResponse.Missing) {
             report(context, id, state.checkAbsent(id, minGeneration));
           }
         });
@@ -56,9 +56,9 @@ public final class ReadOperations {
     int minGeneration = state.getMinGeneration(id);
     return new Operation(
         OperationKind.QUERY,
-        new Request.Query(List.of(keySpace.formatUniqueTerm(id)), QUERY_LIMIT, id.slot()),
+        new DriverRequest.Query(List.of(keySpace.formatUniqueTerm(id)), QUERY_LIMIT, id.slot()),
         (response, context) -> {
-          if (!(response instanceof Response.Hits hits)) {
+          if (!(response instanceof DriverResponse.Hits hits)) {
             return;
           }
           if (hits.returnedCount() == 0 && hits.totalCount() == 0) {
@@ -80,12 +80,12 @@ public final class ReadOperations {
     int sentMillis = state.getNowMillis();
     return new Operation(
         OperationKind.QUERY,
-        new Request.Query(
+        new DriverRequest.Query(
             words,
             QUERY_LIMIT,
             ThreadLocalRandom.current().nextInt(Math.max(1, state.getSlotCount()))),
         (response, context) -> {
-          if (!(response instanceof Response.Hits hits)) {
+          if (!(response instanceof DriverResponse.Hits hits)) {
             return;
           }
           if (hits.returnedCount() != Math.min(hits.totalCount(), QUERY_LIMIT)
@@ -109,9 +109,9 @@ public final class ReadOperations {
     int sentMillis = state.getNowMillis();
     return new Operation(
         OperationKind.CHANGES,
-        new Request.ReadChanges(cursor, CHANGES_LIMIT),
+        new DriverRequest.ReadChanges(cursor, CHANGES_LIMIT),
         (response, context) -> {
-          if (response instanceof Response.Changes changes) {
+          if (response instanceof DriverResponse.Changes changes) {
             checkRows(context, changes.rows(), sentMillis);
             cursorConsumer.accept(changes.cursor());
           }
@@ -122,9 +122,9 @@ public final class ReadOperations {
   public Operation createScan(int startSlot, int endSlot) {
     return new Operation(
         OperationKind.LIST,
-        new Request.ListRange(startSlot, endSlot),
+        new DriverRequest.ListRange(startSlot, endSlot),
         (response, context) -> {
-          if (response instanceof Response.Rows listing) {
+          if (response instanceof DriverResponse.Rows listing) {
             listing.rows().forEach(row -> report(context, row.id(), state.adoptDocument(row)));
           }
         });
@@ -134,9 +134,9 @@ public final class ReadOperations {
   public Operation createListing(int startSlot, int endSlot) {
     return new Operation(
         OperationKind.LIST,
-        new Request.ListRange(startSlot, endSlot),
+        new DriverRequest.ListRange(startSlot, endSlot),
         (response, context) -> {
-          if (!(response instanceof Response.Rows listing)) {
+          if (!(response instanceof DriverResponse.Rows listing)) {
             return;
           }
           checkRows(context, listing.rows(), Integer.MAX_VALUE);
@@ -166,7 +166,7 @@ public final class ReadOperations {
     }
   }
 
-  private @Nullable String checkBody(DocumentId id, Response.Found found) {
+  private @Nullable String checkBody(DocumentId id, DriverResponse.Found found) {
     ByteBuf expected = EXPECTED_BODY.get().clear();
     generator.writeBody(expected, id, found.revision().generation());
     return expected.nioBuffer().equals(found.body().nioBuffer())

@@ -1,7 +1,7 @@
 package io.purgedb.bench.check;
 
 import io.purgedb.bench.data.KeySpace;
-import io.purgedb.bench.data.Revision;
+import io.purgedb.bench.data.RevisionId;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
@@ -50,11 +50,11 @@ final class SlotTable {
       return (int) words[offset];
     }
 
-    @Nullable Revision getRevision() {
+    @Nullable RevisionId getRevision() {
       int generation = getGeneration();
       return generation == 0
           ? null
-          : new Revision(generation, words[offset + 1], words[offset + 2]);
+          : new RevisionId(generation, words[offset + 1], words[offset + 2]);
     }
 
     int getWriteMillis() {
@@ -77,7 +77,7 @@ final class SlotTable {
       words[offset] &= ~((long) flags << FLAG_SHIFT);
     }
 
-    void setRevision(Revision revision, int writeMillis) {
+    void setRevision(RevisionId revision, int writeMillis) {
       words[offset] = (words[offset] & HIGH_HALF) | revision.generation();
       words[offset + 1] = revision.hashHigh();
       words[offset + 2] = revision.hashLow();

@@ -2,9 +2,9 @@ package io.purgedb.bench.check;
 
 import io.purgedb.bench.check.Operation.Context;
 import io.purgedb.bench.driver.DocumentRevision;
-import io.purgedb.bench.driver.Request;
-import io.purgedb.bench.driver.Request.Edit;
-import io.purgedb.bench.driver.Response;
+import io.purgedb.bench.driver.DriverRequest;
+import io.purgedb.bench.driver.DriverRequest.Edit;
+import io.purgedb.bench.driver.DriverResponse;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -35,9 +35,9 @@ public final class WriteOperations {
   public Operation createPurge(List<DocumentRevision> targets) {
     return new Operation(
             targets.size() == 1 ? OperationKind.PURGE : OperationKind.PURGE_BATCH,
-            new Request.Purge(targets),
+            new DriverRequest.Purge(targets),
             (response, context) -> {
-              if (response instanceof Response.Purged purged) {
+              if (response instanceof DriverResponse.Purged purged) {
                 completePurge(targets, purged, context);
               }
             })
@@ -46,7 +46,7 @@ public final class WriteOperations {
 
   /** A target may be absent from {@code removed}, if an earlier attempt has removed it. */
   private void completePurge(
-      List<DocumentRevision> targets, Response.Purged purged, Context context) {
+      List<DocumentRevision> targets, DriverResponse.Purged purged, Context context) {
     Set<DocumentRevision> targetSet = Set.copyOf(targets);
     for (DocumentRevision removed : purged.removed()) {
       if (!targetSet.contains(removed)) {
@@ -62,36 +62,36 @@ public final class WriteOperations {
   private Operation createWrite(OperationKind kind, List<Edit> edits) {
     return new Operation(
         kind,
-        new Request.Write(edits),
+        new DriverRequest.Write(edits),
         (response, context) -> {
-          if (response instanceof Response.Written written) {
+          if (response instanceof DriverResponse.Written written) {
             completeWrite(kind, edits, written.results(), context);
-          } else if (response instanceof Response.Failed) {
+          } else if (response instanceof DriverResponse.Failed) {
             completeWrite(kind, edits, Collections.nCopies(edits.size(), response), context);
           }
         });
   }
 
   private void completeWrite(
-      OperationKind kind, List<Edit> edits, List<Response> results, Context context) {
+      OperationKind kind, List<Edit> edits, List<DriverResponse> results, Context context) {
     List<Edit> unresolvedEdits = new ArrayList<>();
     for (int index = 0; index < edits.size(); index++) {
       Edit edit = edits.get(index);
       switch (results.get(index)) {
-        case Response.Saved saved -> {
+        case DriverResponse.Saved saved -> {
           reads.report(
               context,
               edit.id(),
               state.checkPresent(edit.id(), saved.revision(), edit.getGeneration(), true));
           state.releaseIfConfirmed(edit);
         }
-        case Response.Failed _ -> {
+        case DriverResponse.Failed _ -> {
           state.excludeFromPurges(edit.id().slot());
           unresolvedEdits.add(edit);
         }
-        case Response.Conflict _ when kind == OperationKind.RETRY ->
+        case DriverResponse.Conflict _ when kind == OperationKind.RETRY ->
             context.scheduleRetry(createResolvingRead(edit));
-        case Response refusal ->
+        case DriverResponse refusal ->
             reads.report(context, edit.id(), "edit of " + edit.parent() + " got " + refusal);
       }
     }

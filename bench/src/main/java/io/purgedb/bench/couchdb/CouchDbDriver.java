@@ -15,9 +15,9 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import io.purgedb.bench.data.DocumentGenerator;
 import io.purgedb.bench.data.KeySpace;
-import io.purgedb.bench.driver.Connection;
 import io.purgedb.bench.driver.Driver;
-import io.purgedb.bench.driver.Request;
+import io.purgedb.bench.driver.DriverConnection;
+import io.purgedb.bench.driver.DriverRequest;
 import java.io.File;
 import java.io.IOException;
 import java.net.URI;
@@ -86,18 +86,18 @@ public final class CouchDbDriver implements Driver {
   }
 
   @Override
-  public int @Nullable [] findPreferredEndpoints(Request request) {
+  public int @Nullable [] findPreferredEndpoints(DriverRequest request) {
     if (routingTable == null) {
       return null;
     }
     String id =
         switch (request) {
-          case Request.Read read -> keySpace.formatId(read.id());
-          case Request.Write write when write.edits().size() == 1 ->
+          case DriverRequest.Read read -> keySpace.formatId(read.id());
+          case DriverRequest.Write write when write.edits().size() == 1 ->
               keySpace.formatId(write.edits().getFirst().id());
-          case Request.Purge purge when purge.targets().size() == 1 ->
+          case DriverRequest.Purge purge when purge.targets().size() == 1 ->
               keySpace.formatId(purge.targets().getFirst().id());
-          case Request.Query query when keySpace.isDatabasePartitioned() ->
+          case DriverRequest.Query query when keySpace.isDatabasePartitioned() ->
               keySpace.formatDatabasePartition(query.slot());
           default -> null;
         };
@@ -105,11 +105,12 @@ public final class CouchDbDriver implements Driver {
   }
 
   @Override
-  public Connection openConnection(
-      int endpointIndex, EventLoop eventLoop, Connection.Listener listener) {
+  public DriverConnection openConnection(
+      int endpointIndex, EventLoop eventLoop, DriverConnection.Listener listener) {
     Endpoint endpoint = endpoints.get(endpointIndex);
     String host = endpoint.databaseUrl().getHost();
-    HttpConnection connection = new HttpConnection(encoders.get(endpointIndex), decoder, listener);
+    HttpClientConnection connection =
+        new HttpClientConnection(encoders.get(endpointIndex), decoder, listener);
     connection.attachChannel(
         new Bootstrap()
             .group(eventLoop)

@@ -8,7 +8,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.purgedb.bench.data.DocumentGenerator;
 import io.purgedb.bench.data.KeySpace;
-import io.purgedb.bench.driver.Request;
+import io.purgedb.bench.driver.DriverRequest;
 import java.net.URLEncoder;
 import java.util.List;
 import java.util.Objects;
@@ -41,12 +41,12 @@ final class RequestEncoder {
   }
 
   /** Returns a buffer that the caller owns. */
-  ByteBuf encodeRequest(Request request, ByteBufAllocator allocator) {
+  ByteBuf encodeRequest(DriverRequest request, ByteBufAllocator allocator) {
     return switch (request) {
-      case Request.Read read -> encodeGet(allocator, "/" + keySpace.formatId(read.id()));
-      case Request.Write write -> encodeWrite(allocator, write.edits());
-      case Request.Purge purge -> encodePurge(allocator, purge);
-      case Request.Query query ->
+      case DriverRequest.Read read -> encodeGet(allocator, "/" + keySpace.formatId(read.id()));
+      case DriverRequest.Write write -> encodeWrite(allocator, write.edits());
+      case DriverRequest.Purge purge -> encodePurge(allocator, purge);
+      case DriverRequest.Query query ->
           encodeGet(
               allocator,
               (keySpace.isDatabasePartitioned()
@@ -55,14 +55,14 @@ final class RequestEncoder {
                   + QUERY_PATH
                   + ("?q=" + escapeComponent(String.join(" AND ", query.terms())))
                   + ("&limit=" + query.limit()));
-      case Request.ReadChanges changes ->
+      case DriverRequest.ReadChanges changes ->
           encodeGet(
               allocator,
               ("/_changes?limit=" + changes.limit())
                   + ("&seq_interval=" + changes.limit())
                   + ("&since="
                       + escapeComponent(Objects.requireNonNullElse(changes.cursor(), "now"))));
-      case Request.ListRange range ->
+      case DriverRequest.ListRange range ->
           encodeGet(
               allocator,
               ("/_all_docs?startkey=%22" + keySpace.formatLowerBound(range.startSlot()))
@@ -70,14 +70,14 @@ final class RequestEncoder {
     };
   }
 
-  private ByteBuf encodeWrite(ByteBufAllocator allocator, List<Request.Edit> edits) {
+  private ByteBuf encodeWrite(ByteBufAllocator allocator, List<DriverRequest.Edit> edits) {
     ByteBuf body = allocator.ioBuffer(2 * keySpace.getMeanBodyBytes() * edits.size());
     if (edits.size() == 1) {
       writeDocument(body, edits.getFirst());
       return encodeWithBody(allocator, "PUT", "/" + keySpace.formatId(edits.getFirst().id()), body);
     }
     String separator = "{\"docs\":[";
-    for (Request.Edit edit : edits) {
+    for (DriverRequest.Edit edit : edits) {
       writeAscii(body, separator);
       writeDocument(body, edit);
       separator = ",";
@@ -86,7 +86,7 @@ final class RequestEncoder {
     return encodeWithBody(allocator, "POST", "/_bulk_docs", body);
   }
 
-  private void writeDocument(ByteBuf output, Request.Edit edit) {
+  private void writeDocument(ByteBuf output, DriverRequest.Edit edit) {
     writeAscii(output, "{\"_id\":\"" + keySpace.formatId(edit.id()) + "\",");
     if (edit.parent() != null) {
       writeAscii(output, "\"_rev\":\"" + edit.parent() + "\",");
@@ -95,7 +95,7 @@ final class RequestEncoder {
     output.writeByte('}');
   }
 
-  private ByteBuf encodePurge(ByteBufAllocator allocator, Request.Purge purge) {
+  private ByteBuf encodePurge(ByteBufAllocator allocator, DriverRequest.Purge purge) {
     ByteBuf body = allocator.ioBuffer();
     writeAscii(
         body,

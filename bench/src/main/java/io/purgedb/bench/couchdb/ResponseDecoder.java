@@ -7,10 +7,10 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.purgedb.bench.data.DocumentId;
 import io.purgedb.bench.data.KeySpace;
-import io.purgedb.bench.data.Revision;
+import io.purgedb.bench.data.RevisionId;
 import io.purgedb.bench.driver.DocumentRevision;
-import io.purgedb.bench.driver.Request;
-import io.purgedb.bench.driver.Response;
+import io.purgedb.bench.driver.DriverRequest;
+import io.purgedb.bench.driver.DriverResponse;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -22,7 +22,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Maps an HTTP status and body to a {@link Response}. Immutable. */
+/** Maps an HTTP status and body to a {@link DriverResponse}. Immutable. */
 final class ResponseDecoder {
   private static final int MAX_EXCERPT_BYTES = 300;
 
@@ -37,66 +37,66 @@ final class ResponseDecoder {
   }
 
   /** {@code body} is a heap buffer that starts at array offset 0; it may be modified. */
-  Response decodeResponse(Request request, int status, ByteBuf body) {
+  DriverResponse decodeResponse(DriverRequest request, int status, ByteBuf body) {
     // CouchDB answers 202 when fewer copies than the quorum have stored the change.
     if (status >= 500 || status == 429 || status == 408 || status == 202) {
-      return new Response.Failed("HTTP " + status, getExcerpt(body));
+      return new DriverResponse.Failed("HTTP " + status, getExcerpt(body));
     }
     try {
       return switch (request) {
-        case Request.Read read -> decodeRead(read.id(), status, body);
-        case Request.Write write -> decodeWrite(write.edits(), status, parseJson(body));
-        case Request.Purge _ -> {
+        case DriverRequest.Read read -> decodeRead(read.id(), status, body);
+        case DriverRequest.Write write -> decodeWrite(write.edits(), status, parseJson(body));
+        case DriverRequest.Purge _ -> {
           requireStatus(201, status);
           JsonNode json = parseJson(body);
-          yield new Response.Purged(
+          yield new DriverResponse.Purged(
               decodeRevisionMap(json.required("purged")),
               decodeRevisionMap(json.path("remaining")));
         }
-        case Request.Query _ -> {
+        case DriverRequest.Query _ -> {
           requireStatus(200, status);
           JsonNode json = parseJson(body);
           JsonNode hits = json.required("hits");
-          yield new Response.Hits(
+          yield new DriverResponse.Hits(
               decodeRows(hits, "/rev"), hits.size(), json.required("total_hits").longValue());
         }
-        case Request.ReadChanges _ -> {
+        case DriverRequest.ReadChanges _ -> {
           requireStatus(200, status);
           JsonNode json = parseJson(body);
-          yield new Response.Changes(
+          yield new DriverResponse.Changes(
               decodeRows(json.required("results"), "/changes/0/rev"),
               json.required("last_seq").asString());
         }
-        case Request.ListRange _ -> {
+        case DriverRequest.ListRange _ -> {
           requireStatus(200, status);
-          yield new Response.Rows(decodeRows(parseJson(body).required("rows"), "/value/rev"));
+          yield new DriverResponse.Rows(decodeRows(parseJson(body).required("rows"), "/value/rev"));
         }
       };
     } catch (JacksonException | IllegalArgumentException exception) {
-      return new Response.Invalid(
+      return new DriverResponse.Invalid(
           exception.getMessage() + "; HTTP " + status + " " + getExcerpt(body));
     }
   }
 
-  private Response decodeRead(DocumentId id, int status, ByteBuf body) {
+  private DriverResponse decodeRead(DocumentId id, int status, ByteBuf body) {
     if (status == 404 && parseJson(body).path("reason").asString().equals("missing")) {
-      return new Response.Missing();
+      return new DriverResponse.Missing();
     }
     requireStatus(200, status);
-    Response.Found found = sliceCompactDocument(id, body);
+    DriverResponse.Found found = sliceCompactDocument(id, body);
     if (found != null) {
       return found;
     }
     JsonNode json = parseJson(body);
     requireId(id, json.required("_id"));
-    Revision revision = Revision.parse(json.required("_rev").stringValue());
+    RevisionId revision = RevisionId.parse(json.required("_rev").stringValue());
     ((ObjectNode) json).remove(List.of("_id", "_rev"));
-    return new Response.Found(
+    return new DriverResponse.Found(
         revision, Unpooled.wrappedBuffer(JsonMapper.shared().writeValueAsBytes(json)));
   }
 
   /** Avoids parsing a compact document that starts with its id and revision; otherwise null. */
-  private Response.@Nullable Found sliceCompactDocument(DocumentId id, ByteBuf body) {
+  private DriverResponse.@Nullable Found sliceCompactDocument(DocumentId id, ByteBuf body) {
     byte[] prefix = ("{\"_id\":\"" + keySpace.formatId(id) + "\",\"_rev\":\"").getBytes(US_ASCII);
     byte[] bytes = body.array();
     int length = body.writerIndex();
@@ -108,44 +108,44 @@ final class ResponseDecoder {
     if (quoteOffset < 0 || bytes[quoteOffset + 1] != ',') {
       return null;
     }
-    Revision revision =
-        Revision.parse(new String(bytes, prefix.length, quoteOffset - prefix.length, US_ASCII));
+    RevisionId revision =
+        RevisionId.parse(new String(bytes, prefix.length, quoteOffset - prefix.length, US_ASCII));
     int start = quoteOffset + 1;
     int end = bytes[length - 1] == '\n' ? length - 1 : length;
     bytes[start] = '{';
-    return new Response.Found(revision, body.slice(start, end - start));
+    return new DriverResponse.Found(revision, body.slice(start, end - start));
   }
 
-  private Response decodeWrite(List<Request.Edit> edits, int status, JsonNode json) {
+  private DriverResponse decodeWrite(List<DriverRequest.Edit> edits, int status, JsonNode json) {
     if (edits.size() == 1 && status == 409) {
-      return new Response.Written(List.of(new Response.Conflict()));
+      return new DriverResponse.Written(List.of(new DriverResponse.Conflict()));
     }
     requireStatus(201, status);
     if (edits.size() == 1) {
-      return new Response.Written(List.of(decodeEditResult(edits.getFirst(), json)));
+      return new DriverResponse.Written(List.of(decodeEditResult(edits.getFirst(), json)));
     }
     if (!json.isArray() || json.size() != edits.size()) {
       throw new IllegalArgumentException("expected an array of " + edits.size() + " results");
     }
-    List<Response> results = new ArrayList<>(edits.size());
+    List<DriverResponse> results = new ArrayList<>(edits.size());
     for (int index = 0; index < edits.size(); index++) {
       results.add(decodeEditResult(edits.get(index), json.get(index)));
     }
-    return new Response.Written(results);
+    return new DriverResponse.Written(results);
   }
 
-  private Response decodeEditResult(Request.Edit edit, JsonNode result) {
+  private DriverResponse decodeEditResult(DriverRequest.Edit edit, JsonNode result) {
     requireId(edit.id(), result.required("id"));
     if (!result.has("error")) {
-      return new Response.Saved(Revision.parse(result.required("rev").stringValue()));
+      return new DriverResponse.Saved(RevisionId.parse(result.required("rev").stringValue()));
     }
     String error = result.required("error").asString();
     if (error.equals("conflict")) {
-      return new Response.Conflict();
+      return new DriverResponse.Conflict();
     }
     return REFUSALS.contains(error)
-        ? new Response.Invalid(result.toString())
-        : new Response.Failed(error, result.path("reason").toString());
+        ? new DriverResponse.Invalid(result.toString())
+        : new DriverResponse.Failed(error, result.path("reason").toString());
   }
 
   private List<DocumentRevision> decodeRows(JsonNode rows, String revisionPointer) {
@@ -167,7 +167,7 @@ final class ResponseDecoder {
   private void addRow(List<DocumentRevision> rows, String idText, JsonNode revision) {
     DocumentId id = keySpace.parseId(idText);
     if (id != null) {
-      rows.add(new DocumentRevision(id, Revision.parse(revision.stringValue())));
+      rows.add(new DocumentRevision(id, RevisionId.parse(revision.stringValue())));
     }
   }
 

@@ -23,10 +23,11 @@ public interface Driver {
   }
 
   /** Returns the endpoints that hold the data of {@code request}, or null if any is as good. */
-  default int @Nullable [] findPreferredEndpoints(Request request) {
+  default int @Nullable [] findPreferredEndpoints(DriverRequest request) {
     return null;
   }
 
   /** Starts to connect. {@code eventLoop} is an epoll loop, and runs every listener call. */
-  Connection openConnection(int endpointIndex, EventLoop eventLoop, Connection.Listener listener);
+  DriverConnection openConnection(
+      int endpointIndex, EventLoop eventLoop, DriverConnection.Listener listener);
 }

@@ -4,9 +4,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.channel.EventLoop;
 import io.purgedb.bench.check.Operation;
-import io.purgedb.bench.driver.Connection;
 import io.purgedb.bench.driver.Driver;
-import io.purgedb.bench.driver.Response;
+import io.purgedb.bench.driver.DriverConnection;
+import io.purgedb.bench.driver.DriverResponse;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -35,7 +35,8 @@ final class ConnectionPool {
   interface Listener {
     void onConnectionIdle();
 
-    void onResponse(Operation operation, int endpointIndex, Response response, long scheduledNanos);
+    void onResponse(
+        Operation operation, int endpointIndex, DriverResponse response, long scheduledNanos);
   }
 
   private final Driver driver;
@@ -129,9 +130,9 @@ final class ConnectionPool {
     }
   }
 
-  private final class PooledConnection implements Connection.Listener {
+  private final class PooledConnection implements DriverConnection.Listener {
     private final int endpointIndex;
-    private @Nullable Connection delegate;
+    private @Nullable DriverConnection delegate;
     private @Nullable Operation operation;
     private long scheduledNanos;
     private long sentNanos;
@@ -174,10 +175,10 @@ final class ConnectionPool {
     }
 
     @Override
-    public void onResponse(Response response) {
+    public void onResponse(DriverResponse response) {
       Operation completed = Objects.requireNonNull(operation);
       operation = null;
-      hasFailed = pausesAfterFailure && response instanceof Response.Failed;
+      hasFailed = pausesAfterFailure && response instanceof DriverResponse.Failed;
       listener.onResponse(completed, endpointIndex, response, scheduledNanos);
     }
 
@@ -190,7 +191,7 @@ final class ConnectionPool {
       isIdle = false;
       idleByEndpoint.get(endpointIndex).remove(this);
       if (operation != null) {
-        onResponse(new Response.Failed(reason, ""));
+        onResponse(new DriverResponse.Failed(reason, ""));
       }
       hasFailed = false;
       eventLoop.schedule(this::open, FAILURE_DELAY_MILLIS, MILLISECONDS);

@@ -7,7 +7,7 @@ import io.netty.channel.EventLoop;
 import io.purgedb.bench.check.Operation;
 import io.purgedb.bench.check.OperationKind;
 import io.purgedb.bench.driver.Driver;
-import io.purgedb.bench.driver.Response;
+import io.purgedb.bench.driver.DriverResponse;
 import io.purgedb.bench.workload.ArrivalSource;
 import io.purgedb.bench.workload.OperationSource;
 import io.purgedb.bench.workload.RequestClass;
@@ -247,8 +247,8 @@ final class LoadWorker {
 
     @Override
     public void onResponse(
-        Operation operation, int endpointIndex, Response response, long scheduledNanos) {
-      if (requestClass == RequestClass.READ && !(response instanceof Response.Failed)) {
+        Operation operation, int endpointIndex, DriverResponse response, long scheduledNanos) {
+      if (requestClass == RequestClass.READ && !(response instanceof DriverResponse.Failed)) {
         health.recordReadSuccess(endpointIndex);
       }
       completeOperation(operation, endpointIndex, response, scheduledNanos);
@@ -256,7 +256,7 @@ final class LoadWorker {
   }
 
   private void completeOperation(
-      Operation operation, int endpointIndex, Response response, long scheduledNanos) {
+      Operation operation, int endpointIndex, DriverResponse response, long scheduledNanos) {
     inFlightCount--;
     long nowNanos = System.nanoTime();
     if (operation.kind() != OperationKind.PROBE) {
@@ -284,7 +284,7 @@ final class LoadWorker {
                         description));
           }
         };
-    if (response instanceof Response.Invalid invalid) {
+    if (response instanceof DriverResponse.Invalid invalid) {
       context.reportWrongAnswer(invalid.reason());
       return;
     }

@@ -1,8 +1,8 @@
 package io.purgedb.bench.engine;
 
 import io.purgedb.bench.check.OperationKind;
-import io.purgedb.bench.driver.Request;
-import io.purgedb.bench.driver.Response;
+import io.purgedb.bench.driver.DriverRequest;
+import io.purgedb.bench.driver.DriverResponse;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;
@@ -51,17 +51,17 @@ public final class Measurements {
       return failureCounts.values().stream().mapToLong(Long::longValue).sum();
     }
 
-    private void countResponse(Request request, Response response) {
-      if (response instanceof Response.Failed failed) {
+    private void countResponse(DriverRequest request, DriverResponse response) {
+      if (response instanceof DriverResponse.Failed failed) {
         failureCounts.merge(failed.reason(), 1L, Long::sum);
         return;
       }
       successCount++;
-      if (response instanceof Response.Found) {
+      if (response instanceof DriverResponse.Found) {
         documentCount++;
-      } else if (request instanceof Request.Write write) {
+      } else if (request instanceof DriverRequest.Write write) {
         documentCount += write.edits().size();
-      } else if (request instanceof Request.Purge purge) {
+      } else if (request instanceof DriverRequest.Purge purge) {
         documentCount += purge.targets().size();
       }
     }
@@ -92,15 +92,15 @@ public final class Measurements {
   void recordRequest(
       OperationKind kind,
       int endpointIndex,
-      Request request,
-      Response response,
+      DriverRequest request,
+      DriverResponse response,
       long latencyNanos) {
     Series series = getOrCreateSeries(endpointIndex, kind);
     series.countResponse(request, response);
-    if (response instanceof Response.Failed failed) {
+    if (response instanceof DriverResponse.Failed failed) {
       failureExample = kind.getLabel() + ": " + failed.reason() + " " + failed.detail();
     }
-    boolean isFailedRead = kind == OperationKind.READ && response instanceof Response.Failed;
+    boolean isFailedRead = kind == OperationKind.READ && response instanceof DriverResponse.Failed;
     series.latencyMicros.recordValue(isFailedRead ? FAILED_READ_MICROS : latencyNanos / 1000);
   }
 

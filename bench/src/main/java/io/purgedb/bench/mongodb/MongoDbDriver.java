@@ -11,10 +11,10 @@ import com.mongodb.client.model.Indexes;
 import io.netty.channel.EventLoop;
 import io.purgedb.bench.data.DocumentGenerator;
 import io.purgedb.bench.data.KeySpace;
-import io.purgedb.bench.driver.Connection;
 import io.purgedb.bench.driver.Driver;
-import io.purgedb.bench.driver.Request;
-import io.purgedb.bench.driver.Response;
+import io.purgedb.bench.driver.DriverConnection;
+import io.purgedb.bench.driver.DriverRequest;
+import io.purgedb.bench.driver.DriverResponse;
 import java.util.List;
 import org.bson.BsonDocument;
 
@@ -59,14 +59,14 @@ public final class MongoDbDriver implements Driver {
   }
 
   @Override
-  public Connection openConnection(
-      int endpointIndex, EventLoop eventLoop, Connection.Listener listener) {
+  public DriverConnection openConnection(
+      int endpointIndex, EventLoop eventLoop, DriverConnection.Listener listener) {
     eventLoop.execute(listener::onReady);
     return new PooledConnection(executor, eventLoop, listener);
   }
 
   /** One request at a time on the client's connection pool. */
-  private static final class PooledConnection implements Connection {
+  private static final class PooledConnection implements DriverConnection {
     private final RequestExecutor executor;
     private final EventLoop eventLoop;
     private final Listener listener;
@@ -79,10 +79,10 @@ public final class MongoDbDriver implements Driver {
     }
 
     @Override
-    public void send(Request request) {
+    public void send(DriverRequest request) {
       Thread.startVirtualThread(
           () -> {
-            Response response = executor.execute(request);
+            DriverResponse response = executor.execute(request);
             eventLoop.execute(() -> deliverResponse(response));
           });
     }
@@ -95,7 +95,7 @@ public final class MongoDbDriver implements Driver {
       }
     }
 
-    private void deliverResponse(Response response) {
+    private void deliverResponse(DriverResponse response) {
       if (!isClosed) {
         listener.onResponse(response);
         listener.onReady();

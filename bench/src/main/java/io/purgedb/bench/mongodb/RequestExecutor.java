@@ -21,10 +21,10 @@ import io.netty.buffer.Unpooled;
 import io.purgedb.bench.data.DocumentGenerator;
 import io.purgedb.bench.data.DocumentId;
 import io.purgedb.bench.data.KeySpace;
-import io.purgedb.bench.data.Revision;
+import io.purgedb.bench.data.RevisionId;
 import io.purgedb.bench.driver.DocumentRevision;
-import io.purgedb.bench.driver.Request;
-import io.purgedb.bench.driver.Response;
+import io.purgedb.bench.driver.DriverRequest;
+import io.purgedb.bench.driver.DriverResponse;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -53,16 +53,16 @@ final class RequestExecutor {
   }
 
   /** Blocks until the server has answered. */
-  Response execute(Request request) {
+  DriverResponse execute(DriverRequest request) {
     try {
       return switch (request) {
-        case Request.Read read -> readDocument(read.id());
-        case Request.Write write -> writeDocuments(write.edits());
-        case Request.Purge purge -> deleteDocuments(purge.targets());
-        case Request.Query query -> searchDocuments(query);
-        case Request.ReadChanges _ -> new Response.Changes(List.of(), "now");
-        case Request.ListRange range ->
-            new Response.Rows(
+        case DriverRequest.Read read -> readDocument(read.id());
+        case DriverRequest.Write write -> writeDocuments(write.edits());
+        case DriverRequest.Purge purge -> deleteDocuments(purge.targets());
+        case DriverRequest.Query query -> searchDocuments(query);
+        case DriverRequest.ReadChanges _ -> new DriverResponse.Changes(List.of(), "now");
+        case DriverRequest.ListRange range ->
+            new DriverResponse.Rows(
                 findRevisions(
                     and(
                         gte(ID, keySpace.formatLowerBound(range.startSlot())),
@@ -70,25 +70,25 @@ final class RequestExecutor {
                     0));
       };
     } catch (MongoException exception) {
-      return new Response.Failed(
+      return new DriverResponse.Failed(
           exception.getClass().getSimpleName(), String.valueOf(exception.getMessage()));
     }
   }
 
-  private Response readDocument(DocumentId id) {
+  private DriverResponse readDocument(DocumentId id) {
     BsonDocument document = collection.find(eq(ID, keySpace.formatId(id))).first();
     if (document == null) {
-      return new Response.Missing();
+      return new DriverResponse.Missing();
     }
     document.remove(ID);
-    return new Response.Found(
+    return new DriverResponse.Found(
         getRevision(document), Unpooled.copiedBuffer(document.toJson(), UTF_8));
   }
 
-  private Response writeDocuments(List<Request.Edit> edits) {
+  private DriverResponse writeDocuments(List<DriverRequest.Edit> edits) {
     List<WriteModel<BsonDocument>> models = new ArrayList<>();
-    List<Response> results = new ArrayList<>();
-    for (Request.Edit edit : edits) {
+    List<DriverResponse> results = new ArrayList<>();
+    for (DriverRequest.Edit edit : edits) {
       String id = keySpace.formatId(edit.id());
       ByteBuf body = Unpooled.buffer();
       generator.writeBody(body, edit.id(), edit.getGeneration());
@@ -99,27 +99,27 @@ final class RequestExecutor {
               ? new InsertOneModel<>(document)
               : new ReplaceOneModel<>(
                   and(eq(ID, id), eq(VERSION, edit.getGeneration() - 1)), document));
-      results.add(new Response.Saved(getRevision(document)));
+      results.add(new DriverResponse.Saved(getRevision(document)));
     }
     BulkWriteResult result = collection.bulkWrite(models, new BulkWriteOptions().ordered(false));
     return result.getInsertedCount() + result.getMatchedCount() == edits.size()
-        ? new Response.Written(results)
-        : new Response.Invalid("an update did not find its version");
+        ? new DriverResponse.Written(results)
+        : new DriverResponse.Invalid("an update did not find its version");
   }
 
-  private Response deleteDocuments(List<DocumentRevision> targets) {
+  private DriverResponse deleteDocuments(List<DocumentRevision> targets) {
     List<String> ids = targets.stream().map(target -> keySpace.formatId(target.id())).toList();
     return collection.deleteMany(in(ID, ids)).getDeletedCount() == ids.size()
-        ? new Response.Purged(targets, List.of())
-        : new Response.Invalid("a delete did not find its document");
+        ? new DriverResponse.Purged(targets, List.of())
+        : new DriverResponse.Invalid("a delete did not find its document");
   }
 
   /** Counts only the returned hits, which is less work than a total. */
-  private Response searchDocuments(Request.Query query) {
+  private DriverResponse searchDocuments(DriverRequest.Query query) {
     String phrases =
         query.terms().stream().map(term -> '"' + term + '"').collect(Collectors.joining(" "));
     List<DocumentRevision> rows = findRevisions(text(phrases), query.limit());
-    return new Response.Hits(rows, rows.size(), rows.size());
+    return new DriverResponse.Hits(rows, rows.size(), rows.size());
   }
 
   /** A {@code limit} of 0 means all. */
@@ -135,7 +135,7 @@ final class RequestExecutor {
     return rows;
   }
 
-  private static Revision getRevision(BsonDocument document) {
-    return new Revision(document.getInt32(VERSION).getValue(), 0, 0);
+  private static RevisionId getRevision(BsonDocument document) {
+    return new RevisionId(document.getInt32(VERSION).getValue(), 0, 0);
   }
 }

@@ -8,7 +8,7 @@ import io.purgedb.bench.data.DocumentId;
 import io.purgedb.bench.data.Vocabulary;
 import io.purgedb.bench.data.Zipf;
 import io.purgedb.bench.driver.DocumentRevision;
-import io.purgedb.bench.driver.Request.Edit;
+import io.purgedb.bench.driver.DriverRequest.Edit;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -4,7 +4,7 @@ import io.purgedb.bench.check.ExpectedState;
 import io.purgedb.bench.check.ReadOperations;
 import io.purgedb.bench.check.WriteOperations;
 import io.purgedb.bench.data.DocumentId;
-import io.purgedb.bench.driver.Request.Edit;
+import io.purgedb.bench.driver.DriverRequest.Edit;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -7,10 +7,10 @@ import io.netty.buffer.Unpooled;
 import io.purgedb.bench.data.DocumentGenerator;
 import io.purgedb.bench.data.DocumentId;
 import io.purgedb.bench.data.KeySpace;
-import io.purgedb.bench.data.Revision;
+import io.purgedb.bench.data.RevisionId;
 import io.purgedb.bench.driver.DocumentRevision;
-import io.purgedb.bench.driver.Request;
-import io.purgedb.bench.driver.Response;
+import io.purgedb.bench.driver.DriverRequest;
+import io.purgedb.bench.driver.DriverResponse;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,12 +21,13 @@ import org.junit.jupiter.api.Test;
 /** Each test starts with the first revision of one document saved. */
 class OperationsTest implements Operation.Context {
   private static final DocumentId ID = new DocumentId(0, 0);
-  private static final Revision FIRST = new Revision(1, 1, 1);
-  private static final Revision SECOND = new Revision(2, 2, 2);
+  private static final RevisionId FIRST = new RevisionId(1, 1, 1);
+  private static final RevisionId SECOND = new RevisionId(2, 2, 2);
   private static final List<DocumentRevision> FIRST_ROW = List.of(new DocumentRevision(ID, FIRST));
-  private static final Response FAILED = new Response.Failed("HTTP 503", "");
-  private static final Response CONFLICT = new Response.Written(List.of(new Response.Conflict()));
-  private static final Response PURGED = new Response.Purged(FIRST_ROW, List.of());
+  private static final DriverResponse FAILED = new DriverResponse.Failed("HTTP 503", "");
+  private static final DriverResponse CONFLICT =
+      new DriverResponse.Written(List.of(new DriverResponse.Conflict()));
+  private static final DriverResponse PURGED = new DriverResponse.Purged(FIRST_ROW, List.of());
 
   private final KeySpace keySpace = new KeySpace(0, 1500);
   private final DocumentGenerator generator = new DocumentGenerator(keySpace);
@@ -71,13 +72,13 @@ class OperationsTest implements Operation.Context {
 
   @Test
   void rejectsDifferentHash() {
-    complete(reads.createRead(ID), createFound(new Revision(1, 9, 9)));
+    complete(reads.createRead(ID), createFound(new RevisionId(1, 9, 9)));
     assertOneWrongAnswer("differs from confirmed revision");
   }
 
   @Test
   void rejectsLostDocument() {
-    complete(reads.createRead(ID), new Response.Missing());
+    complete(reads.createRead(ID), new DriverResponse.Missing());
     assertOneWrongAnswer("missing");
   }
 
@@ -97,14 +98,14 @@ class OperationsTest implements Operation.Context {
     assertThat(wrongAnswers).isEmpty();
     assertThat(retries).isEmpty();
     assertThat(state.claimPurge(0)).isNull();
-    assertThat(state.claimUpdate(0)).isEqualTo(new Request.Edit(ID, SECOND));
+    assertThat(state.claimUpdate(0)).isEqualTo(new DriverRequest.Edit(ID, SECOND));
   }
 
   @Test
   void acceptsEitherStateUntilPurgeIsSaved() {
     complete(startPurge(), FAILED);
     complete(reads.createRead(ID), createFound(FIRST));
-    complete(reads.createRead(ID), new Response.Missing());
+    complete(reads.createRead(ID), new DriverResponse.Missing());
     complete(retries.remove(), PURGED);
     assertThat(wrongAnswers).isEmpty();
 
@@ -115,13 +116,13 @@ class OperationsTest implements Operation.Context {
   @Test
   void rejectsPurgedHit() {
     complete(startPurge(), PURGED);
-    complete(reads.createUniqueQuery(ID), new Response.Hits(FIRST_ROW, 1, 1));
+    complete(reads.createUniqueQuery(ID), new DriverResponse.Hits(FIRST_ROW, 1, 1));
     assertOneWrongAnswer("purged revision");
   }
 
   @Test
   void rejectsHitThatLacksTheWord() {
-    complete(reads.createWordQuery(List.of("absent")), new Response.Hits(FIRST_ROW, 1, 1));
+    complete(reads.createWordQuery(List.of("absent")), new DriverResponse.Hits(FIRST_ROW, 1, 1));
     assertOneWrongAnswer("lacks the word");
   }
 
@@ -129,14 +130,14 @@ class OperationsTest implements Operation.Context {
   void acceptsPurgedChangeRowOnlyFromRequestThatOverlapsPurge() {
     Operation overlappingRead = reads.createChangesRead(null, _ -> {});
     complete(startPurge(), PURGED);
-    complete(overlappingRead, new Response.Changes(FIRST_ROW, "1"));
+    complete(overlappingRead, new DriverResponse.Changes(FIRST_ROW, "1"));
     assertThat(wrongAnswers).isEmpty();
 
     int purgeMillis = state.getNowMillis();
     while (state.getNowMillis() == purgeMillis) {
       Thread.onSpinWait();
     }
-    complete(reads.createChangesRead(null, _ -> {}), new Response.Changes(FIRST_ROW, "1"));
+    complete(reads.createChangesRead(null, _ -> {}), new DriverResponse.Changes(FIRST_ROW, "1"));
     assertOneWrongAnswer("purged revision");
   }
 
@@ -148,7 +149,7 @@ class OperationsTest implements Operation.Context {
     return writes.createPurge(List.of(state.claimPurge(0)));
   }
 
-  private void complete(Operation operation, Response response) {
+  private void complete(Operation operation, DriverResponse response) {
     operation.completion().complete(response, this);
   }
 
@@ -156,14 +157,14 @@ class OperationsTest implements Operation.Context {
     assertThat(wrongAnswers).singleElement().asString().contains(expectedText);
   }
 
-  private static Response createSaved(Revision revision) {
-    return new Response.Written(List.of(new Response.Saved(revision)));
+  private static DriverResponse createSaved(RevisionId revision) {
+    return new DriverResponse.Written(List.of(new DriverResponse.Saved(revision)));
   }
 
-  private Response createFound(Revision revision) {
+  private DriverResponse createFound(RevisionId revision) {
     ByteBuf body = Unpooled.buffer();
     generator.writeBody(body, ID, revision.generation());
-    return new Response.Found(revision, body);
+    return new DriverResponse.Found(revision, body);
   }
 
   @Override

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.purgedb.bench.check.Operation;
-import io.purgedb.bench.driver.Connection;
-import io.purgedb.bench.driver.Response;
+import io.purgedb.bench.driver.DriverConnection;
+import io.purgedb.bench.driver.DriverResponse;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -21,7 +21,7 @@ class ConnectionPoolTest implements ConnectionPool.Listener {
     ConnectionPool pool = new ConnectionPool(driver, channel.eventLoop(), this);
     long beforeIdleNanos = System.nanoTime();
     pool.openConnections(8);
-    driver.listeners.forEach(Connection.Listener::onReady);
+    driver.listeners.forEach(DriverConnection.Listener::onReady);
     long afterIdleNanos = System.nanoTime();
 
     pool.closeTimedOutConnections(REQUEST_TIMEOUT, beforeIdleNanos + 30_000_000_000L);
@@ -41,7 +41,7 @@ class ConnectionPoolTest implements ConnectionPool.Listener {
 
   @Override
   public void onResponse(
-      Operation operation, int endpointIndex, Response response, long scheduledNanos) {
+      Operation operation, int endpointIndex, DriverResponse response, long scheduledNanos) {
     throw new AssertionError("closing an idle connection produced " + response);
   }
 }

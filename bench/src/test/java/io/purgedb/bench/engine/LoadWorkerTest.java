@@ -8,9 +8,9 @@ import io.purgedb.bench.check.ReadOperations;
 import io.purgedb.bench.check.WriteOperations;
 import io.purgedb.bench.data.DocumentGenerator;
 import io.purgedb.bench.data.KeySpace;
-import io.purgedb.bench.driver.Connection;
-import io.purgedb.bench.driver.Request;
-import io.purgedb.bench.driver.Response;
+import io.purgedb.bench.driver.DriverConnection;
+import io.purgedb.bench.driver.DriverRequest;
+import io.purgedb.bench.driver.DriverResponse;
 import io.purgedb.bench.workload.KeyDistribution;
 import io.purgedb.bench.workload.MainWorkload;
 import io.purgedb.bench.workload.RequestClass;
@@ -39,33 +39,33 @@ class LoadWorkerTest {
     worker.openConnections(List.of(RequestClass.values()), Duration.ofHours(1));
     worker.startPhase(
         new MainWorkload(settings, state, reads, new WriteOperations(state, reads)), 1);
-    driver.listeners.reversed().forEach(Connection.Listener::onReady);
+    driver.listeners.reversed().forEach(DriverConnection.Listener::onReady);
   }
 
   @Test
   void sendsReadsWhileWritesAndQueriesHoldTheirConnections() {
-    answerReads(1_000, new Response.Missing());
+    answerReads(1_000, new DriverResponse.Missing());
 
     assertThat(driver.sentRequests)
-        .filteredOn(sent -> !(sent.request() instanceof Request.Read))
+        .filteredOn(sent -> !(sent.request() instanceof DriverRequest.Read))
         .hasSize(2);
     assertThat(worker.swapMeasurements(new Measurements(1)).getSuccessCount()).isEqualTo(1_000);
   }
 
   @Test
   void recordsRefusedReadsAboveAnyLimit() {
-    answerReads(98, new Response.Missing());
-    answerReads(2, new Response.Failed("HTTP 503", ""));
+    answerReads(98, new DriverResponse.Missing());
+    answerReads(2, new DriverResponse.Failed("HTTP 503", ""));
 
     Measurements.Series reads = worker.swapMeasurements(new Measurements(1)).getReadSeries(0);
     assertThat(reads.getLatencyMicros().getValueAtPercentile(99))
         .isGreaterThanOrEqualTo(100_000_000);
   }
 
-  private void answerReads(int readCount, Response response) {
+  private void answerReads(int readCount, DriverResponse response) {
     for (int index = 0; index < readCount; index++) {
       StubDriver.SentRequest sent = driver.sentRequests.removeLast();
-      assertThat(sent.request()).isInstanceOf(Request.Read.class);
+      assertThat(sent.request()).isInstanceOf(DriverRequest.Read.class);
       sent.listener().onResponse(response);
       sent.listener().onReady();
     }

@@ -1,17 +1,17 @@
 package io.purgedb.bench.engine;
 
 import io.netty.channel.EventLoop;
-import io.purgedb.bench.driver.Connection;
 import io.purgedb.bench.driver.Driver;
-import io.purgedb.bench.driver.Request;
+import io.purgedb.bench.driver.DriverConnection;
+import io.purgedb.bench.driver.DriverRequest;
 import java.util.ArrayList;
 import java.util.List;
 
 /** A driver with one endpoint, whose connections record requests and answer none. */
 final class StubDriver implements Driver {
-  record SentRequest(Request request, Connection.Listener listener) {}
+  record SentRequest(DriverRequest request, DriverConnection.Listener listener) {}
 
-  final List<Connection.Listener> listeners = new ArrayList<>();
+  final List<DriverConnection.Listener> listeners = new ArrayList<>();
   final List<SentRequest> sentRequests = new ArrayList<>();
   int closedCount;
 
@@ -24,12 +24,12 @@ final class StubDriver implements Driver {
   public void prepareDatabase(int shardCount, boolean withTextIndex) {}
 
   @Override
-  public Connection openConnection(
-      int endpointIndex, EventLoop eventLoop, Connection.Listener listener) {
+  public DriverConnection openConnection(
+      int endpointIndex, EventLoop eventLoop, DriverConnection.Listener listener) {
     listeners.add(listener);
-    return new Connection() {
+    return new DriverConnection() {
       @Override
-      public void send(Request request) {
+      public void send(DriverRequest request) {
         sentRequests.add(new SentRequest(request, listener));
       }
 

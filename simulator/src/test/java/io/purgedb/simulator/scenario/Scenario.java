@@ -16,7 +16,7 @@ import io.purgedb.simulator.history.HistoryListener;
 import io.purgedb.simulator.history.KnownRevision;
 import io.purgedb.simulator.history.Observation;
 import io.purgedb.simulator.workload.Contents;
-import io.purgedb.simulator.workload.SimulatedClient;
+import io.purgedb.simulator.workload.WorkloadClient;
 import io.purgedb.storage.PurgeLog;
 import io.purgedb.testing.Scheduler;
 import io.purgedb.testing.SimulatedNetwork;
@@ -34,7 +34,7 @@ final class Scenario implements HistoryListener {
   final Simulation simulation;
   final Scheduler scheduler;
   final SimulatedNetwork network;
-  final SimulatedClient client;
+  final WorkloadClient client;
   final SimulatedNode first;
   final SimulatedNode second;
   final SimulatedNode third;

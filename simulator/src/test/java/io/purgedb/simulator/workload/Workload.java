@@ -25,7 +25,7 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class Workload implements HistoryListener {
   private final SimulatedCluster cluster;
-  private final SimulatedClient client;
+  private final WorkloadClient client;
   private final SplittableRandom random;
   private final Contents contents;
   private final List<DocumentHistory> documents = new ArrayList<>();
@@ -35,7 +35,7 @@ public final class Workload implements HistoryListener {
   private int remainingCount;
   private int pendingCount;
 
-  public Workload(SimulatedCluster cluster, History history, SimulatedClient client) {
+  public Workload(SimulatedCluster cluster, History history, WorkloadClient client) {
     this.cluster = cluster;
     this.client = client;
     random = cluster.scheduler.createRandom();

@@ -2,10 +2,10 @@ package io.purgedb.system.check;
 
 import static java.util.stream.Collectors.groupingBy;
 
-import io.purgedb.system.history.Exchange;
-import io.purgedb.system.history.Exchange.Kind;
-import io.purgedb.system.history.Exchange.Outcome;
-import io.purgedb.system.history.History;
+import io.purgedb.system.history.RecordedExchange;
+import io.purgedb.system.history.RecordedExchange.Kind;
+import io.purgedb.system.history.RecordedExchange.Outcome;
+import io.purgedb.system.history.RecordedHistory;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -15,13 +15,13 @@ final class AccessChecks {
   private AccessChecks() {}
 
   /** Each user has one saved grant, which precedes its revocations. */
-  static void checkRevocations(History history, Consumer<String> violations) {
-    Map<List<String>, List<Exchange>> revocationsByUser =
+  static void checkRevocations(RecordedHistory history, Consumer<String> violations) {
+    Map<List<String>, List<RecordedExchange>> revocationsByUser =
         history.listExchanges(Kind.REVOKE).stream()
             .filter(revocation -> revocation.getOutcome() == Outcome.SAVED)
-            .collect(groupingBy(Exchange::ids));
-    for (Exchange read : history.listExchanges(Kind.USER_READ)) {
-      for (Exchange revocation : revocationsByUser.getOrDefault(read.ids(), List.of())) {
+            .collect(groupingBy(RecordedExchange::ids));
+    for (RecordedExchange read : history.listExchanges(Kind.USER_READ)) {
+      for (RecordedExchange revocation : revocationsByUser.getOrDefault(read.ids(), List.of())) {
         if (read.status() == 200 && revocation.precedes(read)) {
           violations.accept(
               "%s admits %s after %s %s in %s"
@@ -32,10 +32,10 @@ final class AccessChecks {
   }
 
   /** A fenced node has no quorum, so it gives no verdict on a document while it keeps its disk. */
-  static void checkFencedNodes(History history, Consumer<String> violations) {
-    List<Exchange> wipes = history.listExchanges(Kind.DISK_WIPE);
-    for (Exchange fence : history.listExchanges(Kind.NODE_FENCE)) {
-      List<Exchange> laterWipes =
+  static void checkFencedNodes(RecordedHistory history, Consumer<String> violations) {
+    List<RecordedExchange> wipes = history.listExchanges(Kind.DISK_WIPE);
+    for (RecordedExchange fence : history.listExchanges(Kind.NODE_FENCE)) {
+      List<RecordedExchange> laterWipes =
           wipes.stream()
               .filter(wipe -> wipe.url().equals(fence.url()) && fence.precedes(wipe))
               .toList();

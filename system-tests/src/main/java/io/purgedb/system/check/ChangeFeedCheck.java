@@ -2,10 +2,10 @@ package io.purgedb.system.check;
 
 import static java.util.stream.Collectors.groupingBy;
 
-import io.purgedb.system.history.DocumentHistory;
-import io.purgedb.system.history.Exchange;
-import io.purgedb.system.history.History;
-import io.purgedb.system.history.Revision;
+import io.purgedb.system.history.RecordedDocument;
+import io.purgedb.system.history.RecordedExchange;
+import io.purgedb.system.history.RecordedHistory;
+import io.purgedb.system.history.RecordedRevision;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -18,14 +18,14 @@ import tools.jackson.databind.JsonNode;
  * that was saved before that request, or a descendant, unless a purge covers the revision.
  */
 final class ChangeFeedCheck {
-  private record Row(Exchange page, List<Revision> leaves) {}
+  private record Row(RecordedExchange page, List<RecordedRevision> leaves) {}
 
   private final Map<String, List<Row>> consumedRowsById = new HashMap<>();
-  private final List<Exchange> headPages = new ArrayList<>();
+  private final List<RecordedExchange> headPages = new ArrayList<>();
 
-  private ChangeFeedCheck(List<Exchange> pages) {
+  private ChangeFeedCheck(List<RecordedExchange> pages) {
     for (int index = 0; index < pages.size(); index++) {
-      Exchange page = pages.get(index);
+      RecordedExchange page = pages.get(index);
       String lastToken = page.response().required("last_seq").stringValue();
       String nextToken =
           index + 1 < pages.size() ? pages.get(index + 1).getParameter("since") : lastToken;
@@ -33,7 +33,7 @@ final class ChangeFeedCheck {
       for (JsonNode row : page.response().required("results")) {
         consumedRowsById
             .computeIfAbsent(row.required("id").stringValue(), _ -> new ArrayList<>())
-            .add(new Row(page, History.parseChangedLeaves(row)));
+            .add(new Row(page, RecordedHistory.parseChangedLeaves(row)));
         if (!isFullyConsumed && row.required("seq").asString().equals(nextToken)) {
           break;
         }
@@ -44,10 +44,10 @@ final class ChangeFeedCheck {
     }
   }
 
-  static void checkFeeds(History history, Consumer<String> violations) {
+  static void checkFeeds(RecordedHistory history, Consumer<String> violations) {
     history.getExchanges().stream()
         .filter(exchange -> exchange.kind().isChangeFeed() && exchange.status() == 200)
-        .collect(groupingBy(Exchange::clientIndex))
+        .collect(groupingBy(RecordedExchange::clientIndex))
         .values()
         .stream()
         .map(ChangeFeedCheck::new)
@@ -58,7 +58,7 @@ final class ChangeFeedCheck {
                     .forEach(document -> feed.checkDocument(document, violations)));
   }
 
-  private void checkDocument(DocumentHistory document, Consumer<String> violations) {
+  private void checkDocument(RecordedDocument document, Consumer<String> violations) {
     document
         .getFirstSaves()
         .forEach(
@@ -82,7 +82,8 @@ final class ChangeFeedCheck {
                                         save))));
   }
 
-  private boolean isDelivered(DocumentHistory document, Revision revision, Exchange head) {
+  private boolean isDelivered(
+      RecordedDocument document, RecordedRevision revision, RecordedExchange head) {
     return consumedRowsById.getOrDefault(document.getId(), List.of()).stream()
         .filter(row -> row.page().startMicros() <= head.startMicros())
         .flatMap(row -> row.leaves().stream())

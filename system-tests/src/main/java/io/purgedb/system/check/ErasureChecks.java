@@ -1,12 +1,12 @@
 package io.purgedb.system.check;
 
-import io.purgedb.system.history.DocumentHistory;
-import io.purgedb.system.history.Edit;
-import io.purgedb.system.history.Exchange;
-import io.purgedb.system.history.Exchange.Kind;
-import io.purgedb.system.history.History;
 import io.purgedb.system.history.Purge;
-import io.purgedb.system.history.Revision;
+import io.purgedb.system.history.RecordedDocument;
+import io.purgedb.system.history.RecordedEdit;
+import io.purgedb.system.history.RecordedExchange;
+import io.purgedb.system.history.RecordedExchange.Kind;
+import io.purgedb.system.history.RecordedHistory;
+import io.purgedb.system.history.RecordedRevision;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -26,9 +26,9 @@ final class ErasureChecks {
   private ErasureChecks() {}
 
   /** The state of an accepted order never goes back, and is {@code erased} in the end. */
-  static void checkOrders(History history, Consumer<String> violations) {
-    for (Exchange order : listAcceptedOrders(history)) {
-      List<Exchange> receipts =
+  static void checkOrders(RecordedHistory history, Consumer<String> violations) {
+    for (RecordedExchange order : listAcceptedOrders(history)) {
+      List<RecordedExchange> receipts =
           history.listReceipts(order).stream().filter(receipt -> receipt.status() == 200).toList();
       List<Integer> stateIndexes =
           receipts.stream()
@@ -50,17 +50,17 @@ final class ErasureChecks {
    * After a receipt says {@code erased}, no file holds a body of its documents that was saved
    * before the order. After a selector order, none holds any superseded body.
    */
-  static void checkFiles(History history, Consumer<String> violations) {
-    List<Exchange> searches = history.listExchanges(Kind.FILE_SEARCH);
-    List<Exchange> rollbacks = history.listExchanges(Kind.DISK_ROLLBACK);
-    for (Exchange order : listAcceptedOrders(history)) {
+  static void checkFiles(RecordedHistory history, Consumer<String> violations) {
+    List<RecordedExchange> searches = history.listExchanges(Kind.FILE_SEARCH);
+    List<RecordedExchange> rollbacks = history.listExchanges(Kind.DISK_ROLLBACK);
+    for (RecordedExchange order : listAcceptedOrders(history)) {
       Set<String> writeIds =
           history.getDocuments().stream()
               .flatMap(document -> streamErasedEdits(document, order))
               .flatMap(edit -> Stream.ofNullable(edit.writeId()))
               .collect(Collectors.toSet());
-      Optional<Exchange> receipt = history.findErasedReceipt(order);
-      for (Exchange search : searches) {
+      Optional<RecordedExchange> receipt = history.findErasedReceipt(order);
+      for (RecordedExchange search : searches) {
         // No erasure reaches a backup.
         boolean hasOldDisk =
             rollbacks.stream()
@@ -85,7 +85,8 @@ final class ErasureChecks {
   }
 
   /** Returns the edits that were saved before {@code order}, and whose bodies it has to erase. */
-  private static Stream<Edit> streamErasedEdits(DocumentHistory document, Exchange order) {
+  private static Stream<RecordedEdit> streamErasedEdits(
+      RecordedDocument document, RecordedExchange order) {
     boolean isPurged =
         document.getPurges().stream()
             .map(Purge::exchange)
@@ -102,7 +103,8 @@ final class ErasureChecks {
   }
 
   /** A copy that lags may store a replay of a superseded revision, also after the order. */
-  private static boolean isSuperseded(DocumentHistory document, Revision revision, Exchange order) {
+  private static boolean isSuperseded(
+      RecordedDocument document, RecordedRevision revision, RecordedExchange order) {
     return document.isSupersededBefore(revision, order)
         && document.getReplays().stream()
             .filter(replay -> !replay.precedes(order))
@@ -114,15 +116,15 @@ final class ErasureChecks {
    * After a selector order is {@code erased}, a replicated revision that matches it is refused if
    * its parent was superseded before the order.
    */
-  static void checkSuppression(History history, Consumer<String> violations) {
-    for (Exchange order : history.listExchanges(Kind.SELECTOR_ORDER)) {
-      Optional<Exchange> receipt =
+  static void checkSuppression(RecordedHistory history, Consumer<String> violations) {
+    for (RecordedExchange order : history.listExchanges(Kind.SELECTOR_ORDER)) {
+      Optional<RecordedExchange> receipt =
           order.status() == 202 ? history.findErasedReceipt(order) : Optional.empty();
       if (receipt.isEmpty()) {
         continue;
       }
-      String subject = History.parseSelectedSubject(order);
-      for (DocumentHistory document : history.getDocuments()) {
+      String subject = RecordedHistory.parseSelectedSubject(order);
+      for (RecordedDocument document : history.getDocuments()) {
         document.getEdits().stream()
             .filter(edit -> edit.isReplicated() && receipt.get().precedes(edit.exchange()))
             .filter(
@@ -143,7 +145,7 @@ final class ErasureChecks {
     }
   }
 
-  static List<Exchange> listAcceptedOrders(History history) {
+  static List<RecordedExchange> listAcceptedOrders(RecordedHistory history) {
     return Stream.of(Kind.ERASURE_ORDER, Kind.SELECTOR_ORDER)
         .flatMap(kind -> history.listExchanges(kind).stream())
         .filter(order -> order.status() == 202)
@@ -154,25 +156,28 @@ final class ErasureChecks {
    * A consumer that reaches the head has received each id that was purged since its registration,
    * in a batch that ended after the start of that purge.
    */
-  static void checkPurgeFeed(History history, Consumer<String> violations) {
-    List<List<Exchange>> registrations = new ArrayList<>();
-    for (Exchange exchange : history.getExchanges()) {
+  static void checkPurgeFeed(RecordedHistory history, Consumer<String> violations) {
+    List<List<RecordedExchange>> registrations = new ArrayList<>();
+    for (RecordedExchange exchange : history.getExchanges()) {
       if (exchange.kind() == Kind.FEED_REGISTER && exchange.status() == 201) {
         registrations.add(new ArrayList<>(List.of(exchange)));
       } else if (exchange.kind() == Kind.FEED_READ && exchange.status() == 200) {
         registrations.getLast().add(exchange);
       }
     }
-    for (List<Exchange> exchanges : registrations) {
+    for (List<RecordedExchange> exchanges : registrations) {
       checkRegistration(
           history, exchanges.getFirst(), exchanges.subList(1, exchanges.size()), violations);
     }
   }
 
   private static void checkRegistration(
-      History history, Exchange registration, List<Exchange> batches, Consumer<String> violations) {
-    Map<String, List<Exchange>> batchesById = new HashMap<>();
-    for (Exchange batch : batches) {
+      RecordedHistory history,
+      RecordedExchange registration,
+      List<RecordedExchange> batches,
+      Consumer<String> violations) {
+    Map<String, List<RecordedExchange>> batchesById = new HashMap<>();
+    for (RecordedExchange batch : batches) {
       batch
           .response()
           .required("ids")
@@ -180,12 +185,12 @@ final class ErasureChecks {
               id ->
                   batchesById.computeIfAbsent(id.stringValue(), _ -> new ArrayList<>()).add(batch));
     }
-    List<Exchange> headBatches =
+    List<RecordedExchange> headBatches =
         batches.stream()
             .filter(batch -> !batch.response().required("has_more").booleanValue())
             .toList();
-    for (DocumentHistory document : history.getDocuments()) {
-      List<Exchange> deliveries = batchesById.getOrDefault(document.getId(), List.of());
+    for (RecordedDocument document : history.getDocuments()) {
+      List<RecordedExchange> deliveries = batchesById.getOrDefault(document.getId(), List.of());
       for (Purge purge : document.getPurges()) {
         // A purge by revision that removes nothing may repeat an earlier one, and add no record.
         if (!registration.precedes(purge.exchange())

@@ -1,7 +1,7 @@
 package io.purgedb.system.check;
 
-import io.purgedb.system.history.Exchange;
-import io.purgedb.system.history.History;
+import io.purgedb.system.history.RecordedExchange;
+import io.purgedb.system.history.RecordedHistory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -15,32 +15,32 @@ public final class HistoryReport {
    * The {@code record} command assumes no healthy period, and has no access to nodes. In {@code
    * faults}, selector orders are an option. Partitions are an option of both.
    */
-  private static final Set<Exchange.Kind> OPTIONAL_KINDS =
+  private static final Set<RecordedExchange.Kind> OPTIONAL_KINDS =
       Set.of(
-          Exchange.Kind.SELECTOR_ORDER,
-          Exchange.Kind.PARTITION_INFO,
-          Exchange.Kind.RACING_PUT,
-          Exchange.Kind.FILE_SEARCH,
-          Exchange.Kind.DISK_ROLLBACK,
-          Exchange.Kind.DISK_WIPE,
-          Exchange.Kind.SAFE_TO_STOP,
-          Exchange.Kind.NODE_STATE,
-          Exchange.Kind.NODE_FENCE);
+          RecordedExchange.Kind.SELECTOR_ORDER,
+          RecordedExchange.Kind.PARTITION_INFO,
+          RecordedExchange.Kind.RACING_PUT,
+          RecordedExchange.Kind.FILE_SEARCH,
+          RecordedExchange.Kind.DISK_ROLLBACK,
+          RecordedExchange.Kind.DISK_WIPE,
+          RecordedExchange.Kind.SAFE_TO_STOP,
+          RecordedExchange.Kind.NODE_STATE,
+          RecordedExchange.Kind.NODE_FENCE);
 
   private HistoryReport() {}
 
   /** Returns the member {@code write} of each body that no file may hold any longer. */
-  public static Set<String> findPurgedWriteIds(History history) {
+  public static Set<String> findPurgedWriteIds(RecordedHistory history) {
     return history.getDocuments().stream()
         .flatMap(PurgeChecks::streamPurgedWriteIds)
         .collect(Collectors.toSet());
   }
 
   /** Fails on a violation, and on a history in which some kind of request never succeeded. */
-  public static void assertPromises(History history) {
+  public static void assertPromises(RecordedHistory history) {
     List<String> failures = new ArrayList<>();
     System.out.printf("%n%-16s %10s %10s %10s%n", "request", "2xx", "4xx", "failed");
-    for (Exchange.Kind kind : Exchange.Kind.values()) {
+    for (RecordedExchange.Kind kind : RecordedExchange.Kind.values()) {
       long successCount = countExchanges(history, kind, 200, 400);
       System.out.printf(
           "%-16s %,10d %,10d %,10d%n",
@@ -56,7 +56,7 @@ public final class HistoryReport {
         "%n%,d requests on %,d documents; %,d were shed%n",
         history.getExchanges().size(),
         history.getDocuments().size(),
-        history.getExchanges().stream().filter(Exchange::isShed).count());
+        history.getExchanges().stream().filter(RecordedExchange::isShed).count());
     for (Promise promise : Promise.values()) {
       List<String> violations = promise.findViolations(history);
       System.out.printf("%-36s %,d violations%n", promise, violations.size());
@@ -70,7 +70,7 @@ public final class HistoryReport {
   }
 
   private static long countExchanges(
-      History history, Exchange.Kind kind, int minStatus, int endStatus) {
+      RecordedHistory history, RecordedExchange.Kind kind, int minStatus, int endStatus) {
     return history.getExchanges().stream()
         .filter(
             exchange ->

@@ -1,7 +1,7 @@
 package io.purgedb.system.check;
 
-import io.purgedb.system.history.DocumentHistory;
-import io.purgedb.system.history.History;
+import io.purgedb.system.history.RecordedDocument;
+import io.purgedb.system.history.RecordedHistory;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -38,7 +38,7 @@ public enum Promise {
   NODES_CONVERGE;
 
   /** Returns a description of each violation of this promise. */
-  public List<String> findViolations(History history) {
+  public List<String> findViolations(RecordedHistory history) {
     return switch (this) {
       case PURGED_REVISION_NEVER_RETURNS -> checkDocuments(history, PurgeChecks::checkObservations);
       case EDIT_OF_PURGED_REVISION_IS_REFUSED -> checkDocuments(history, PurgeChecks::checkEdits);
@@ -74,7 +74,7 @@ public enum Promise {
   }
 
   private static List<String> checkDocuments(
-      History history, BiConsumer<DocumentHistory, Consumer<String>> checker) {
+      RecordedHistory history, BiConsumer<RecordedDocument, Consumer<String>> checker) {
     return history.getDocuments().parallelStream()
         .<String>mapMulti(
             (document, violations) ->
@@ -83,7 +83,7 @@ public enum Promise {
   }
 
   private static List<String> checkHistory(
-      History history, BiConsumer<History, Consumer<String>> checker) {
+      RecordedHistory history, BiConsumer<RecordedHistory, Consumer<String>> checker) {
     return Stream.of(history).mapMulti(checker).toList();
   }
 }

@@ -1,12 +1,12 @@
 package io.purgedb.system.check;
 
-import io.purgedb.system.history.DocumentHistory;
-import io.purgedb.system.history.Edit;
-import io.purgedb.system.history.Exchange;
-import io.purgedb.system.history.Exchange.Outcome;
-import io.purgedb.system.history.Observation;
+import io.purgedb.system.history.DocumentObservation;
 import io.purgedb.system.history.Purge;
-import io.purgedb.system.history.Revision;
+import io.purgedb.system.history.RecordedDocument;
+import io.purgedb.system.history.RecordedEdit;
+import io.purgedb.system.history.RecordedExchange;
+import io.purgedb.system.history.RecordedExchange.Outcome;
+import io.purgedb.system.history.RecordedRevision;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -18,15 +18,15 @@ import org.jspecify.annotations.Nullable;
 final class PurgeChecks {
   private PurgeChecks() {}
 
-  static void checkObservations(DocumentHistory document, Consumer<String> violations) {
+  static void checkObservations(RecordedDocument document, Consumer<String> violations) {
     for (Purge purge : document.getPurges()) {
-      Set<Revision> covered = findCoveredRevisions(document, purge);
-      for (Observation observation : document.getObservations()) {
+      Set<RecordedRevision> covered = findCoveredRevisions(document, purge);
+      for (DocumentObservation observation : document.getObservations()) {
         if (!purge.isSavedBefore(observation.exchange())) {
           continue;
         }
         // A saved write that is run again after the purge has the same body and a new revision.
-        Edit edit = document.findEdit(observation.writeId());
+        RecordedEdit edit = document.findEdit(observation.writeId());
         boolean hasPurgedBody =
             edit != null
                 && edit.exchange().precedes(purge.exchange())
@@ -41,12 +41,12 @@ final class PurgeChecks {
   /**
    * After {@code remaining: []}, no response has a revision that shares a root with a named one.
    */
-  static void checkTrees(DocumentHistory document, Consumer<String> violations) {
+  static void checkTrees(RecordedDocument document, Consumer<String> violations) {
     for (Purge purge : document.getPurges()) {
       if (!purge.hasRemovedTree()) {
         continue;
       }
-      Set<Revision> covered = findCoveredRevisions(document, purge);
+      Set<RecordedRevision> covered = findCoveredRevisions(document, purge);
       document.getObservations().stream()
           .filter(observation -> purge.isSavedBefore(observation.exchange()))
           .filter(
@@ -63,14 +63,14 @@ final class PurgeChecks {
     }
   }
 
-  static void checkEdits(DocumentHistory document, Consumer<String> violations) {
+  static void checkEdits(RecordedDocument document, Consumer<String> violations) {
     Set<String> observedWriteIds =
         document.getObservations().stream()
             .flatMap(observation -> Stream.ofNullable(observation.writeId()))
             .collect(Collectors.toSet());
     for (Purge purge : document.getPurges()) {
-      Set<Revision> covered = findCoveredRevisions(document, purge);
-      for (Edit edit : document.getEdits()) {
+      Set<RecordedRevision> covered = findCoveredRevisions(document, purge);
+      for (RecordedEdit edit : document.getEdits()) {
         // A replicated revision may attach to a covered ancestor that a remaining leaf shares.
         boolean mustBeRefused =
             purge.isSavedBefore(edit.exchange())
@@ -87,12 +87,12 @@ final class PurgeChecks {
   }
 
   /** A replicator that sends a removed revision again gets a row with {@code forbidden}. */
-  static void checkReplays(DocumentHistory document, Consumer<String> violations) {
+  static void checkReplays(RecordedDocument document, Consumer<String> violations) {
     for (Purge purge : document.getPurges()) {
-      Set<Revision> covered = findCoveredRevisions(document, purge);
-      for (Exchange replay : document.getReplays()) {
-        Revision revision =
-            Revision.parse(replay.request().requiredAt("/docs/0/_rev").stringValue());
+      Set<RecordedRevision> covered = findCoveredRevisions(document, purge);
+      for (RecordedExchange replay : document.getReplays()) {
+        RecordedRevision revision =
+            RecordedRevision.parse(replay.request().requiredAt("/docs/0/_rev").stringValue());
         if (replay.status() == 201
             && purge.isSavedBefore(replay)
             && isRemoved(purge, covered, revision)
@@ -106,12 +106,12 @@ final class PurgeChecks {
   }
 
   /** Returns the bodies that were saved before a saved purge that covers them. */
-  static Stream<String> streamPurgedWriteIds(DocumentHistory document) {
+  static Stream<String> streamPurgedWriteIds(RecordedDocument document) {
     return document.getPurges().stream()
         .filter(purge -> purge.exchange().getOutcome() == Outcome.SAVED)
         .flatMap(
             purge -> {
-              Set<Revision> covered = findCoveredRevisions(document, purge);
+              Set<RecordedRevision> covered = findCoveredRevisions(document, purge);
               return document.getEdits().stream()
                   .filter(
                       edit ->
@@ -123,20 +123,21 @@ final class PurgeChecks {
 
   /** Excludes the covered ancestors that a remaining leaf may share. */
   private static boolean isRemoved(
-      Purge purge, Set<Revision> covered, @Nullable Revision revision) {
+      Purge purge, Set<RecordedRevision> covered, @Nullable RecordedRevision revision) {
     return revision != null && (purge.isWildcard() ? covered : purge.removed()).contains(revision);
   }
 
   /** Returns the revisions that the purge certainly covers if it is saved. */
-  private static Set<Revision> findCoveredRevisions(DocumentHistory document, Purge purge) {
-    Set<Revision> tips = new HashSet<>(purge.named());
+  private static Set<RecordedRevision> findCoveredRevisions(
+      RecordedDocument document, Purge purge) {
+    Set<RecordedRevision> tips = new HashSet<>(purge.named());
     tips.addAll(purge.removed());
     if (purge.isWildcard()) {
       document.getObservations().stream()
           .filter(observation -> observation.exchange().precedes(purge.exchange()))
           .forEach(observation -> tips.addAll(observation.leaves()));
     }
-    Set<Revision> covered = new HashSet<>();
+    Set<RecordedRevision> covered = new HashSet<>();
     tips.forEach(tip -> document.streamLineage(tip).forEach(covered::add));
     if (purge.isWildcard()) {
       // It also covers the edits of these revisions that were in flight or on a cut-off copy.

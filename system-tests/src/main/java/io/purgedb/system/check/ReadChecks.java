@@ -1,9 +1,9 @@
 package io.purgedb.system.check;
 
-import io.purgedb.system.history.DocumentHistory;
-import io.purgedb.system.history.Exchange;
-import io.purgedb.system.history.Observation;
-import io.purgedb.system.history.Revision;
+import io.purgedb.system.history.DocumentObservation;
+import io.purgedb.system.history.RecordedDocument;
+import io.purgedb.system.history.RecordedExchange;
+import io.purgedb.system.history.RecordedRevision;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 final class ReadChecks {
   private ReadChecks() {}
 
-  static void checkSavedWrites(DocumentHistory document, Consumer<String> violations) {
+  static void checkSavedWrites(RecordedDocument document, Consumer<String> violations) {
     checkLaterObservations(
         document,
         document.getFirstSaves(),
@@ -22,7 +22,7 @@ final class ReadChecks {
   }
 
   /** No purge excuses this, because the purge of a revision covers its ancestors. */
-  static void checkSuperseded(DocumentHistory document, Consumer<String> violations) {
+  static void checkSuperseded(RecordedDocument document, Consumer<String> violations) {
     checkLaterObservations(
         document,
         document.getFirstSaves(),
@@ -30,7 +30,7 @@ final class ReadChecks {
         violations);
   }
 
-  static void checkMonotonicity(DocumentHistory document, Consumer<String> violations) {
+  static void checkMonotonicity(RecordedDocument document, Consumer<String> violations) {
     checkLaterObservations(
         document,
         document.getFirstReads(),
@@ -42,9 +42,9 @@ final class ReadChecks {
   }
 
   private static void checkLaterObservations(
-      DocumentHistory document,
-      Map<Revision, Exchange> proofByRevision,
-      BiPredicate<Observation, Revision> isViolation,
+      RecordedDocument document,
+      Map<RecordedRevision, RecordedExchange> proofByRevision,
+      BiPredicate<DocumentObservation, RecordedRevision> isViolation,
       Consumer<String> violations) {
     proofByRevision.forEach(
         (revision, proof) ->
@@ -59,16 +59,16 @@ final class ReadChecks {
   }
 
   private static boolean showsAncestor(
-      DocumentHistory document, Observation observation, Revision revision) {
+      RecordedDocument document, DocumentObservation observation, RecordedRevision revision) {
     // A DELETE has no unique body, so it may be acknowledged as the repetition of an earlier one.
-    return observation.exchange().kind() != Exchange.Kind.DELETE
+    return observation.exchange().kind() != RecordedExchange.Kind.DELETE
         && observation.leaves().stream()
             .anyMatch(leaf -> !leaf.equals(revision) && document.descendsFrom(revision, leaf));
   }
 
   private static boolean lacksRevision(
-      DocumentHistory document, Observation observation, Revision revision) {
-    List<Revision> leaves = observation.leaves();
+      RecordedDocument document, DocumentObservation observation, RecordedRevision revision) {
+    List<RecordedRevision> leaves = observation.leaves();
     boolean isExplained =
         switch (observation.scope()) {
           case ALL_LEAVES ->

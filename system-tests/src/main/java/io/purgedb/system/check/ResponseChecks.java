@@ -1,11 +1,11 @@
 package io.purgedb.system.check;
 
 import io.purgedb.system.harness.Reply;
-import io.purgedb.system.history.DocumentHistory;
-import io.purgedb.system.history.Exchange;
-import io.purgedb.system.history.History;
-import io.purgedb.system.history.Observation;
-import io.purgedb.system.history.Revision;
+import io.purgedb.system.history.DocumentObservation;
+import io.purgedb.system.history.RecordedDocument;
+import io.purgedb.system.history.RecordedExchange;
+import io.purgedb.system.history.RecordedHistory;
+import io.purgedb.system.history.RecordedRevision;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -20,20 +20,20 @@ final class ResponseChecks {
 
   private ResponseChecks() {}
 
-  static void checkFormats(History history, Consumer<String> violations) {
-    for (Exchange exchange : history.getExchanges()) {
+  static void checkFormats(RecordedHistory history, Consumer<String> violations) {
+    for (RecordedExchange exchange : history.getExchanges()) {
       if (!FAILURE_STATUSES.contains(exchange.status()) && !isWellFormed(exchange)) {
         violations.accept(exchange + " has the response " + exchange.response());
       }
     }
   }
 
-  private static boolean isWellFormed(Exchange exchange) {
+  private static boolean isWellFormed(RecordedExchange exchange) {
     JsonNode body = exchange.response();
     if (!exchange.kind().permitsStatus(exchange.status())) {
       return false;
     }
-    if (exchange.kind() == Exchange.Kind.ATTACHMENT
+    if (exchange.kind() == RecordedExchange.Kind.ATTACHMENT
         || !exchange.kind().needsQuorum()
         || exchange.ids().isEmpty()) {
       return true;
@@ -58,32 +58,34 @@ final class ResponseChecks {
   }
 
   private static List<String> listIds(JsonNode rows) {
-    return rows.valueStream().map(History::parseId).toList();
+    return rows.valueStream().map(RecordedHistory::parseId).toList();
   }
 
   /** Reads, listings, searches and counts of the last round agree, through every URL. */
-  static void checkFinalRound(History history, Consumer<String> violations) {
-    int lastRound = history.getExchanges().stream().mapToInt(Exchange::finalRound).max().orElse(0);
+  static void checkFinalRound(RecordedHistory history, Consumer<String> violations) {
+    int lastRound =
+        history.getExchanges().stream().mapToInt(RecordedExchange::finalRound).max().orElse(0);
     if (lastRound == 0) {
       violations.accept("the history has no round of final reads");
       return;
     }
     Set<String> liveIds = new HashSet<>();
-    for (DocumentHistory document : history.getDocuments()) {
-      List<Observation> observations =
+    for (RecordedDocument document : history.getDocuments()) {
+      List<DocumentObservation> observations =
           document.getObservations().stream()
               .filter(observation -> observation.exchange().finalRound() == lastRound)
               .toList();
-      List<Observation> reads = observations.stream().filter(Observation::isDocumentRead).toList();
+      List<DocumentObservation> reads =
+          observations.stream().filter(DocumentObservation::isDocumentRead).toList();
       if (!areEqual(observations, ResponseChecks::getWinner)
-          || !areEqual(reads, Observation::leaves)) {
+          || !areEqual(reads, DocumentObservation::leaves)) {
         violations.accept(document.getId() + ": the final responses differ: " + observations);
       }
       if (observations.stream().anyMatch(observation -> !observation.leaves().isEmpty())) {
         liveIds.add(document.getId());
       }
     }
-    for (Exchange exchange : history.getExchanges()) {
+    for (RecordedExchange exchange : history.getExchanges()) {
       if (exchange.finalRound() != lastRound) {
         continue;
       }
@@ -91,7 +93,7 @@ final class ResponseChecks {
       long expectedCount =
           exchange.path().contains("/_partition/")
               ? exchange.ids().stream().filter(liveIds::contains).count()
-              : liveIds.size() + History.DESIGN_IDS.size();
+              : liveIds.size() + RecordedHistory.DESIGN_IDS.size();
       long count = body.path("doc_count").asLong(body.path("total_rows").asLong(expectedCount));
       if (exchange.status() >= 500) {
         violations.accept(exchange + " failed after the faults had ended");
@@ -101,12 +103,13 @@ final class ResponseChecks {
     }
   }
 
-  private static List<Revision> getWinner(Observation observation) {
+  private static List<RecordedRevision> getWinner(DocumentObservation observation) {
     return observation.leaves().stream().limit(1).toList();
   }
 
   private static boolean areEqual(
-      List<Observation> observations, Function<Observation, List<Revision>> projection) {
+      List<DocumentObservation> observations,
+      Function<DocumentObservation, List<RecordedRevision>> projection) {
     return observations.stream().map(projection).distinct().count() <= 1;
   }
 }

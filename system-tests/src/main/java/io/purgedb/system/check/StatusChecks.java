@@ -1,10 +1,10 @@
 package io.purgedb.system.check;
 
-import io.purgedb.system.history.Exchange;
-import io.purgedb.system.history.Exchange.Kind;
-import io.purgedb.system.history.History;
 import io.purgedb.system.history.NodeState;
 import io.purgedb.system.history.NodeState.Condition;
+import io.purgedb.system.history.RecordedExchange;
+import io.purgedb.system.history.RecordedExchange.Kind;
+import io.purgedb.system.history.RecordedHistory;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -12,12 +12,12 @@ import java.util.function.Consumer;
 final class StatusChecks {
   /** Decides whether a request that ran entirely during {@code state} contradicts it. */
   private interface Rule {
-    boolean isViolated(NodeState state, boolean isSentToNode, Exchange request);
+    boolean isViolated(NodeState state, boolean isSentToNode, RecordedExchange request);
   }
 
   private StatusChecks() {}
 
-  static void checkConvergence(History history, Consumer<String> violations) {
+  static void checkConvergence(RecordedHistory history, Consumer<String> violations) {
     checkRule(
         history,
         violations,
@@ -28,7 +28,7 @@ final class StatusChecks {
   }
 
   /** A node that has had no quorum since its start does not report that it serves. */
-  static void checkHealth(History history, Consumer<String> violations) {
+  static void checkHealth(RecordedHistory history, Consumer<String> violations) {
     checkRule(
         history,
         violations,
@@ -41,7 +41,7 @@ final class StatusChecks {
                 && state.condition() != Condition.ALONE_UNTIL_KILLED);
   }
 
-  static void checkSafeToStop(History history, Consumer<String> violations) {
+  static void checkSafeToStop(RecordedHistory history, Consumer<String> violations) {
     checkRule(
         history,
         violations,
@@ -53,7 +53,7 @@ final class StatusChecks {
                 && request.response().required("is_safe").booleanValue());
   }
 
-  static void checkForeignDirectories(History history, Consumer<String> violations) {
+  static void checkForeignDirectories(RecordedHistory history, Consumer<String> violations) {
     checkRule(
         history,
         violations,
@@ -63,7 +63,7 @@ final class StatusChecks {
                 && hasDocumentVerdict(request));
   }
 
-  static void checkLostCopies(History history, Consumer<String> violations) {
+  static void checkLostCopies(RecordedHistory history, Consumer<String> violations) {
     checkRule(
         history,
         violations,
@@ -76,13 +76,13 @@ final class StatusChecks {
   /**
    * A node that is in no quorum from an order until its receipt cannot have confirmed the erasure.
    */
-  static void checkReceipts(History history, Consumer<String> violations) {
-    List<Exchange> periods =
+  static void checkReceipts(RecordedHistory history, Consumer<String> violations) {
+    List<RecordedExchange> periods =
         history.listExchanges(Kind.NODE_STATE).stream()
             .filter(period -> NodeState.parseExchange(period).holdsEveryShard())
             .toList();
-    for (Exchange order : ErasureChecks.listAcceptedOrders(history)) {
-      for (Exchange period : periods) {
+    for (RecordedExchange order : ErasureChecks.listAcceptedOrders(history)) {
+      for (RecordedExchange period : periods) {
         if (isDuring(order, period)) {
           history
               .findErasedReceipt(order)
@@ -93,8 +93,8 @@ final class StatusChecks {
     }
   }
 
-  private static void checkRule(History history, Consumer<String> violations, Rule rule) {
-    for (Exchange period : history.listExchanges(Kind.NODE_STATE)) {
+  private static void checkRule(RecordedHistory history, Consumer<String> violations, Rule rule) {
+    for (RecordedExchange period : history.listExchanges(Kind.NODE_STATE)) {
       NodeState state = NodeState.parseExchange(period);
       history.getExchanges().stream()
           .filter(request -> isDuring(request, period))
@@ -104,18 +104,18 @@ final class StatusChecks {
     }
   }
 
-  private static boolean hasDocumentVerdict(Exchange request) {
+  private static boolean hasDocumentVerdict(RecordedExchange request) {
     return request.kind().needsQuorum()
         && !request.ids().isEmpty()
         && request.status() < 500
         && request.status() != 202;
   }
 
-  private static boolean isDuring(Exchange request, Exchange period) {
+  private static boolean isDuring(RecordedExchange request, RecordedExchange period) {
     return period.startMicros() < request.startMicros() && request.endMicros() < period.endMicros();
   }
 
-  private static String describeViolation(Exchange request, Exchange period) {
+  private static String describeViolation(RecordedExchange request, RecordedExchange period) {
     return "%s: %s answers %s during %s from %d to %d us"
         .formatted(
             request,

@@ -2,13 +2,13 @@ package io.purgedb.system.check;
 
 import static java.util.Objects.requireNonNull;
 
-import io.purgedb.system.history.Attachment;
-import io.purgedb.system.history.DocumentHistory;
-import io.purgedb.system.history.Edit;
-import io.purgedb.system.history.Exchange;
-import io.purgedb.system.history.Exchange.Outcome;
-import io.purgedb.system.history.Observation;
-import io.purgedb.system.history.Revision;
+import io.purgedb.system.history.DocumentObservation;
+import io.purgedb.system.history.GeneratedAttachment;
+import io.purgedb.system.history.RecordedDocument;
+import io.purgedb.system.history.RecordedEdit;
+import io.purgedb.system.history.RecordedExchange;
+import io.purgedb.system.history.RecordedExchange.Outcome;
+import io.purgedb.system.history.RecordedRevision;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
@@ -18,9 +18,9 @@ import java.util.stream.Collectors;
 final class WriteChecks {
   private WriteChecks() {}
 
-  static void checkRefusals(DocumentHistory document, Consumer<String> violations) {
-    for (Observation observation : document.getObservations()) {
-      Edit edit = document.findEdit(observation.writeId());
+  static void checkRefusals(RecordedDocument document, Consumer<String> violations) {
+    for (DocumentObservation observation : document.getObservations()) {
+      RecordedEdit edit = document.findEdit(observation.writeId());
       if (edit != null && edit.outcome() == Outcome.REFUSED) {
         violations.accept(observation + " has the body that was refused in " + edit.exchange());
       }
@@ -28,14 +28,14 @@ final class WriteChecks {
   }
 
   /** A revision has one body, which a client had sent for this id and for that parent. */
-  static void checkContent(DocumentHistory document, Consumer<String> violations) {
-    for (Observation observation : document.getObservations()) {
+  static void checkContent(RecordedDocument document, Consumer<String> violations) {
+    for (DocumentObservation observation : document.getObservations()) {
       if (observation.writeId() == null) {
         continue;
       }
-      Edit edit = document.findEdit(observation.writeId());
-      Revision revision = observation.leaves().getFirst();
-      Edit creator = document.findCreator(revision);
+      RecordedEdit edit = document.findEdit(observation.writeId());
+      RecordedRevision revision = observation.leaves().getFirst();
+      RecordedEdit creator = document.findCreator(revision);
       if (edit == null
           || creator == null
           || observation.exchange().precedes(edit.exchange())
@@ -47,9 +47,9 @@ final class WriteChecks {
   }
 
   /** An update is refused if its parent was superseded before, and not if that is still a leaf. */
-  static void checkVerdicts(DocumentHistory document, Consumer<String> violations) {
-    for (Edit edit : document.getEdits()) {
-      Revision parent = edit.parent();
+  static void checkVerdicts(RecordedDocument document, Consumer<String> violations) {
+    for (RecordedEdit edit : document.getEdits()) {
+      RecordedRevision parent = edit.parent();
       if (parent == null || edit.isReplicated()) {
         continue;
       }
@@ -64,7 +64,8 @@ final class WriteChecks {
     }
   }
 
-  private static boolean hasOtherChildBefore(DocumentHistory document, Edit edit, Revision parent) {
+  private static boolean hasOtherChildBefore(
+      RecordedDocument document, RecordedEdit edit, RecordedRevision parent) {
     return document.getEdits().stream()
         .anyMatch(
             other ->
@@ -75,9 +76,9 @@ final class WriteChecks {
   }
 
   /** A race with an unknown outcome among its updates did not run in a healthy cluster. */
-  static void checkRaces(DocumentHistory document, Consumer<String> violations) {
+  static void checkRaces(RecordedDocument document, Consumer<String> violations) {
     document.getEdits().stream()
-        .filter(edit -> edit.exchange().kind() == Exchange.Kind.RACING_PUT)
+        .filter(edit -> edit.exchange().kind() == RecordedExchange.Kind.RACING_PUT)
         .collect(Collectors.groupingBy(edit -> requireNonNull(edit.parent())))
         .forEach(
             (parent, edits) -> {
@@ -91,11 +92,13 @@ final class WriteChecks {
   }
 
   /** A download returns the bytes that were written, as long as its revision is a leaf. */
-  static void checkAttachments(DocumentHistory document, Consumer<String> violations) {
-    for (Exchange download : document.getDownloads()) {
-      Revision revision = Revision.parse(download.getParameter("rev"));
+  static void checkAttachments(RecordedDocument document, Consumer<String> violations) {
+    for (RecordedExchange download : document.getDownloads()) {
+      RecordedRevision revision = RecordedRevision.parse(download.getParameter("rev"));
       if (download.status() == 200
-          && !download.response().equals(Attachment.createContent(download.parseLastSegment()))) {
+          && !download
+              .response()
+              .equals(GeneratedAttachment.createContent(download.parseLastSegment()))) {
         violations.accept(download + " has the wrong content for " + download.path());
       }
       if (download.status() == 404 && document.isCertainlyLeaf(revision, download)) {

@@ -21,7 +21,7 @@ public record NodeState(int nodeId, Condition condition, boolean holdsEveryShard
     ONE_OF_TWO_LOST
   }
 
-  public static NodeState parseExchange(Exchange exchange) {
+  public static NodeState parseExchange(RecordedExchange exchange) {
     return JsonMapper.shared().treeToValue(exchange.response(), NodeState.class);
   }
 }

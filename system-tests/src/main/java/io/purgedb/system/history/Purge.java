@@ -1,6 +1,6 @@
 package io.purgedb.system.history;
 
-import io.purgedb.system.history.Exchange.Outcome;
+import io.purgedb.system.history.RecordedExchange.Outcome;
 import java.util.List;
 import tools.jackson.databind.JsonNode;
 
@@ -12,8 +12,11 @@ import tools.jackson.databind.JsonNode;
  * @param mayHaveQuorum false if its node certainly got no reply from a second copy
  */
 public record Purge(
-    Exchange exchange, List<Revision> named, List<Revision> removed, boolean mayHaveQuorum) {
-  static Purge createWildcard(Exchange exchange) {
+    RecordedExchange exchange,
+    List<RecordedRevision> named,
+    List<RecordedRevision> removed,
+    boolean mayHaveQuorum) {
+  static Purge createWildcard(RecordedExchange exchange) {
     return new Purge(exchange, List.of(), List.of(), /* mayHaveQuorum= */ true);
   }
 
@@ -28,12 +31,12 @@ public record Purge(
         && exchange.response().required("remaining").valueStream().allMatch(JsonNode::isEmpty);
   }
 
-  public boolean isSavedBefore(Exchange other) {
+  public boolean isSavedBefore(RecordedExchange other) {
     return exchange.getOutcome() == Outcome.SAVED && exchange.precedes(other);
   }
 
   /** Returns whether the purge may have been applied before {@code other} ended. */
-  public boolean mayAffect(Exchange other) {
+  public boolean mayAffect(RecordedExchange other) {
     return exchange.getOutcome() != Outcome.REFUSED && !other.precedes(exchange);
   }
 }

@@ -3,8 +3,8 @@ package io.purgedb.system.recorder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.purgedb.system.harness.Polling;
-import io.purgedb.system.history.Exchange;
-import io.purgedb.system.history.Exchange.Kind;
+import io.purgedb.system.history.RecordedExchange;
+import io.purgedb.system.history.RecordedExchange.Kind;
 import java.security.GeneralSecurityException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -134,7 +134,8 @@ final class AccessClient {
 
   private void grantByRole(String user) {
     String path = formatUserPath(user);
-    Exchange creation = sendRequest(Kind.GRANT, user, "PUT", path, createUser(user, List.of(role)));
+    RecordedExchange creation =
+        sendRequest(Kind.GRANT, user, "PUT", path, createUser(user, List.of(role)));
     if (!addGrant(creation, databasePath)) {
       return;
     }
@@ -148,7 +149,7 @@ final class AccessClient {
     }
   }
 
-  private boolean addGrant(Exchange grant, String path) {
+  private boolean addGrant(RecordedExchange grant, String path) {
     if (isSaved(grant)) {
       grants.add(new Grant(grant.ids().getFirst(), path));
     }
@@ -204,8 +205,8 @@ final class AccessClient {
     return USERS_PATH + "/" + USER_ID_PREFIX + user;
   }
 
-  private static boolean isSaved(Exchange exchange) {
-    return exchange.getOutcome() == Exchange.Outcome.SAVED;
+  private static boolean isSaved(RecordedExchange exchange) {
+    return exchange.getOutcome() == RecordedExchange.Outcome.SAVED;
   }
 
   private void sendUntilDefinite(String method, String path, @Nullable Object body) {
@@ -215,7 +216,7 @@ final class AccessClient {
         exchange -> exchange.status() < 500);
   }
 
-  private Exchange sendRequest(
+  private RecordedExchange sendRequest(
       Kind kind, String user, String method, String path, @Nullable Object body) {
     return clients
         .get(random.nextInt(clients.size()))

@@ -2,11 +2,11 @@ package io.purgedb.system.recorder;
 
 import static java.util.Objects.requireNonNull;
 
-import io.purgedb.system.history.Attachment;
-import io.purgedb.system.history.Exchange;
-import io.purgedb.system.history.Exchange.Kind;
-import io.purgedb.system.history.History;
-import io.purgedb.system.history.Revision;
+import io.purgedb.system.history.GeneratedAttachment;
+import io.purgedb.system.history.RecordedExchange;
+import io.purgedb.system.history.RecordedExchange.Kind;
+import io.purgedb.system.history.RecordedHistory;
+import io.purgedb.system.history.RecordedRevision;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
@@ -18,11 +18,11 @@ import tools.jackson.databind.node.ObjectNode;
 /** Sends random reads, queries, edits and purges through one URL. */
 final class DocumentClient {
   private final RecordingClient client;
-  private final KeySpace keys;
+  private final ContendedKeys keys;
   private final RandomGenerator random;
   private int writeCount;
 
-  DocumentClient(RecordingClient client, KeySpace keys, RandomGenerator random) {
+  DocumentClient(RecordingClient client, ContendedKeys keys, RandomGenerator random) {
     this.client = client;
     this.keys = keys;
     this.random = random;
@@ -55,7 +55,8 @@ final class DocumentClient {
   private void revisitDocument(int key) {
     JsonNode current = readDocument(key);
     if (current != null && random.nextInt(4) != 0) {
-      List<String> leaves = History.parseLeaves(current).stream().map(Revision::toString).toList();
+      List<String> leaves =
+          RecordedHistory.parseLeaves(current).stream().map(RecordedRevision::toString).toList();
       client.purgeDocument(key, random.nextBoolean() ? "*" : leaves);
       return;
     }
@@ -67,7 +68,7 @@ final class DocumentClient {
   }
 
   private void useEarlierRevision(int key, JsonNode earlier) {
-    String id = KeySpace.formatId(key);
+    String id = ContendedKeys.formatId(key);
     downloadAttachments(key, earlier);
     switch (random.nextInt(3)) {
       case 0 ->
@@ -97,12 +98,12 @@ final class DocumentClient {
       client.putDocument(key, createBody(key));
       return;
     }
-    List<Revision> leaves = History.parseLeaves(base);
+    List<RecordedRevision> leaves = RecordedHistory.parseLeaves(base);
     String winner = leaves.getFirst().toString();
     String anyLeaf = leaves.get(random.nextInt(leaves.size())).toString();
-    String id = KeySpace.formatId(key);
+    String id = ContendedKeys.formatId(key);
     if (choice < 10) {
-      client.purgeDocument(key, leaves.stream().map(Revision::toString).toList());
+      client.purgeDocument(key, leaves.stream().map(RecordedRevision::toString).toList());
     } else if (choice < 14) {
       client.purgeDocument(key, List.of(anyLeaf));
     } else if (choice < 18) {
@@ -113,12 +114,12 @@ final class DocumentClient {
       client.replicateDocument(
           Kind.CONFLICT,
           key,
-          KeySpace.attachToHistory(createBody(key), base, random.nextInt(3) == 0, random));
+          ContendedKeys.attachToHistory(createBody(key), base, random.nextInt(3) == 0, random));
     } else if (choice < 40) {
       int otherKey = keys.selectWriteKey(random);
       client.sendRequest(
           Kind.BULK_DOCS,
-          List.of(id, KeySpace.formatId(otherKey)),
+          List.of(id, ContendedKeys.formatId(otherKey)),
           "POST",
           "/_bulk_docs",
           Map.of("docs", List.of(createBody(key).put("_rev", winner), createBody(otherKey))));
@@ -132,7 +133,7 @@ final class DocumentClient {
   }
 
   private @Nullable JsonNode readDocument(int key) {
-    Exchange exchange = client.readDocument(key);
+    RecordedExchange exchange = client.readDocument(key);
     if (exchange.status() != 200) {
       return null;
     }
@@ -143,7 +144,7 @@ final class DocumentClient {
 
   /** Downloads each attachment of {@code document} with a probability of one half. */
   private void downloadAttachments(int key, JsonNode document) {
-    String id = KeySpace.formatId(key);
+    String id = ContendedKeys.formatId(key);
     for (String name : document.path("_attachments").propertyNames()) {
       if (random.nextBoolean()) {
         String suffix = "/" + id + "/" + name + "?rev=" + document.required("_rev").stringValue();
@@ -154,7 +155,7 @@ final class DocumentClient {
 
   private ObjectNode createBody(int key) {
     String writeId = "client" + client.clientIndex() + "write" + writeCount++;
-    ObjectNode body = KeySpace.createBody(key, writeId);
+    ObjectNode body = ContendedKeys.createBody(key, writeId);
     if (random.nextInt(4) == 0) {
       putData(body.putObject("_attachments").putObject(writeId), writeId);
     }
@@ -170,6 +171,7 @@ final class DocumentClient {
 
   private static void putData(ObjectNode attachment, String name) {
     attachment.remove("stub");
-    attachment.put("data", JsonMapper.shared().writeValueAsBytes(Attachment.createContent(name)));
+    attachment.put(
+        "data", JsonMapper.shared().writeValueAsBytes(GeneratedAttachment.createContent(name)));
   }
 }

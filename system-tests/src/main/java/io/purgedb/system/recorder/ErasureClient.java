@@ -1,7 +1,7 @@
 package io.purgedb.system.recorder;
 
-import io.purgedb.system.history.Exchange;
-import io.purgedb.system.history.Exchange.Kind;
+import io.purgedb.system.history.RecordedExchange;
+import io.purgedb.system.history.RecordedExchange.Kind;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -17,7 +17,7 @@ final class ErasureClient {
   private static final int ORDERS_PER_SELECTOR_ORDER = 10;
 
   private final List<RecordingClient> clients;
-  private final KeySpace keys;
+  private final ContendedKeys keys;
   private final RandomGenerator random;
   private final List<String> unfinishedOrderIds = new ArrayList<>();
 
@@ -27,7 +27,7 @@ final class ErasureClient {
   private int submitCount;
   private volatile boolean sendsSelectorOrders;
 
-  ErasureClient(List<RecordingClient> clients, KeySpace keys, RandomGenerator random) {
+  ErasureClient(List<RecordingClient> clients, ContendedKeys keys, RandomGenerator random) {
     this.clients = clients;
     this.keys = keys;
     this.random = random;
@@ -65,7 +65,7 @@ final class ErasureClient {
     }
     List<String> ids =
         IntStream.range(0, 2)
-            .mapToObj(_ -> KeySpace.formatId(keys.selectWriteKey(random)))
+            .mapToObj(_ -> ContendedKeys.formatId(keys.selectWriteKey(random)))
             .distinct()
             .toList();
     sendOrder(Kind.ERASURE_ORDER, ids, "ids", ids);
@@ -86,14 +86,14 @@ final class ErasureClient {
     }
     JsonNode subject = document.required("subject");
     ObjectNode child =
-        KeySpace.attachToHistory(
-            KeySpace.createBody(key, "device" + key).set("subject", subject),
+        ContendedKeys.attachToHistory(
+            ContendedKeys.createBody(key, "device" + key).set("subject", subject),
             document,
             /* isChild= */ true,
             random);
     sendOrder(
             Kind.SELECTOR_ORDER,
-            List.of(KeySpace.formatId(key)),
+            List.of(ContendedKeys.formatId(key)),
             "selector",
             Map.of("subject", subject))
         .ifPresent(
@@ -106,7 +106,7 @@ final class ErasureClient {
   private Optional<String> sendOrder(
       Kind kind, List<String> ids, String targetName, Object target) {
     Object body = Map.of(targetName, target, "reference", "recorder");
-    Exchange order = selectClient().sendRequest(kind, ids, "POST", "/_erasures", body);
+    RecordedExchange order = selectClient().sendRequest(kind, ids, "POST", "/_erasures", body);
     if (order.status() != 202) {
       return Optional.empty();
     }
@@ -116,7 +116,7 @@ final class ErasureClient {
 
   /** Returns whether the order is erased, and then runs its pending replication. */
   private boolean pollReceipt(String orderId) {
-    Exchange receipt =
+    RecordedExchange receipt =
         selectClient().sendRequest(Kind.RECEIPT, List.of(), "GET", "/_erasures/" + orderId, null);
     boolean isErased = receipt.response().path("state").asString().equals("erased");
     if (isErased) {

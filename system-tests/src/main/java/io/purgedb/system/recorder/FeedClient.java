@@ -1,7 +1,7 @@
 package io.purgedb.system.recorder;
 
-import io.purgedb.system.history.Exchange;
-import io.purgedb.system.history.Exchange.Kind;
+import io.purgedb.system.history.RecordedExchange;
+import io.purgedb.system.history.RecordedExchange.Kind;
 import java.util.List;
 import java.util.Locale;
 import java.util.random.RandomGenerator;
@@ -31,7 +31,7 @@ final class FeedClient {
     if (kind != Kind.CHANGES) {
       suffix += "&timeout=200&feed=" + kind.name().toLowerCase(Locale.ROOT);
     }
-    Exchange page = client.sendRequest(kind, List.of(), "GET", suffix, null);
+    RecordedExchange page = client.sendRequest(kind, List.of(), "GET", suffix, null);
     if (page.status() != 200) {
       return false;
     }

@@ -1,6 +1,6 @@
 package io.purgedb.system.recorder;
 
-import io.purgedb.system.history.Exchange;
+import io.purgedb.system.history.RecordedExchange;
 import java.nio.file.Path;
 import tools.jackson.databind.SequenceWriter;
 import tools.jackson.databind.json.JsonMapper;
@@ -18,7 +18,7 @@ final class HistoryFile implements AutoCloseable {
     return (System.nanoTime() - startNanos) / 1_000;
   }
 
-  synchronized void appendExchange(Exchange exchange) {
+  synchronized void appendExchange(RecordedExchange exchange) {
     writer.write(exchange);
   }
 

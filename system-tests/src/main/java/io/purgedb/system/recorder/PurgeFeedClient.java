@@ -1,7 +1,7 @@
 package io.purgedb.system.recorder;
 
-import io.purgedb.system.history.Exchange;
-import io.purgedb.system.history.Exchange.Kind;
+import io.purgedb.system.history.RecordedExchange;
+import io.purgedb.system.history.RecordedExchange.Kind;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
@@ -27,7 +27,7 @@ final class PurgeFeedClient {
       return false;
     }
     String query = "/purges?cursor=" + cursor + (random.nextBoolean() ? "&limit=1" : "");
-    Exchange batch = sendRequest(Kind.FEED_READ, "GET", query, null);
+    RecordedExchange batch = sendRequest(Kind.FEED_READ, "GET", query, null);
     if (batch.status() != 200) {
       if (batch.status() < 500) {
         cursor = null;
@@ -45,7 +45,7 @@ final class PurgeFeedClient {
   }
 
   private void registerConsumer() {
-    Exchange registration = sendRequest(Kind.FEED_REGISTER, "PUT", "", null);
+    RecordedExchange registration = sendRequest(Kind.FEED_REGISTER, "PUT", "", null);
     if (registration.status() == 201) {
       cursor = registration.response().required("cursor").stringValue();
     } else if (registration.status() == 412) {
@@ -53,7 +53,8 @@ final class PurgeFeedClient {
     }
   }
 
-  private Exchange sendRequest(Kind kind, String method, String suffix, @Nullable Object body) {
+  private RecordedExchange sendRequest(
+      Kind kind, String method, String suffix, @Nullable Object body) {
     return clients
         .get(random.nextInt(clients.size()))
         .sendRequest(kind, List.of(), method, CONSUMER_PATH + suffix, body);

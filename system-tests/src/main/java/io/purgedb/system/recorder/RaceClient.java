@@ -1,7 +1,7 @@
 package io.purgedb.system.recorder;
 
-import io.purgedb.system.history.Exchange;
-import io.purgedb.system.history.Exchange.Kind;
+import io.purgedb.system.history.RecordedExchange;
+import io.purgedb.system.history.RecordedExchange.Kind;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -19,9 +19,9 @@ final class RaceClient {
 
   /** Creates the next key instead, if it does not exist yet. */
   void runRace() {
-    int key = raceCount++ % KeySpace.RACE_KEY_COUNT;
-    String id = KeySpace.formatId(key);
-    Exchange read = clients.getFirst().readDocument(key);
+    int key = raceCount++ % ContendedKeys.RACE_KEY_COUNT;
+    String id = ContendedKeys.formatId(key);
+    RecordedExchange read = clients.getFirst().readDocument(key);
     if (read.status() == 404) {
       clients.getFirst().sendRequest(Kind.PUT, List.of(id), "PUT", "/" + id, createBody(key));
     } else if (read.status() == 200) {
@@ -40,6 +40,6 @@ final class RaceClient {
   }
 
   private ObjectNode createBody(int key) {
-    return KeySpace.createBody(key, "race" + writeCount++);
+    return ContendedKeys.createBody(key, "race" + writeCount++);
   }
 }

@@ -5,9 +5,9 @@ import io.purgedb.system.harness.HttpEndpoint;
 import io.purgedb.system.harness.Polling;
 import io.purgedb.system.harness.Reply;
 import io.purgedb.system.harness.TestNode;
-import io.purgedb.system.history.Exchange;
-import io.purgedb.system.history.History;
 import io.purgedb.system.history.NodeState;
+import io.purgedb.system.history.RecordedExchange;
+import io.purgedb.system.history.RecordedHistory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -43,13 +43,13 @@ public final class Recorder {
   private static final List<Duration> SHORT_TIMEOUTS =
       List.of(Duration.ofMillis(4), Duration.ofMillis(25));
 
-  private static final List<Exchange.Kind> PARTITION_QUERY_KINDS =
+  private static final List<RecordedExchange.Kind> PARTITION_QUERY_KINDS =
       List.of(
-          Exchange.Kind.PARTITION_INFO,
-          Exchange.Kind.SEARCH_GROUP,
-          Exchange.Kind.FIND_INDEXED,
-          Exchange.Kind.FIND_RANGE,
-          Exchange.Kind.ALL_DOCS);
+          RecordedExchange.Kind.PARTITION_INFO,
+          RecordedExchange.Kind.SEARCH_GROUP,
+          RecordedExchange.Kind.FIND_INDEXED,
+          RecordedExchange.Kind.FIND_RANGE,
+          RecordedExchange.Kind.ALL_DOCS);
   private static final Duration FINAL_ROUND_DELAY = Duration.ofSeconds(3);
   private static final Duration ERASURE_POLL_PERIOD = Duration.ofMillis(500);
   private static final Duration ERASURE_TIMEOUT = Duration.ofMinutes(2);
@@ -60,10 +60,10 @@ public final class Recorder {
   private final List<HttpEndpoint> endpoints;
   private final String databaseName;
   private final HistoryFile file;
-  private final KeySpace keys = new KeySpace();
+  private final ContendedKeys keys = new ContendedKeys();
   private final List<FeedClient> feedClients = new ArrayList<>();
   private final List<CompletableFuture<Void>> clientTasks = new ArrayList<>();
-  private final RoutingTable routingTable;
+  private final StaticRoutingTable routingTable;
   private final RaceClient raceClient;
   private final ErasureClient erasureClient;
   private final PurgeFeedClient purgeFeedClient;
@@ -78,7 +78,7 @@ public final class Recorder {
     this.endpoints = endpoints;
     this.databaseName = databaseName;
     this.file = file;
-    routingTable = RoutingTable.fetchTable(endpoints, "/" + databaseName);
+    routingTable = StaticRoutingTable.fetchTable(endpoints, "/" + databaseName);
     raceClient = new RaceClient(createClients(NO_CLIENT_INDEX, REQUEST_TIMEOUT));
     erasureClient =
         new ErasureClient(createClients(NO_CLIENT_INDEX, FEED_TIMEOUT), keys, random.split());
@@ -95,7 +95,7 @@ public final class Recorder {
    * @param faultPhase must leave every URL serving
    * @param finalPhase runs after the load, once the erasure orders are complete
    */
-  public static History recordHistory(
+  public static RecordedHistory recordHistory(
       List<HttpEndpoint> endpoints,
       String databaseName,
       Path outputFile,
@@ -120,7 +120,7 @@ public final class Recorder {
       recorder.readFinalState();
       recorder.accessClient.deleteResources();
     }
-    return History.readFile(outputFile);
+    return RecordedHistory.readFile(outputFile);
   }
 
   /**
@@ -141,7 +141,7 @@ public final class Recorder {
       startLoop(
           () ->
               client.readServerResource(
-                  Exchange.Kind.SAFE_TO_STOP,
+                  RecordedExchange.Kind.SAFE_TO_STOP,
                   "/_cluster/safe_to_stop?nodes=" + clientRandom.nextInt(endpoints.size())),
           STATUS_PERIOD);
     }
@@ -150,7 +150,7 @@ public final class Recorder {
   /** Records that {@code state} holds from now until the returned action runs. */
   public Runnable startState(TestNode node, NodeState state) {
     long startMicros = file.getElapsedMicros();
-    return () -> appendAction(Exchange.Kind.NODE_STATE, node, startMicros, state);
+    return () -> appendAction(RecordedExchange.Kind.NODE_STATE, node, startMicros, state);
   }
 
   /** Creates the documents of the returned client. */
@@ -191,11 +191,13 @@ public final class Recorder {
   public void searchFiles(List<TestNode> nodes) {
     nodes.parallelStream()
         .forEach(
-            node -> recordAction(Exchange.Kind.FILE_SEARCH, node, () -> findStoredWriteIds(node)));
+            node ->
+                recordAction(
+                    RecordedExchange.Kind.FILE_SEARCH, node, () -> findStoredWriteIds(node)));
   }
 
   /** Runs and records a change of the membership or the files of {@code node}. */
-  public void recordChange(Exchange.Kind kind, TestNode node, Runnable change) {
+  public void recordChange(RecordedExchange.Kind kind, TestNode node, Runnable change) {
     recordAction(
         kind,
         node,
@@ -206,15 +208,16 @@ public final class Recorder {
   }
 
   /** Runs and records an action on {@code node}, with its result as the response. */
-  private void recordAction(Exchange.Kind kind, TestNode node, Supplier<Object> action) {
+  private void recordAction(RecordedExchange.Kind kind, TestNode node, Supplier<Object> action) {
     long startMicros = file.getElapsedMicros();
     appendAction(kind, node, startMicros, action.get());
   }
 
-  private void appendAction(Exchange.Kind kind, TestNode node, long startMicros, Object value) {
+  private void appendAction(
+      RecordedExchange.Kind kind, TestNode node, long startMicros, Object value) {
     JsonNode result = JsonMapper.shared().valueToTree(value);
     file.appendExchange(
-        new Exchange(
+        new RecordedExchange(
             kind,
             NO_CLIENT_INDEX,
             0,
@@ -240,7 +243,7 @@ public final class Recorder {
 
   private void createJsonIndex() {
     Object definition =
-        Map.of("ddoc", History.JSON_INDEX_ID, "index", Map.of("fields", List.of("group")));
+        Map.of("ddoc", RecordedHistory.JSON_INDEX_ID, "index", Map.of("fields", List.of("group")));
     Polling.waitUntil(
             "the JSON index",
             () ->
@@ -292,9 +295,10 @@ public final class Recorder {
         SplittableRandom queryRandom = random.split();
         startLoop(() -> queryRandomPartition(client, queryRandom), THINK_TIME);
       }
-      startLoop(() -> client.readServerResource(Exchange.Kind.HEALTH, "/_up"), STATUS_PERIOD);
       startLoop(
-          () -> client.readServerResource(Exchange.Kind.CLUSTER_STATUS, "/_cluster/status"),
+          () -> client.readServerResource(RecordedExchange.Kind.HEALTH, "/_up"), STATUS_PERIOD);
+      startLoop(
+          () -> client.readServerResource(RecordedExchange.Kind.CLUSTER_STATUS, "/_cluster/status"),
           STATUS_PERIOD);
     }
     RegistryFiller filler =
@@ -323,14 +327,15 @@ public final class Recorder {
   /** A request with an unknown outcome may take effect during a round, so rounds may repeat. */
   private void readFinalState() {
     for (int round : IntStream.rangeClosed(1, MAX_FINAL_ROUND_COUNT).toArray()) {
-      List<CompletableFuture<List<Exchange>>> tasks =
+      List<CompletableFuture<List<RecordedExchange>>> tasks =
           endpoints.stream()
               .map(endpoint -> createClient(endpoint, NO_CLIENT_INDEX, round, REQUEST_TIMEOUT))
               .map(
                   client ->
                       CompletableFuture.supplyAsync(() -> readAllKeys(client), VIRTUAL_THREADS))
               .toList();
-      History history = new History(tasks.stream().flatMap(task -> task.join().stream()).toList());
+      RecordedHistory history =
+          new RecordedHistory(tasks.stream().flatMap(task -> task.join().stream()).toList());
       if (Promise.NODES_CONVERGE.findViolations(history).isEmpty()) {
         break;
       }
@@ -342,16 +347,17 @@ public final class Recorder {
   }
 
   /** Queries precede the reads of their keys, since a read repairs the copies that it consults. */
-  private List<Exchange> readAllKeys(RecordingClient client) {
-    List<Exchange> exchanges = new ArrayList<>();
-    exchanges.add(client.sendRequest(Exchange.Kind.DATABASE_INFO, List.of(), "GET", "", null));
+  private List<RecordedExchange> readAllKeys(RecordingClient client) {
+    List<RecordedExchange> exchanges = new ArrayList<>();
+    exchanges.add(
+        client.sendRequest(RecordedExchange.Kind.DATABASE_INFO, List.of(), "GET", "", null));
     for (int key = 0; key < keys.getKeyCount() && exchanges.getLast().status() < 500; key++) {
-      if (routingTable.isPartitioned() && key % KeySpace.PARTITION_SIZE == 0) {
-        for (Exchange.Kind kind : PARTITION_QUERY_KINDS) {
+      if (routingTable.isPartitioned() && key % ContendedKeys.PARTITION_SIZE == 0) {
+        for (RecordedExchange.Kind kind : PARTITION_QUERY_KINDS) {
           exchanges.add(client.queryPartition(kind, key));
         }
       }
-      if (key % KeySpace.GROUP_SIZE == 0) {
+      if (key % ContendedKeys.GROUP_SIZE == 0) {
         exchanges.add(client.searchGroup(key));
         exchanges.add(client.findGroup(key));
         exchanges.add(client.listGroup(key));

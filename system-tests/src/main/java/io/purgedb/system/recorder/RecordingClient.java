@@ -3,9 +3,9 @@ package io.purgedb.system.recorder;
 import io.purgedb.system.harness.HttpEndpoint;
 import io.purgedb.system.harness.Polling;
 import io.purgedb.system.harness.Reply;
-import io.purgedb.system.history.Exchange;
-import io.purgedb.system.history.Exchange.Kind;
-import io.purgedb.system.history.History;
+import io.purgedb.system.history.RecordedExchange;
+import io.purgedb.system.history.RecordedExchange.Kind;
+import io.purgedb.system.history.RecordedHistory;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +27,7 @@ record RecordingClient(
     int clientIndex,
     int finalRound,
     Duration timeout,
-    @Nullable RoutingTable routingTable) {
+    @Nullable StaticRoutingTable routingTable) {
   private static final Duration FAILURE_BACKOFF = Duration.ofMillis(100);
 
   /** With a shorter timeout, the HTTP client may report a connect timeout and still send. */
@@ -49,16 +49,16 @@ record RecordingClient(
         file, endpoint, path, clientIndex, finalRound, timeout, routingTable);
   }
 
-  RecordingClient withRoutingTable(RoutingTable table) {
+  RecordingClient withRoutingTable(StaticRoutingTable table) {
     return new RecordingClient(
         file, endpoint, databasePath, clientIndex, finalRound, timeout, table);
   }
 
   /** Sends a query of {@code kind} that only its path restricts to the partition of {@code key}. */
-  Exchange queryPartition(Kind kind, int key) {
-    List<String> ids = KeySpace.listPartitionIds(key);
+  RecordedExchange queryPartition(Kind kind, int key) {
+    List<String> ids = ContendedKeys.listPartitionIds(key);
     RecordingClient scoped =
-        withDatabasePath(databasePath + "/_partition/" + KeySpace.formatPartition(key));
+        withDatabasePath(databasePath + "/_partition/" + ContendedKeys.formatPartition(key));
     return switch (kind) {
       case PARTITION_INFO -> scoped.sendRequest(kind, ids, "GET", "", null);
       case ALL_DOCS -> scoped.sendRequest(kind, ids, "GET", "/_all_docs?include_docs=true", null);
@@ -70,71 +70,76 @@ record RecordingClient(
     };
   }
 
-  Exchange readDocument(int key) {
-    String id = KeySpace.formatId(key);
+  RecordedExchange readDocument(int key) {
+    String id = ContendedKeys.formatId(key);
     String suffix = "/" + id + "?revs=true&conflicts=true&deleted_conflicts=true";
     return sendRequest(Kind.READ, List.of(id), "GET", suffix, null);
   }
 
-  Exchange listGroup(int key) {
-    List<String> ids = KeySpace.listGroupIds(key);
+  RecordedExchange listGroup(int key) {
+    List<String> ids = ContendedKeys.listGroupIds(key);
     String suffix =
         "/_all_docs?include_docs=true&startkey=%%22%s%%22&endkey=%%22%s%%22"
             .formatted(ids.getFirst(), ids.getLast());
     return sendRequest(Kind.ALL_DOCS, ids, "GET", suffix, null);
   }
 
-  Exchange readLeaves(int key) {
-    String id = KeySpace.formatId(key);
+  RecordedExchange readLeaves(int key) {
+    String id = ContendedKeys.formatId(key);
     return sendRequest(
         Kind.OPEN_REVS, List.of(id), "GET", "/" + id + "?open_revs=all&revs=true", null);
   }
 
-  Exchange readGroupLeaves(int key) {
-    List<String> ids = KeySpace.listGroupIds(key);
+  RecordedExchange readGroupLeaves(int key) {
+    List<String> ids = ContendedKeys.listGroupIds(key);
     Object body = Map.of("docs", ids.stream().map(id -> Map.of("id", id)).toList());
     return sendRequest(Kind.BULK_GET, ids, "POST", "/_bulk_get?revs=true", body);
   }
 
-  Exchange findGroup(int key) {
-    return findIndexed(KeySpace.listGroupIds(key), KeySpace.formatGroupTerm(key));
+  RecordedExchange findGroup(int key) {
+    return findIndexed(ContendedKeys.listGroupIds(key), ContendedKeys.formatGroupTerm(key));
   }
 
-  private Exchange findIndexed(List<String> ids, Object groupCondition) {
+  private RecordedExchange findIndexed(List<String> ids, Object groupCondition) {
     Object body =
-        Map.of("selector", Map.of("group", groupCondition), "use_index", History.JSON_INDEX_ID);
+        Map.of(
+            "selector",
+            Map.of("group", groupCondition),
+            "use_index",
+            RecordedHistory.JSON_INDEX_ID);
     return sendRequest(Kind.FIND_INDEXED, ids, "POST", "/_find", body);
   }
 
-  Exchange findRange(int key) {
-    List<String> ids = KeySpace.listGroupIds(key);
+  RecordedExchange findRange(int key) {
+    List<String> ids = ContendedKeys.listGroupIds(key);
     Object selector = Map.of("_id", Map.of("$gte", ids.getFirst(), "$lte", ids.getLast()));
     return sendRequest(Kind.FIND_RANGE, ids, "POST", "/_find", Map.of("selector", selector));
   }
 
-  Exchange searchGroup(int key) {
-    return searchTerm(Kind.SEARCH_GROUP, KeySpace.listGroupIds(key), KeySpace.formatGroupTerm(key));
+  RecordedExchange searchGroup(int key) {
+    return searchTerm(
+        Kind.SEARCH_GROUP, ContendedKeys.listGroupIds(key), ContendedKeys.formatGroupTerm(key));
   }
 
-  Exchange searchTerm(Kind kind, List<String> ids, String term) {
+  RecordedExchange searchTerm(Kind kind, List<String> ids, String term) {
     return sendRequest(
-        kind, ids, "GET", "/" + History.DESIGN_ID + "/_nouveau/text?q=" + term, null);
+        kind, ids, "GET", "/" + RecordedHistory.DESIGN_ID + "/_nouveau/text?q=" + term, null);
   }
 
   void putDocument(int key, JsonNode body) {
-    String id = KeySpace.formatId(key);
+    String id = ContendedKeys.formatId(key);
     sendRequest(Kind.PUT, List.of(id), "PUT", "/" + id, body);
   }
 
   void purgeDocument(int key, Object revisions) {
-    String id = KeySpace.formatId(key);
+    String id = ContendedKeys.formatId(key);
     sendRequest(Kind.PURGE, List.of(id), "POST", "/_purge", Map.of(id, revisions));
   }
 
   void replicateDocument(Kind kind, int key, JsonNode body) {
     sendRequest(
         kind,
-        List.of(KeySpace.formatId(key)),
+        List.of(ContendedKeys.formatId(key)),
         "POST",
         "/_bulk_docs",
         Map.of("new_edits", false, "docs", List.of(body)));
@@ -148,7 +153,7 @@ record RecordingClient(
     return endpoint.sendRequest(method, databasePath + suffix, body, timeout);
   }
 
-  Exchange sendRequest(
+  RecordedExchange sendRequest(
       Kind kind, List<String> ids, String method, String suffix, @Nullable Object body) {
     JsonNode request = JsonMapper.shared().valueToTree(body);
     HttpEndpoint target =
@@ -169,8 +174,8 @@ record RecordingClient(
                       ((ObjectNode) JsonMapper.shared().readTree(bytes)).retain("is_converged");
               default -> JsonMapper.shared()::readTree;
             });
-    Exchange exchange =
-        new Exchange(
+    RecordedExchange exchange =
+        new RecordedExchange(
             kind,
             clientIndex,
             finalRound,

@@ -1,7 +1,7 @@
 package io.purgedb.system.recorder;
 
-import io.purgedb.system.history.Exchange;
-import io.purgedb.system.history.Exchange.Kind;
+import io.purgedb.system.history.RecordedExchange;
+import io.purgedb.system.history.RecordedExchange.Kind;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
@@ -33,10 +33,10 @@ public final class UnsavedChangeClient {
   }
 
   /** Gives each of a few keys a new document with one leaf. */
-  void createDocuments(KeySpace keys) {
+  void createDocuments(ContendedKeys keys) {
     for (int key : keys.takeUnusedKeys(KEY_COUNT)) {
       client.putDocument(key, createBody(key, "root"));
-      Exchange read = client.readDocument(key);
+      RecordedExchange read = client.readDocument(key);
       if (read.status() == 200) {
         documentByKey.put(key, read.response());
         if (documentByKey.size() % 2 == 1) {
@@ -68,7 +68,7 @@ public final class UnsavedChangeClient {
             client.replicateDocument(
                 Kind.CONFLICT,
                 key,
-                KeySpace.attachToHistory(
+                ContendedKeys.attachToHistory(
                     createBody(key, "sibling"), document, /* isChild= */ false, random));
           }
         });
@@ -83,6 +83,6 @@ public final class UnsavedChangeClient {
   }
 
   private ObjectNode createBody(int key, String role) {
-    return KeySpace.createBody(key, writeIdPrefix + role + key);
+    return ContendedKeys.createBody(key, writeIdPrefix + role + key);
   }
 }

@@ -1,7 +1,7 @@
 package io.purgedb.system.scenario;
 
 import io.purgedb.system.check.HistoryReport;
-import io.purgedb.system.history.History;
+import io.purgedb.system.history.RecordedHistory;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
@@ -13,6 +13,6 @@ final class CheckCommand implements Runnable {
 
   @Override
   public void run() {
-    HistoryReport.assertPromises(History.readFile(file));
+    HistoryReport.assertPromises(RecordedHistory.readFile(file));
   }
 }

@@ -7,8 +7,8 @@ import io.purgedb.system.harness.Polling;
 import io.purgedb.system.harness.TestCluster;
 import io.purgedb.system.harness.TestDatabase;
 import io.purgedb.system.harness.TestNode;
-import io.purgedb.system.history.Exchange.Kind;
-import io.purgedb.system.history.History;
+import io.purgedb.system.history.RecordedExchange.Kind;
+import io.purgedb.system.history.RecordedHistory;
 import io.purgedb.system.recorder.Recorder;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,7 +61,8 @@ final class FaultsScenario extends ClusterScenario {
       split = ",",
       paramLabel = "FAULT",
       description = "The faults of a round.")
-  private List<FaultInjector.Fault> faults = new ArrayList<>(List.of(FaultInjector.Fault.values()));
+  private List<ClusterFaultInjector.Fault> faults =
+      new ArrayList<>(List.of(ClusterFaultInjector.Fault.values()));
 
   @Option(
       names = "--rate",
@@ -94,7 +95,7 @@ final class FaultsScenario extends ClusterScenario {
     Membership membership = new Membership(cluster, getSpareNodeCount(), this::printProgress);
     ClusterAdmin admin = new ClusterAdmin(cluster);
     BenchRun bench = requestRate == 0 ? null : startMainWorkload(cluster);
-    History history =
+    RecordedHistory history =
         Recorder.recordHistory(
             cluster.getEndpoints(),
             database.getName(),
@@ -107,7 +108,7 @@ final class FaultsScenario extends ClusterScenario {
               }
               recorder.startSafeToStopClients(new SplittableRandom(seed));
               recorder.runRaces(RACE_COUNT);
-              new FaultInjector(
+              new ClusterFaultInjector(
                       cluster,
                       database,
                       membership,
@@ -163,7 +164,7 @@ final class FaultsScenario extends ClusterScenario {
   }
 
   /** Requires that the files hold bodies, but none that a saved purge certainly covers. */
-  private void assertPurgedBodiesErased(List<TestNode> nodes, History history) {
+  private void assertPurgedBodiesErased(List<TestNode> nodes, RecordedHistory history) {
     Set<String> purgedWriteIds = HistoryReport.findPurgedWriteIds(history);
     assertThat(purgedWriteIds).as("purged bodies").isNotEmpty();
     assertThat(findBodies(nodes, _ -> true)).as("bodies in the nodes' files").isNotEmpty();

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.purgedb.system.harness.Polling;
 import io.purgedb.system.harness.TestCluster;
 import io.purgedb.system.harness.TestNode;
-import io.purgedb.system.history.Exchange.Kind;
+import io.purgedb.system.history.RecordedExchange.Kind;
 import io.purgedb.system.recorder.Recorder;
 import java.util.ArrayList;
 import java.util.HashMap;

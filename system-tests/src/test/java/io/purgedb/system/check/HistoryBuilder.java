@@ -1,10 +1,10 @@
 package io.purgedb.system.check;
 
-import io.purgedb.system.history.Attachment;
-import io.purgedb.system.history.Exchange;
-import io.purgedb.system.history.Exchange.Kind;
-import io.purgedb.system.history.History;
+import io.purgedb.system.history.GeneratedAttachment;
 import io.purgedb.system.history.NodeState;
+import io.purgedb.system.history.RecordedExchange;
+import io.purgedb.system.history.RecordedExchange.Kind;
+import io.purgedb.system.history.RecordedHistory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -18,12 +18,12 @@ final class HistoryBuilder {
   static final String FIRST_ROW_TOKEN = "first-row";
   private static final String ID = "key";
 
-  private final List<Exchange> exchanges = new ArrayList<>();
+  private final List<RecordedExchange> exchanges = new ArrayList<>();
   private long nowMicros;
   private int finalRound;
 
-  History build() {
-    return new History(exchanges);
+  RecordedHistory build() {
+    return new RecordedHistory(exchanges);
   }
 
   /** Starts the next exchange before the previous one ends. */
@@ -134,7 +134,7 @@ final class HistoryBuilder {
 
   HistoryBuilder addChanges(Kind kind, String since, String lastToken, String... revisions) {
     List<Object> rows =
-        new ArrayList<>(List.of(createChange(History.DESIGN_ID, FIRST_ROW_TOKEN, "1-d")));
+        new ArrayList<>(List.of(createChange(RecordedHistory.DESIGN_ID, FIRST_ROW_TOKEN, "1-d")));
     Arrays.stream(revisions).forEach(revision -> rows.add(createChange(ID, lastToken, revision)));
     return addExchange(
         kind,
@@ -159,7 +159,11 @@ final class HistoryBuilder {
   /** Adds a download of "scan" from 1-a, with the content of the attachment {@code contentName}. */
   HistoryBuilder addDownload(int status, String contentName) {
     return addExchange(
-        Kind.ATTACHMENT, "/scan?rev=1-a", null, status, Attachment.createContent(contentName));
+        Kind.ATTACHMENT,
+        "/scan?rev=1-a",
+        null,
+        status,
+        GeneratedAttachment.createContent(contentName));
   }
 
   /** Adds a replication of 1-a, with a row for each error. */
@@ -183,7 +187,7 @@ final class HistoryBuilder {
             "write",
             "w3",
             "subject",
-            History.SUBJECT_PREFIX + "w1",
+            RecordedHistory.SUBJECT_PREFIX + "w1",
             "_revisions",
             Map.of("start", 2, "ids", List.of("c", "a")));
     return addExchange(Kind.CONFLICT, "", Map.of("docs", List.of(body)), 201, rows);
@@ -193,7 +197,7 @@ final class HistoryBuilder {
   HistoryBuilder addState(NodeState.Condition condition, int exchangeCount) {
     JsonNode state = JsonMapper.shared().valueToTree(new NodeState(0, condition, true));
     exchanges.add(
-        new Exchange(
+        new RecordedExchange(
             Kind.NODE_STATE,
             0,
             0,
@@ -222,7 +226,7 @@ final class HistoryBuilder {
   }
 
   HistoryBuilder addSelectorOrder(String writeId) {
-    Object body = Map.of("selector", Map.of("subject", History.SUBJECT_PREFIX + writeId));
+    Object body = Map.of("selector", Map.of("subject", RecordedHistory.SUBJECT_PREFIX + writeId));
     return addExchange(Kind.SELECTOR_ORDER, "", body, 202, Map.of("id", "order"));
   }
 
@@ -259,7 +263,7 @@ final class HistoryBuilder {
         "",
         null,
         200,
-        Map.of("doc_count", documentCount + History.DESIGN_IDS.size()));
+        Map.of("doc_count", documentCount + RecordedHistory.DESIGN_IDS.size()));
   }
 
   /** A final round that reads no document implies that only the design documents exist. */
@@ -283,7 +287,7 @@ final class HistoryBuilder {
       Kind kind, String path, Object request, int status, Object response) {
     JsonMapper mapper = JsonMapper.shared();
     exchanges.add(
-        new Exchange(
+        new RecordedExchange(
             kind,
             0,
             finalRound,

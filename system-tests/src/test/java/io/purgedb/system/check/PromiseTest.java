@@ -21,8 +21,8 @@ import static io.purgedb.system.check.Promise.SUPERSEDED_REVISION_NEVER_RETURNS;
 import static io.purgedb.system.check.Promise.VERDICT_USES_CURRENT_STATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.purgedb.system.history.Exchange.Kind;
-import io.purgedb.system.history.History;
+import io.purgedb.system.history.RecordedExchange.Kind;
+import io.purgedb.system.history.RecordedHistory;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -467,7 +467,7 @@ class PromiseTest {
   @FieldSource({"CASES", "io.purgedb.system.check.StateCases#CASES"})
   void reportsOnlyTheViolatingHistory(Case testCase) {
     HistoryBuilder permitted = buildHistory(testCase.prefix().andThen(testCase.permitted()));
-    History history = permitted.startFinalRound().addDatabaseInfoIfRoundIsEmpty().build();
+    RecordedHistory history = permitted.startFinalRound().addDatabaseInfoIfRoundIsEmpty().build();
     assertThat(
             Arrays.stream(Promise.values())
                 .flatMap(promise -> promise.findViolations(history).stream()))

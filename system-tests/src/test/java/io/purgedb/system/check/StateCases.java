@@ -1,8 +1,8 @@
 package io.purgedb.system.check;
 
 import io.purgedb.system.check.PromiseTest.Case;
-import io.purgedb.system.history.Exchange.Kind;
 import io.purgedb.system.history.NodeState.Condition;
+import io.purgedb.system.history.RecordedExchange.Kind;
 import java.util.List;
 
 /** The cases of {@link PromiseTest} for whole trees, suppression and the true state of nodes. */

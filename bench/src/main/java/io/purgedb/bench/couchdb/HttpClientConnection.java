@@ -11,13 +11,14 @@ import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
-import io.purgedb.bench.driver.Connection;
-import io.purgedb.bench.driver.Request;
+import io.purgedb.bench.driver.DriverConnection;
+import io.purgedb.bench.driver.DriverRequest;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One keep-alive HTTP/1.1 connection, without pipelining. */
-final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> implements Connection {
+final class HttpClientConnection extends SimpleChannelInboundHandler<HttpObject>
+    implements DriverConnection {
   private static final int MAX_RESPONSE_BYTES = 64 << 20;
 
   private final RequestEncoder encoder;
@@ -25,12 +26,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
   private final Listener listener;
   private final ByteBuf body = Unpooled.buffer(4096, MAX_RESPONSE_BYTES);
   private @Nullable Channel channel;
-  private @Nullable Request request;
+  private @Nullable DriverRequest request;
   private int status;
   private boolean isKeepAlive;
   private boolean isClosed;
 
-  HttpConnection(RequestEncoder encoder, ResponseDecoder decoder, Listener listener) {
+  HttpClientConnection(RequestEncoder encoder, ResponseDecoder decoder, Listener listener) {
     this.encoder = encoder;
     this.decoder = decoder;
     this.listener = listener;
@@ -50,7 +51,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
   }
 
   @Override
-  public void send(Request request) {
+  public void send(DriverRequest request) {
     this.request = request;
     Channel openChannel = Objects.requireNonNull(channel);
     // A failed write closes the channel, and Netty reports that in a later task.
@@ -68,7 +69,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
-    Request pendingRequest = request;
+    DriverRequest pendingRequest = request;
     if (isClosed || pendingRequest == null || message.decoderResult().isFailure()) {
       close("malformed HTTP response");
       return;

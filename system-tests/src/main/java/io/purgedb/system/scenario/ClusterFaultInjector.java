@@ -19,7 +19,7 @@ import java.util.function.Consumer;
  * node loses its disk only after the previous such node has recovered. The one exception, {@code
  * TWO_UNMOUNTED_DIRECTORIES}, must be refused until both disks return.
  */
-final class FaultInjector {
+final class ClusterFaultInjector {
   enum Fault {
     KILL,
     KILL_ALL,
@@ -64,7 +64,7 @@ final class FaultInjector {
   private final Random random;
   private final Consumer<String> log;
 
-  FaultInjector(
+  ClusterFaultInjector(
       TestCluster cluster,
       TestDatabase database,
       Membership membership,
@@ -156,7 +156,7 @@ final class FaultInjector {
           log.accept(new ClusterAdmin(cluster).expireIndexes(nodeIndex) + " checkpoints expired");
       case REBOOT -> rebootNode(node);
       case REBOOT_ALL ->
-          membership.listMembers().parallelStream().forEach(FaultInjector::rebootNode);
+          membership.listMembers().parallelStream().forEach(ClusterFaultInjector::rebootNode);
       case UNSAVED_CHANGES -> active.leaveUnsavedChanges(listPeerIndexes(nodeIndex));
       case SLOW_NODE -> active.delayMessages(nodeIndex, Duration.ofMillis(random.nextInt(20, 300)));
       case EXPIRED_DEADLINES -> active.delayMessagesPastTimeouts();

@@ -1,7 +1,7 @@
 package io.purgedb.system.recorder;
 
-import io.purgedb.system.history.History;
-import io.purgedb.system.history.Revision;
+import io.purgedb.system.history.RecordedHistory;
+import io.purgedb.system.history.RecordedRevision;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -20,7 +20,7 @@ import tools.jackson.databind.node.ObjectNode;
  * <p>Writes go to a window of keys that advances with them. Most keys behind the window are only
  * read and replayed, so whatever state a fault left in them stays visible until the end of the run.
  */
-final class KeySpace {
+final class ContendedKeys {
   static final int GROUP_SIZE = 8;
   static final int PARTITION_SIZE = 2 * GROUP_SIZE;
 
@@ -60,7 +60,9 @@ final class KeySpace {
 
   private static List<String> listAlignedIds(int key, int keyCount) {
     int firstKey = key - key % keyCount;
-    return IntStream.range(firstKey, firstKey + keyCount).mapToObj(KeySpace::formatId).toList();
+    return IntStream.range(firstKey, firstKey + keyCount)
+        .mapToObj(ContendedKeys::formatId)
+        .toList();
   }
 
   static ObjectNode createBody(int key, String writeId) {
@@ -68,7 +70,7 @@ final class KeySpace {
         .createObjectNode()
         .put("_id", formatId(key))
         .put("write", writeId)
-        .put("subject", History.SUBJECT_PREFIX + writeId)
+        .put("subject", RecordedHistory.SUBJECT_PREFIX + writeId)
         .put("group", formatGroupTerm(key));
   }
 
@@ -83,7 +85,8 @@ final class KeySpace {
     } else {
       revisions.withArray("/ids").set(0, hash);
     }
-    return body.put("_rev", new Revision(revisions.required("start").intValue(), hash).toString())
+    return body.put(
+            "_rev", new RecordedRevision(revisions.required("start").intValue(), hash).toString())
         .set("_revisions", revisions);
   }
 

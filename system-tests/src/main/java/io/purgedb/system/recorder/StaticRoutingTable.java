@@ -18,8 +18,8 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
 
 /** The table of docs/routing.md. It is never refreshed, so it is stale after the first move. */
-record RoutingTable(JsonNode table, Map<Integer, HttpEndpoint> endpointByNodeId) {
-  static RoutingTable fetchTable(List<HttpEndpoint> endpoints, String databasePath) {
+record StaticRoutingTable(JsonNode table, Map<Integer, HttpEndpoint> endpointByNodeId) {
+  static StaticRoutingTable fetchTable(List<HttpEndpoint> endpoints, String databasePath) {
     Map<Integer, HttpEndpoint> endpointByNodeId = new HashMap<>();
     JsonNode table = MissingNode.getInstance();
     for (HttpEndpoint endpoint : endpoints) {
@@ -31,7 +31,7 @@ record RoutingTable(JsonNode table, Map<Integer, HttpEndpoint> endpointByNodeId)
               .expectStatus(200);
       endpointByNodeId.put(table.required("node").intValue(), endpoint);
     }
-    return new RoutingTable(table, endpointByNodeId);
+    return new StaticRoutingTable(table, endpointByNodeId);
   }
 
   boolean isPartitioned() {

@@ -34,7 +34,7 @@ import java.util.function.Supplier;
  * Sends requests to a node's coordinator and records the responses. A future yields whether the
  * request succeeded; a read or query may only fail with a 5xx status.
  */
-public final class SimulatedClient {
+public final class WorkloadClient {
   private static final String DESIGN_ID = "_design/search";
   private static final String INDEX_NAME = "text";
   private static final int SEARCH_LIMIT = 200;
@@ -45,7 +45,7 @@ public final class SimulatedClient {
   private String feedToken = "0";
   private boolean isReadingFeed;
 
-  public SimulatedClient(SimulatedCluster cluster, History history) {
+  public WorkloadClient(SimulatedCluster cluster, History history) {
     this.cluster = cluster;
     this.history = history;
   }

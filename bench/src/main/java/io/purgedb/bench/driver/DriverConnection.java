@@ -1,9 +1,9 @@
 package io.purgedb.bench.driver;
 
 /** A connection that carries one request at a time. */
-public interface Connection {
+public interface DriverConnection {
   /** Sends a request. The listener then receives {@code onResponse} or {@code onClosed}. */
-  void send(Request request);
+  void send(DriverRequest request);
 
   /** Closes the connection; the listener receives {@code reason}. */
   void close(String reason);
@@ -13,7 +13,7 @@ public interface Connection {
     /** The connection accepts a request: it was established, or has delivered a response. */
     void onReady();
 
-    void onResponse(Response response);
+    void onResponse(DriverResponse response);
 
     /** The last event: the connection was closed or could not be established. */
     void onClosed(String reason);

@@ -1,6 +1,6 @@
 package io.purgedb.system.history;
 
-import io.purgedb.system.history.Exchange.Outcome;
+import io.purgedb.system.history.RecordedExchange.Outcome;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,20 +10,20 @@ import org.jspecify.annotations.Nullable;
  * @param parent null for a create
  * @param revision the result; null unless the edit is saved
  */
-public record Edit(
-    Exchange exchange,
+public record RecordedEdit(
+    RecordedExchange exchange,
     Outcome outcome,
     @Nullable String writeId,
-    @Nullable Revision parent,
+    @Nullable RecordedRevision parent,
     boolean isDeletion,
-    @Nullable Revision revision) {
+    @Nullable RecordedRevision revision) {
 
   public boolean isReplicated() {
-    return exchange.kind() == Exchange.Kind.CONFLICT;
+    return exchange.kind() == RecordedExchange.Kind.CONFLICT;
   }
 
   /** Returns whether the edit may have been stored before {@code other} ended. */
-  public boolean mayAffect(Exchange other) {
+  public boolean mayAffect(RecordedExchange other) {
     return outcome != Outcome.REFUSED && !other.precedes(exchange);
   }
 }

@@ -8,8 +8,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param writeId the member {@code write} in the body of the first leaf, if the response shows it
  */
-public record Observation(
-    Exchange exchange, Scope scope, List<Revision> leaves, @Nullable String writeId) {
+public record DocumentObservation(
+    RecordedExchange exchange,
+    Scope scope,
+    List<RecordedRevision> leaves,
+    @Nullable String writeId) {
 
   /** Which leaves the response must contain. */
   public enum Scope {

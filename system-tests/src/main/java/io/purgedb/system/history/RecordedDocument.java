@@ -1,6 +1,6 @@
 package io.purgedb.system.history;
 
-import io.purgedb.system.history.Exchange.Outcome;
+import io.purgedb.system.history.RecordedExchange.Outcome;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -13,34 +13,37 @@ import org.jspecify.annotations.Nullable;
  * The edits, purges and observations of one id, and the part of its revision tree that they reveal.
  * Methods named {@code may...} answer true when the history cannot exclude the possibility.
  */
-public final class DocumentHistory {
+public final class RecordedDocument {
   private final String id;
-  private final List<Edit> edits = new ArrayList<>();
+  private final List<RecordedEdit> edits = new ArrayList<>();
   private final List<Purge> purges = new ArrayList<>();
-  private final List<Exchange> replays = new ArrayList<>();
-  private final List<Exchange> downloads = new ArrayList<>();
-  private final List<Observation> observations = new ArrayList<>();
-  private final Map<Revision, Revision> parentByRevision = new HashMap<>();
-  private final Map<String, Edit> editByWriteId = new HashMap<>();
-  private final Map<Revision, Edit> creatorByRevision = new HashMap<>();
-  private final Map<Revision, Exchange> firstSaveByRevision = new TreeMap<>();
-  private final Map<Revision, Exchange> firstReadByRevision = new TreeMap<>();
+  private final List<RecordedExchange> replays = new ArrayList<>();
+  private final List<RecordedExchange> downloads = new ArrayList<>();
+  private final List<DocumentObservation> observations = new ArrayList<>();
+  private final Map<RecordedRevision, RecordedRevision> parentByRevision = new HashMap<>();
+  private final Map<String, RecordedEdit> editByWriteId = new HashMap<>();
+  private final Map<RecordedRevision, RecordedEdit> creatorByRevision = new HashMap<>();
+  private final Map<RecordedRevision, RecordedExchange> firstSaveByRevision = new TreeMap<>();
+  private final Map<RecordedRevision, RecordedExchange> firstReadByRevision = new TreeMap<>();
 
-  DocumentHistory(String id) {
+  RecordedDocument(String id) {
     this.id = id;
   }
 
-  void addEdit(Edit edit) {
+  void addEdit(RecordedEdit edit) {
     edits.add(edit);
     if (edit.writeId() != null) {
       editByWriteId.put(edit.writeId(), edit);
     }
-    Revision revision = edit.revision();
+    RecordedRevision revision = edit.revision();
     if (revision != null) {
-      firstSaveByRevision.merge(revision, edit.exchange(), DocumentHistory::selectEarlier);
+      firstSaveByRevision.merge(revision, edit.exchange(), RecordedDocument::selectEarlier);
       observations.add(
-          new Observation(
-              edit.exchange(), Observation.Scope.SOME_LEAVES, List.of(revision), edit.writeId()));
+          new DocumentObservation(
+              edit.exchange(),
+              DocumentObservation.Scope.SOME_LEAVES,
+              List.of(revision),
+              edit.writeId()));
       if (edit.parent() != null) {
         addParent(revision, edit.parent());
       }
@@ -51,33 +54,33 @@ public final class DocumentHistory {
     purges.add(purge);
   }
 
-  void addReplay(Exchange exchange) {
+  void addReplay(RecordedExchange exchange) {
     replays.add(exchange);
   }
 
-  void addDownload(Exchange exchange) {
+  void addDownload(RecordedExchange exchange) {
     downloads.add(exchange);
   }
 
-  void addObservation(Observation observation) {
+  void addObservation(DocumentObservation observation) {
     observations.add(observation);
     if (observation.isDocumentRead()) {
-      for (Revision leaf : observation.leaves()) {
-        firstReadByRevision.merge(leaf, observation.exchange(), DocumentHistory::selectEarlier);
+      for (RecordedRevision leaf : observation.leaves()) {
+        firstReadByRevision.merge(leaf, observation.exchange(), RecordedDocument::selectEarlier);
       }
     }
   }
 
-  void addParent(Revision revision, Revision parent) {
+  void addParent(RecordedRevision revision, RecordedRevision parent) {
     parentByRevision.putIfAbsent(revision, parent);
   }
 
   /** Identifies revisions by their bodies, which also resolves edits with an unknown outcome. */
   void resolveCreators() {
-    for (Observation observation : observations) {
-      Edit edit = findEdit(observation.writeId());
+    for (DocumentObservation observation : observations) {
+      RecordedEdit edit = findEdit(observation.writeId());
       if (edit != null) {
-        Revision revision = observation.leaves().getFirst();
+        RecordedRevision revision = observation.leaves().getFirst();
         creatorByRevision.putIfAbsent(revision, edit);
         if (edit.parent() != null) {
           addParent(revision, edit.parent());
@@ -90,7 +93,7 @@ public final class DocumentHistory {
     return id;
   }
 
-  public List<Edit> getEdits() {
+  public List<RecordedEdit> getEdits() {
     return edits;
   }
 
@@ -98,62 +101,62 @@ public final class DocumentHistory {
     return purges;
   }
 
-  public List<Exchange> getReplays() {
+  public List<RecordedExchange> getReplays() {
     return replays;
   }
 
-  public List<Exchange> getDownloads() {
+  public List<RecordedExchange> getDownloads() {
     return downloads;
   }
 
   /** Includes the revisions in the responses to writes and purges. */
-  public List<Observation> getObservations() {
+  public List<DocumentObservation> getObservations() {
     return observations;
   }
 
   /** Returns, for each saved revision, the first exchange that acknowledged it. */
-  public Map<Revision, Exchange> getFirstSaves() {
+  public Map<RecordedRevision, RecordedExchange> getFirstSaves() {
     return firstSaveByRevision;
   }
 
   /** Returns, for each revision that a document read returned, the first such read. */
-  public Map<Revision, Exchange> getFirstReads() {
+  public Map<RecordedRevision, RecordedExchange> getFirstReads() {
     return firstReadByRevision;
   }
 
-  public @Nullable Edit findEdit(@Nullable String writeId) {
+  public @Nullable RecordedEdit findEdit(@Nullable String writeId) {
     return writeId == null ? null : editByWriteId.get(writeId);
   }
 
   /** Returns the edit whose body the revision has, or null if no response showed a body. */
-  public @Nullable Edit findCreator(Revision revision) {
+  public @Nullable RecordedEdit findCreator(RecordedRevision revision) {
     return creatorByRevision.get(revision);
   }
 
   /** Returns {@code revision} and its known ancestors, newest first. */
-  public Stream<Revision> streamLineage(Revision revision) {
+  public Stream<RecordedRevision> streamLineage(RecordedRevision revision) {
     return Stream.iterate(revision, current -> current != null, parentByRevision::get);
   }
 
   /** Returns whether {@code revision} is known to be {@code ancestor} or a descendant of it. */
-  public boolean descendsFrom(Revision revision, Revision ancestor) {
+  public boolean descendsFrom(RecordedRevision revision, RecordedRevision ancestor) {
     return ancestor.equals(findAncestor(revision, ancestor.generation()));
   }
 
-  public boolean mayDescendFrom(Revision revision, Revision ancestor) {
-    Revision candidate = findAncestor(revision, ancestor.generation());
+  public boolean mayDescendFrom(RecordedRevision revision, RecordedRevision ancestor) {
+    RecordedRevision candidate = findAncestor(revision, ancestor.generation());
     return candidate == null || candidate.equals(ancestor);
   }
 
   /** Returns whether a saved write or a document read showed the revision before {@code other}. */
-  public boolean isConfirmedBefore(Revision revision, Exchange other) {
-    Exchange save = firstSaveByRevision.get(revision);
-    Exchange read = firstReadByRevision.get(revision);
+  public boolean isConfirmedBefore(RecordedRevision revision, RecordedExchange other) {
+    RecordedExchange save = firstSaveByRevision.get(revision);
+    RecordedExchange read = firstReadByRevision.get(revision);
     return (save != null && save.precedes(other)) || (read != null && read.precedes(other));
   }
 
   /** Returns whether a child of {@code revision} was saved before {@code other} started. */
-  public boolean isSupersededBefore(Revision revision, Exchange other) {
+  public boolean isSupersededBefore(RecordedRevision revision, RecordedExchange other) {
     return edits.stream()
         .anyMatch(
             edit ->
@@ -163,12 +166,12 @@ public final class DocumentHistory {
   }
 
   /** Returns whether a purge may have removed {@code revision} before {@code other} ended. */
-  public boolean mayBePurged(Revision revision, Exchange other) {
+  public boolean mayBePurged(RecordedRevision revision, RecordedExchange other) {
     return purges.stream().anyMatch(purge -> purge.mayAffect(other) && mayCover(purge, revision));
   }
 
   /** Returns whether the revision's branch may end in a tombstone when {@code other} ends. */
-  public boolean mayBeDeleted(Revision revision, Exchange other) {
+  public boolean mayBeDeleted(RecordedRevision revision, RecordedExchange other) {
     return edits.stream()
         .filter(edit -> edit.isDeletion() && edit.mayAffect(other))
         .anyMatch(
@@ -179,7 +182,7 @@ public final class DocumentHistory {
   }
 
   /** Returns whether {@code revision} is certainly a live leaf throughout {@code exchange}. */
-  public boolean isCertainlyLeaf(Revision revision, Exchange exchange) {
+  public boolean isCertainlyLeaf(RecordedRevision revision, RecordedExchange exchange) {
     return isConfirmedBefore(revision, exchange)
         && !mayBePurged(revision, exchange)
         && !mayBeDeleted(revision, exchange)
@@ -187,17 +190,17 @@ public final class DocumentHistory {
             .noneMatch(edit -> revision.equals(edit.parent()) && edit.mayAffect(exchange));
   }
 
-  private boolean mayCreate(Edit edit, Revision parent, Revision revision) {
+  private boolean mayCreate(RecordedEdit edit, RecordedRevision parent, RecordedRevision revision) {
     return edit.outcome() == Outcome.SAVED
         ? revision.equals(edit.revision())
         : revision.generation() == parent.generation() + 1 && mayDescendFrom(revision, parent);
   }
 
-  private boolean mayCover(Purge purge, Revision revision) {
+  private boolean mayCover(Purge purge, RecordedRevision revision) {
     if (purge.named().stream().anyMatch(named -> mayDescendFrom(named, revision))) {
       return true;
     }
-    Edit creator = findCreator(revision);
+    RecordedEdit creator = findCreator(revision);
     if (creator != null && purge.isSavedBefore(creator.exchange())) {
       return false;
     }
@@ -211,15 +214,15 @@ public final class DocumentHistory {
   }
 
   /** Returns the newest member of the lineage at or below the generation, or null if unknown. */
-  private @Nullable Revision findAncestor(Revision revision, int generation) {
-    Revision current = revision;
+  private @Nullable RecordedRevision findAncestor(RecordedRevision revision, int generation) {
+    RecordedRevision current = revision;
     while (current != null && current.generation() > generation) {
       current = parentByRevision.get(current);
     }
     return current;
   }
 
-  private static Exchange selectEarlier(Exchange first, Exchange second) {
+  private static RecordedExchange selectEarlier(RecordedExchange first, RecordedExchange second) {
     return first.endMicros() <= second.endMicros() ? first : second;
   }
 }

@@ -1,9 +1,9 @@
 package io.purgedb.system.history;
 
 import io.purgedb.system.harness.Reply;
-import io.purgedb.system.history.Exchange.Kind;
-import io.purgedb.system.history.Exchange.Outcome;
-import io.purgedb.system.history.Observation.Scope;
+import io.purgedb.system.history.DocumentObservation.Scope;
+import io.purgedb.system.history.RecordedExchange.Kind;
+import io.purgedb.system.history.RecordedExchange.Outcome;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -20,7 +20,7 @@ import tools.jackson.databind.MappingIterator;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The exchanges of a run, interpreted as docs/api.md and docs/queries.md specify. */
-public final class History {
+public final class RecordedHistory {
   public static final String DESIGN_ID = "_design/search";
   public static final String JSON_INDEX_ID = "_design/groups";
 
@@ -30,13 +30,13 @@ public final class History {
   /** A body's member {@code subject} is this prefix and the {@code write} that introduced it. */
   public static final String SUBJECT_PREFIX = "subject";
 
-  private final List<Exchange> exchanges;
-  private final List<Exchange> alonePeriods;
-  private final Map<String, List<Exchange>> receiptsByOrderId;
-  private final Map<String, DocumentHistory> documentById = new TreeMap<>();
+  private final List<RecordedExchange> exchanges;
+  private final List<RecordedExchange> alonePeriods;
+  private final Map<String, List<RecordedExchange>> receiptsByOrderId;
+  private final Map<String, RecordedDocument> documentById = new TreeMap<>();
 
   /** The exchanges of each client must be in the order in which it sent them. */
-  public History(List<Exchange> exchanges) {
+  public RecordedHistory(List<RecordedExchange> exchanges) {
     this.exchanges = exchanges;
     alonePeriods =
         listExchanges(Kind.NODE_STATE).stream()
@@ -47,45 +47,45 @@ public final class History {
             .toList();
     receiptsByOrderId =
         listExchanges(Kind.RECEIPT).stream()
-            .collect(Collectors.groupingBy(Exchange::parseLastSegment));
+            .collect(Collectors.groupingBy(RecordedExchange::parseLastSegment));
     exchanges.forEach(this::addExchange);
-    documentById.values().forEach(DocumentHistory::resolveCreators);
+    documentById.values().forEach(RecordedDocument::resolveCreators);
     listExchanges(Kind.SELECTOR_ORDER).forEach(this::addSelectorOrder);
   }
 
-  /** Reads a file with one {@link Exchange} per line, as JSON. */
-  public static History readFile(Path file) {
-    try (MappingIterator<Exchange> lines =
-        JsonMapper.shared().readerFor(Exchange.class).readValues(file)) {
-      return new History(lines.readAll());
+  /** Reads a file with one {@link RecordedExchange} per line, as JSON. */
+  public static RecordedHistory readFile(Path file) {
+    try (MappingIterator<RecordedExchange> lines =
+        JsonMapper.shared().readerFor(RecordedExchange.class).readValues(file)) {
+      return new RecordedHistory(lines.readAll());
     }
   }
 
-  public List<Exchange> getExchanges() {
+  public List<RecordedExchange> getExchanges() {
     return exchanges;
   }
 
-  public Collection<DocumentHistory> getDocuments() {
+  public Collection<RecordedDocument> getDocuments() {
     return documentById.values();
   }
 
-  public List<Exchange> listExchanges(Kind kind) {
+  public List<RecordedExchange> listExchanges(Kind kind) {
     return exchanges.stream().filter(exchange -> exchange.kind() == kind).toList();
   }
 
   /** Returns the requests for the receipt of an accepted order, in the order of their sending. */
-  public List<Exchange> listReceipts(Exchange order) {
+  public List<RecordedExchange> listReceipts(RecordedExchange order) {
     return receiptsByOrderId.getOrDefault(order.response().required("id").stringValue(), List.of());
   }
 
   /** Returns the first receipt of an accepted order that has the state {@code erased}. */
-  public Optional<Exchange> findErasedReceipt(Exchange order) {
+  public Optional<RecordedExchange> findErasedReceipt(RecordedExchange order) {
     return listReceipts(order).stream()
         .filter(receipt -> receipt.response().path("state").asString().equals("erased"))
         .findFirst();
   }
 
-  public static String parseSelectedSubject(Exchange selectorOrder) {
+  public static String parseSelectedSubject(RecordedExchange selectorOrder) {
     return selectorOrder.request().requiredAt("/selector/subject").stringValue();
   }
 
@@ -95,7 +95,7 @@ public final class History {
   }
 
   /** Returns the leaves of a row of {@code _changes}. */
-  public static List<Revision> parseChangedLeaves(JsonNode row) {
+  public static List<RecordedRevision> parseChangedLeaves(JsonNode row) {
     return row.required("changes")
         .valueStream()
         .map(change -> parseRevision(change.required("rev")))
@@ -103,14 +103,15 @@ public final class History {
   }
 
   /** Returns the leaves of a document that was read with its conflicts, the winner first. */
-  public static List<Revision> parseLeaves(JsonNode document) {
-    List<Revision> leaves = new ArrayList<>(List.of(parseRevision(document.required("_rev"))));
+  public static List<RecordedRevision> parseLeaves(JsonNode document) {
+    List<RecordedRevision> leaves =
+        new ArrayList<>(List.of(parseRevision(document.required("_rev"))));
     leaves.addAll(parseRevisions(document.path("_conflicts")));
     leaves.addAll(parseRevisions(document.path("_deleted_conflicts")));
     return leaves;
   }
 
-  private void addExchange(Exchange exchange) {
+  private void addExchange(RecordedExchange exchange) {
     JsonNode request = exchange.request();
     JsonNode response = exchange.response();
     switch (exchange.kind()) {
@@ -170,10 +171,10 @@ public final class History {
     }
   }
 
-  private void addEdit(Exchange exchange, JsonNode body, Outcome outcome, JsonNode result) {
+  private void addEdit(RecordedExchange exchange, JsonNode body, Outcome outcome, JsonNode result) {
     getDocument(body.required("_id").stringValue())
         .addEdit(
-            new Edit(
+            new RecordedEdit(
                 exchange,
                 outcome,
                 findWriteId(body),
@@ -182,22 +183,22 @@ public final class History {
                 outcome == Outcome.SAVED ? parseRevision(result.required("rev")) : null));
   }
 
-  private void addDeletion(Exchange exchange) {
+  private void addDeletion(RecordedExchange exchange) {
     Outcome outcome = exchange.getOutcome();
-    Revision parent = Revision.parse(exchange.getParameter("rev"));
-    Revision revision =
+    RecordedRevision parent = RecordedRevision.parse(exchange.getParameter("rev"));
+    RecordedRevision revision =
         outcome == Outcome.SAVED ? parseRevision(exchange.response().required("rev")) : null;
     getDocument(exchange.ids().getFirst())
-        .addEdit(new Edit(exchange, outcome, null, parent, true, revision));
+        .addEdit(new RecordedEdit(exchange, outcome, null, parent, true, revision));
   }
 
-  private void addConflict(Exchange exchange, JsonNode body) {
+  private void addConflict(RecordedExchange exchange, JsonNode body) {
     // Only a refused document has a row.
     Outcome outcome = exchange.response().has(0) ? Outcome.REFUSED : exchange.getOutcome();
-    List<Revision> lineage = parseLineage(body);
+    List<RecordedRevision> lineage = parseLineage(body);
     getDocument(exchange.ids().getFirst())
         .addEdit(
-            new Edit(
+            new RecordedEdit(
                 exchange,
                 outcome,
                 findWriteId(body),
@@ -206,9 +207,9 @@ public final class History {
                 outcome == Outcome.SAVED ? lineage.getFirst() : null));
   }
 
-  private void addPurge(Exchange exchange, String id) {
-    DocumentHistory document = getDocument(id);
-    List<Revision> removed = parseRevisions(exchange.response().path("purged").path(id));
+  private void addPurge(RecordedExchange exchange, String id) {
+    RecordedDocument document = getDocument(id);
+    List<RecordedRevision> removed = parseRevisions(exchange.response().path("purged").path(id));
     document.addPurge(
         new Purge(
             exchange,
@@ -216,14 +217,14 @@ public final class History {
             removed,
             mayHaveQuorum(exchange)));
     if (exchange.getOutcome() == Outcome.SAVED) {
-      List<Revision> remaining =
+      List<RecordedRevision> remaining =
           parseRevisions(exchange.response().required("remaining").required(id));
-      document.addObservation(new Observation(exchange, Scope.SOME_LEAVES, removed, null));
-      document.addObservation(new Observation(exchange, Scope.ALL_LEAVES, remaining, null));
+      document.addObservation(new DocumentObservation(exchange, Scope.SOME_LEAVES, removed, null));
+      document.addObservation(new DocumentObservation(exchange, Scope.ALL_LEAVES, remaining, null));
     }
   }
 
-  private boolean mayHaveQuorum(Exchange request) {
+  private boolean mayHaveQuorum(RecordedExchange request) {
     return alonePeriods.stream()
         .noneMatch(
             period ->
@@ -232,8 +233,8 @@ public final class History {
                     && !period.precedes(request));
   }
 
-  private void addErasureOrder(Exchange order) {
-    Exchange purge = convertToPurge(order);
+  private void addErasureOrder(RecordedExchange order) {
+    RecordedExchange purge = convertToPurge(order);
     order.ids().forEach(id -> getDocument(id).addPurge(Purge.createWildcard(purge)));
   }
 
@@ -241,14 +242,15 @@ public final class History {
    * An order purges the document if the selected body is a leaf, and spares it if that body was
    * superseded before. If the history proves neither, the outcome is unknown.
    */
-  private void addSelectorOrder(Exchange order) {
-    DocumentHistory document = getDocument(order.ids().getFirst());
-    Edit edit = document.findEdit(parseSelectedSubject(order).substring(SUBJECT_PREFIX.length()));
-    Revision revision = edit == null ? null : edit.revision();
+  private void addSelectorOrder(RecordedExchange order) {
+    RecordedDocument document = getDocument(order.ids().getFirst());
+    RecordedEdit edit =
+        document.findEdit(parseSelectedSubject(order).substring(SUBJECT_PREFIX.length()));
+    RecordedRevision revision = edit == null ? null : edit.revision();
     if (revision != null && document.isSupersededBefore(revision, order)) {
       return;
     }
-    Exchange purge = convertToPurge(order);
+    RecordedExchange purge = convertToPurge(order);
     if (purge.getOutcome() == Outcome.SAVED
         && (revision == null || !document.isCertainlyLeaf(revision, purge))) {
       purge = purge.withEnd(purge.endMicros(), Reply.NO_RESPONSE);
@@ -257,7 +259,7 @@ public final class History {
   }
 
   /** An order is a purge with "*" that lasts until a receipt says that it is saved. */
-  private Exchange convertToPurge(Exchange order) {
+  private RecordedExchange convertToPurge(RecordedExchange order) {
     if (order.status() != 202) {
       return order;
     }
@@ -271,55 +273,55 @@ public final class History {
   }
 
   /** Adds the rows of {@code open_revs=all}, or of one document in {@code _bulk_get}. */
-  private void addLeaves(Exchange exchange, String id, JsonNode rows) {
-    DocumentHistory document = getDocument(id);
-    List<Revision> leaves = new ArrayList<>();
+  private void addLeaves(RecordedExchange exchange, String id, JsonNode rows) {
+    RecordedDocument document = getDocument(id);
+    List<RecordedRevision> leaves = new ArrayList<>();
     for (JsonNode row : rows) {
       if (row.has("ok")) {
         JsonNode body = row.required("ok");
         leaves.add(parseRevision(body.required("_rev")));
         document.addObservation(
-            new Observation(
+            new DocumentObservation(
                 exchange, Scope.SOME_LEAVES, List.of(leaves.getLast()), findWriteId(body)));
         addLineage(document, body);
       }
     }
-    document.addObservation(new Observation(exchange, Scope.ALL_LEAVES, leaves, null));
+    document.addObservation(new DocumentObservation(exchange, Scope.ALL_LEAVES, leaves, null));
   }
 
-  private void addDownload(Exchange exchange) {
-    DocumentHistory document = getDocument(exchange.ids().getFirst());
+  private void addDownload(RecordedExchange exchange) {
+    RecordedDocument document = getDocument(exchange.ids().getFirst());
     document.addDownload(exchange);
     if (exchange.status() == 200) {
-      List<Revision> leaves = List.of(Revision.parse(exchange.getParameter("rev")));
-      document.addObservation(new Observation(exchange, Scope.SOME_LEAVES, leaves, null));
+      List<RecordedRevision> leaves = List.of(RecordedRevision.parse(exchange.getParameter("rev")));
+      document.addObservation(new DocumentObservation(exchange, Scope.SOME_LEAVES, leaves, null));
     }
   }
 
-  private static void addLineage(DocumentHistory document, JsonNode body) {
-    List<Revision> lineage = parseLineage(body);
+  private static void addLineage(RecordedDocument document, JsonNode body) {
+    List<RecordedRevision> lineage = parseLineage(body);
     for (int index = 1; index < lineage.size(); index++) {
       document.addParent(lineage.get(index - 1), lineage.get(index));
     }
   }
 
-  private void addRead(Exchange exchange) {
-    DocumentHistory document = getDocument(exchange.ids().getFirst());
+  private void addRead(RecordedExchange exchange) {
+    RecordedDocument document = getDocument(exchange.ids().getFirst());
     JsonNode body = exchange.response();
     boolean isComplete = exchange.kind() == Kind.READ;
     if (exchange.status() == 200) {
       Scope scope = isComplete ? Scope.ALL_LEAVES : Scope.SOME_LEAVES;
       document.addObservation(
-          new Observation(exchange, scope, parseLeaves(body), findWriteId(body)));
+          new DocumentObservation(exchange, scope, parseLeaves(body), findWriteId(body)));
       addLineage(document, body);
     } else if (exchange.status() == 404 && isComplete) {
       boolean isDeleted = body.path("reason").asString().equals("deleted");
       Scope scope = isDeleted ? Scope.LIVE_WINNER : Scope.ALL_LEAVES;
-      document.addObservation(new Observation(exchange, scope, List.of(), null));
+      document.addObservation(new DocumentObservation(exchange, scope, List.of(), null));
     }
   }
 
-  private void addWinners(Exchange exchange, String arrayName, String revisionPointer) {
+  private void addWinners(RecordedExchange exchange, String arrayName, String revisionPointer) {
     if (exchange.status() != 200) {
       return;
     }
@@ -331,50 +333,52 @@ public final class History {
       absentIds.remove(id);
       JsonNode body = row.has("doc") ? row.required("doc") : row;
       String writeId = isWriteSearch ? exchange.getParameter("q") : findWriteId(body);
-      List<Revision> leaves = List.of(parseRevision(row.requiredAt(revisionPointer)));
-      getDocument(id).addObservation(new Observation(exchange, scope, leaves, writeId));
+      List<RecordedRevision> leaves = List.of(parseRevision(row.requiredAt(revisionPointer)));
+      getDocument(id).addObservation(new DocumentObservation(exchange, scope, leaves, writeId));
     }
     absentIds.forEach(
-        id -> getDocument(id).addObservation(new Observation(exchange, scope, List.of(), null)));
+        id ->
+            getDocument(id)
+                .addObservation(new DocumentObservation(exchange, scope, List.of(), null)));
   }
 
-  private void addChange(Exchange exchange, JsonNode row) {
+  private void addChange(RecordedExchange exchange, JsonNode row) {
     String id = row.required("id").stringValue();
     if (DESIGN_IDS.contains(id)) {
       return;
     }
-    DocumentHistory document = getDocument(id);
+    RecordedDocument document = getDocument(id);
     document.addObservation(
-        new Observation(exchange, Scope.ALL_LEAVES, parseChangedLeaves(row), null));
+        new DocumentObservation(exchange, Scope.ALL_LEAVES, parseChangedLeaves(row), null));
     JsonNode body = row.required("doc");
-    List<Revision> winner = List.of(parseRevision(body.required("_rev")));
+    List<RecordedRevision> winner = List.of(parseRevision(body.required("_rev")));
     document.addObservation(
-        new Observation(exchange, Scope.SOME_LEAVES, winner, findWriteId(body)));
+        new DocumentObservation(exchange, Scope.SOME_LEAVES, winner, findWriteId(body)));
   }
 
-  private DocumentHistory getDocument(String id) {
-    return documentById.computeIfAbsent(id, DocumentHistory::new);
+  private RecordedDocument getDocument(String id) {
+    return documentById.computeIfAbsent(id, RecordedDocument::new);
   }
 
   private static @Nullable String findWriteId(JsonNode body) {
     return body.has("write") ? body.required("write").stringValue() : null;
   }
 
-  private static List<Revision> parseLineage(JsonNode body) {
-    List<Revision> lineage = new ArrayList<>();
+  private static List<RecordedRevision> parseLineage(JsonNode body) {
+    List<RecordedRevision> lineage = new ArrayList<>();
     for (JsonNode hash : body.at("/_revisions/ids")) {
       lineage.add(
-          new Revision(
+          new RecordedRevision(
               body.at("/_revisions/start").intValue() - lineage.size(), hash.stringValue()));
     }
     return lineage;
   }
 
-  private static List<Revision> parseRevisions(JsonNode array) {
-    return array.valueStream().map(History::parseRevision).toList();
+  private static List<RecordedRevision> parseRevisions(JsonNode array) {
+    return array.valueStream().map(RecordedHistory::parseRevision).toList();
   }
 
-  private static Revision parseRevision(JsonNode text) {
-    return Revision.parse(text.stringValue());
+  private static RecordedRevision parseRevision(JsonNode text) {
+    return RecordedRevision.parse(text.stringValue());
   }
 }

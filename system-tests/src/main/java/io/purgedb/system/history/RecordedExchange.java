@@ -15,7 +15,7 @@ import tools.jackson.databind.JsonNode;
  * @param ids the documents that the request names, or that are in the range of the query; or the
  *     user that it concerns
  */
-public record Exchange(
+public record RecordedExchange(
     Kind kind,
     int clientIndex,
     int finalRound,
@@ -49,7 +49,7 @@ public record Exchange(
     OPEN_REVS(200, 404),
     /** {@code _bulk_get} of all leaves of the {@code ids}. */
     BULK_GET(200),
-    /** A download of an {@link Attachment} that a read had shown in that revision. */
+    /** A download of an {@link GeneratedAttachment} that a read had shown in that revision. */
     ATTACHMENT(200, 404),
     ALL_DOCS(200),
     /** {@code _find} of a value that every revision of the {@code ids} has, with a JSON index. */
@@ -148,13 +148,13 @@ public record Exchange(
   }
 
   /** Returns whether this exchange ended before {@code other} started. */
-  public boolean precedes(Exchange other) {
+  public boolean precedes(RecordedExchange other) {
     return endMicros < other.startMicros;
   }
 
   /** Returns a copy that ends at {@code newEndMicros} with {@code newStatus}. */
-  Exchange withEnd(long newEndMicros, int newStatus) {
-    return new Exchange(
+  RecordedExchange withEnd(long newEndMicros, int newStatus) {
+    return new RecordedExchange(
         kind,
         clientIndex,
         finalRound,
