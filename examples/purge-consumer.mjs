@@ -1,6 +1,6 @@
 // @ts-check
 // Mirrors a database into one JSON file, and removes purged documents from it. Each run catches up
-// and exits; run it every few seconds. See docs/erasure.md. Needs Node.js 20.
+// and exits; run it every few seconds. See docs/reference/erasure.md. Needs Node.js 20.
 //
 //   PURGEDB_ADMIN_PASSWORD=... node purge-consumer.mjs DATABASE_URL CONSUMER_NAME MIRROR_FILE
 

@@ -1,7 +1,7 @@
 # Read latency through faults
 
 The goal is a read p99 of 50 ms in every second while a split heals, a node fails or the nodes change. The first
-seconds of a heal were at 450 to 700 ms. `docs/testing.md` and `docs/topology.md` have the current figures.
+seconds of a heal were at 450 to 700 ms. `measurements.md` has the later figures.
 
 All runs used 14 vCPUs of a shared 32-vCPU guest, for three nodes of 2 workers, the generator and the proxies. The host
 took between 0 and 4.8 of those cores in a second, and closed-loop throughput varied between 39,000 and 84,000 requests/s within

@@ -1,4 +1,4 @@
-# Example Prometheus alert rules. They expect the scrape job "purgedb"; see docs/monitoring.md.
+# Example Prometheus alert rules. They expect the scrape job "purgedb"; see docs/guide/monitoring.md.
 groups:
   - name: purgedb
     rules:

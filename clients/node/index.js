@@ -1,6 +1,6 @@
 'use strict';
 
-// The client side of docs/routing.md.
+// The client side of docs/reference/routing.md.
 
 const { createHash, randomInt } = require('node:crypto');
 const querystring = require('node:querystring');

@@ -6,8 +6,8 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Assigns document ids to shards; see {@code docs/routing.md}. The parameters are part of a
- * database's <em>hash key</em>, so they are immutable and go wherever its purge registry goes:
+ * Assigns document ids to shards; see {@code docs/reference/routing.md}. The parameters are part of
+ * a database's <em>hash key</em>, so they are immutable and go wherever its purge registry goes:
  *
  * <ol>
  *   <li>16 secret bytes, from which {@link DocumentKey}s are computed.

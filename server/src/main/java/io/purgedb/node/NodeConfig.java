@@ -9,8 +9,9 @@ import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
- * The validated settings of {@code node.yaml}, described in {@code docs/configuration.md}. Each
- * constructor throws {@link ConfigException} for an invalid value.
+ * The validated settings of {@code node.yaml}, described in {@code
+ * docs/reference/configuration.md}. Each constructor throws {@link ConfigException} for an invalid
+ * value.
  *
  * @param dataDirectory absolute, or relative to the directory of {@code node.yaml}
  * @param pidFile absolute, or relative to the directory of {@code node.yaml}

@@ -4,8 +4,9 @@ import java.util.List;
 import java.util.regex.Pattern;
 
 /**
- * The {@code security} section of {@code node.yaml}, described in {@code docs/security.md}. A file
- * name is relative to the directory of {@code node.yaml}, and empty if TLS is off.
+ * The {@code security} section of {@code node.yaml}, described in {@code
+ * docs/reference/security.md}. A file name is relative to the directory of {@code node.yaml}, and
+ * empty if TLS is off.
  *
  * @param allowPlaintext whether the node may listen beyond loopback without TLS
  */

@@ -46,7 +46,7 @@ final class FormatCompatibilityTest {
     checkArchive(archive);
   }
 
-  /** Leaves the archive that a release checks in; see docs/testing.md. */
+  /** Leaves the archive that a release checks in; see docs/internals/testing.md. */
   @Test
   void opensDataDirectoriesOfThisVersion() throws Exception {
     Path source = directory.resolve("source");

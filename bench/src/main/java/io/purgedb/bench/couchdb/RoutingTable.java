@@ -22,7 +22,8 @@ import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.MissingNode;
 
 /**
- * The client side of {@code docs/routing.md}. It refreshes itself in the background. Thread-safe.
+ * The client side of {@code docs/reference/routing.md}. It refreshes itself in the background.
+ * Thread-safe.
  */
 final class RoutingTable {
   private record Snapshot(byte[] salt, boolean isPartitioned, List<int[]> endpointIndexesByShard) {}

@@ -3,7 +3,7 @@ package io.purgedb.coordinator.admin;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The routing table of {@code docs/routing.md}, as the node {@code node} knows it. */
+/** The routing table of {@code docs/reference/routing.md}, as the node {@code node} knows it. */
 public record RoutingReport(
     int node,
     long version,

@@ -22,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import tools.jackson.databind.JsonNode;
 
-/** {@code GET} and {@code POST /_cluster/nodes}, described in {@code docs/topology.md}. */
+/** {@code GET} and {@code POST /_cluster/nodes}, described in {@code docs/guide/topology.md}. */
 public final class TopologyRoutes {
   private static final String PATH = "/_cluster/nodes";
 

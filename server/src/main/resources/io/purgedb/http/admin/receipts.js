@@ -1,5 +1,5 @@
 // @ts-check
-// Renders the erasure receipts of all databases. docs/erasure.md describes their members.
+// Renders the erasure receipts of all databases. docs/reference/erasure.md describes their members.
 import {createBadge, createElement, createTable, formatCount, formatNodes} from './elements.js';
 import {describeError, fetchResponse, ResponseError} from './session.js';
 

@@ -1,5 +1,5 @@
 // @ts-check
-// Polls the node's API and renders each section. docs/administration.md describes the responses.
+// Polls the node's API and renders each section. docs/reference/administration.md describes the responses.
 import {
   createBadge, createCountBadges, createElement, createTable, formatBytes, formatCount, formatNodes, formatSeconds,
 } from './elements.js';

@@ -19,7 +19,10 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
-/** The promises of docs/erasure.md. One client sends the orders, and one follows the purge feed. */
+/**
+ * The promises of docs/reference/erasure.md. One client sends the orders, and one follows the purge
+ * feed.
+ */
 final class ErasureChecks {
   private static final List<String> RECEIPT_STATES = List.of("running", "saved", "erased");
 

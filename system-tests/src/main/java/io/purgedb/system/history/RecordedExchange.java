@@ -142,7 +142,9 @@ public record RecordedExchange(
     return status < 500 || status == Reply.NOT_SENT || isShed() ? Outcome.REFUSED : Outcome.UNKNOWN;
   }
 
-  /** Returns whether the response is the 503 of docs/operations.md that excludes any effect. */
+  /**
+   * Returns whether the response is the 503 of docs/guide/operations.md that excludes any effect.
+   */
   public boolean isShed() {
     return status == 503 && response.path("reason").asString().endsWith("Nothing was stored.");
   }

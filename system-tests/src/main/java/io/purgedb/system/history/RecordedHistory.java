@@ -19,7 +19,10 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.MappingIterator;
 import tools.jackson.databind.json.JsonMapper;
 
-/** The exchanges of a run, interpreted as docs/api.md and docs/queries.md specify. */
+/**
+ * The exchanges of a run, interpreted as docs/reference/api.md and docs/reference/queries.md
+ * specify.
+ */
 public final class RecordedHistory {
   public static final String DESIGN_ID = "_design/search";
   public static final String JSON_INDEX_ID = "_design/groups";

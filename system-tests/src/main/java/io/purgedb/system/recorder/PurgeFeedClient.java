@@ -7,7 +7,10 @@ import java.util.Map;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** Follows the purge feed as docs/erasure.md prescribes, each request through a random URL. */
+/**
+ * Follows the purge feed as docs/reference/erasure.md prescribes, each request through a random
+ * URL.
+ */
 final class PurgeFeedClient {
   private static final String CONSUMER_PATH = "/_purge_consumers/recorder";
 

@@ -17,7 +17,10 @@ import java.util.concurrent.ThreadLocalRandom;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
 
-/** The table of docs/routing.md. It is never refreshed, so it is stale after the first move. */
+/**
+ * The table of docs/reference/routing.md. It is never refreshed, so it is stale after the first
+ * move.
+ */
 record StaticRoutingTable(JsonNode table, Map<Integer, HttpEndpoint> endpointByNodeId) {
   static StaticRoutingTable fetchTable(List<HttpEndpoint> endpoints, String databasePath) {
     Map<Integer, HttpEndpoint> endpointByNodeId = new HashMap<>();

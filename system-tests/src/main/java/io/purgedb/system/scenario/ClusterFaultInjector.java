@@ -15,8 +15,8 @@ import java.util.Random;
 import java.util.function.Consumer;
 
 /**
- * Injects a seeded sequence of faults. It stays within the fault model of docs/guarantees.md: a
- * node loses its disk only after the previous such node has recovered. The one exception, {@code
+ * Injects a seeded sequence of faults. It stays within the fault model of docs/guide/guarantees.md:
+ * a node loses its disk only after the previous such node has recovered. The one exception, {@code
  * TWO_UNMOUNTED_DIRECTORIES}, must be refused until both disks return.
  */
 final class ClusterFaultInjector {

@@ -22,7 +22,7 @@ final class HealScenario extends LatencyScenario {
    */
   private static final long DRAIN_MILLIS = 2_000;
 
-  /** The write requests among all requests of the workload in docs/benchmark.md. */
+  /** The write requests among all requests of the workload in docs/reference/benchmark.md. */
   private static final double WRITE_SHARE = 38.1 / 161.31;
 
   @Option(names = "--nodes", description = "A multiple of 3.")

@@ -20,7 +20,10 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
-/** The expensive requests of the API, at the limits of docs/api.md. Cases that purge come last. */
+/**
+ * The expensive requests of the API, at the limits of docs/reference/api.md. Cases that purge come
+ * last.
+ */
 final class LimitCases {
   /** Only {@code load} is measured. */
   record Case(String name, Runnable setup, Runnable load) {}
