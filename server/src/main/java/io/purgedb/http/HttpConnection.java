@@ -99,7 +99,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   /**
-   * Queues {@code task} with a quarter of the weight of reads, and not behind the work that is
+   * Queues {@code task} with the weight of reads, and not behind the work that is
    * shed.
    */
   void queueRefusal(Runnable task) {

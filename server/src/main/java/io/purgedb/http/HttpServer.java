@@ -1,5 +1,6 @@
 package io.purgedb.http;
 
+
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -44,6 +45,9 @@ public final class HttpServer implements AutoCloseable {
 
   /** Fewer requests of a class in flight are slowed by an overload, but none is refused. */
   private static final int MIN_SHED_REQUEST_COUNT = 64;
+
+  /** Under a standing queue, further requests in flight only add delay. */
+  private static final int MAX_CONGESTED_REQUEST_COUNT = 1024;
 
   private static final long DRAIN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final long DRAIN_POLL_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -166,14 +170,26 @@ public final class HttpServer implements AutoCloseable {
    * route}.
    */
   void checkOverload(Route route) {
+    WorkClass workClass = route.workClass();
     for (EpollEventLoop loop : loops) {
-      if (loop.isOverloaded(route.workClass())
+      if (workClass != WorkClass.CONTROL
+          && loop.getTaskScheduler().isCongested(workClass)
           && route.isSheddable()
-          && requestSlots.get(route.workClass().getIndex()).getUsedCount()
-              >= MIN_SHED_REQUEST_COUNT) {
+          && (countCompetingRequests(workClass) >= MAX_CONGESTED_REQUEST_COUNT
+              || (loop.isOverloaded(workClass)
+                  && requestSlots.get(workClass.getIndex()).getUsedCount() >= MIN_SHED_REQUEST_COUNT))) {
         throw DatabaseException.createUnavailable("The node is overloaded. Nothing was stored.");
       }
     }
+  }
+
+  /** Counts the requests from the writes down to {@code workClass}, so that queries are shed first. */
+  private long countCompetingRequests(WorkClass workClass) {
+    long requestCount = 0;
+    for (int index = WorkClass.WRITE.getIndex(); index <= workClass.getIndex(); index++) {
+      requestCount += requestSlots.get(index).getUsedCount();
+    }
+    return requestCount;
   }
 
   private void registerConnection(SocketChannel socket) {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Each class has one FIFO queue for started work and one, with a lower weight, for new requests.
  * An overload therefore delays a request once, before it holds a lock or has an effect.
  *
- * <p>Only {@link #isOverloaded} and {@link #getStatistics} may be called from other threads.
+ * <p>Only {@link #isCongested}, {@link #isOverloaded} and {@link #getStatistics} may be called from other threads.
  */
 public final class TaskScheduler {
   /** A task that has run for this long should continue in a new task. */
@@ -21,6 +21,8 @@ public final class TaskScheduler {
 
   /** A delay counts only if it lasts for this long, since the queue behind one stall drains. */
   static final long STANDING_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private static final long CONGESTION_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private static final int REQUEST_WEIGHT_DIVISOR = 4;
   private static final int STRIDE_SCALE = 192;
@@ -60,6 +62,7 @@ public final class TaskScheduler {
   private @Nullable TaskQueue chargedQueue;
   private long chargeStartNanos;
   private long nextOverloadCheckNanos;
+  private volatile int congestedClassBits;
   private volatile int overloadedClassBits;
 
   /** {@code clock} returns monotonic nanoseconds. */
@@ -68,7 +71,9 @@ public final class TaskScheduler {
     nextOverloadCheckNanos = clock.getAsLong();
     for (WorkClass workClass : WorkClass.values()) {
       queues[2 * workClass.getIndex()] = new TaskQueue(workClass, 1);
-      queues[2 * workClass.getIndex() + 1] = new TaskQueue(workClass, REQUEST_WEIGHT_DIVISOR);
+      // The queued control requests are refusals. Delaying them saves no work.
+      int weightDivisor = workClass == WorkClass.CONTROL ? 1 : REQUEST_WEIGHT_DIVISOR;
+      queues[2 * workClass.getIndex() + 1] = new TaskQueue(workClass, weightDivisor);
     }
   }
 
@@ -104,7 +109,7 @@ public final class TaskScheduler {
       chargedQueue = null;
       previousClass.makeCurrent();
     }
-    if (hasTasks() ? chargeStartNanos - nextOverloadCheckNanos >= 0 : overloadedClassBits != 0) {
+    if (hasTasks() ? chargeStartNanos - nextOverloadCheckNanos >= 0 : congestedClassBits != 0) {
       updateOverload(chargeStartNanos);
     }
   }
@@ -125,6 +130,11 @@ public final class TaskScheduler {
   /** Returns whether the running task has used its quantum. */
   public boolean shouldYield() {
     return clock.getAsLong() - chargeStartNanos >= QUANTUM_NANOS;
+  }
+
+  /** Returns whether {@code workClass} or a higher class has a standing queue. */
+  public boolean isCongested(WorkClass workClass) {
+    return (congestedClassBits & 1 << workClass.getIndex()) != 0;
   }
 
   /** Returns whether new requests of {@code workClass} should be refused. */
@@ -202,18 +212,23 @@ public final class TaskScheduler {
   private void updateOverload(long nowNanos) {
     boolean wasStalled = nowNanos - nextOverloadCheckNanos >= STANDING_INTERVAL_NANOS;
     nextOverloadCheckNanos = nowNanos + QUANTUM_NANOS;
+    int congestedBits = 0;
     int classBits = 0;
     for (TaskQueue queue : queues) {
       Task oldest = queue.tasks.peek();
       long delayNanos = oldest == null ? 0 : nowNanos - oldest.queuedNanos();
       long maxDelayNanos = queue.workClass.maxQueueDelayNanos;
-      if (delayNanos <= maxDelayNanos / 2 || (wasStalled && overloadedClassBits == 0)) {
+      if (delayNanos <= CONGESTION_DELAY_NANOS || (wasStalled && congestedClassBits == 0)) {
         queue.lastPunctualNanos = nowNanos;
       } else if (nowNanos - queue.lastPunctualNanos >= STANDING_INTERVAL_NANOS) {
-        classBits |= (delayNanos > maxDelayNanos ? -1 : -2) << queue.workClass.getIndex();
+        congestedBits |= -1 << queue.workClass.getIndex();
+        if (delayNanos > maxDelayNanos / 2) {
+          classBits |= (delayNanos > maxDelayNanos ? -1 : -2) << queue.workClass.getIndex();
+        }
       }
     }
-    if (classBits != overloadedClassBits) {
+    if (classBits != overloadedClassBits || congestedBits != congestedClassBits) {
+      congestedClassBits = congestedBits;
       overloadedClassBits = classBits;
     }
   }

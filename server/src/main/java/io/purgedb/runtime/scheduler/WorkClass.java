@@ -12,11 +12,11 @@ public enum WorkClass {
   /** Metadata, health checks, administration, and all work that names no other class. */
   CONTROL(64, Long.MAX_VALUE),
   /** Reads of one document. */
-  READ(64, 500),
+  READ(64, 1000),
   /** Writes of one document, and purges. */
-  WRITE(16, 200),
+  WRITE(16, 1000),
   /** Queries and bulk requests. */
-  QUERY(12, 400),
+  QUERY(12, 1500),
   /** Catch-up, reseed and moves. */
   CATCH_UP(2, Long.MAX_VALUE),
   /** Compaction, erasure, and indexing that no query waits for. */

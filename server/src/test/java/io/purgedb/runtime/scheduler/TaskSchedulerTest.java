@@ -55,17 +55,27 @@ class TaskSchedulerTest {
 
   @Test
   void shedsTheLowestClassFirstAndStopsOnceTheQueueDrains() {
-    addRequests(WRITE, 300);
-    for (int index = 0; index < 30; index++) {
+    addRequests(WRITE, 1500);
+    for (int index = 0; index < 150; index++) {
       runFor(10);
       addRequests(WRITE, 20);
     }
     assertThat(listOverloadedClasses()).containsExactly(QUERY);
-    addRequests(WRITE, 1000);
-    runFor(300);
+    addRequests(WRITE, 5000);
+    runFor(1500);
     assertThat(listOverloadedClasses()).containsExactly(WRITE, QUERY);
-    runFor(1000);
+    runFor(5000);
     assertThat(listOverloadedClasses()).isEmpty();
+  }
+
+  @Test
+  void reportsAShortStandingQueueAsCongestionOnly() {
+    addRequests(WRITE, 400);
+    runFor(150);
+    assertThat(Stream.of(READ, WRITE, QUERY).filter(scheduler::isCongested)).containsExactly(WRITE, QUERY);
+    assertThat(listOverloadedClasses()).isEmpty();
+    runFor(100);
+    assertThat(scheduler.isCongested(WRITE)).isFalse();
   }
 
   @Test
