@@ -249,11 +249,11 @@ final class Proposal implements HedgeTimer.Operation {
       return;
     }
     // Giving up on a slow peer helps only if the other one refused and a repair can win it over.
-
+    // If a current copy refused, it may have a competing edit, and both edits could be saved.
     for (int copyIndex = 0; copyIndex < replicaSet.getCopyCount(); copyIndex++) {
       int nodeId = replicaSet.getNodeId(copyIndex);
       if (isPending(copyIndex)
-          && (hasMismatch
+          && ((hasMismatch && stalePeers.isEmpty())
               ? context.rpc().isResponsive(nodeId)
               : context.rpc().isReachable(nodeId))) {
         return;

@@ -38,6 +38,30 @@ class ConcurrentEditTest {
   }
 
   @SeededTest
+  void exactlyOneConcurrentUpdateIsSavedDuringAShortPauseOfTheThirdCopy(long seed) {
+    Scenario scenario = new Scenario(seed);
+    KnownRevision revision = scenario.saveUpdate(scenario.first, null);
+    for (int pauseMillis = 10; pauseMillis <= 300; pauseMillis += 5) {
+      scenario.runForSeconds(1);
+      scenario.third.getProcess().pause();
+      List<CompletableFuture<EditRequest>> responses = new ArrayList<>();
+      for (SimulatedNode node : List.of(scenario.first, scenario.second)) {
+        responses.add(scenario.client.sendEdit(node, scenario.createUpdate(ID, revision)));
+      }
+      scenario.scheduler.runFor(Duration.ofMillis(pauseMillis));
+      scenario.third.getProcess().resume();
+      List<EditRequest> requests = responses.stream().map(scenario.scheduler::await).toList();
+      assertThat(requests)
+          .as("statuses after a pause of %d ms", pauseMillis)
+          .extracting(request -> request.status)
+          .containsExactlyInAnyOrder(201, 409);
+      revision =
+          requests.stream().filter(request -> request.status == 201).findAny().get().revision;
+    }
+    scenario.assertConvergesTo(revision);
+  }
+
+  @SeededTest
   void lateCreateDoesNotRestoreAPurgedDocument(long seed) {
     Scenario scenario = Scenario.createWithForwarding(seed);
     scenario.first.getProcess().pause();
