@@ -181,6 +181,10 @@ public final class CopyRole {
     if (isTarget && next.isSourceLost() && awaitsHandover(sourceLink) && copy.isRecovering()) {
       copy.recordLoss();
     }
+    if (!isTarget && copy.isRecovering() && copy.isServing()) {
+      // The recovery waited only for the source of a move that has ended.
+      copy.releaseLink(sourceLink);
+    }
     if (previous.kind() != next.kind() || copy.store.getAttribute(ATTRIBUTE) == null) {
       saveState();
     }

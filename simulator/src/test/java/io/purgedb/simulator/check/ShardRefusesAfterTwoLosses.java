@@ -40,6 +40,10 @@ final class ShardRefusesAfterTwoLosses implements Checker {
           && database.generations().get(shardIndex) == 0) {
         throw new InvariantViolation("I19", copy, "it reports a loss although its disk is intact");
       }
+      // The next loss of one disk would count as the second.
+      if (copy.isServing() && copy.status().hasLostState()) {
+        throw new InvariantViolation("I19", copy, "it still reports a loss after its recovery");
+      }
       if (copy.status().hasUnacceptedLoss()) {
         cluster.coverage.record(Coverage.Event.REFUSAL_AFTER_LOSS);
       }
