@@ -98,10 +98,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     loop.execute(workClass, () -> runOrClose(task));
   }
 
-  /**
-   * Queues {@code task} with the weight of reads, and not behind the work that is
-   * shed.
-   */
+  /** Queues {@code task} with the weight of reads, and not behind the work that is shed. */
   void queueRefusal(Runnable task) {
     loop.executeRequest(WorkClass.CONTROL, () -> runOrClose(task));
   }

@@ -1,6 +1,5 @@
 package io.purgedb.http;
 
-
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -177,13 +176,16 @@ public final class HttpServer implements AutoCloseable {
           && route.isSheddable()
           && (countCompetingRequests(workClass) >= MAX_CONGESTED_REQUEST_COUNT
               || (loop.isOverloaded(workClass)
-                  && requestSlots.get(workClass.getIndex()).getUsedCount() >= MIN_SHED_REQUEST_COUNT))) {
+                  && requestSlots.get(workClass.getIndex()).getUsedCount()
+                      >= MIN_SHED_REQUEST_COUNT))) {
         throw DatabaseException.createUnavailable("The node is overloaded. Nothing was stored.");
       }
     }
   }
 
-  /** Counts the requests from the writes down to {@code workClass}, so that queries are shed first. */
+  /**
+   * Counts the requests from the writes down to {@code workClass}, so that queries are shed first.
+   */
   private long countCompetingRequests(WorkClass workClass) {
     long requestCount = 0;
     for (int index = WorkClass.WRITE.getIndex(); index <= workClass.getIndex(); index++) {

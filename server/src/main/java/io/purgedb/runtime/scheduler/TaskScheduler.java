@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Each class has one FIFO queue for started work and one, with a lower weight, for new requests.
  * An overload therefore delays a request once, before it holds a lock or has an effect.
  *
- * <p>Only {@link #isCongested}, {@link #isOverloaded} and {@link #getStatistics} may be called from other threads.
+ * <p>Only {@link #isCongested}, {@link #isOverloaded} and {@link #getStatistics} may be called from
+ * other threads.
  */
 public final class TaskScheduler {
   /** A task that has run for this long should continue in a new task. */

@@ -72,7 +72,8 @@ class TaskSchedulerTest {
   void reportsAShortStandingQueueAsCongestionOnly() {
     addRequests(WRITE, 400);
     runFor(150);
-    assertThat(Stream.of(READ, WRITE, QUERY).filter(scheduler::isCongested)).containsExactly(WRITE, QUERY);
+    assertThat(Stream.of(READ, WRITE, QUERY).filter(scheduler::isCongested))
+        .containsExactly(WRITE, QUERY);
     assertThat(listOverloadedClasses()).isEmpty();
     runFor(100);
     assertThat(scheduler.isCongested(WRITE)).isFalse();
