@@ -88,7 +88,11 @@ final class ClusterFaultInjector {
       membership.listMembers().forEach(TestNode::saveBackup);
       for (Fault fault : faults) {
         membership.startChangeIfStable(recorder);
-        if (fault.replacesDirectory()) {
+        if (fault == Fault.TWO_UNMOUNTED_DIRECTORIES) {
+          // A move could put two serving copies of a shard on the mount points, which are
+          // discarded.
+          membership.finishChange(recorder);
+        } else if (fault.replacesDirectory()) {
           membership.prepareDiskLoss(recorder);
         }
         // Only the initial nodes have clients that would see an answer of a declared node.
