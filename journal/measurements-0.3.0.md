@@ -47,3 +47,66 @@ The lowest second had 50,553 successes, against a limit of 57,718.
 | Healthy, 30 s | 50,525 | 9.8, 15.8 | 94 | 297 | 6 |
 | Overload, 60 s | 59,068 | 18.6, 50.7 | 33,817 | 3,686 | 643,434 |
 | From 2 s after it, 30 s | 57,402 | 17.0, 28.8 | 51,380 | 1,483 | 340,814 |
+
+## Heal and the main workload, at `d736ec7`
+
+**`bin/scenario heal --capacity 66295` passes**, in one run of full length at 46,406 requests/s. Steal was 0.08, and 5.0 in its worst second.
+The copies converged in 29.6 s. No read or purge failed. The scenario sets no condition on its first 20 s, in which the JVMs are cold.
+
+| Phase | Read p99, median and worst second, ms | Seconds over 50 ms | p99 of writes, purges, searches, ms | Failures | Of them writes, searches |
+|---|--:|--:|--:|--:|--:|
+| Before the split | 20.6, 368.6 | 3 of 20 | 979, 2,490, 9,765 | 30,205 | 5,656, 1,423 |
+| Split, majority | 9.8, 25.1 | 0 of 300 | 176, 404, 231 | 29 | 5, 23 |
+| First 2 s, majority | 22.0, 22.0 | 0 of 2 | 125, 172, 226 | 0 | |
+| First 2 s, returning node | 15.8, 15.8 | 0 of 2 | 85, 139, 166 | 0 | |
+| Rest of the catch-up | 13.4, 22.4 | 0 of 28 | 134, 680, 522 | 2,274 | 1,597, 79 |
+| Afterwards | 9.7, 17.3 | 0 of 150 | 34, 43, 90 | 0 | |
+
+The versions then alternated, each run on a new cluster. No answer was wrong, and steal was at most 0.17. The runs are short, and have 1M documents instead of 5M.
+
+```sh
+DOCUMENTS=1000000 WORKERS=4 bin/measure-workload CHECKOUT OUTPUT_DIRECTORY closed:closed:40:10 'open:70:2:10:--connections 4096'
+```
+
+| Step | Measure | 0.2.0, runs 1 to 3 | `d736ec7`, runs 1 to 3 |
+|---|---|--:|--:|
+| Load | Seconds | 9; 9; 9 | 9; 9; 10 |
+| Closed loop | Requests/s | 156,439; 155,783; 153,793 | 145,808; 147,778; 145,751 |
+| | CPU per request, µs | 89.0; 88.6; 90.0 | 96.6; 93.6; 96.8 |
+| | Background CPU after the 50 s, s | 27; 13; 15 | 1; 1; 1 |
+| | Read p99, ms | 26; 48; 47 | 15; 15; 15 |
+| | Update p99, ms | 65; 52; 54 | 85; 75; 77 |
+| | Purge p99, ms | 62; 57; 66 | 139; 164; 184 |
+| | Device MB/s | 568; 679; 656 | 394; 569; 396 |
+| | Written documents/s | 38,888; 38,527; 38,203 | 36,199; 36,674; 36,047 |
+| | Flushes/s | 807; 1,539; 1,298 | 3,299; 3,393; 3,274 |
+| | Failures | 0; 0; 0 | 0; 56; 0 |
+| 70% of its own closed loop | Requests/s | 109,401; 109,212; 107,618 | 101,844; 103,165; 101,832 |
+| | CPU per request, µs | 100.9; 96.2; 106.2 | 113.6; 115.1; 117.1 |
+| | Read p99, ms | 69; 55; 70 | 14; 14; 13 |
+| | Read p99 of the worst second, ms | 222; 100; 183 | 17; 30; 18 |
+| | Update p99, ms | 64; 52; 70 | 262; 162; 86 |
+| | Purge p99, ms | 27; 34; 60 | 428; 436; 406 |
+| | Median search, ms | 45; 42; 56 | 57; 24; 31 |
+| | Device MB/s | 589; 536; 557 | 431; 374; 432 |
+| | Written documents/s | 27,269; 27,120; 26,685 | 24,790; 25,416; 24,893 |
+| | Failures | 0; 0; 28 | 2,366; 1,433; 2,429 |
+
+By the medians, **throughput is 6% lower and CPU per request 9% higher than in 0.2.0**, so the target of 75 µs is missed. The work that 0.2.0 defers
+explains about 2 µs of the 7.6. Reads are faster at p99, and writes and purges slower. Device writes are 2.4 times the document bytes (3 copies of 1.5 KB) in the
+closed loop, against 3.8, and 3.9 times at 70%, against 4.6.
+
+## Limits, at `d736ec7`, on a busy machine
+
+**`bin/scenario limits` fails in 12 of 38 cases.** This guest was not idle: its load average was 44 at the start and 89 at the end. No node exited, and the
+probe's control had a p99 of at most 10.4 ms.
+
+| Case | Probe p99, ms | Failed probe reads |
+|---|--:|--:|
+| `large-unread-gets` | 3,686 | 705 |
+| `large-purge`, which follows it | 3,277 | 2 |
+| `largest-trees` | 934 | 0 |
+| `replicators` | 340 | 0 |
+| `largest-documents` | 192 | 0 |
+| `many-text-indexes`, `small-unread-feeds`, `bulk-under-feeds`, `small-unread-all-docs` | 90, 84, 79, 74 | 0 |
+| `bulk-docs`, `small-unread-gets`, `id-orders` | 53.8, 53.2, 50.2 | 0 |
