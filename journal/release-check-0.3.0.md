@@ -1,0 +1,98 @@
+# The release check of 0.3.0
+
+The promises were listed from the project's brief and the user docs, apart from the work on the changes. The
+checkers of client histories share no code with the server.
+
+## Promises
+
+| Promise | Checked by |
+|---|---|
+| A saved write survives crashes, and every later read or query reflects it | `SAVED_WRITE_IS_REFLECTED`, `SUPERSEDED_REVISION_NEVER_RETURNS`, `READS_ARE_MONOTONIC`, `CONTENT_MATCHES_WRITE`, `ATTACHMENT_STAYS_WITH_LEAF` |
+| A saved purge holds on every copy, index and feed, and against replication | `PURGED_REVISION_NEVER_RETURNS`, `PURGED_TREE_NEVER_RETURNS`, the two refusals of purged revisions, `ERASED_CONTENT_IS_SUPPRESSED` |
+| Purged bodies leave the files, and a receipt is true | `ERASED_BODY_IS_IN_NO_FILE`, `ERASURE_ORDER_COMPLETES`, `RECEIPT_MATCHES_STATE`, the final search of the files |
+| A copy that is too far behind refuses service and reseeds | `long-split`; the expiry faults |
+| Compaction keeps the purge records that a live checkpoint needs | `index-crashes`, `PURGE_FEED_SKIPS_NOTHING` |
+| Copies and indexes converge, and the change feed skips nothing | `NODES_CONVERGE`, `verify`, `CHANGE_FEED_SKIPS_NOTHING` |
+| A 4xx stores nothing; one of several concurrent updates is saved | `REFUSED_WRITE_IS_NOT_STORED`, `VERDICT_USES_CURRENT_STATE`, `ONE_CONCURRENT_UPDATE_IS_SAVED` |
+| An operator's mistake gives no wrong answer and no false report | The checks of fenced nodes, foreign directories, two lost copies, `status`, `/_up` and `safe_to_stop` |
+| A revoked user is refused | `REVOKED_USER_IS_REFUSED` |
+| A stale routing table costs only a hop | New: three clients route by a table that they never refresh |
+| A partition query returns exactly its partition | New: `--partitioned`, with queries that only their path restricts, and final counts |
+| A shed request stores nothing | New: the fault `OVERLOAD`; a 503 with `Nothing was stored.` counts as a refusal |
+| Hedges and expired deadlines cost only time | New: the faults `SLOW_NODE` and `EXPIRED_DEADLINES`, and clients with timeouts of 4 and 25 ms |
+
+A client cannot see whether a request was hedged, or dropped at its deadline, so the history does not count those.
+This check does not measure read latency during catch-up, or the 10 seconds until a body is overwritten.
+
+## Failures
+
+| Found by | Failure | Cause | Fix |
+|---|---|---|---|
+| `faults`, in the races before the first fault | Two updates of one revision both got 201, and remained as conflicts | Two copies refused each other's proposal, and abandoned their own when the third was silent for 20 ms. One retried and won; the third then applied the other. 0.2.0 has the same code | A contended proposal waits until the third copy is unreachable, after 1 s. A longer silence is a fault, and may still leave a conflict |
+| Seeds 2000446 and 2002744 | A shard refused service after the loss of one disk | The target of a move restarted on an old disk. Its recovery still waited for the source when it learned that the move had ended, so it served with its loss on record. The next loss counted as the second | The end of the move ends that recovery. The I19 checker now fails any serving copy that reports a loss |
+| `ScenarioTest` | `declare-lost` for an isolated node kept getting 409 | The test was wrong. A running node reaches a node that was added later without a proxy, so it was not isolated | That fault restarts the node first. The other partitions of `--moves` can still be partial for this reason |
+| `faults --moves` | Three shards refused service after two unmounted directories returned | The test was wrong. A move cut over to one mount point while a peer recovered into the other, so the fault discarded two copies | That fault waits for the end of the moves |
+
+## Runs
+
+Unless noted, on one shared 32-core machine whose load average was mostly 50 to 130. `faults` ran one round, with `--rate 1000`.
+A passed run has no violation, no wrong answer in the main workload, identical copies, and no purged body in any file.
+
+### On the final server code, `b93ab3e`
+
+Some builds lacked one pair of redundant parentheses of that commit.
+
+| Run | Result |
+|---|---|
+| Seeds 3,000,001 to 3,034,000, and 2,000,001 to 2,006,000 | 40,000 passed. The target was 100,000 |
+| `faults --seed 1507 --rewrites`, all 26 faults | Passed: 148,097 requests, 244 shed |
+| `faults --seed 1508 --moves --partitioned`, all faults | **Failed** at its first fault, through the error in the test of two unmounted directories |
+| The same after that fix, with 12 of the faults, that one included | Passed: 133,080 requests, 33 shed |
+| `faults --seed 1509 --partitioned`, with 14 of the faults | Passed: 65,976 requests, 143 shed |
+| `long-split`, **reduced** from 20M to 1.5M purges, with `max_pinned_size` of 64 MiB | Passed; the reseed took 22 s |
+| `index-crashes --seed 1512`, **reduced** from 200 to 25 kills | Passed: 1,065,500 purges at 2,399/s, 149 compaction requests, 8,114 searches |
+
+### Before the two server fixes
+
+| Commit | Run | Result |
+|---|---|---|
+| `24267b6` | `faults` with the 23 earlier faults, seeds 1501 to 1503: plain, `--rewrites` and `--moves` | Passed: 148,335, 134,355 and 250,476 requests |
+| Before `1892e2a` | `faults --seed 1504 --partitioned --nodes 4` with the new faults and a kill; `record --partitioned --overload` for 20 s. No main workload | Passed: 24,474 and 5,101 requests |
+| `24267b6` to `e317f56` | 3,000 seeds from 1,000,001, 1,000 from 1,100,001, and 10,000 from 1,200,001 | Passed |
+| `4644df5` | The `faults` command of `ScenarioTest` | **Failed**: `declare-lost` |
+| `e317f56` | The same | **Failed**: two saved updates; no other violation in 336,737 requests |
+| `e317f56` | `long-split` with 1M purges and `max_silence` of 40 s | Passed |
+| `d736ec7` | About 9,350 seeds from 2,000,001 | **Two failed** |
+| `d736ec7` | 1,200 of them, with the stricter I19 checker | Only seed 2000446 failed |
+| `d736ec7` | `long-split` at full size | Stopped at 3.1M purges, because it reached only 9,000/s |
+| `d736ec7` | `long-split` with 4M purges, `index-crashes`, and `faults` with seeds 1505 and 1506 | Stopped for the fixes, without a result. Seed 1506 had stalled in the fault of two unmounted directories |
+
+Shortly before `d736ec7`, `record` also ran for 220 s against three machines with 8 cores each. The faults were three power losses of one node
+and two of all, a pause of 8 s, and delays of 100 and 1,500 ms. A first attempt was void, because a power loss dropped an unsynced `node.yaml`.
+
+| Recorder | Requests | Shed | Violations |
+|---|--:|--:|--:|
+| `--overload` | 167,546 | 94 | 0 |
+| `--partitioned` | 152,465 | 103 | 0 |
+
+`verify` then found 1,174,491 records identical.
+
+## Changes to checkers, limits and scenarios since 0.1.0
+
+The diffs of the checkers, the history models and the scenarios that 0.1.0 had were read. For the other tests, a script listed every
+assertion and constant that was removed or changed.
+
+| Change | Finding | Action |
+|---|---|---|
+| `63c867a`: an erasure test allowed five maintenance periods, not four | Weaker: it followed a longer delay in the eraser | The test and the delay are restored |
+| The simulator let any purge by revision remove an overlapping edit of any generation | Weaker than the guarantee, which allows that only for a purge of every leaf | Restored: a purge that reports a remaining leaf must spare longer branches that do not descend from a named revision |
+| The client history allows the same after `remaining: []` | It is the documented cover. `PURGED_TREE_NEVER_RETURNS` now requires that removal | Kept |
+| `3dff035`, `fec3593`: I14 exempts a successor that no holder knows | That node needs a round with each holder before it votes, so it holds no saved change. The exemption ends with the outage or the next loss | Kept |
+| `b5db2f6`: I14 exempts a return to a former machine | The power loss was that of the other machine. The checkers of responses still apply | Kept |
+| `905f2ad`: I1 counts a disk that wiped a document for a damaged archive record | It needs a flipped bit, a failed checksum of that document, and a sync of the body. Two syncs are still required | Kept |
+| The check of `status` counts only states that both peers have synced | That is the definition of a saved change | Kept |
+| `MetadataFaultTest` accepts a loss before its last command | Weaker: the test no longer shows that the group resumes unaided, and a refusal without proof would pass. It still requires one history and every saved command | **Not restored**: the group now refuses by design in 3 of 200 seeds |
+| The open loop has a pool for each class, and ejects a URL that answers no read | Reads no longer wait behind writes in the generator. A failed read, or a second without reads, now counts as over the limit. Latencies are not comparable with those of the earlier generator | Kept |
+| `topology` runs without proxies; the probe of `limits` has more threads | Both remove latency that the test itself added. The rates and limits are the same | Kept |
+| The tests of the former admission, index pacing and slow-peer probes are deleted | Their code is gone. `TaskSchedulerTest` covers the new decision to shed; no unit test covers the HTTP refusal | Kept |
+| I15, `heal` and the erasure checks of client histories | Stricter | Kept |
