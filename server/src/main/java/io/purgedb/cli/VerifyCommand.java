@@ -142,9 +142,10 @@ final class VerifyCommand implements Callable<Integer> {
     try {
       Long cursor = 0L;
       while (cursor != null) {
+        String stepPath = path + cursor;
         VerifyResult result =
             AdminJson.MAPPER.treeToValue(
-                client.sendJson("POST", path + cursor, Map.of()), VerifyResult.class);
+                Retries.callWithRetries(() -> client.sendJson("POST", stepPath, Map.of())), VerifyResult.class);
         checkedCount.addAndGet(result.checkedCount());
         changingCount.addAndGet(result.changingCount());
         for (VerifyResult.Difference difference : result.differences()) {
