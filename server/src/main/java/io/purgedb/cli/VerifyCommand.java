@@ -145,7 +145,8 @@ final class VerifyCommand implements Callable<Integer> {
         String stepPath = path + cursor;
         VerifyResult result =
             AdminJson.MAPPER.treeToValue(
-                Retries.callWithRetries(() -> client.sendJson("POST", stepPath, Map.of())), VerifyResult.class);
+                Retries.callWithRetries(() -> client.sendJson("POST", stepPath, Map.of())),
+                VerifyResult.class);
         checkedCount.addAndGet(result.checkedCount());
         changingCount.addAndGet(result.changingCount());
         for (VerifyResult.Difference difference : result.differences()) {

@@ -1,5 +1,6 @@
 package io.purgedb.system.scenario;
 
+import io.purgedb.system.harness.ClusterOptions;
 import io.purgedb.system.harness.Polling;
 import io.purgedb.system.harness.TestCluster;
 import io.purgedb.system.harness.TestDatabase;
@@ -103,6 +104,11 @@ final class ClusterFaultInjector {
                     : membership.getMemberIndexes());
         Collections.shuffle(candidates, random);
         int nodeIndex = candidates.get(0);
+        if (fault == Fault.TWO_UNMOUNTED_DIRECTORIES) {
+          // Two nodes of one zone share no shard, so both would rightly recover.
+          candidates.removeIf(
+              index -> index != nodeIndex && (index - nodeIndex) % ClusterOptions.ZONE_COUNT == 0);
+        }
         int peerIndex = candidates.get(1);
         log.accept("%s of node%d, with peer node%d".formatted(fault, nodeIndex, peerIndex));
         if (random.nextInt(3) == 0) {
