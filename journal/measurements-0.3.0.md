@@ -110,3 +110,36 @@ probe's control had a p99 of at most 10.4 ms.
 | `largest-documents` | 192 | 0 |
 | `many-text-indexes`, `small-unread-feeds`, `bulk-under-feeds`, `small-unread-all-docs` | 90, 84, 79, 74 | 0 |
 | `bulk-docs`, `small-unread-gets`, `id-orders` | 53.8, 53.2, 50.2 | 0 |
+
+## Failover, overload and a slow node, at `38232ce`
+
+One run each, after `c884eaf` changed the shedding. Steal was at most 0.04.
+
+**`bin/scenario failover --capacity 72147` passes.** No request failed through the other nodes.
+
+| Through the other nodes | Read p99, median and worst second, ms | p99 of writes, purges, searches, ms |
+|---|--:|--:|
+| Healthy, all nodes | 10.8, 20.9 | 122, 428, 272 |
+| Paused | 10.5, 18.3 | 143, 221, 545 |
+| Resumed | 9.7, 22.1 | 166, 385, 430 |
+| Killed | 10.7, 29.6 | 303, 406, 354 |
+| Restarted | 12.4, 16.9 | 131, 207, 397 |
+
+**`bin/scenario overload --capacity 72147` misses two conditions.** The lowest second had 42,025 successes, against a limit of 57,718, and
+search p99 exceeded 1 s. Reads and the recovery meet theirs. Of the successes in the overload, 37,579/s were reads, 1,838/s first attempts of writes,
+85/s purges and 381/s searches; the generator counts its retries of refused requests separately.
+
+| Phase | Successes/s | Read p99, median and worst second, ms | p99 of writes, purges, searches, ms | Failures |
+|---|--:|--:|--:|--:|
+| Healthy, 30 s | 50,489 | 10.5, 14.6 | 185, 483, 299 | 32 |
+| Overload, 60 s | 48,787 | 15.1, 32.3 | 774, 2,507, 3,047 | 3,566,240 |
+| From 2 s after it, 30 s | 50,458 | 9.3, 11.0 | 27, 29, 60 | 0 |
+
+**`bin/scenario slow-node --capacity 66295` misses one condition**, with 100 ms of delay: write p99 through the other nodes rose from 12.0 to 26.9 ms, more than
+twice. Search p99 rose from 34.3 to 53.8 ms. The worst second had a read p99 of 10.4 ms, and no request failed.
+
+## Not measured here
+
+- `heal` and the main workload after `c884eaf`; `heal` at 50%; three consecutive runs of any scenario.
+- `slow-node --fault HALF_CPU`, `topology`, and `limits` on an idle machine.
+- 5M documents, `e7aba46`, MongoDB, and a CPU profile.
