@@ -21,3 +21,14 @@ The alternatives were not built.
 
 - A queue that had just become empty lost its saved time when its own task queued the next step. With 2 ms catch-up tasks beside 10 us writes, the
   shares were 9.4 to 1 instead of 8 to 1. The running queue now counts as active.
+- **A delay limit alone did not work.** At 200 ms for writes, `failover` refused up to 4,696 requests in a phase, where 0.2.0 refused none. In `overload` the same limit was too
+  high: the admitted writes held nearly every connection before it was reached, so the excess waited in the client, and write p99 was still 51 s half a minute after the end.
+  The limits are now 1 to 1.5 s, and a standing delay of 20 ms bounds the writes and queries in flight at 1,024. That is a count again, as in 0.2.0, and it lies between the
+  connections per node of the two scenarios. A client with fewer connections than that gets delay instead of 503.
+
+  Shortened `overload` runs, each on another 8-core machine that held three nodes of one worker and the generator. All missed the conditions during the overload:
+
+  | Version | Write or search p99 in the overload | Failures from 2 s after its end |
+  |---|--:|--:|
+  | Refusals have the weight of reads | 7.6 s | 616 |
+  | The same with the bound of 1,024, two runs | 2.4 and 4.4 s | 0 and 0 |

@@ -1,0 +1,65 @@
+# Sixty nodes with 0.3.0
+
+Sixty servers and ten generators, each a virtual machine with 8 cores and 32 GB, in three zones. The network is a software tunnel with a round trip of
+at least 3 ms, which takes about 1.5 cores of each machine. All runs used the same servers, and each is a single run. Percentiles are over the merged requests
+of all generators, and a failed read counts as over the limit. No run had a wrong answer.
+
+## The control
+
+The network model sends only the messages of a read, at 163,000/s, with six nodes for each generator. Its p99, through the median generator and the range:
+32 ms (29 to 42) with hedged forwarding, and 15 ms (9 to 23) with routing clients. Its pattern of 0.2.0 had 2.4 s, but that was the first step and
+probably measured the opening of its connections. The model ran once, before all other runs, and showed no defective machine. Hosts changed later.
+
+## 4M documents
+
+| Commit | Workers | Clients | Nodes per generator | Requests/s | Read p50, p99, ms | Median search, ms | µs per request |
+|---|--:|---|--:|--:|--:|--:|--:|
+| 0.2.0 | 4 | Ordinary | 60 | 163,000 | 56, 142 | 344 | 574 |
+| `0e398d7`, right after the load | 4 | Ordinary | 60 | 163,000 | 27, 130 | 157 | 635 |
+| `0e398d7`, warm | 4 | Ordinary | 6 | 163,000 | 17, 41 | 64 | 616 |
+| `24267b6`, right after the load | 2 | Ordinary | 6 | 163,000 | 17, 66 | 82 | 491 |
+
+Six further runs are void, because the generators' scans ended up to 30 s apart and their measured periods barely overlapped. One of them is the closed loop
+of 0.2.0, whose generators add up to 247,000/s. Later runs end by a common stop file.
+
+- **The number of nodes per generator matters.** A generator that talks to all 60 has a p99 of 60 to 80 ms in calm seconds, probably because its own tunnel
+  batches less. The step from 130 to 41 ms mixes that with the warm-up, and 0.2.0 was not run with six.
+- A sampled node made 2.5 socket writes to other nodes per request. **Wrong at first:** the kernel's TCP counters gave 10 to 14, because they include the tunnel's own connections.
+- **CPU per request did not fall.** At 2,700 requests/s a node is mostly waking threads: `finish_task_switch` has 14% of the profile, the threads that commit 16%,
+  the network thread 11%, and the compiler still 15% after a minute. The shared connection saves packets and adds a thread hop. Removing the pings
+  and spacing commits by 5 ms followed this profile; neither was measured by itself.
+
+## 401M documents
+
+397M have 150 B and 4M have 1.5 KB. The load ran at 1.2M to 1.4M documents/s. After `kill -9` of all nodes under load, `/_up` answered after 12 to 22 s.
+
+**A rehearsal at `e5d301e`,** with 2 workers and a growing heap, had stalls of single nodes for 0.5 to 3 s. In a split these reach every generator.
+The next runs had 4 workers and `-Xms3g -XX:+AlwaysPreTouch`, and such stalls became rare. The two changes were not separated.
+
+**Ordinary clients at `f80c6d7`,** with half of the traffic on each size, so that every document could be read:
+
+| Phase | Read p99 | Without one generator | Other requests that failed |
+|---|--:|--:|--:|
+| Healthy, 60 s | 54 ms | 45 ms | 0 |
+| A node is killed and restarts as after a reboot, 90 s | 183 ms | 43 ms | 0.018% |
+| A zone is cut off, 300 s | 157 ms | 49 ms | 0.075% |
+| Heal, 82 s | 110 ms | 51 ms | 0.004% |
+
+That generator had the same latency through all six of its nodes, and later showed 2.6 cores of steal. The third column explains the miss and does not replace it.
+The data did not fit the volume that drops unsynced writes, so this "power loss" dropped none.
+
+**Shard-aware clients at `f80c6d7`,** on the 4M large documents:
+
+| Phase | Read p99 | Without that generator | Other requests that failed |
+|---|--:|--:|--:|
+| Healthy, 50 s | 4,555 ms | 47 ms | 0 |
+| A node is killed and restarts, 70 s | 50.2 ms | 43 ms | 0.004% |
+| A zone is cut off, 300 s | 2,064 ms | 2,056 ms | 47% of the completed ones |
+| Heal, 63 s, while the generators sent their backlog at 253,000/s | 243 ms | | 0.24% |
+
+**This split collapsed, and the cause is not fixed.** One server of the majority lost 2 to 3 cores to its host. About 35 s into the split, calls between it and its only peer
+began to exceed their timeout of 2 s, and that lasted until the heal, also through periods with 0.6 cores of steal. Every search needs that replica set, so searches failed.
+Writes to it took seconds to fail and were retried, until they held the generators' write connections and stopped the writes to all other shards too.
+Neither JVM was saturated, so queue delay did not shed enough: the queue was probably in the network between the two. It was not profiled.
+The next step is admission by the observed response time of the replica set, with a bound on the calls in flight to one peer.
+The defective generator was stopped 60 s into the split, and its replacement could not start, because its first search failed.
