@@ -60,6 +60,12 @@ The data did not fit the volume that drops unsynced writes, so this "power loss"
 **This split collapsed, and the cause is not fixed.** One server of the majority lost 2 to 3 cores to its host. About 35 s into the split, calls between it and its only peer
 began to exceed their timeout of 2 s, and that lasted until the heal, also through periods with 0.6 cores of steal. Every search needs that replica set, so searches failed.
 Writes to it took seconds to fail and were retried, until they held the generators' write connections and stopped the writes to all other shards too.
-Neither JVM was saturated, so queue delay did not shed enough: the queue was probably in the network between the two. It was not profiled.
-The next step is admission by the observed response time of the replica set, with a bound on the calls in flight to one peer.
 The defective generator was stopped 60 s into the split, and its replacement could not start, because its first search failed.
+
+**It recurred with ordinary clients at `b93ab3e`,** on the same replica set, about 25 s into a split of 240 s, and was sampled there. The slow machine had 48% steal.
+It and its peer each queued 67 to 77 MB/s of quorum reads, at 2 to 3 KB per message, against 0.5 MB/s and 70 B on a healthy node, and completed only 14 merges a second.
+Their connection had 3.4 MB queued and a round trip of 342 ms. The mean task waited only 15 to 50 ms, so queue delay shed too little.
+
+By the code, those messages are read repairs: each loads the full history of a hot document, `ReadRepair.retryIfStalled` abandons it once the peer is silent for 40 ms,
+and the retry loads it again. The retry budget counts attempts, not bytes. Untried fixes: keep waiting for a reachable copy if no other quorum exists, share one repair
+among the requests for a key, and bound the bytes in flight to a peer by class. The defect was found after the final fault runs had started.
