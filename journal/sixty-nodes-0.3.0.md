@@ -69,3 +69,15 @@ Their connection had 3.4 MB queued and a round trip of 342 ms. The mean task wai
 By the code, those messages are read repairs: each loads the full history of a hot document, `ReadRepair.retryIfStalled` abandons it once the peer is silent for 40 ms,
 and the retry loads it again. The retry budget counts attempts, not bytes. Untried fixes: keep waiting for a reachable copy if no other quorum exists, share one repair
 among the requests for a key, and bound the bytes in flight to a peer by class. The defect was found after the final fault runs had started.
+
+That run used the 4M large documents and nine generators, because the tenth had no documents. It started 2 minutes after a restart of all nodes.
+
+| Phase | Requests/s | Read p99 | Other requests that failed |
+|---|--:|--:|--:|
+| Healthy, 59 s | 146,700 | 54 ms | 0 |
+| Split, 240 s | 115,700 | 18 s | 45% of the completed ones |
+| Heal, 59 s, with the backlog | 247,300 | 16 s | 0.07% |
+| Closed loop with ten generators, 100 s after the heal, 15 s | 222,000 | 100 ms | 0.017% |
+
+In that closed loop the median search took 8.4 s, so three quarters of the connections waited for searches. Whether the slow machine or the size of the index
+was the cause was not separated. On 4M documents at `24267b6`, the 3 s in which all generators overlapped had 380,000/s, which is too short to count.
