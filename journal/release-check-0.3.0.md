@@ -96,3 +96,12 @@ assertion and constant that was removed or changed.
 | `topology` runs without proxies; the probe of `limits` has more threads | Both remove latency that the test itself added. The rates and limits are the same | Kept |
 | The tests of the former admission, index pacing and slow-peer probes are deleted | Their code is gone. `TaskSchedulerTest` covers the new decision to shed; no unit test covers the HTTP refusal | Kept |
 | I15, `heal` and the erasure checks of client histories | Stricter | Kept |
+
+## After the last server fixes
+
+On three real machines at `b93ab3e`, with three single and two all-node power losses, a pause and delays of 100 and 1,500 ms, the recorder checked 170,625 and
+150,797 requests without a violation, and `verify` found all copies identical. None was shed, so that run did not cover shedding. The same at `49db72e`: 307,147 requests, 119 shed, no violation.
+
+- **`faults --moves` failed once in the full test suite at `b93ab3e`,** with `is_converged` while two nodes ran on empty directories. The test was wrong: both were in one zone, shared no shard,
+  and had recovered. The fault now takes nodes of different zones, with unchanged checks. A second reader confirmed that from the code.
+- **`verify` left copies unverified on 60 nodes,** because its concurrent steps exceeded one node's memory for queries. The command now retries a 503.
