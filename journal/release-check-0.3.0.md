@@ -105,3 +105,5 @@ On three real machines at `b93ab3e`, with three single and two all-node power lo
 - **`faults --moves` failed once in the full test suite at `b93ab3e`,** with `is_converged` while two nodes ran on empty directories. The test was wrong: both were in one zone, shared no shard,
   and had recovered. The fault now takes nodes of different zones, with unchanged checks. A second reader confirmed that from the code.
 - **`verify` left copies unverified on 60 nodes,** because its concurrent steps exceeded one node's memory for queries. The command now retries a 503.
+- **The next two runs of `faults --moves` both failed** with `is_converged` while node 7 was paused. Its log shows that it had been removed 30 s earlier, so the status was right.
+  The recorder now keeps the status's members, and the check skips an added node that is not among them.

@@ -1,5 +1,6 @@
 package io.purgedb.system.check;
 
+import io.purgedb.system.harness.ClusterOptions;
 import io.purgedb.system.history.NodeState;
 import io.purgedb.system.history.NodeState.Condition;
 import io.purgedb.system.history.RecordedExchange;
@@ -7,6 +8,7 @@ import io.purgedb.system.history.RecordedExchange.Kind;
 import io.purgedb.system.history.RecordedHistory;
 import java.util.List;
 import java.util.function.Consumer;
+import tools.jackson.databind.JsonNode;
 
 /** Compares what the cluster reports with the recorded true state of its nodes. */
 final class StatusChecks {
@@ -21,10 +23,17 @@ final class StatusChecks {
     checkRule(
         history,
         violations,
-        (_, _, request) ->
+        (state, _, request) ->
             request.kind() == Kind.CLUSTER_STATUS
                 && request.status() == 200
-                && request.response().required("is_converged").booleanValue());
+                && request.response().required("is_converged").booleanValue()
+                && isMember(state.nodeId(), request.response()));
+  }
+
+  /** A fault may hit an added node after its removal. The initial nodes are never removed. */
+  private static boolean isMember(int nodeId, JsonNode status) {
+    return nodeId < ClusterOptions.ZONE_COUNT
+        || status.required("node_ids").valueStream().anyMatch(id -> id.intValue() == nodeId);
   }
 
   /** A node that has had no quorum since its start does not report that it serves. */

@@ -169,9 +169,7 @@ record RecordingClient(
             timeout,
             switch (kind) {
               case CONTINUOUS -> RecordingClient::parseFeedLines;
-              case CLUSTER_STATUS ->
-                  bytes ->
-                      ((ObjectNode) JsonMapper.shared().readTree(bytes)).retain("is_converged");
+              case CLUSTER_STATUS -> RecordingClient::parseClusterStatus;
               default -> JsonMapper.shared()::readTree;
             });
     RecordedExchange exchange =
@@ -204,5 +202,13 @@ record RecordingClient(
     ObjectNode page = (ObjectNode) lines.getLast();
     page.putArray("results").addAll(lines.subList(0, lines.size() - 1));
     return page;
+  }
+
+  private static JsonNode parseClusterStatus(byte[] bytes) {
+    ObjectNode status = (ObjectNode) JsonMapper.shared().readTree(bytes);
+    List<JsonNode> nodeIds =
+        status.path("nodes").valueStream().map(node -> node.required("id")).toList();
+    status.retain("is_converged").putArray("node_ids").addAll(nodeIds);
+    return status;
   }
 }
