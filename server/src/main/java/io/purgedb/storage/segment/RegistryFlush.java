@@ -5,6 +5,7 @@ import io.purgedb.storage.ColdEntry;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.storage.log.LogRecord;
 import io.purgedb.storage.log.RecordType;
+import io.purgedb.storage.state.DataRecords;
 import io.purgedb.storage.table.KeyTable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;

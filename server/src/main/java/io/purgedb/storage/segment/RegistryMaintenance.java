@@ -17,6 +17,7 @@ import io.purgedb.storage.registry.RegistryMerge;
 import io.purgedb.storage.registry.RegistryRepair;
 import io.purgedb.storage.registry.RegistryRewrite;
 import io.purgedb.storage.registry.RegistryWriter;
+import io.purgedb.storage.state.ShardState;
 import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.objects.ReferenceSet;
 import java.io.Closeable;

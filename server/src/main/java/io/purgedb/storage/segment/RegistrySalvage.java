@@ -5,6 +5,8 @@ import io.purgedb.runtime.io.FileSystem;
 import io.purgedb.storage.registry.RegistryFile.Descriptor;
 import io.purgedb.storage.registry.RegistryFormat;
 import io.purgedb.storage.registry.RegistryLabel;
+import io.purgedb.storage.state.ShardState;
+import io.purgedb.storage.state.StoreState;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -2,10 +2,12 @@ package io.purgedb.storage.segment;
 
 import io.purgedb.model.DatabaseException;
 import io.purgedb.storage.PurgeCheckpoint;
-import io.purgedb.storage.PurgeLog;
 import io.purgedb.storage.PurgeRecord;
+import io.purgedb.storage.erasure.ErasablePurgeLog;
 import io.purgedb.storage.log.LogRecord;
 import io.purgedb.storage.log.RecordType;
+import io.purgedb.storage.state.DataRecords;
+import io.purgedb.storage.state.ShardState;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -15,31 +17,17 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The purge log and checkpoints of a {@link SegmentShard}. */
-final class SegmentPurgeLog implements PurgeLog {
-  /** The eraser has overwritten the chains through here; its checkpoint follows. */
-  long erasureCursor;
-
-  /** The eraser has overwritten the ids through here; the scrubbed sequence follows. */
-  long scrubCursor;
-
-  /** Completes when the eraser has saved its progress through both cursors. */
-  CompletableFuture<Void> lastProgress = CompletableFuture.completedFuture(null);
+final class SegmentPurgeLog extends ErasablePurgeLog {
 
   private final SegmentStore store;
   private final SegmentShard shard;
-  private final ShardState state;
+
   private int revocationCount;
 
   SegmentPurgeLog(SegmentStore store, SegmentShard shard, ShardState state) {
+    super(state);
     this.store = store;
     this.shard = shard;
-    this.state = state;
-    PurgeCheckpoint eraser = state.checkpoints.get(PurgeCheckpoint.ERASER);
-    this.erasureCursor = eraser == null ? 0 : eraser.sequence();
-    this.scrubCursor = state.scrubbedSequence;
-    // If the last purge records were lost, the eraser would skip new ones that reuse their
-    // sequences.
-    state.purgeSequence = Math.max(state.purgeSequence, erasureCursor);
   }
 
   @Override
@@ -128,12 +116,13 @@ final class SegmentPurgeLog implements PurgeLog {
     }
   }
 
-  void saveLiveCheckpoint(String consumer, long sequence) {
+  @Override
+  protected void saveLiveCheckpoint(String consumer, long sequence) {
     saveCheckpoint(new PurgeCheckpoint(consumer, sequence, false, store.loop.getEpochMillis()));
   }
 
-  /** Returns the lowest live checkpoint. There always is one: the eraser's. */
-  long computeTruncationBound() {
+  @Override
+  protected long computeTruncationBound() {
     return state.checkpoints.values().stream()
         .filter(checkpoint -> !checkpoint.isExpired())
         .mapToLong(PurgeCheckpoint::sequence)
@@ -141,8 +130,8 @@ final class SegmentPurgeLog implements PurgeLog {
         .orElse(0);
   }
 
-  /** Discards the records that neither {@code durableBound} nor the current checkpoints retain. */
-  void truncate(long durableBound) {
+  @Override
+  protected void truncate(long durableBound) {
     long floor = state.purges.findLastSequence(Math.min(durableBound, computeTruncationBound()));
     if (floor <= state.purgeFloor) {
       return;
@@ -157,8 +146,8 @@ final class SegmentPurgeLog implements PurgeLog {
     shard.saveState();
   }
 
-  /** Records that the discarded records through {@code sequence} hold no id any more. */
-  void finishScrub(long sequence) {
+  @Override
+  protected void finishScrub(long sequence) {
     state.scrubbedSequence = sequence;
     state.purges.removeThrough(sequence);
     shard.saveState();

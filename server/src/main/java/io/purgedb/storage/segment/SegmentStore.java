@@ -1,5 +1,7 @@
 package io.purgedb.storage.segment;
 
+import io.netty.buffer.ByteBuf;
+import io.purgedb.model.Encoding;
 import io.purgedb.model.ShardId;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.io.FileSystem;
@@ -8,12 +10,20 @@ import io.purgedb.storage.PurgeCheckpoint;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.storage.Store;
 import io.purgedb.storage.StoreConfig;
+import io.purgedb.storage.compaction.Compactor;
+import io.purgedb.storage.erasure.ErasablePurgeLog;
+import io.purgedb.storage.erasure.Eraser;
 import io.purgedb.storage.log.Log;
 import io.purgedb.storage.log.LogRecord;
 import io.purgedb.storage.log.LogSegmentFiles;
+import io.purgedb.storage.log.RecordType;
 import io.purgedb.storage.log.SyncMarker;
 import io.purgedb.storage.registry.RegistryFile;
 import io.purgedb.storage.registry.RegistryFormat;
+import io.purgedb.storage.state.DataRecords;
+import io.purgedb.storage.state.ShardState;
+import io.purgedb.storage.state.StateRecords;
+import io.purgedb.storage.state.StoreState;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -29,7 +39,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The shard copies of one worker in one directory. */
-public final class SegmentStore implements Store {
+public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner {
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentStore.class);
   private static final String LOSS_ATTRIBUTE = "loss_id";
 
@@ -69,10 +79,10 @@ public final class SegmentStore implements Store {
     this.config = config;
     this.state = recovery.state;
     this.stateRecords = new StateRecords(log, state);
-    this.compactor = new Compactor(this, config);
+    this.compactor = new Compactor(loop, log, state, stateRecords, this, config);
     this.snapshotter = new Snapshotter(this, fileSystem, directory, config, recovery);
     this.registries = new RegistryMaintenance(this, fileSystem, directory, config);
-    this.eraser = new Eraser(this, config.maintenancePeriodNanos());
+    this.eraser = new Eraser(loop, log, this, config.maintenancePeriodNanos());
   }
 
   /**
@@ -264,7 +274,8 @@ public final class SegmentStore implements Store {
     return value == null ? 0 : ByteBuffer.wrap(value).getLong();
   }
 
-  boolean isClosing() {
+  @Override
+  public boolean isClosing() {
     return isClosing;
   }
 
@@ -280,8 +291,35 @@ public final class SegmentStore implements Store {
     return sortedShards;
   }
 
-  /** Forgets whatever the copies still need from the range of the damaged {@code record}. */
-  void forgetRange(LogRecord record) {
+  @Override
+  public List<ErasablePurgeLog> getPurgeLogs() {
+    return getSegmentShards().stream().<ErasablePurgeLog>map(SegmentShard::getPurgeLog).toList();
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitDamageWipe() {
+    return compactor.awaitWipe(state.damagedPosition);
+  }
+
+  @Override
+  public CompletableFuture<Void> deleteObsoleteSnapshot() {
+    return snapshotter.deleteIfObsolete();
+  }
+
+  @Override
+  public void forgetRecord(LogRecord record) {
+    ByteBuf metadata = record.getMetadata();
+    SegmentShard shard =
+        getShard(Objects.requireNonNull(state.shards.get(Encoding.readVarInt(metadata))));
+    if (record.type() == RecordType.PURGE) {
+      shard.getPurgeLog().reportLostRecord(DataRecords.readSequence(metadata), record);
+    } else {
+      shard.reportLostKey(Encoding.readVarInt(metadata), record);
+    }
+  }
+
+  @Override
+  public void forgetRange(LogRecord record) {
     reportDamage(record.endPosition());
     for (SegmentShard shard : getSegmentShards()) {
       if (shard.forgetRange(record.position(), record.endPosition())) {
@@ -308,8 +346,8 @@ public final class SegmentStore implements Store {
     damageListener.accept(shard);
   }
 
-  /** Makes compaction wipe the log before {@code position}, where chains may be broken. */
-  void reportDamage(long position) {
+  @Override
+  public void reportDamage(long position) {
     if (position > state.damagedPosition) {
       state.damagedPosition = position;
       unreachablePosition = Math.max(unreachablePosition, position);

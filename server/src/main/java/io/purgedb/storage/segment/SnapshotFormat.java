@@ -14,6 +14,8 @@ import io.purgedb.storage.log.FileHeader;
 import io.purgedb.storage.log.Log;
 import io.purgedb.storage.log.LogRecord;
 import io.purgedb.storage.log.RecordFormat;
+import io.purgedb.storage.state.ShardState;
+import io.purgedb.storage.state.StoreState;
 import io.purgedb.storage.table.ArchiveTable;
 import io.purgedb.storage.table.KeyTable;
 import java.io.IOException;

@@ -11,6 +11,7 @@ import io.purgedb.storage.log.FileHeader;
 import io.purgedb.storage.log.Log;
 import io.purgedb.storage.log.LogRecord;
 import io.purgedb.storage.log.LogSegmentFiles;
+import io.purgedb.storage.state.ShardState;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;

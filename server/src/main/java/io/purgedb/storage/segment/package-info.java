@@ -1,7 +1,7 @@
 /**
- * The {@link io.purgedb.storage.Store} on a record log: record contents, recovery, erasure,
- * compaction and snapshots. All state belongs to one event loop; offloaded tasks receive only
- * positions and buffers.
+ * The {@link io.purgedb.storage.Store} on a record log: its copies, recovery, registry maintenance
+ * and snapshots. All state belongs to one event loop; offloaded tasks receive only positions and
+ * buffers.
  */
 @NullMarked
 package io.purgedb.storage.segment;

@@ -3,6 +3,7 @@ package io.purgedb.storage.segment;
 import io.purgedb.storage.ColdEntry;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.storage.registry.RegistryFile;
+import io.purgedb.storage.state.ShardState;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

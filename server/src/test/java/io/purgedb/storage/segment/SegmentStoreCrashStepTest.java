@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.purgedb.model.Document;
 import io.purgedb.storage.PurgeCheckpoint;
 import io.purgedb.storage.PurgeLog;
+import io.purgedb.storage.erasure.ChainEraser;
 import java.time.Duration;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;

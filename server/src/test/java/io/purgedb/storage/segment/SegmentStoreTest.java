@@ -15,6 +15,7 @@ import io.purgedb.storage.PurgeLog;
 import io.purgedb.storage.PurgeRecord;
 import io.purgedb.storage.Sequences;
 import io.purgedb.storage.ShardStore;
+import io.purgedb.storage.erasure.ChainEraser;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

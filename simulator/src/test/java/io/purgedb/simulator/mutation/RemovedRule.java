@@ -135,7 +135,7 @@ public enum RemovedRule {
   ERASURE(
       "DiskFaultTest#purgeErasesBodiesTermsAndTheIdFromEveryFile",
       new Patch(
-          "storage/segment/ChainEraser",
+          "storage/erasure/ChainEraser",
           "writer.writeZeros(record.getPayloadPosition(), record.endPosition());",
           ""));
 

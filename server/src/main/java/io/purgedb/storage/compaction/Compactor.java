@@ -1,7 +1,8 @@
-package io.purgedb.storage.segment;
+package io.purgedb.storage.compaction;
 
 import io.netty.buffer.ByteBuf;
 import io.purgedb.model.Encoding;
+import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.storage.StoreConfig;
@@ -11,6 +12,10 @@ import io.purgedb.storage.log.LogScanner;
 import io.purgedb.storage.log.LogSegmentFiles;
 import io.purgedb.storage.log.RecordType;
 import io.purgedb.storage.log.SegmentView;
+import io.purgedb.storage.state.DataRecords;
+import io.purgedb.storage.state.ShardState;
+import io.purgedb.storage.state.StateRecords;
+import io.purgedb.storage.state.StoreState;
 import io.purgedb.storage.table.ArchiveTable;
 import io.purgedb.storage.table.KeyTable;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
@@ -18,7 +23,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -29,7 +33,7 @@ import java.util.concurrent.TimeUnit;
  * always go first, a record outlives every record that it supersedes. Commits overwrite the retired
  * bytes; only the end of a requested rewrite wipes them.
  */
-final class Compactor {
+public final class Compactor {
   /** These two limits bound the time for which a step occupies the event loop. */
   private static final int STEP_BYTES = 128 << 10;
 
@@ -56,7 +60,24 @@ final class Compactor {
     void setLocation(long position, int sizeBytes);
   }
 
-  private final SegmentStore store;
+  /** The store whose log is compacted. */
+  public interface Owner {
+    boolean isClosing();
+
+    /** Forgets whatever the copies still need from the range of the damaged {@code record}. */
+    void forgetRange(LogRecord record);
+
+    /** Forgets the live {@code record}, whose payload is damaged. */
+    void forgetRecord(LogRecord record);
+
+    /** Deletes the snapshot if its replay would start before the log. */
+    CompletableFuture<Void> deleteObsoleteSnapshot();
+  }
+
+  private final EventLoop loop;
+  private final StoreState state;
+  private final StateRecords stateRecords;
+  private final Owner store;
   private final Log log;
   private final LogSegmentFiles files;
   private final StoreConfig config;
@@ -71,28 +92,37 @@ final class Compactor {
   /** From 0 at {@link #START_RATIO} to 1 at {@link #UNTHROTTLED_RATIO}. */
   private double pressure;
 
-  Compactor(SegmentStore store, StoreConfig config) {
+  public Compactor(
+      EventLoop loop,
+      Log log,
+      StoreState state,
+      StateRecords stateRecords,
+      Owner store,
+      StoreConfig config) {
+    this.loop = loop;
+    this.state = state;
+    this.stateRecords = stateRecords;
     this.store = store;
-    this.log = store.log;
+    this.log = log;
     this.files = log.getFiles();
     this.config = config;
     this.wipedPosition = files.getStartPosition();
   }
 
-  boolean isRunning() {
+  public boolean isRunning() {
     return isRunning || isRewriting();
   }
 
-  boolean isRewriting() {
-    return !hasWiped(store.state.compactionTarget);
+  public boolean isRewriting() {
+    return !hasWiped(state.compactionTarget);
   }
 
-  boolean hasWiped(long position) {
+  public boolean hasWiped(long position) {
     return position <= wipedPosition;
   }
 
   /** Completes when no file holds a byte of the log before {@code position}. */
-  CompletableFuture<Void> awaitWipe(long position) {
+  public CompletableFuture<Void> awaitWipe(long position) {
     CompletableFuture<Void> waiter = new CompletableFuture<>();
     if (hasWiped(position)) {
       waiter.complete(null);
@@ -103,13 +133,13 @@ final class Compactor {
   }
 
   /** Makes compaction reach {@code position}, also after a restart. */
-  void raiseTarget(long position) {
-    store.state.compactionTarget = Math.max(store.state.compactionTarget, position);
-    store.stateRecords.appendStore();
-    store.loop.execute(this::startRound);
+  public void raiseTarget(long position) {
+    state.compactionTarget = Math.max(state.compactionTarget, position);
+    stateRecords.appendStore();
+    loop.execute(this::startRound);
   }
 
-  void failWaiters(Throwable failure) {
+  public void failWaiters(Throwable failure) {
     List<CompletableFuture<Void>> waiters =
         wipeWaiters.values().stream().flatMap(List::stream).toList();
     wipeWaiters.clear();
@@ -117,7 +147,7 @@ final class Compactor {
   }
 
   /** Runs after each commit, because a maintenance period of writes may exceed the margin. */
-  void checkGrowth() {
+  public void checkGrowth() {
     if (log.getEndPosition() >= nextCheckPosition) {
       nextCheckPosition = log.getEndPosition() + config.minSegmentBytes();
       startRound();
@@ -128,13 +158,13 @@ final class Compactor {
    * Updates the pressure, and starts a round if one is requested or the log holds too many obsolete
    * bytes.
    */
-  void startRound() {
+  public void startRound() {
     if (store.isClosing()) {
       return;
     }
     long startPosition = files.getStartPosition();
-    long liveBytes = store.stateRecords.getFullCopySizeBytes();
-    for (ShardState shard : store.state.shards.values()) {
+    long liveBytes = stateRecords.getFullCopySizeBytes();
+    for (ShardState shard : state.shards.values()) {
       liveBytes += shard.getStatistics().liveBytes();
     }
     long sizeBytes = log.getEndPosition() - startPosition - 2L * config.minSegmentBytes();
@@ -158,7 +188,7 @@ final class Compactor {
             Math.max(startPosition + 1, files.getReclaimEndPosition()),
             isOversized
                 ? log.getEndPosition()
-                : Math.min(log.getEndPosition(), store.state.compactionTarget));
+                : Math.min(log.getEndPosition(), state.compactionTarget));
     log.haltOnFailure(
         log.awaitSync(endPosition).thenRun(() -> scheduleStep(startPosition, endPosition, 0)));
   }
@@ -171,7 +201,7 @@ final class Compactor {
       finishRound(position);
       return;
     }
-    long stepStartNanos = store.loop.getNanos();
+    long stepStartNanos = loop.getNanos();
     long stepEndPosition = Math.min(roundEndPosition, position + STEP_BYTES);
     long cachedEndPosition = moveCachedRecords(position, stepEndPosition);
     CompletableFuture<Long> step =
@@ -189,7 +219,7 @@ final class Compactor {
                                 roundEndPosition,
                                 stepStartNanos
                                     + computeStepNanos(nextPosition - position)
-                                    - store.loop.getNanos()))));
+                                    - loop.getNanos()))));
   }
 
   /** At the highest pressure, compaction competes with the writers, which slows them. */
@@ -198,9 +228,9 @@ final class Compactor {
     Runnable step = () -> runStep(position, roundEndPosition);
     // A timer would allow only one step in each iteration of a busy loop.
     if (delayNanos > 0) {
-      store.loop.schedule(workClass, delayNanos, step);
+      loop.schedule(workClass, delayNanos, step);
     } else {
-      store.loop.execute(workClass, step);
+      loop.execute(workClass, step);
     }
   }
 
@@ -234,7 +264,7 @@ final class Compactor {
     for (LogRecord record : records) {
       if (record.type() == RecordType.DOCUMENT || record.type() == RecordType.REGISTRY) {
         ByteBuf metadata = record.getMetadata();
-        ShardState shard = store.state.shards.get(Encoding.readVarInt(metadata));
+        ShardState shard = state.shards.get(Encoding.readVarInt(metadata));
         if (shard != null) {
           tables[count] = shard.keys;
           ordinals[count++] = Encoding.readVarInt(metadata);
@@ -278,15 +308,7 @@ final class Compactor {
     if (record.type() == RecordType.GAP) {
       store.forgetRange(record);
     } else if (!tryMoveIfLive(record)) {
-      ByteBuf metadata = record.getMetadata();
-      SegmentShard shard =
-          store.getShard(
-              Objects.requireNonNull(store.state.shards.get(Encoding.readVarInt(metadata))));
-      if (record.type() == RecordType.PURGE) {
-        shard.getPurgeLog().reportLostRecord(DataRecords.readSequence(metadata), record);
-      } else {
-        shard.reportLostKey(Encoding.readVarInt(metadata), record);
-      }
+      store.forgetRecord(record);
     }
   }
 
@@ -296,7 +318,7 @@ final class Compactor {
       return true;
     }
     ByteBuf metadata = record.getMetadata();
-    ShardState shard = store.state.shards.get(Encoding.readVarInt(metadata));
+    ShardState shard = state.shards.get(Encoding.readVarInt(metadata));
     if (shard == null) {
       return true;
     }
@@ -379,12 +401,12 @@ final class Compactor {
   }
 
   private void finishRound(long newStartPosition) {
-    if (store.stateRecords.getFullCopyPosition() < newStartPosition) {
-      store.stateRecords.appendAll();
+    if (stateRecords.getFullCopyPosition() < newStartPosition) {
+      stateRecords.appendAll();
     }
     log.haltOnFailure(
         log.advanceStart(newStartPosition)
-            .thenCompose(_ -> store.snapshotter.deleteIfObsolete())
+            .thenCompose(_ -> store.deleteObsoleteSnapshot())
             .thenCompose(_ -> wipeIfAwaited(newStartPosition))
             .thenRun(
                 () -> {
@@ -395,8 +417,7 @@ final class Compactor {
   }
 
   private CompletableFuture<Void> wipeIfAwaited(long startPosition) {
-    long awaitedPosition =
-        wipeWaiters.isEmpty() ? store.state.compactionTarget : wipeWaiters.firstKey();
+    long awaitedPosition = wipeWaiters.isEmpty() ? state.compactionTarget : wipeWaiters.firstKey();
     return hasWiped(awaitedPosition) || awaitedPosition > startPosition
         ? CompletableFuture.completedFuture(null)
         : log.wipeRetiredRange().thenRun(() -> wipedPosition = startPosition);

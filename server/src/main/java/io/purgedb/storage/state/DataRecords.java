@@ -1,4 +1,4 @@
-package io.purgedb.storage.segment;
+package io.purgedb.storage.state;
 
 import static io.purgedb.model.Encoding.readBytes;
 import static io.purgedb.model.Encoding.readLongs;
@@ -48,7 +48,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The records of a key form a chain through their previous positions. A purge hands the chain to
  * its purge record, for the eraser, and starts a new one.
  */
-final class DataRecords {
+public final class DataRecords {
   private static final long[] NO_RECORD_IDS = {};
   private static final byte[] NO_ID = {};
 
@@ -59,7 +59,7 @@ final class DataRecords {
    *
    * @param previous the state that it replaces, or null if that is unreadable
    */
-  static void appendDocument(
+  public static void appendDocument(
       Log log,
       ShardState shard,
       int ordinal,
@@ -125,7 +125,7 @@ final class DataRecords {
   }
 
   /** Appends the purge record of the shard's current purge sequence. */
-  static void appendPurge(
+  public static void appendPurge(
       Log log, ShardState shard, byte[] id, Document registryEntry, long supersededPosition) {
     ByteBuf metadata = beginMetadata(log, shard);
     writeSequence(metadata, shard.purgeSequence);
@@ -139,7 +139,7 @@ final class DataRecords {
   }
 
   /** Decodes an intact DOCUMENT or REGISTRY record. Its archives and pages are not loaded. */
-  static Document readDocument(LogRecord record, DocumentKey key) {
+  public static Document readDocument(LogRecord record, DocumentKey key) {
     if (record.type() == RecordType.DOCUMENT) {
       return DocumentCodec.readDocument(record.getPayload(), key);
     }
@@ -147,7 +147,7 @@ final class DataRecords {
   }
 
   /** Returns the page ids of a DOCUMENT record that holds no leaf. */
-  static long[] readPageIds(LogRecord record) {
+  public static long[] readPageIds(LogRecord record) {
     ByteBuf metadata = skipToState(record).skipBytes(Byte.BYTES + Long.BYTES);
     readLongs(metadata);
     return readLongs(metadata);
@@ -165,7 +165,7 @@ final class DataRecords {
   /**
    * Loads the archives of {@code document} from {@code records}, one for each of {@code entries}.
    */
-  static Document addArchives(
+  public static Document addArchives(
       Document document, List<ArchiveTable.Entry> entries, List<LogRecord> records) {
     Map<Long, long[]> hashesById = new HashMap<>();
     for (int index = 0; index < entries.size(); index++) {
@@ -180,7 +180,7 @@ final class DataRecords {
                 each.id(), each.version(), each.revisionCount(), hashesById.get(each.id())));
   }
 
-  static PurgeRecord readPurge(LogRecord record) {
+  public static PurgeRecord readPurge(LogRecord record) {
     ByteBuf payload = record.getPayload();
     DocumentKey key = DocumentCodec.readKey(payload);
     return new PurgeRecord(
@@ -190,14 +190,14 @@ final class DataRecords {
   }
 
   /** Returns the head of the chain that a PURGE record makes erasable. Needs only the header. */
-  static long readSupersededPosition(LogRecord record) {
+  public static long readSupersededPosition(LogRecord record) {
     ByteBuf metadata = skipHandle(record);
     readSequence(metadata);
     return readVarLong(metadata);
   }
 
   /** Applies a record to {@code shard}; {@code metadata} is positioned after the handle. */
-  static void replay(LogRecord record, ByteBuf metadata, ShardState shard) {
+  public static void replay(LogRecord record, ByteBuf metadata, ShardState shard) {
     if (record.type() == RecordType.PURGE) {
       long sequence = readSequence(metadata);
       shard.purgeSequence = Math.max(shard.purgeSequence, sequence);
@@ -261,7 +261,7 @@ final class DataRecords {
   }
 
   /** Returns the sorted ids of the nonempty archives. */
-  static long[] collectArchiveIds(Document document) {
+  public static long[] collectArchiveIds(Document document) {
     long[] ids = NO_RECORD_IDS;
     for (Leaf leaf : document.leaves()) {
       if (leaf.archive().revisionCount() > 0) {
@@ -326,7 +326,7 @@ final class DataRecords {
     writeVarLong(buffer, sequence - Sequences.getBase(incarnation));
   }
 
-  static long readSequence(ByteBuf buffer) {
+  public static long readSequence(ByteBuf buffer) {
     return Sequences.getBase(readVarInt(buffer)) + readVarLong(buffer);
   }
 }

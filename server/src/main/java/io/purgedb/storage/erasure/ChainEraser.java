@@ -1,10 +1,12 @@
-package io.purgedb.storage.segment;
+package io.purgedb.storage.erasure;
 
+import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
 import io.purgedb.storage.log.Log;
 import io.purgedb.storage.log.LogRecord;
 import io.purgedb.storage.log.LogScanner;
 import io.purgedb.storage.log.SegmentView;
+import io.purgedb.storage.state.DataRecords;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -22,10 +24,10 @@ import org.jspecify.annotations.Nullable;
  * writes. What remains at the deadline is zeroed in parallel. The rest of a long chain is zeroed
  * round-robin in separate tasks, so it does not delay the other chains.
  */
-final class ChainEraser {
-  static final int MAX_FIRST_PASS_RECORD_COUNT = 32;
+public final class ChainEraser {
+  public static final int MAX_FIRST_PASS_RECORD_COUNT = 32;
 
-  static final int RECORDS_PER_STEP = 128;
+  public static final int RECORDS_PER_STEP = 128;
 
   private static final int MIN_CHAINS_PER_TASK = 512;
 
@@ -63,14 +65,16 @@ final class ChainEraser {
   /** The rest of a chain from {@code position}, after {@code zeroedCount} records of this pass. */
   private record Chain(ChainGroup group, long position, int zeroedCount) {}
 
-  private final SegmentStore store;
+  private final EventLoop loop;
+  private final Eraser.Owner store;
   private final Log log;
   private final ArrayDeque<Chain> longChains = new ArrayDeque<>();
   private boolean isErasingLongChains;
 
-  ChainEraser(SegmentStore store) {
+  ChainEraser(EventLoop loop, Log log, Eraser.Owner store) {
+    this.loop = loop;
     this.store = store;
-    this.log = store.log;
+    this.log = log;
   }
 
   /**
@@ -79,7 +83,7 @@ final class ChainEraser {
    * @param pacedNanos the time over which the writes are spread
    */
   CompletableFuture<Void> runFirstPass(List<ChainGroup> groups, long pacedNanos) {
-    long deadlineNanos = store.loop.getNanos() + pacedNanos;
+    long deadlineNanos = loop.getNanos() + pacedNanos;
     int chainCount = groups.stream().mapToInt(group -> group.purgePositions.size()).sum();
     PriorityQueue<Chain> chains =
         new PriorityQueue<>(Comparator.comparingLong(Chain::position).reversed());
@@ -98,7 +102,7 @@ final class ChainEraser {
     if (chains.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
-    long startNanos = store.loop.getNanos();
+    long startNanos = loop.getNanos();
     if (startNanos - deadlineNanos >= 0) {
       return finishTasks(
           startTasks(chains.size(), (task, index, count) -> task.zeroPart(chains, index, count)));
@@ -113,12 +117,10 @@ final class ChainEraser {
                   (deadlineNanos - startNanos)
                       * (chainCount - chains.size())
                       / (chainCount + RECORDS_PER_STEP);
-              long delayNanos = startNanos + shareNanos - store.loop.getNanos();
+              long delayNanos = startNanos + shareNanos - loop.getNanos();
               return chains.isEmpty() || store.isClosing()
                   ? runSteps(chains, startNanos)
-                  : store
-                      .loop
-                      .delay(Math.max(0, delayNanos))
+                  : loop.delay(Math.max(0, delayNanos))
                       .thenCompose(_ -> runSteps(chains, deadlineNanos));
             });
   }

@@ -1,4 +1,4 @@
-package io.purgedb.storage.segment;
+package io.purgedb.storage.state;
 
 import static io.purgedb.model.Encoding.readBytes;
 import static io.purgedb.model.Encoding.readList;
@@ -35,7 +35,7 @@ import java.util.Objects;
  * 8 cold keys    count
  * </pre>
  */
-final class StateRecords {
+public final class StateRecords {
   private static final int STORE = 1;
   private static final int SHARD = 2;
   private static final int DROP = 3;
@@ -50,12 +50,12 @@ final class StateRecords {
   private long fullCopyPosition = LogRecord.NO_POSITION;
   private long fullCopySizeBytes;
 
-  StateRecords(Log log, StoreState state) {
+  public StateRecords(Log log, StoreState state) {
     this.log = log;
     this.state = state;
   }
 
-  static void replay(ByteBuf metadata, StoreState state) {
+  public static void replay(ByteBuf metadata, StoreState state) {
     int kind = metadata.readByte();
     int handle = readVarInt(metadata);
     switch (kind) {
@@ -110,16 +110,16 @@ final class StateRecords {
   }
 
   /** Returns the position of the last {@link #appendAll} since the store was opened, or 0. */
-  long getFullCopyPosition() {
+  public long getFullCopyPosition() {
     return fullCopyPosition;
   }
 
-  long getFullCopySizeBytes() {
+  public long getFullCopySizeBytes() {
     return fullCopySizeBytes;
   }
 
   /** Appends the whole state, which makes all earlier state records obsolete. */
-  void appendAll() {
+  public void appendAll() {
     fullCopyPosition = log.getEndPosition();
     appendStore();
     state.attributes.forEach(
@@ -135,7 +135,7 @@ final class StateRecords {
     fullCopySizeBytes = log.getEndPosition() - fullCopyPosition;
   }
 
-  void appendStore() {
+  public void appendStore() {
     ByteBuf metadata = beginRecord(STORE, StoreState.STORE_HANDLE).writeLong(state.continuityId);
     writeVarLong(metadata, state.lastHandle);
     writeVarLong(metadata, state.compactionTarget);
@@ -143,7 +143,7 @@ final class StateRecords {
     appendRecord(metadata);
   }
 
-  void appendShard(ShardState shard) {
+  public void appendShard(ShardState shard) {
     ByteBuf metadata = beginRecord(SHARD, shard.handle);
     DocumentCodec.writeShard(metadata, Objects.requireNonNull(shard.shard));
     metadata.writeLong(shard.integrityId);
@@ -155,7 +155,7 @@ final class StateRecords {
     appendRecord(metadata);
   }
 
-  void appendRegistry(ShardState shard) {
+  public void appendRegistry(ShardState shard) {
     ByteBuf metadata = beginRecord(REGISTRY, shard.handle);
     writeVarLong(metadata, shard.coldSequence);
     writeVarLong(metadata, shard.keys.getOrdinalCount());
@@ -170,24 +170,24 @@ final class StateRecords {
     appendColdKeyCount(shard);
   }
 
-  void appendColdKeyCount(ShardState shard) {
+  public void appendColdKeyCount(ShardState shard) {
     ByteBuf metadata = beginRecord(COLD_KEY_COUNT, shard.handle);
     writeVarLong(metadata, shard.coldKeyCount);
     appendRecord(metadata);
   }
 
-  void appendDrop(int handle) {
+  public void appendDrop(int handle) {
     appendRecord(beginRecord(DROP, handle));
   }
 
-  void appendAttribute(int handle, String name, byte[] value) {
+  public void appendAttribute(int handle, String name, byte[] value) {
     ByteBuf metadata = beginRecord(ATTRIBUTE, handle);
     writeString(metadata, name);
     writeBytes(metadata, value);
     appendRecord(metadata);
   }
 
-  void appendCheckpoint(int handle, PurgeCheckpoint checkpoint) {
+  public void appendCheckpoint(int handle, PurgeCheckpoint checkpoint) {
     ByteBuf metadata = beginRecord(CHECKPOINT, handle);
     writeString(metadata, checkpoint.consumer());
     writeVarLong(metadata, checkpoint.sequence());
@@ -196,7 +196,7 @@ final class StateRecords {
     appendRecord(metadata);
   }
 
-  void appendCheckpointRemoval(int handle, String consumer) {
+  public void appendCheckpointRemoval(int handle, String consumer) {
     ByteBuf metadata = beginRecord(CHECKPOINT_REMOVAL, handle);
     writeString(metadata, consumer);
     appendRecord(metadata);

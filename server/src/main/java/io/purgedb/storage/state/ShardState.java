@@ -1,4 +1,4 @@
-package io.purgedb.storage.segment;
+package io.purgedb.storage.state;
 
 import io.purgedb.model.ShardId;
 import io.purgedb.storage.PurgeCheckpoint;
@@ -15,52 +15,52 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** What the log says about one shard copy. */
-final class ShardState {
+public final class ShardState {
   /** The number by which records name this copy. A re-created shard has a new one. */
-  final int handle;
+  public final int handle;
 
-  final KeyTable keys = new KeyTable();
-  final ArchiveTable archives = new ArchiveTable();
-  final ArchiveTable pages = new ArchiveTable();
-  final PurgeIndex purges = new PurgeIndex();
-  final Map<String, PurgeCheckpoint> checkpoints = new LinkedHashMap<>();
-  final TreeMap<String, byte[]> attributes = new TreeMap<>();
+  public final KeyTable keys = new KeyTable();
+  public final ArchiveTable archives = new ArchiveTable();
+  public final ArchiveTable pages = new ArchiveTable();
+  public final PurgeIndex purges = new PurgeIndex();
+  public final Map<String, PurgeCheckpoint> checkpoints = new LinkedHashMap<>();
+  public final TreeMap<String, byte[]> attributes = new TreeMap<>();
 
   /** Null during replay until the shard's own record, which compaction may have moved, is read. */
-  @Nullable ShardId shard;
+  public @Nullable ShardId shard;
 
-  long integrityId;
+  public long integrityId;
 
   /** New sequences exceed this base of the current incarnation. */
-  long baseSequence;
+  public long baseSequence;
 
-  long updateSequence;
-  long purgeSequence;
-  long purgeFloor;
+  public long updateSequence;
+  public long purgeSequence;
+  public long purgeFloor;
 
   /** The ids of the purge records at or below it are overwritten. At most {@link #purgeFloor}. */
-  long scrubbedSequence;
+  public long scrubbedSequence;
 
   /** Every key without leaves whose update sequence is at most this one has left {@link #keys}. */
-  long coldSequence;
+  public long coldSequence;
 
   /** The number of keys that have an entry in {@link #registryFiles} and none in {@link #keys}. */
-  long coldKeyCount;
+  public long coldKeyCount;
 
   /** Oldest first. */
-  List<RegistryFile.Descriptor> registryFiles = List.of();
+  public List<RegistryFile.Descriptor> registryFiles = List.of();
 
   ShardState(int handle) {
     this.handle = handle;
   }
 
   /** Returns the table of the ARCHIVE or PAGE records. */
-  ArchiveTable getTable(RecordType type) {
+  public ArchiveTable getTable(RecordType type) {
     return type == RecordType.PAGE ? pages : archives;
   }
 
   /** Returns the position of the newest record of a key, which may be a page that was moved. */
-  long getChainHead(int ordinal) {
+  public long getChainHead(int ordinal) {
     long position = keys.getPosition(ordinal);
     for (ArchiveTable.Entry page = pages.findFirst(ordinal); page != null; page = page.next()) {
       position = Math.max(position, page.position());
@@ -69,7 +69,7 @@ final class ShardState {
   }
 
   /** Returns the size of a key's current record and of its pages. */
-  int getStateSizeBytes(int ordinal) {
+  public int getStateSizeBytes(int ordinal) {
     int sizeBytes = keys.getSizeBytes(ordinal);
     for (ArchiveTable.Entry page = pages.findFirst(ordinal); page != null; page = page.next()) {
       sizeBytes += page.sizeBytes();
@@ -77,7 +77,7 @@ final class ShardState {
     return sizeBytes;
   }
 
-  ShardStore.Statistics getStatistics() {
+  public ShardStore.Statistics getStatistics() {
     return keys.getStatistics(
         coldKeyCount, archives.getSizeBytes() + pages.getSizeBytes() + purges.getSizeBytes());
   }

@@ -1,9 +1,11 @@
-package io.purgedb.storage.segment;
+package io.purgedb.storage.erasure;
 
+import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.storage.PurgeCheckpoint;
+import io.purgedb.storage.erasure.ChainEraser.ChainGroup;
 import io.purgedb.storage.log.Log;
-import io.purgedb.storage.segment.ChainEraser.ChainGroup;
+import io.purgedb.storage.state.ShardState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -13,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
  * records of each new purge (<em>erasure</em>) and the ids of the discarded purge records
  * (<em>scrubbing</em>). Progress is saved only after the zeros are synced, so a crash repeats work.
  */
-final class Eraser {
+public final class Eraser {
   private static final int MAX_PURGES_PER_ROUND = 1 << 16;
   private static final int MIN_PURGES_PER_SHARD = 256;
 
@@ -26,7 +28,21 @@ final class Eraser {
   /** A backlog of this many purge records does not wait. */
   private static final int MIN_IMMEDIATE_BACKLOG = 2048;
 
-  private final SegmentStore store;
+  /** The store whose records are erased. */
+  public interface Owner {
+    boolean isClosing();
+
+    List<ErasablePurgeLog> getPurgeLogs();
+
+    /** Makes compaction wipe the log before {@code position}, where chains may be broken. */
+    void reportDamage(long position);
+
+    /** Completes when compaction has wiped all reported damage. */
+    CompletableFuture<Void> awaitDamageWipe();
+  }
+
+  private final EventLoop loop;
+  private final Owner store;
   private final Log log;
   private final ChainEraser chainEraser;
   private final long periodNanos;
@@ -35,16 +51,17 @@ final class Eraser {
   private boolean hadBacklog;
   private boolean isRunning;
 
-  Eraser(SegmentStore store, long periodNanos) {
+  public Eraser(EventLoop loop, Log log, Owner store, long periodNanos) {
+    this.loop = loop;
     this.periodNanos = periodNanos;
-    this.lastRoundNanos = store.loop.getNanos();
+    this.lastRoundNanos = loop.getNanos();
     this.store = store;
-    this.log = store.log;
-    this.chainEraser = new ChainEraser(store);
+    this.log = log;
+    this.chainEraser = new ChainEraser(loop, log, store);
   }
 
   /** Runs once in each maintenance period. */
-  void startPeriod() {
+  public void startPeriod() {
     elapsedPeriodCount = Math.min(MAX_PERIODS_PER_ROUND, elapsedPeriodCount + 1);
     startRound();
   }
@@ -66,24 +83,23 @@ final class Eraser {
                   isRunning = false;
                   if (hasBacklog) {
                     // The erasure deadline outranks new writes.
-                    store.loop.execute(WorkClass.WRITE, this::startRound);
+                    loop.execute(WorkClass.WRITE, this::startRound);
                   }
                 }));
   }
 
   private CompletableFuture<Void> truncatePurgeLogs() {
     List<Runnable> truncations = new ArrayList<>();
-    for (SegmentShard shard : store.getSegmentShards()) {
-      if (shard.state.purgeFloor == shard.state.purgeSequence) {
+    for (ErasablePurgeLog purgeLog : store.getPurgeLogs()) {
+      if (purgeLog.state.purgeFloor == purgeLog.state.purgeSequence) {
         continue;
       }
-      SegmentPurgeLog purgeLog = shard.getPurgeLog();
       long bound = purgeLog.computeTruncationBound();
       if (bound > purgeLog.getFloor()) {
         truncations.add(() -> purgeLog.truncate(bound));
       }
     }
-    return store.awaitSync().thenRun(() -> truncations.forEach(Runnable::run));
+    return log.awaitSync(log.getEndPosition()).thenRun(() -> truncations.forEach(Runnable::run));
   }
 
   private boolean isOverwriteDue() {
@@ -91,8 +107,7 @@ final class Eraser {
       return true;
     }
     long backlog = 0;
-    for (SegmentShard shard : store.getSegmentShards()) {
-      SegmentPurgeLog purgeLog = shard.getPurgeLog();
+    for (ErasablePurgeLog purgeLog : store.getPurgeLogs()) {
       backlog += purgeLog.getRecordCount(purgeLog.erasureCursor);
     }
     return backlog >= MIN_IMMEDIATE_BACKLOG;
@@ -100,14 +115,13 @@ final class Eraser {
 
   /** Processes a bounded number of purge records, and returns whether more remain. */
   private CompletableFuture<Boolean> overwriteRecords() {
-    List<SegmentShard> shards = store.getSegmentShards();
+    List<ErasablePurgeLog> purgeLogs = store.getPurgeLogs();
     int maxCount =
-        Math.max(MIN_PURGES_PER_SHARD, MAX_PURGES_PER_ROUND / Math.max(1, shards.size()));
+        Math.max(MIN_PURGES_PER_SHARD, MAX_PURGES_PER_ROUND / Math.max(1, purgeLogs.size()));
     List<ChainGroup> groups = new ArrayList<>();
     boolean hasBacklog = false;
-    for (SegmentShard shard : shards) {
-      ShardState state = shard.state;
-      SegmentPurgeLog purgeLog = shard.getPurgeLog();
+    for (ErasablePurgeLog purgeLog : purgeLogs) {
+      ShardState state = purgeLog.state;
       if (purgeLog.erasureCursor < state.purgeSequence) {
         ChainGroup group = new ChainGroup(true);
         groups.add(group);
@@ -143,12 +157,11 @@ final class Eraser {
     long pacedNanos =
         hasBacklog || hadBacklog
             ? 0
-            : Math.min(store.loop.getNanos() - lastRoundNanos, MAX_PERIODS_PER_ROUND * periodNanos)
-                / 2;
-    lastRoundNanos = store.loop.getNanos();
+            : Math.min(loop.getNanos() - lastRoundNanos, MAX_PERIODS_PER_ROUND * periodNanos) / 2;
+    lastRoundNanos = loop.getNanos();
     hadBacklog = hasBacklog;
     // The random start keeps the rounds of the workers that share a disk apart.
-    elapsedPeriodCount = hasBacklog ? MAX_PERIODS_PER_ROUND : store.loop.getRandom().nextInt(2);
+    elapsedPeriodCount = hasBacklog ? MAX_PERIODS_PER_ROUND : loop.getRandom().nextInt(2);
     boolean result = hasBacklog;
     return log.awaitSeal(log.getEndPosition())
         .thenCompose(_ -> chainEraser.runFirstPass(groups, pacedNanos))
@@ -156,13 +169,13 @@ final class Eraser {
   }
 
   /** Runs {@code saver} once {@code group} is zeroed and all earlier progress is saved. */
-  private void saveProgressAfter(ChainGroup group, SegmentPurgeLog purgeLog, Runnable saver) {
+  private void saveProgressAfter(ChainGroup group, ErasablePurgeLog purgeLog, Runnable saver) {
     purgeLog.lastProgress =
         log.haltOnFailure(
             CompletableFuture.allOf(group.completion, purgeLog.lastProgress)
                 // The chains ended at records that are being overwritten, or behind damage.
                 .thenCompose(_ -> log.awaitOverwrites())
-                .thenCompose(_ -> store.compactor.awaitWipe(store.state.damagedPosition))
+                .thenCompose(_ -> store.awaitDamageWipe())
                 .thenRun(saver));
   }
 }

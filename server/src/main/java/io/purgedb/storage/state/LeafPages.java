@@ -1,4 +1,4 @@
-package io.purgedb.storage.segment;
+package io.purgedb.storage.state;
 
 import static io.purgedb.model.Encoding.writeVarLong;
 
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * that an edit writes only those that it changes. A leaf's revision selects its page, and a page's
  * id is a hash of its leaves. Pages hold bodies, so they are part of their key's chain.
  */
-final class LeafPages {
+public final class LeafPages {
   /**
    * @param ids the sorted ids of all pages of the document
    * @param chainHead the position of the key's newest record
@@ -77,7 +77,7 @@ final class LeafPages {
    * @param ids the sorted page ids that the record of {@code document} names
    * @param records the record of each of {@code entries}, which after damage may include others
    */
-  static @Nullable Document addLeaves(
+  public static @Nullable Document addLeaves(
       Document document, long[] ids, List<ArchiveTable.Entry> entries, List<LogRecord> records) {
     List<Leaf> leaves = new ArrayList<>();
     int pageCount = 0;
