@@ -142,6 +142,11 @@ final class BenchOptions {
   boolean omitsQueries;
 
   @Option(
+      names = "--query-factor",
+      paramLabel = "N", description = "Multiply the weight of queries. Default: 1.")
+  int queryFactor = 1;
+
+  @Option(
       names = "--shard-aware",
       description =
           "Send requests to a node with a copy. Doubles the connections of a closed loop.")
@@ -194,7 +199,8 @@ final class BenchOptions {
         meanBodyBytes,
         DocumentGenerator.MIN_MEAN_BODY_BYTES,
         DocumentGenerator.MAX_MEAN_BODY_BYTES);
-    requireRange("--partition", partition, 0, 999_999);
+    requireRange("--query-factor", queryFactor, 1, 10_000);
+ requireRange("--partition", partition, 0, 999_999);
     requireRange("--duration", durationSeconds, 1, 604_800);
     requireRange("--warmup", warmupSeconds, 0, 604_800);
     requireRange("--rate", requestsPerSecond, 0, 100_000_000);

@@ -146,8 +146,7 @@ final class Benchmark {
     MainWorkload.Settings settings =
         new MainWorkload.Settings(
             Duration.ofSeconds(totalSeconds),
-            options.keys,
-            !options.omitsQueries,
+            options.keys, options.omitsQueries ? 0 : options.queryFactor,
             options.extraPurgesPerSecond,
             options.requestsPerSecond,
             new MainWorkload.Surge(

@@ -26,13 +26,14 @@ public final class MainWorkload implements OperationSource {
   /**
    * The options of the run phase.
    *
+   * @param queryFactor multiplies the weight of queries; 0 omits them
    * @param extraPurgesPerSecond documents, in addition to those of the mix
    * @param requestsPerSecond 0 for a closed loop
    */
   public record Settings(
       Duration duration,
       KeyDistribution keys,
-      boolean withQueries,
+      int queryFactor,
       int extraPurgesPerSecond,
       int requestsPerSecond,
       Surge surge) {}
@@ -209,7 +210,7 @@ public final class MainWorkload implements OperationSource {
         BULK_WRITE_WEIGHT,
         PURGE_WEIGHT * purgeFactor,
         PURGE_BATCH_WEIGHT * purgeFactor,
-        settings.withQueries() ? QUERY_WEIGHT : 0);
+        QUERY_WEIGHT * settings.queryFactor());
   }
 
   private boolean claimExtraPurgeBatch(long elapsedNanos) {
