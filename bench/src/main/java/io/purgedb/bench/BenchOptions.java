@@ -143,7 +143,8 @@ final class BenchOptions {
 
   @Option(
       names = "--query-factor",
-      paramLabel = "N", description = "Multiply the weight of queries. Default: 1.")
+      paramLabel = "N",
+      description = "Multiply the weight of queries. Default: 1.")
   int queryFactor = 1;
 
   @Option(
@@ -200,7 +201,7 @@ final class BenchOptions {
         DocumentGenerator.MIN_MEAN_BODY_BYTES,
         DocumentGenerator.MAX_MEAN_BODY_BYTES);
     requireRange("--query-factor", queryFactor, 1, 10_000);
- requireRange("--partition", partition, 0, 999_999);
+    requireRange("--partition", partition, 0, 999_999);
     requireRange("--duration", durationSeconds, 1, 604_800);
     requireRange("--warmup", warmupSeconds, 0, 604_800);
     requireRange("--rate", requestsPerSecond, 0, 100_000_000);

@@ -146,7 +146,8 @@ final class Benchmark {
     MainWorkload.Settings settings =
         new MainWorkload.Settings(
             Duration.ofSeconds(totalSeconds),
-            options.keys, options.omitsQueries ? 0 : options.queryFactor,
+            options.keys,
+            options.omitsQueries ? 0 : options.queryFactor,
             options.extraPurgesPerSecond,
             options.requestsPerSecond,
             new MainWorkload.Surge(

@@ -31,7 +31,8 @@ class LoadWorkerTest {
     MainWorkload.Settings settings =
         new MainWorkload.Settings(
             Duration.ofHours(1),
-            KeyDistribution.UNIFORM, 1,
+            KeyDistribution.UNIFORM,
+            1,
             0,
             Integer.MAX_VALUE,
             new MainWorkload.Surge(0, Duration.ZERO, Duration.ZERO));

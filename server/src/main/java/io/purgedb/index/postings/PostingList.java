@@ -7,6 +7,9 @@ import java.util.Arrays;
  * encoded as a little-endian bitmap if {@link #isBitmap}, and otherwise as LEB128 differences.
  */
 public final class PostingList {
+  /** A source of postings may write this many elements beyond its last one. */
+  public static final int PADDING = 3;
+
   private static final int MIN_BITMAP_COUNT = 9;
 
   /** Has room for the unfiltered postings of all inputs, which callers may filter in place. */
@@ -23,7 +26,7 @@ public final class PostingList {
 
   public PostingList(int documentCount, int inputDocumentCount) {
     this.documentCount = documentCount;
-    this.numbers = new int[inputDocumentCount + 1 + PostingBlocks.PADDING];
+    this.numbers = new int[inputDocumentCount + 1 + PADDING];
     this.words = new long[Bitmaps.getWordCount(documentCount)];
     this.sorter = new NumberSorter(documentCount);
   }

@@ -1,14 +1,14 @@
 package io.purgedb.index.search;
 
 import io.purgedb.index.analysis.IdAnalyzer;
+import io.purgedb.index.buffer.PostingBuffer;
+import io.purgedb.index.buffer.TermBuffer;
 import io.purgedb.index.postings.Bitmaps;
 import io.purgedb.index.postings.Bytes;
-import io.purgedb.index.segment.PostingBuffer;
 import io.purgedb.index.segment.RegionReader;
 import io.purgedb.index.segment.Segment;
 import io.purgedb.index.segment.SegmentCursor;
 import io.purgedb.index.segment.SegmentIndex;
-import io.purgedb.index.segment.TermBuffer;
 import io.purgedb.storage.ShardStore;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;

@@ -2,7 +2,11 @@ package io.purgedb.index.segment;
 
 import io.purgedb.index.analysis.Analyzer;
 import io.purgedb.index.analysis.TermList;
+import io.purgedb.index.analysis.TextAnalyzer;
+import io.purgedb.index.buffer.DocumentBuffer;
+import io.purgedb.index.buffer.PostingBuffer;
 import io.purgedb.index.segment.IndexConsumer.Batch;
+import io.purgedb.model.Document;
 import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
 
@@ -54,6 +58,23 @@ final class BatchWriter {
         buffer.addTerms(terms, 0, terms.count);
       }
       finishDocument();
+    }
+  }
+
+  /** Applies the batch without tokenizing it. */
+  static void writeContent(
+      TextAnalyzer analyzer,
+      PartSet parts,
+      DocumentBuffer buffer,
+      IndexMember member,
+      Batch batch) {
+    for (int index = 0; index < batch.documents().size(); index++) {
+      Document document = batch.documents().get(index);
+      int ordinal = batch.reindexedOrdinals().getInt(index);
+      parts.removeOrdinal(member, ordinal);
+      if (analyzer.includesDocument(document)) {
+        parts.markLive(member, buffer, buffer.addContent(member.shard, ordinal, document));
+      }
     }
   }
 

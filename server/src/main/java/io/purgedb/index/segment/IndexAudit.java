@@ -4,6 +4,7 @@ import io.purgedb.index.analysis.Analyzer;
 import io.purgedb.index.analysis.TermList;
 import io.purgedb.index.postings.Bitmaps;
 import io.purgedb.index.postings.Bytes;
+import io.purgedb.index.postings.IndexPart;
 import io.purgedb.index.postings.PostingList;
 import io.purgedb.index.postings.TermIterator;
 import io.purgedb.model.Document;

@@ -1,5 +1,6 @@
 package io.purgedb.index.segment;
 
+import io.purgedb.index.buffer.PostingBuffer;
 import java.util.concurrent.TimeUnit;
 
 /**

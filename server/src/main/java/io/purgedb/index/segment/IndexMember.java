@@ -1,6 +1,7 @@
 package io.purgedb.index.segment;
 
 import io.purgedb.index.analysis.Analyzer;
+import io.purgedb.index.buffer.PostingBuffer;
 import io.purgedb.index.segment.Segment.Section;
 import io.purgedb.storage.ShardStore;
 import java.util.Optional;
@@ -108,9 +109,9 @@ public final class IndexMember implements IndexConsumer {
   @Override
   public Position getCommitPosition() {
     for (PostingBuffer buffer : index.parts.buffers) {
-      PostingBuffer.SequenceRange range = buffer.findSequenceRange(this);
-      if (range != null) {
-        return new Position(range.replaySequence, position.purgeSequence());
+      long replaySequence = buffer.findReplaySequence(shard, buildId);
+      if (replaySequence >= 0) {
+        return new Position(replaySequence, position.purgeSequence());
       }
     }
     return position;

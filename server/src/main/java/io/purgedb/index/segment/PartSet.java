@@ -1,6 +1,8 @@
 package io.purgedb.index.segment;
 
+import io.purgedb.index.buffer.PostingBuffer;
 import io.purgedb.index.postings.Bitmaps;
+import io.purgedb.index.postings.IndexPart;
 import io.purgedb.index.segment.Segment.Section;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectRBTreeMap;

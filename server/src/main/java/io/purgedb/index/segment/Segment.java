@@ -5,6 +5,7 @@ import io.purgedb.index.postings.BloomFilter;
 import io.purgedb.index.postings.ByteBuilder;
 import io.purgedb.index.postings.Bytes;
 import io.purgedb.index.postings.DocumentSet;
+import io.purgedb.index.postings.IndexPart;
 import io.purgedb.index.postings.TermIterator;
 import io.purgedb.runtime.io.FileHandle;
 import java.io.IOException;
@@ -190,7 +191,7 @@ public final class Segment extends IndexPart {
   }
 
   @Override
-  long[] readKeys() throws IOException {
+  public long[] readKeys() throws IOException {
     byte[] bytes = RegionReader.BLOCKING.read(this, keysOffset, documentCount * 2 * Long.BYTES);
     return readLongs(ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN), documentCount * 2);
   }
@@ -201,32 +202,32 @@ public final class Segment extends IndexPart {
   }
 
   @Override
-  char[] listShards() {
+  public char[] listShards() {
     char[] shards = new char[documentCount];
     sections.forEach(next -> Arrays.fill(shards, next.start, next.end, (char) next.shard));
     return shards;
   }
 
   @Override
-  long getUpdateSequence(IndexMember member) {
-    int index = Arrays.binarySearch(sectionShards, member.shard);
-    return index >= 0 && sections.get(index).buildId == member.buildId
+  public long getUpdateSequence(int shard, long buildId) {
+    int index = Arrays.binarySearch(sectionShards, shard);
+    return index >= 0 && sections.get(index).buildId == buildId
         ? sections.get(index).updateSequence
         : 0;
   }
 
   @Override
-  TermIterator iterateTerms() {
+  public TermIterator iterateTerms() {
     return new SegmentCursor(this, new RegionReader.Sequential());
   }
 
   @Override
-  int getStemCount() {
+  public int getStemCount() {
     return stemCount;
   }
 
   @Override
-  long getHeapSizeBytes() {
+  public long getHeapSizeBytes() {
     return 4L * documentCount
         + 8L * (liveBits.length + bloomWords.length)
         + 28L * blockOffsets.length

@@ -4,6 +4,7 @@ import io.purgedb.index.analysis.Analyzer;
 import io.purgedb.index.postings.Bitmaps;
 import io.purgedb.index.postings.BloomFilter;
 import io.purgedb.index.postings.ByteBuilder;
+import io.purgedb.index.postings.IndexPart;
 import io.purgedb.index.postings.PostingList;
 import io.purgedb.index.postings.TermIterator;
 import io.purgedb.index.segment.Segment.Section;
@@ -38,7 +39,10 @@ final class SegmentBuilder {
     liveBits = inputs.stream().map(input -> input.liveBits.clone()).toArray(long[][]::new);
     for (IndexMember member : members) {
       long updateSequence =
-          inputs.stream().mapToLong(input -> input.getUpdateSequence(member)).max().orElseThrow();
+          inputs.stream()
+              .mapToLong(input -> input.getUpdateSequence(member.shard, member.buildId))
+              .max()
+              .orElseThrow();
       emptySections.add(
           new Section(
               member.shard, 0, 0, member.buildId, updateSequence, member.position.purgeSequence()));

@@ -2,6 +2,11 @@ package io.purgedb.index.segment;
 
 import io.purgedb.index.analysis.Analyzer;
 import io.purgedb.index.analysis.TextAnalyzer;
+import io.purgedb.index.buffer.DocumentBuffer;
+import io.purgedb.index.buffer.PostingBuffer;
+import io.purgedb.index.buffer.TermBuffer;
+import io.purgedb.index.buffer.WordBuffer;
+import io.purgedb.index.postings.IndexPart;
 import io.purgedb.index.segment.IndexConsumer.Batch;
 import io.purgedb.index.segment.IndexConsumer.Commit;
 import io.purgedb.runtime.TaskLimiter;
@@ -176,7 +181,7 @@ public final class SegmentIndex {
       freezeBuffer();
       DocumentBuffer documents = new DocumentBuffer(text, resources.loop.getRandom().nextLong());
       activateBuffer(documents);
-      documents.addBatch(parts, member, batch);
+      BatchWriter.writeContent(text, parts, documents, member, batch);
       finishBatch(member, batch, documents);
       freezeBuffer();
       return CompletableFuture.completedFuture(null);
@@ -211,7 +216,11 @@ public final class SegmentIndex {
   }
 
   private void finishBatch(IndexMember member, Batch batch, PostingBuffer buffer) {
-    buffer.extendSequenceRange(member, batch.position().updateSequence());
+    buffer.extendSequenceRange(
+        member.shard,
+        member.buildId,
+        member.position.updateSequence(),
+        batch.position().updateSequence());
     member.position = batch.position();
     setActiveBufferBytes(files.isClosed() ? 0 : buffer.getHeapSizeBytes());
     if ((buffer instanceof WordBuffer words && words.isCrowded())
@@ -294,7 +303,9 @@ public final class SegmentIndex {
         () -> {
           for (IndexAudit audit : audits) {
             audit.recordPosition();
-            if (activeBuffer != null && activeBuffer.findSequenceRange(audit.getMember()) != null) {
+            IndexMember member = audit.getMember();
+            if (activeBuffer != null
+                && activeBuffer.findReplaySequence(member.shard, member.buildId) >= 0) {
               freezeBuffer();
             }
           }

@@ -1,7 +1,9 @@
 package io.purgedb.index.segment;
 
 import io.purgedb.index.analysis.Analyzer;
+import io.purgedb.index.buffer.PostingBuffer;
 import io.purgedb.index.postings.Bitmaps;
+import io.purgedb.index.postings.IndexPart;
 import io.purgedb.index.segment.Segment.Section;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.TaskLimiter;

@@ -1,6 +1,7 @@
 package io.purgedb.index.segment;
 
 import io.purgedb.index.postings.Bytes;
+import io.purgedb.index.postings.IndexPart;
 import io.purgedb.index.postings.PostingList;
 import io.purgedb.index.postings.TermIterator;
 import java.io.IOException;

@@ -1,5 +1,6 @@
-package io.purgedb.index.postings;
+package io.purgedb.index.buffer;
 
+import io.purgedb.index.postings.PostingList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
@@ -9,10 +10,8 @@ import java.util.function.IntPredicate;
  * linked list of chunks, whose sizes double up to a limit, so nothing is ever copied and a reader
  * follows few links. A chunk is the address of the previous one, followed by its blocks.
  */
-public final class PostingBlocks {
-  public static final int POSTINGS_PER_BLOCK = 16;
-
-  public static final int PADDING = 3;
+final class PostingBlocks {
+  static final int POSTINGS_PER_BLOCK = 16;
 
   private static final int BLOCK_LENGTH = 4;
   private static final int MAX_CHUNK_BLOCK_COUNT = 32;
@@ -31,7 +30,7 @@ public final class PostingBlocks {
    * @param address the result for the term's previous block
    * @return the address of the term's last chunk
    */
-  public int appendBlock(int address, int blockIndex, long[] source, int sourceOffset) {
+  int appendBlock(int address, int blockIndex, long[] source, int sourceOffset) {
     int firstIndex = getFirstBlockIndex(blockIndex);
     int chunk =
         blockIndex == firstIndex
@@ -46,7 +45,7 @@ public final class PostingBlocks {
   }
 
   /** Writes the postings of a term's {@code blockCount} blocks to {@code target} in order. */
-  public void readBlocks(int address, int blockCount, int[] target, int start) {
+  void readBlocks(int address, int blockCount, int[] target, int start) {
     int chunk = address;
     for (int endIndex = blockCount; endIndex > 0; ) {
       int firstIndex = getFirstBlockIndex(endIndex - 1);
@@ -63,7 +62,7 @@ public final class PostingBlocks {
    * Follows the links of {@code count} terms side by side, to overlap their cache misses. It
    * overwrites both arrays.
    */
-  public void prefetchChunks(int[] addresses, int[] blockCounts, int count) {
+  void prefetchChunks(int[] addresses, int[] blockCounts, int count) {
     for (int activeCount = count; activeCount > 0; ) {
       int nextCount = 0;
       for (int index = 0; index < activeCount; index++) {
@@ -81,7 +80,7 @@ public final class PostingBlocks {
   }
 
   /** Returns a test of whether the {@code blockCount} blocks of a term hold a document number. */
-  public IntPredicate createProbe(int address, int blockCount) {
+  IntPredicate createProbe(int address, int blockCount) {
     IntArrayList chunks = new IntArrayList();
     IntArrayList counts = new IntArrayList();
     int chunk = address;
@@ -103,7 +102,7 @@ public final class PostingBlocks {
   }
 
   /** Searches the {@code count} ascending postings that are packed from {@code offset} on. */
-  public static boolean containsPosting(long[] source, int offset, int count, int number) {
+  static boolean containsPosting(long[] source, int offset, int count, int number) {
     int low = 0;
     for (int rest = count; rest > 1; rest -= rest / 2) {
       low += getPosting(source, offset, low + rest / 2) <= number ? rest / 2 : 0;
@@ -115,8 +114,8 @@ public final class PostingBlocks {
     return (char) (source[offset + (index >>> 2)] >>> (index << 4));
   }
 
-  /** {@code target} must have room for {@link #PADDING} more elements. */
-  public static void unpackPostings(long[] source, int offset, int count, int[] target, int start) {
+  /** {@code target} must have room for {@link PostingList#PADDING} more elements. */
+  static void unpackPostings(long[] source, int offset, int count, int[] target, int start) {
     for (int index = 0; index < count; index += 4) {
       long packed = source[offset + (index >>> 2)];
       target[start + index] = (char) packed;
@@ -126,7 +125,7 @@ public final class PostingBlocks {
     }
   }
 
-  public long getHeapSizeBytes() {
+  long getHeapSizeBytes() {
     return 8L * (pages[0].length + PAGE_LENGTH * (pageCount - 1L));
   }
 

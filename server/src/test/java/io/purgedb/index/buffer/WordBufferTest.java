@@ -1,4 +1,4 @@
-package io.purgedb.index.segment;
+package io.purgedb.index.buffer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;

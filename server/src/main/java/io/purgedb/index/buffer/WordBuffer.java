@@ -1,4 +1,4 @@
-package io.purgedb.index.segment;
+package io.purgedb.index.buffer;
 
 import io.purgedb.index.analysis.TermList;
 import io.purgedb.index.analysis.TermQuery;
@@ -6,7 +6,6 @@ import io.purgedb.index.analysis.WordTokenizer;
 import io.purgedb.index.postings.ByteBuilder;
 import io.purgedb.index.postings.Bytes;
 import io.purgedb.index.postings.DocumentSet;
-import io.purgedb.index.postings.PostingBlocks;
 import io.purgedb.index.postings.PostingList;
 import io.purgedb.index.postings.TermIterator;
 import io.purgedb.index.postings.TermRecords;
@@ -94,13 +93,13 @@ public final class WordBuffer extends PostingBuffer {
   private long prefetchSum;
 
   /** Takes a result of {@link #allocateTable}, and replaces it by a larger one as needed. */
-  WordBuffer(RandomGenerator random, long[] emptyTable) {
+  public WordBuffer(RandomGenerator random, long[] emptyTable) {
     seeds = new long[] {random.nextLong(), random.nextLong(), random.nextLong() | 1};
     setTable(emptyTable);
   }
 
   /** Returns a table of at most {@code sizeBytes}, or of the minimum size. */
-  static long[] allocateTable(long sizeBytes) {
+  public static long[] allocateTable(long sizeBytes) {
     long slotCount = Math.max(MIN_SLOT_COUNT, Long.highestOneBit(sizeBytes / SLOT_BYTES));
     return new long[Math.toIntExact(FIRST_SLOT + slotCount * SLOT_LENGTH)];
   }
@@ -110,7 +109,7 @@ public final class WordBuffer extends PostingBuffer {
    * overlaps their misses.
    */
   @Override
-  void addTerms(TermList terms, int startIndex, int endIndex) {
+  public void addTerms(TermList terms, int startIndex, int endIndex) {
     for (int start = startIndex; start < endIndex; start += GROUP_SIZE) {
       int count = Math.min(GROUP_SIZE, endIndex - start);
       while (termCount + count > slotCount / 8 * 7) {
@@ -387,7 +386,7 @@ public final class WordBuffer extends PostingBuffer {
   }
 
   private DocumentSet readDocuments(int slot) {
-    int[] numbers = new int[getPostingCount(slot) + PostingBlocks.PADDING];
+    int[] numbers = new int[getPostingCount(slot) + PostingList.PADDING];
     readPostings(slot, numbers, 0);
     return DocumentSet.wrapSorted(numbers, getPostingCount(slot));
   }
@@ -420,7 +419,7 @@ public final class WordBuffer extends PostingBuffer {
   }
 
   @Override
-  TermIterator iterateTerms() {
+  public TermIterator iterateTerms() {
     TermRecords records = new TermRecords(termCount * 28);
     ByteBuilder term = new ByteBuilder(0);
     for (int slot = FIRST_SLOT; slot < table.length; slot += SLOT_LENGTH) {
@@ -460,21 +459,21 @@ public final class WordBuffer extends PostingBuffer {
   }
 
   @Override
-  int getStemCount() {
+  public int getStemCount() {
     return termCount;
   }
 
-  long getTableSizeBytes() {
+  public long getTableSizeBytes() {
     return (long) SLOT_BYTES * slotCount;
   }
 
   /** Returns whether the table will soon grow, and is so large that this would stall the loop. */
-  boolean isCrowded() {
+  public boolean isCrowded() {
     return slotCount >= MIN_CROWDED_SLOT_COUNT && termCount > slotCount / 4 * 3;
   }
 
   @Override
-  long getHeapSizeBytes() {
+  public long getHeapSizeBytes() {
     return super.getHeapSizeBytes()
         + getTableSizeBytes()
         + blocks.getHeapSizeBytes()

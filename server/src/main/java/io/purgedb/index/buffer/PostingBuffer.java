@@ -1,17 +1,18 @@
-package io.purgedb.index.segment;
+package io.purgedb.index.buffer;
 
 import io.purgedb.index.analysis.TermList;
 import io.purgedb.index.postings.Bitmaps;
+import io.purgedb.index.postings.IndexPart;
 import io.purgedb.model.DocumentKey;
 import java.util.Arrays;
-import java.util.IdentityHashMap;
-import org.jspecify.annotations.Nullable;
+import java.util.HashMap;
+import java.util.Map;
 
 /** The documents that were added since the last flush. A subclass holds their terms. */
 public abstract sealed class PostingBuffer extends IndexPart
     permits DocumentBuffer, TermBuffer, WordBuffer {
   /** The changes of one member that a buffer holds. */
-  static final class SequenceRange {
+  private static final class SequenceRange {
     /** The update sequence after which a replay recreates the member's documents. */
     final long replaySequence;
 
@@ -22,10 +23,12 @@ public abstract sealed class PostingBuffer extends IndexPart
     }
   }
 
-  /** A posting is a 16-bit document number. */
-  static final int MAX_DOCUMENT_COUNT = Character.MAX_VALUE;
+  private record MemberId(int shard, long buildId) {}
 
-  private final IdentityHashMap<IndexMember, SequenceRange> ranges = new IdentityHashMap<>(2);
+  /** A posting is a 16-bit document number. */
+  public static final int MAX_DOCUMENT_COUNT = Character.MAX_VALUE;
+
+  private final Map<MemberId, SequenceRange> ranges = new HashMap<>(2);
   private long[] keys = new long[2 * ordinals.length];
   private char[] shards = new char[ordinals.length];
 
@@ -34,7 +37,7 @@ public abstract sealed class PostingBuffer extends IndexPart
   }
 
   /** Adds a document that is not live yet and has no terms, and returns its number. */
-  final int addDocument(int shard, int ordinal, DocumentKey key) {
+  public final int addDocument(int shard, int ordinal, DocumentKey key) {
     int number = documentCount++;
     if (number == ordinals.length) {
       ordinals = Arrays.copyOf(ordinals, number * 2);
@@ -50,27 +53,36 @@ public abstract sealed class PostingBuffer extends IndexPart
   }
 
   /** Adds the terms from {@code startIndex} up to {@code endIndex} to the last document. */
-  abstract void addTerms(TermList terms, int startIndex, int endIndex);
+  public abstract void addTerms(TermList terms, int startIndex, int endIndex);
 
   /** Returns the memory that a flush needs beyond the budget for buffers. */
-  long estimateFlushBytes() {
+  public long estimateFlushBytes() {
     return 0;
   }
 
-  /** Records that this buffer holds the changes of {@code member} up to {@code updateSequence}. */
-  final void extendSequenceRange(IndexMember member, long updateSequence) {
-    ranges.computeIfAbsent(member, key -> new SequenceRange(key.position.updateSequence()))
+  /**
+   * Records that this buffer holds a member's changes after {@code startSequence}, through {@code
+   * endSequence}.
+   */
+  public final void extendSequenceRange(
+      int shard, long buildId, long startSequence, long endSequence) {
+    ranges.computeIfAbsent(new MemberId(shard, buildId), _ -> new SequenceRange(startSequence))
             .updateSequence =
-        updateSequence;
+        endSequence;
   }
 
-  final @Nullable SequenceRange findSequenceRange(IndexMember member) {
-    return ranges.get(member);
+  /**
+   * Returns the update sequence after which a replay recreates a member's documents, or -1 if it
+   * has none here.
+   */
+  public final long findReplaySequence(int shard, long buildId) {
+    SequenceRange range = ranges.get(new MemberId(shard, buildId));
+    return range == null ? -1 : range.replaySequence;
   }
 
   @Override
-  final long getUpdateSequence(IndexMember member) {
-    SequenceRange range = ranges.get(member);
+  public final long getUpdateSequence(int shard, long buildId) {
+    SequenceRange range = ranges.get(new MemberId(shard, buildId));
     return range == null ? 0 : range.updateSequence;
   }
 
@@ -83,7 +95,7 @@ public abstract sealed class PostingBuffer extends IndexPart
   }
 
   @Override
-  final long[] readKeys() {
+  public final long[] readKeys() {
     return keys;
   }
 
@@ -93,7 +105,7 @@ public abstract sealed class PostingBuffer extends IndexPart
   }
 
   @Override
-  long getHeapSizeBytes() {
+  public long getHeapSizeBytes() {
     return 22L * ordinals.length;
   }
 }

@@ -1,4 +1,4 @@
-package io.purgedb.index.segment;
+package io.purgedb.index.buffer;
 
 import io.purgedb.index.analysis.TermList;
 import io.purgedb.index.postings.TermIterator;
@@ -19,7 +19,7 @@ public final class TermBuffer extends PostingBuffer {
   private int sortedEnd;
 
   @Override
-  void addTerms(TermList terms, int startIndex, int endIndex) {
+  public void addTerms(TermList terms, int startIndex, int endIndex) {
     for (int index = startIndex; index < endIndex; index++) {
       records.addRecord(
           terms.content.bytes, terms.getOffset(index), terms.getLength(index), documentCount - 1);
@@ -68,18 +68,18 @@ public final class TermBuffer extends PostingBuffer {
   }
 
   @Override
-  TermIterator iterateTerms() {
+  public TermIterator iterateTerms() {
     return records.iterateSorted(
         (number, newNumbers, postings) -> postings.addIfLive(newNumbers[number]));
   }
 
   @Override
-  int getStemCount() {
+  public int getStemCount() {
     return records.getCount();
   }
 
   @Override
-  long getHeapSizeBytes() {
+  public long getHeapSizeBytes() {
     return super.getHeapSizeBytes() + records.getHeapSizeBytes() + 4L * records.getCount();
   }
 }

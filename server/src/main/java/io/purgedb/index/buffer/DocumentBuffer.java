@@ -1,4 +1,4 @@
-package io.purgedb.index.segment;
+package io.purgedb.index.buffer;
 
 import io.purgedb.index.analysis.TermList;
 import io.purgedb.index.analysis.TextAnalyzer;
@@ -19,7 +19,7 @@ import java.util.List;
  */
 public final class DocumentBuffer extends PostingBuffer {
   /** The value of a term's record has one bit for each document. */
-  static final int MAX_BATCH_DOCUMENT_COUNT = Integer.SIZE;
+  public static final int MAX_BATCH_DOCUMENT_COUNT = Integer.SIZE;
 
   private static final int BUDGET_WEIGHT = 8;
   private static final int RECORD_BYTES_PER_BYTE = 3;
@@ -30,32 +30,25 @@ public final class DocumentBuffer extends PostingBuffer {
   private final List<Document> documents = new ArrayList<>();
   private long contentBytes;
 
-  DocumentBuffer(TextAnalyzer analyzer, long hashSeed) {
+  public DocumentBuffer(TextAnalyzer analyzer, long hashSeed) {
     this.analyzer = analyzer;
     this.hashSeed = hashSeed;
   }
 
-  /** Replaces the indexed states of the documents of {@code batch}. */
-  void addBatch(PartSet parts, IndexMember member, IndexConsumer.Batch batch) {
-    for (int index = 0; index < batch.documents().size(); index++) {
-      Document document = batch.documents().get(index);
-      int ordinal = batch.reindexedOrdinals().getInt(index);
-      parts.removeOrdinal(member, ordinal);
-      if (analyzer.includesDocument(document)) {
-        parts.markLive(member, this, addDocument(member.shard, ordinal, document.key()));
-        documents.add(document);
-        contentBytes += document.getContentSizeBytes();
-      }
-    }
+  /** Adds a document that is not live yet, and returns its number. */
+  public int addContent(int shard, int ordinal, Document document) {
+    documents.add(document);
+    contentBytes += document.getContentSizeBytes();
+    return addDocument(shard, ordinal, document.key());
   }
 
   @Override
-  void addTerms(TermList terms, int startIndex, int endIndex) {
+  public void addTerms(TermList terms, int startIndex, int endIndex) {
     throw new UnsupportedOperationException("a DocumentBuffer takes whole batches");
   }
 
   @Override
-  TermIterator iterateTerms() {
+  public TermIterator iterateTerms() {
     TermRecords records = new TermRecords(Math.toIntExact(RECORD_BYTES_PER_BYTE * contentBytes));
     new TermCollector(records).collectTerms();
     return records.iterateSorted(
@@ -69,12 +62,12 @@ public final class DocumentBuffer extends PostingBuffer {
   }
 
   @Override
-  int getStemCount() {
+  public int getStemCount() {
     return Math.toIntExact(contentBytes / 2 + documentCount);
   }
 
   @Override
-  long estimateFlushBytes() {
+  public long estimateFlushBytes() {
     return FLUSH_BYTES_PER_BYTE * contentBytes;
   }
 
@@ -82,7 +75,7 @@ public final class DocumentBuffer extends PostingBuffer {
    * It counts the documents several times, because those that wait long reach the old generation.
    */
   @Override
-  long getHeapSizeBytes() {
+  public long getHeapSizeBytes() {
     return super.getHeapSizeBytes() + BUDGET_WEIGHT * contentBytes;
   }
 
