@@ -13,6 +13,7 @@
   <modules>
     <module>server</module>
     <module>bench</module>
+    <module>test-support</module>
     <module>simulator</module>
     <module>system-tests</module>
   </modules>

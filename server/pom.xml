@@ -132,13 +132,22 @@
 
   <build>
     <plugins>
+      <!-- test-support depends on this module, and Maven rejects a cycle even in the test scope,
+           so the tests compile its sources. -->
       <plugin>
-        <artifactId>maven-jar-plugin</artifactId>
+        <groupId>org.codehaus.mojo</groupId>
+        <artifactId>build-helper-maven-plugin</artifactId>
+        <version>3.6.1</version>
         <executions>
           <execution>
             <goals>
-              <goal>test-jar</goal>
+              <goal>add-test-source</goal>
             </goals>
+            <configuration>
+              <sources>
+                <source>../test-support/src/main/java</source>
+              </sources>
+            </configuration>
           </execution>
         </executions>
       </plugin>

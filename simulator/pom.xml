@@ -10,21 +10,18 @@
     <version>0.3.0</version>
   </parent>
   <artifactId>purgedb-simulator</artifactId>
-  <description>Deterministic simulation of a cluster. Test code only.</description>
+  <description>Deterministic simulation of a cluster.</description>
 
   <dependencies>
     <dependency>
       <groupId>io.purgedb</groupId>
       <artifactId>purgedb-server</artifactId>
       <version>${project.version}</version>
-      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>io.purgedb</groupId>
-      <artifactId>purgedb-server</artifactId>
+      <artifactId>purgedb-test-support</artifactId>
       <version>${project.version}</version>
-      <type>test-jar</type>
-      <scope>test</scope>
     </dependency>
   </dependencies>
 

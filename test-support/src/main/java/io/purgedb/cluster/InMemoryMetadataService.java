@@ -1,0 +1,93 @@
+package io.purgedb.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import io.purgedb.model.DatabaseException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * Applies commands with the production rules, immediately and deterministically, and calls the
+ * listeners on the submitting thread. All nodes of a test may share one instance.
+ */
+public final class InMemoryMetadataService implements MetadataService {
+  private final List<Consumer<ClusterMetadata>> listeners = new ArrayList<>();
+  private final SplittableRandom random = new SplittableRandom(0);
+  private volatile ClusterMetadata state;
+
+  /** Creates a cluster of the nodes 0 to {@code nodeCount - 1}, without zones. */
+  public InMemoryMetadataService(int nodeCount) {
+    this(createNodes(nodeCount, 0));
+  }
+
+  public InMemoryMetadataService(List<NodeInfo> nodes) {
+    state = MetadataRules.createEmpty(1, "in-memory", Placement.assignVoters(nodes));
+  }
+
+  /** Returns nodes that alternate between {@code zoneCount} zones, or have none if that is 0. */
+  public static List<NodeInfo> createNodes(int nodeCount, int zoneCount) {
+    return IntStream.range(0, nodeCount)
+        .mapToObj(
+            id -> new NodeInfo(id, zoneCount == 0 ? "" : "z" + id % zoneCount, "n" + id, 1, false))
+        .toList();
+  }
+
+  public DatabaseInfo createDatabase(String name, int shardCount) {
+    return requireNonNull(
+        submit(new MetadataCommand.CreateDatabase(name, shardCount)).join().databases().get(name));
+  }
+
+  @Override
+  public CompletableFuture<ClusterMetadata> readFromQuorum(DatabaseInfo database) {
+    return readLatest();
+  }
+
+  @Override
+  public Set<Integer> listFencedNodeIds() {
+    return state.listDepartedNodeIds();
+  }
+
+  @Override
+  public VoterState getVoterState() {
+    return VoterState.VOTING;
+  }
+
+  @Override
+  public CompletableFuture<Boolean> declareLost(int nodeId) {
+    return CompletableFuture.completedFuture(false);
+  }
+
+  @Override
+  public ClusterMetadata getCurrent() {
+    return state;
+  }
+
+  @Override
+  public synchronized void addListener(Consumer<ClusterMetadata> listener) {
+    listeners.add(listener);
+    listener.accept(state);
+  }
+
+  @Override
+  public CompletableFuture<ClusterMetadata> readLatest() {
+    return CompletableFuture.completedFuture(state);
+  }
+
+  @Override
+  public synchronized CompletableFuture<ClusterMetadata> submit(MetadataCommand command) {
+    byte[] hashKey = new byte[MetadataRules.HASH_KEY_BYTES];
+    random.nextBytes(hashKey);
+    try {
+      state = MetadataRules.apply(state, command, hashKey);
+    } catch (DatabaseException exception) {
+      return CompletableFuture.failedFuture(exception);
+    }
+    List.copyOf(listeners).forEach(listener -> listener.accept(state));
+    return CompletableFuture.completedFuture(state);
+  }
+}

@@ -1,0 +1,480 @@
+package io.purgedb.testing;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import io.purgedb.runtime.io.DiskFullException;
+import io.purgedb.runtime.io.FileHandle;
+import io.purgedb.runtime.io.FileSystem;
+import io.purgedb.runtime.io.Marker;
+import io.purgedb.storage.log.FileHeader;
+import io.purgedb.testing.Inode.Directory;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
+import java.nio.file.DirectoryNotEmptyException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The in-memory disk of one machine. It outlives processes: after {@link SimulatedProcess#crash},
+ * call {@link #crashProcess} or {@link #losePower} and pass the same instance to the next process.
+ */
+public final class SimulatedFileSystem implements FileSystem {
+  /** The content of all files at one time, without the markers. */
+  public static final class Snapshot {
+    private final Directory root;
+
+    private Snapshot(Directory root) {
+      this.root = root;
+    }
+  }
+
+  /** The failure of {@link #failAtOperation}. */
+  public static final class InjectedIoException extends IOException {
+    private static final long serialVersionUID = 1L;
+
+    private InjectedIoException(long operationNumber) {
+      super("injected I/O error at operation " + operationNumber);
+    }
+  }
+
+  private record MemoryMarker(long[] fields) implements Marker {
+    @Override
+    public long get(int fieldIndex) {
+      return fields[fieldIndex];
+    }
+
+    @Override
+    public void set(int fieldIndex, long value) {
+      fields[fieldIndex] = value;
+    }
+  }
+
+  public static final long UNLIMITED_CAPACITY_BYTES = 1L << 40;
+
+  private final RandomGenerator random;
+  private final Map<Path, Marker> markers = new HashMap<>();
+  private DirectoryTree tree = new DirectoryTree(new Directory());
+  private long capacityBytes = UNLIMITED_CAPACITY_BYTES;
+  private double cacheMissRate = 0.2;
+  private long blockingReadCount;
+  private long operationCount;
+  private long crashOperationNumber = -1;
+  private long errorOperationNumber = -1;
+  private @Nullable Runnable onCrash;
+  private Runnable syncListener = () -> {};
+  private Consumer<FileInode> releaseListener = _ -> {};
+  private @Nullable String overwriteLimitation;
+  private boolean hasFlippedBit;
+  private boolean isCrashed;
+  private int processGeneration;
+  private int openHandleCount;
+
+  public SimulatedFileSystem(RandomGenerator random) {
+    this.random = random;
+  }
+
+  /** Invalidates all handles and cancels injected faults. Unsynced data and markers survive. */
+  public void crashProcess() {
+    processGeneration++;
+    openHandleCount = 0;
+    isCrashed = false;
+    crashOperationNumber = -1;
+    errorOperationNumber = -1;
+  }
+
+  /** Like {@link #losePower(double)}, with a rate of 0, 1 or a random value between them. */
+  public void losePower() {
+    losePower(Math.clamp(random.nextDouble(-0.5, 1.25), 0, 1));
+  }
+
+  /**
+   * Crashes the process and clears the markers. Each unsynced sector, create, rename and delete
+   * survives with probability {@code keepRate}.
+   */
+  public void losePower(double keepRate) {
+    crashProcess();
+    markers.clear();
+    tree.losePower(random, keepRate);
+  }
+
+  /**
+   * Precedes {@link #losePower()} on a device without atomic writes: in each file with unsynced
+   * bytes, one block of {@code blockBytes} that holds some is destroyed, together with its synced
+   * bytes.
+   */
+  public void tearUnsyncedBlocks(int blockBytes) {
+    tree.forEachFile((_, file) -> hasFlippedBit |= file.tearBlock(random, blockBytes));
+  }
+
+  /**
+   * Runs {@code action}, typically {@code process::crash}, instead of the {@code count}-th mutating
+   * operation from now (1 is the next). That operation and all later ones throw {@link
+   * SimulatedCrashError} until {@link #crashProcess} or {@link #losePower}.
+   */
+  public void crashAtOperation(long count, Runnable action) {
+    crashOperationNumber = operationCount + count;
+    onCrash = action;
+  }
+
+  /**
+   * Makes the {@code count}-th mutating operation from now throw an {@link IOException}. As on
+   * Linux, the sectors that a failed sync did not write stay readable until a power loss or {@link
+   * FileHandle#syncAndDropCache}, and later syncs succeed without writing them.
+   */
+  public void failAtOperation(long count) {
+    errorOperationNumber = operationCount + count;
+  }
+
+  /** Cancels the pending crash, the pending I/O error and the capacity limit. */
+  public void cancelFaults() {
+    crashOperationNumber = -1;
+    errorOperationNumber = -1;
+    capacityBytes = UNLIMITED_CAPACITY_BYTES;
+  }
+
+  /** Returns the number of creates, writes, truncations, syncs, renames and deletes so far. */
+  public long getOperationCount() {
+    return operationCount;
+  }
+
+  public long getBlockingReadCount() {
+    return blockingReadCount;
+  }
+
+  public int getOpenHandleCount() {
+    return openHandleCount;
+  }
+
+  public Snapshot createSnapshot() {
+    return new Snapshot(tree.copyRoot());
+  }
+
+  /** Crashes the process and replaces all files with {@code snapshot}. Markers are unchanged. */
+  public void restore(Snapshot snapshot) {
+    crashProcess();
+    tree = new DirectoryTree(snapshot.root.copy());
+  }
+
+  public void setCapacityBytes(long capacityBytes) {
+    this.capacityBytes = capacityBytes;
+  }
+
+  public long getUsedBytes() {
+    return tree.getUsedBytes();
+  }
+
+  /** Sets the probability that {@link FileHandle#tryReadCached} fails. Default: 0.2. */
+  public void setCacheMissRate(double cacheMissRate) {
+    this.cacheMissRate = cacheMissRate;
+  }
+
+  /** Returns the absolute paths of all files in name order. */
+  public List<Path> listAllFiles() {
+    return findFiles(_ -> true);
+  }
+
+  /** Returns the files whose content includes {@code text} in UTF-8. */
+  public List<Path> findFilesContaining(String text) {
+    String pattern = new String(text.getBytes(UTF_8), ISO_8859_1);
+    return findFiles(file -> file.contains(pattern));
+  }
+
+  /**
+   * Returns whether a file holds the ASCII string {@code text}, or adjacent segments of a log do.
+   */
+  public boolean containsText(String text) {
+    StringBuilder logs = new StringBuilder();
+    listAllFiles().stream()
+        .filter(path -> path.getFileName().toString().matches("[0-9a-f]{16}\\.segment"))
+        .sorted()
+        .map(path -> new String(readAllBytes(path), ISO_8859_1))
+        .forEach(
+            content ->
+                logs.append(
+                    content, Math.min(content.length(), FileHeader.SIZE_BYTES), content.length()));
+    return logs.indexOf(text) >= 0 || !findFilesContaining(text).isEmpty();
+  }
+
+  /** Returns whether some file held the ASCII string {@code text} at its last sync. */
+  public boolean hasSyncedText(String text) {
+    return !findFiles(file -> file.containsSynced(text)).isEmpty();
+  }
+
+  public byte[] readAllBytes(Path path) {
+    return ((FileInode) requireNonNull(tree.find(path))).getBytes();
+  }
+
+  /** Inverts one random bit of the byte at {@code offset}. */
+  public void flipBit(Path path, long offset) {
+    ((FileInode) requireNonNull(tree.find(path)))
+        .flipBit(Math.toIntExact(offset), random.nextInt(Byte.SIZE));
+    hasFlippedBit = true;
+  }
+
+  /** Returns whether {@link #flipBit} was ever called, or a block was torn. */
+  public boolean hasFlippedBit() {
+    return hasFlippedBit;
+  }
+
+  /** Runs {@code listener} after each successful {@link FileHandle#sync}. */
+  public void setSyncListener(Runnable listener) {
+    syncListener = listener;
+  }
+
+  /**
+   * Runs {@code listener} whenever a file is unlinked while its durable content has {@code text}.
+   */
+  public void setUnerasedReleaseListener(String text, Runnable listener) {
+    releaseListener =
+        file -> {
+          if (file.containsSynced(text)) {
+            listener.run();
+          }
+        };
+  }
+
+  /** Sets the result of {@link #findOverwriteLimitation}. */
+  public void setOverwriteLimitation(String limitation) {
+    overwriteLimitation = limitation;
+  }
+
+  @Override
+  public @Nullable String findOverwriteLimitation(Path directory) {
+    return overwriteLimitation;
+  }
+
+  @Override
+  public FileHandle open(Path path) throws IOException {
+    checkAlive();
+    if (tree.find(path) == null) {
+      beginMutation();
+      tree.setEntry(path, new FileInode());
+    }
+    if (!(tree.find(path) instanceof FileInode file)) {
+      throw new FileSystemException(path.toString(), null, "Is a directory");
+    }
+    openHandleCount++;
+    return new Handle(path, file);
+  }
+
+  @Override
+  public boolean exists(Path path) {
+    checkAlive();
+    return tree.find(path) != null;
+  }
+
+  @Override
+  public List<Path> list(Path directory) throws IOException {
+    checkAlive();
+    return tree.getDirectory(directory).entries().keySet().stream()
+        .map(directory::resolve)
+        .toList();
+  }
+
+  @Override
+  public void createDirectories(Path directory) throws IOException {
+    beginMutation();
+    tree.createDirectories(directory);
+  }
+
+  @Override
+  public void rename(Path source, Path target) throws IOException {
+    beginMutation();
+    reportRelease(target);
+    tree.rename(source, target);
+  }
+
+  @Override
+  public void delete(Path path) throws IOException {
+    beginMutation();
+    Inode inode = tree.find(path);
+    if (inode instanceof Directory directory && !directory.entries().isEmpty()) {
+      throw new DirectoryNotEmptyException(path.toString());
+    }
+    if (inode != null) {
+      reportRelease(path);
+      tree.setEntry(path, null);
+    }
+  }
+
+  @Override
+  public void syncDirectory(Path directory) throws IOException {
+    beginMutation();
+    tree.sync(tree.getDirectory(directory));
+  }
+
+  @Override
+  public long getFreeBytes(Path directory) {
+    return Math.max(0, capacityBytes - getUsedBytes());
+  }
+
+  @Override
+  public Marker openMarker(Path directory) {
+    checkAlive();
+    return markers.computeIfAbsent(directory, _ -> new MemoryMarker(new long[Marker.FIELD_COUNT]));
+  }
+
+  private List<Path> findFiles(Predicate<FileInode> predicate) {
+    List<Path> paths = new ArrayList<>();
+    tree.forEachFile(
+        (path, file) -> {
+          if (predicate.test(file)) {
+            paths.add(path);
+          }
+        });
+    return paths;
+  }
+
+  private void reportRelease(Path path) {
+    if (tree.find(path) instanceof FileInode file) {
+      releaseListener.accept(file);
+    }
+  }
+
+  private void checkAlive() {
+    if (isCrashed) {
+      throw new SimulatedCrashError();
+    }
+  }
+
+  private void beginMutation() throws IOException {
+    checkAlive();
+    operationCount++;
+    if (operationCount == crashOperationNumber) {
+      isCrashed = true;
+      requireNonNull(onCrash).run();
+      throw new SimulatedCrashError();
+    }
+    if (operationCount == errorOperationNumber) {
+      throw new InjectedIoException(operationCount);
+    }
+  }
+
+  private final class Handle implements FileHandle {
+    private final Path path;
+    private final FileInode file;
+    private final int generation = processGeneration;
+    private boolean isClosed;
+
+    Handle(Path path, FileInode file) {
+      this.path = path;
+      this.file = file;
+    }
+
+    @Override
+    public void read(ByteBuffer target, long offset) throws IOException {
+      blockingReadCount++;
+      checkOpen();
+      if (!isInFile(target, offset)) {
+        throw new EOFException(target.remaining() + " bytes at " + offset + " exceed " + path);
+      }
+      file.read(target, (int) offset);
+    }
+
+    @Override
+    public boolean tryReadCached(byte[] bytes, int length, long offset) {
+      ByteBuffer target = ByteBuffer.wrap(bytes, 0, length);
+      if (isClosed || !isInFile(target, offset) || random.nextDouble() < cacheMissRate) {
+        return false;
+      }
+      file.read(target, (int) offset);
+      return true;
+    }
+
+    @Override
+    public void write(ByteBuffer source, long offset) throws IOException {
+      checkOpen();
+      beginMutation();
+      long lengthBytes = source.remaining();
+      if (capacityBytes != UNLIMITED_CAPACITY_BYTES) {
+        lengthBytes = Math.clamp(file.getSize() + getFreeBytes(path) - offset, 0, lengthBytes);
+      }
+      file.write(source, Math.toIntExact(offset), (int) lengthBytes);
+      if (source.hasRemaining()) {
+        throw new DiskFullException(path);
+      }
+    }
+
+    @Override
+    public void writeDurably(ByteBuffer source, long offset) throws IOException {
+      if (!source.isDirect()) {
+        throw new IllegalArgumentException("source must be a direct buffer in a write of " + path);
+      }
+      long endOffset = offset + source.remaining();
+      write(source, offset);
+      beginSync((int) offset, (int) endOffset);
+      file.syncRange((int) offset, (int) endOffset);
+      syncListener.run();
+    }
+
+    @Override
+    public void sync() throws IOException {
+      checkOpen();
+      beginSync(0, file.getSize());
+      file.sync();
+      syncListener.run();
+    }
+
+    @Override
+    public void syncAndDropCache() throws IOException {
+      sync();
+      file.dropCleanSectors();
+    }
+
+    @Override
+    public long getSize() throws IOException {
+      checkOpen();
+      return file.getSize();
+    }
+
+    @Override
+    public void truncate(long sizeBytes) throws IOException {
+      checkOpen();
+      beginMutation();
+      file.truncate(Math.toIntExact(sizeBytes));
+    }
+
+    @Override
+    public void close() {
+      if (!isClosed && generation == processGeneration) {
+        openHandleCount--;
+      }
+      isClosed = true;
+    }
+
+    private void beginSync(int startOffset, int endOffset) throws IOException {
+      try {
+        beginMutation();
+      } catch (InjectedIoException failure) {
+        file.failSync(random, startOffset, endOffset);
+        throw failure;
+      }
+    }
+
+    private boolean isInFile(ByteBuffer target, long offset) {
+      return !target.hasRemaining() || offset + target.remaining() <= file.getSize();
+    }
+
+    private void checkOpen() throws IOException {
+      checkAlive();
+      if (generation != processGeneration) {
+        throw new SimulatedCrashError();
+      }
+      if (isClosed) {
+        throw new ClosedChannelException();
+      }
+    }
+  }
+}
