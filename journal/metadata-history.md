@@ -40,6 +40,26 @@ After a reboot of every node that saw the change, nothing can tell.
 ## Leases
 
 A majority of the voters' caches was replaced by a linearizable read, which former voters and unproven
-disks cannot serve. The fallback to a database's holders counts only proven caches. Two gaps remain, both only
-without a reachable leader: a node that returns to a former machine counts until a voter has told it, which never
-happens to a non-voter, and two holders of one shard that were both wrongly removed as lost form a quorum until they hear of it.
+disks cannot serve. The fallback to a database's holders counts only proven caches.
+
+A marker was not proof enough. Holder A moves to another machine and confirms a revocation with B, while C is cut off. Back on its former machine,
+whose marker matches the former cache, A and C granted a lease.
+
+| Option | Verdict |
+|---|---|
+| Incarnations for all nodes, as for voters | C must know the new one before A's confirmation counts, so one reboot and one stopped node would fail every revocation |
+| Count a cache only after a linearizable read of the same process | Chosen. Markers still count if all three holders answer, because B is then among them |
+
+It costs availability only without a leader: a shard with one stopped and one restarted holder supports no lease until the election.
+
+The fallback also ended at the first majority, so two holders that were removed as lost outvoted a reachable node that knew it. It now asks the
+voters too, and waits up to 100 ms for every responsive node.
+
+If they reach no such node, no rule helps. Take holders A and B, cut off together, and three executions:
+
+1. Nothing else happens. A and B must serve, because document requests never wait for the metadata group.
+2. A and B are destroyed and removed as lost. A revocation must succeed, or none ever could again.
+3. A and B run, and are removed as lost. A right is revoked.
+
+A and B receive the same messages in 1 and 3, so they serve in 3. The others receive the same in 2 and 3, so they acknowledge the revocation.
+The removal of two holders is therefore refused unless the operator accepts the loss.

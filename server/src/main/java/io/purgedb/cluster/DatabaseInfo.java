@@ -79,12 +79,9 @@ public record DatabaseInfo(
   }
 
   /** Ignores the shards that are moving, whose placement may already have changed. */
-  boolean hasMajorityOfAnyShard(Predicate<Integer> isIncluded) {
+  boolean hasQuorumOfAnyShard(Predicate<List<Integer>> hasQuorum) {
     return IntStream.range(0, getShardCount())
-        .anyMatch(
-            index ->
-                !moves.containsKey(index)
-                    && Placement.isMajority(placement.get(index), isIncluded));
+        .anyMatch(index -> !moves.containsKey(index) && hasQuorum.test(placement.get(index)));
   }
 
   /** Returns whether {@code nodeId} holds copy 0 of a shard, or is part of a move of that copy. */

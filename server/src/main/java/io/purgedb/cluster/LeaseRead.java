@@ -11,12 +11,14 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * One {@link MetadataService#readFromQuorum}: a linearizable read and, unless that succeeds soon, a
- * poll of the holders of the database's copies. Only a proven cache counts, because any other may
- * have lost a revocation that its node confirmed.
+ * poll of the voters and of the holders of the database's copies.
  */
 final class LeaseRead {
   private static final long HEDGE_DELAY_NANOS = Duration.ofMillis(100).toNanos();
   private static final long CALL_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
+
+  /** How long a quorum waits for the other responsive nodes, which may know of its removal. */
+  private static final long GRACE_PERIOD_NANOS = Duration.ofMillis(100).toNanos();
 
   private final EventLoop loop;
   private final Rpc rpc;
@@ -26,8 +28,10 @@ final class LeaseRead {
   private final Set<Integer> polledIds = new TreeSet<>();
   private final Set<Integer> finishedIds = new TreeSet<>();
   private final Set<Integer> provenIds = new TreeSet<>();
+  private final Set<Integer> validatedIds = new TreeSet<>();
   private final CompletableFuture<ClusterMetadata> result = new CompletableFuture<>();
   private boolean isReadingFromLeader;
+  private boolean hasGracePeriodEnded;
 
   LeaseRead(
       EventLoop loop,
@@ -70,13 +74,22 @@ final class LeaseRead {
     }
     ClusterMetadata current = metadata.getCurrent();
     DatabaseInfo latest = current.databases().getOrDefault(database.name(), database);
-    provenIds.removeAll(metadata.listFencedNodeIds());
-    if (hasHolderQuorum(latest)) {
-      result.complete(current);
-      return;
+    Set<Integer> holderIds = new TreeSet<>();
+    latest.placement().forEach(holderIds::addAll);
+    if (polledIds.isEmpty()) {
+      loop.schedule(GRACE_PERIOD_NANOS, this::endGracePeriod);
     }
-    latest.placement().forEach(nodeIds -> nodeIds.forEach(this::pollOnce));
-    if (finishedIds.size() == polledIds.size()
+    holderIds.forEach(this::pollOnce);
+    current.getVoterIds().forEach(this::pollOnce);
+
+    Set<Integer> fencedIds = metadata.listFencedNodeIds();
+    provenIds.removeAll(fencedIds);
+    validatedIds.removeAll(fencedIds);
+    if (hasHolderQuorum(latest, holderIds)) {
+      if (hasGracePeriodEnded || polledIds.stream().noneMatch(this::isResponseExpected)) {
+        result.complete(current);
+      }
+    } else if (finishedIds.containsAll(holderIds)
         && !(isReadingFromLeader && current.hasVoterMajority(rpc::isResponsive))) {
       result.completeExceptionally(
           DatabaseException.createUnavailable(
@@ -90,15 +103,27 @@ final class LeaseRead {
    * that has it. That suffices once no other holder is expected to answer, and keeps the shards
    * with a quorum in service.
    */
-  private boolean hasHolderQuorum(DatabaseInfo latest) {
-    return latest.hasMajorityOfEachShard(provenIds::contains)
-        || (latest.hasMajorityOfAnyShard(provenIds::contains)
-            && latest.placement().stream()
-                .flatMap(List::stream)
-                .allMatch(
-                    id ->
-                        finishedIds.contains(id)
-                            || (polledIds.contains(id) && !rpc.isResponsive(id))));
+  private boolean hasHolderQuorum(DatabaseInfo latest, Set<Integer> holderIds) {
+    return latest.placement().stream().allMatch(this::hasShardQuorum)
+        || (latest.hasQuorumOfAnyShard(this::hasShardQuorum)
+            && holderIds.stream().noneMatch(this::isResponseExpected));
+  }
+
+  /**
+   * A cache that only its marker proves may lack a revocation that its node confirmed on another
+   * machine, so it counts only together with those of all other holders.
+   */
+  private boolean hasShardQuorum(List<Integer> nodeIds) {
+    return Placement.isMajority(nodeIds, validatedIds::contains) || provenIds.containsAll(nodeIds);
+  }
+
+  private boolean isResponseExpected(int nodeId) {
+    return !finishedIds.contains(nodeId) && rpc.isResponsive(nodeId);
+  }
+
+  private void endGracePeriod() {
+    hasGracePeriodEnded = true;
+    pollHolders();
   }
 
   private void pollOnce(int nodeId) {
@@ -110,6 +135,9 @@ final class LeaseRead {
                 finishedIds.add(nodeId);
                 if (failure == null && response.isProven()) {
                   provenIds.add(nodeId);
+                }
+                if (failure == null && response.isValidated()) {
+                  validatedIds.add(nodeId);
                 }
                 pollHolders();
               },

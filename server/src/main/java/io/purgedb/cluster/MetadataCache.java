@@ -21,6 +21,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The marker holds the newest version that the node has published, and whether that includes the
  * time before the last reboot. The cache is <em>proven</em> if so, and if it has that version.
+ * The marker of a former machine also proves that machine's outdated cache, so a cache is
+ * <em>validated</em> only by a linearizable read of the running process.
  */
 final class MetadataCache {
   private static final Logger LOGGER = LoggerFactory.getLogger(MetadataCache.class);
@@ -42,6 +44,7 @@ final class MetadataCache {
   private ClusterMetadata newest;
   private CompletableFuture<Void> newestPublication = CompletableFuture.completedFuture(null);
   private boolean hasReportedOtherCluster;
+  private boolean isValidated;
 
   /** Reads the cached state, or starts at version 0 with {@code nodes}. Blocks. */
   MetadataCache(
@@ -80,18 +83,24 @@ final class MetadataCache {
     return marker.get(VERSION_FIELD);
   }
 
-  /** Returns whether the current state includes every state that this node ever confirmed. */
+  /** Returns whether the current state includes every state that this machine ever confirmed. */
   boolean isProven() {
     return marker.get(IS_COMPLETE_FIELD) != 0 && current.version() >= getPublishedVersion();
   }
 
+  boolean isValidated() {
+    return isValidated;
+  }
+
   /** Call it once the current state includes the result of a linearizable read. */
-  void markProven() {
+  void markValidated() {
+    isValidated = true;
     marker.set(VERSION_FIELD, current.version());
     marker.set(IS_COMPLETE_FIELD, 1);
   }
 
   void invalidateProof() {
+    isValidated = false;
     marker.set(IS_COMPLETE_FIELD, 0);
   }
 

@@ -47,7 +47,7 @@ public interface MetadataService {
 
   /**
    * Like {@link #readLatest}, but without a Raft leader makes {@link #getCurrent} as new as the
-   * proven caches of a majority of a shard's nodes, and those of all other responsive holders. A
+   * current caches of a quorum of a shard's nodes, and those of the responsive holders and voters. A
    * change of the security object or a deletion of {@code database} is not acknowledged until one
    * {@link #ACCESS_LEASE} after the start of any such read that misses it. Fails with a 503 {@link
    * DatabaseException}.

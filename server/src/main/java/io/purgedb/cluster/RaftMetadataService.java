@@ -109,7 +109,7 @@ public final class RaftMetadataService implements MetadataService {
             Placement.assignVoters(members),
             secureRandom);
     loop.execute(service.voterReplacement::scheduleCheck);
-    loop.execute(service::proveCache);
+    loop.execute(service::validateCache);
     service.addListener(_ -> loop.execute(service::followVoterEpoch));
     loop.execute(() -> service.lostDisks.scheduleCommits(service));
     loop.execute(
@@ -234,10 +234,10 @@ public final class RaftMetadataService implements MetadataService {
                     : CompletableFuture.completedFuture(isAccepted));
   }
 
-  private void proveCache() {
-    if (!cache.isProven()) {
+  private void validateCache() {
+    if (!cache.isValidated()) {
       readFromLeader()
-          .whenComplete((_, _) -> loop.schedule(ACCESS_LEASE.toNanos(), this::proveCache));
+          .whenComplete((_, _) -> loop.schedule(ACCESS_LEASE.toNanos(), this::validateCache));
     }
   }
 
@@ -259,7 +259,7 @@ public final class RaftMetadataService implements MetadataService {
       if (epoch == group.getEpoch()) {
         replaceGroup(group.initialState());
       }
-      proveCache();
+      validateCache();
     }
 
     @Override
@@ -297,7 +297,7 @@ public final class RaftMetadataService implements MetadataService {
         .thenCompose(state -> cache.advanceTo(state.orElseGet(this::getCurrent)))
         .thenApply(
             state -> {
-              cache.markProven();
+              cache.markValidated();
               return state;
             });
   }

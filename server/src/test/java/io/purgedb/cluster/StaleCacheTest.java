@@ -1,5 +1,7 @@
 package io.purgedb.cluster;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static io.purgedb.cluster.SimulatedMetadataGroup.assertUnavailable;
 import static io.purgedb.cluster.SimulatedMetadataGroup.startGroup;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -125,6 +127,70 @@ final class StaleCacheTest {
     assertThat(getSecurity(3)).isEqualTo(REVOKED);
     assertUnavailable(() -> group.submit(0, new DeleteDatabase(database.name())));
     assertThat(group.submit(0, new DeleteDatabase("first")).databases()).isEmpty();
+  }
+
+  @Test
+  void holderOnItsFormerMachineSupportsNoLeaseAlthoughItsMarkerMatches() {
+    DatabaseInfo database = createDatabaseOnTheNonVoters();
+    group.killNode(4);
+    SimulatedFileSystem formerMachine = group.disks[4];
+    group.replaceDisk(4);
+    group.disks[4].restore(formerMachine.createSnapshot());
+    group.startNode(4);
+    group.readLatest(4);
+    group.network.isolate(5);
+    group.submit(0, createRevocation(database));
+    IntStream.range(0, 5).forEach(group::killNode);
+
+    group.disks[4] = formerMachine;
+    group.startNode(4);
+    group.network.heal();
+    group.scheduler.runFor(Duration.ofSeconds(5));
+
+    IntStream.of(4, 5).forEach(id -> assertUnavailable(() -> readFromQuorum(id, database)));
+    group.startNode(3);
+    group.scheduler.runFor(Duration.ofSeconds(5));
+    readFromQuorum(5, database);
+    assertThat(getSecurity(5)).isEqualTo(REVOKED);
+  }
+
+  @Test
+  void restartedHoldersSupportALeaseWithoutAVoterIfAllOfThemAnswer() {
+    DatabaseInfo database = createDatabaseOnTheNonVoters();
+    IntStream.range(0, 6).forEach(group::killNode);
+    IntStream.of(3, 4, 5).forEach(group::startNode);
+    group.scheduler.runFor(Duration.ofSeconds(5));
+
+    readFromQuorum(5, database);
+
+    IntStream.of(3, 4).forEach(group::losePower);
+    IntStream.of(3, 4).forEach(group::startNode);
+    group.scheduler.runFor(Duration.ofSeconds(5));
+    assertUnavailable(() -> readFromQuorum(5, database));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void holdersThatWereRemovedAsLostGetNoLeaseOnceTheyReachAVoterOrHolder(int reachableId) {
+    DatabaseInfo database = createDatabaseOnTheNonVoters();
+    // Only pings and their responses, the message types from 4, cross the partition.
+    group.network.setFilter(
+        (sourceId, targetId, message) ->
+            (sourceId < 4) == (targetId < 4)
+                || (Math.min(sourceId, targetId) == reachableId && message[0] >= 4));
+    group.submit(0, new MetadataCommand.ChangeNodes(List.of(), List.of(4, 5), true));
+    group.scheduler.runFor(Duration.ofSeconds(5));
+    assertThat(group.services[5].listFencedNodeIds()).isEmpty();
+
+    group.network.setFilter(
+        (sourceId, targetId, _) ->
+            IntStream.of(sourceId, targetId).allMatch(id -> id >= 4 || id == reachableId));
+
+    assertUnavailable(() -> readFromQuorum(5, database));
+  }
+
+  private void readFromQuorum(int nodeId, DatabaseInfo database) {
+    group.scheduler.await(group.services[nodeId].readFromQuorum(database));
   }
 
   private DatabaseInfo rollBackVotersWhileOnlyNode5HasSecondDatabase() {
