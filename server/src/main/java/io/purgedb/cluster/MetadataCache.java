@@ -20,8 +20,8 @@ import org.slf4j.LoggerFactory;
  * Only {@link #getCurrent} and {@link #addListener} may be called from other threads.
  *
  * <p>The marker holds the newest version that the node has published, and whether that includes the
- * time before the last reboot. The cache is <em>proven</em> if so, and if it has that version.
- * The marker of a former machine also proves that machine's outdated cache, so a cache is
+ * time before the last reboot. The cache is <em>proven</em> if so, and if it has that version. The
+ * marker of a former machine also proves that machine's outdated cache, so a cache is
  * <em>validated</em> only by a linearizable read of the running process.
  */
 final class MetadataCache {

@@ -28,7 +28,10 @@ import java.util.function.IntFunction;
 final class MetadataDistributor {
   /** {@code newerState} is empty if the caller's state is as new. See {@link MetadataCache}. */
   record PollResponse(
-      Optional<ClusterMetadata> newerState, long publishedVersion, boolean isProven, boolean isValidated) {}
+      Optional<ClusterMetadata> newerState,
+      long publishedVersion,
+      boolean isProven,
+      boolean isValidated) {}
 
   /**
    * The result of {@link #collectCaches}.
@@ -52,13 +55,14 @@ final class MetadataDistributor {
               (buffer, response) -> {
                 OPTIONAL_STATE.writer().accept(buffer, response.newerState());
                 buffer.writeLong(response.publishedVersion()).writeBoolean(response.isProven());
-buffer.writeBoolean(response.isValidated());
+                buffer.writeBoolean(response.isValidated());
               },
               buffer ->
                   new PollResponse(
                       OPTIONAL_STATE.reader().apply(buffer),
                       buffer.readLong(),
-                      buffer.readBoolean(), buffer.readBoolean())));
+                      buffer.readBoolean(),
+                      buffer.readBoolean())));
 
   private static final long POLL_PERIOD_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long RETRY_DELAY_NANOS = Duration.ofMillis(100).toNanos();
@@ -169,7 +173,8 @@ buffer.writeBoolean(response.isValidated());
         new PollResponse(
             Optional.of(current).filter(state -> state.version() > knownVersion || mayBeLost),
             cache.getPublishedVersion(),
-            cache.isProven(), cache.isValidated()));
+            cache.isProven(),
+            cache.isValidated()));
   }
 
   private CompletableFuture<ClusterMetadata> acceptState(int sourceNodeId, ClusterMetadata state) {

@@ -47,8 +47,8 @@ public interface MetadataService {
 
   /**
    * Like {@link #readLatest}, but without a Raft leader makes {@link #getCurrent} as new as the
-   * current caches of a quorum of a shard's nodes, and those of the responsive holders and voters. A
-   * change of the security object or a deletion of {@code database} is not acknowledged until one
+   * current caches of a quorum of a shard's nodes, and those of the responsive holders and voters.
+   * A change of the security object or a deletion of {@code database} is not acknowledged until one
    * {@link #ACCESS_LEASE} after the start of any such read that misses it. Fails with a 503 {@link
    * DatabaseException}.
    */

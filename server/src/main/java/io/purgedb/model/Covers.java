@@ -77,8 +77,8 @@ public record Covers(
       if (cover.kind() == Kind.SUBTREE
           && distance > 0
           && distance <= leaf.getAncestorCount()
-          && ExactCover.computeKeyedHash(id, leaf.getAncestor(distance))
-              .equals(cover.keyedHash())) {
+          && ExactCover.computeKeyedHash(id, leaf.getAncestor(distance)).equals(cover.keyedHash())
+          && !hasStemBoundary(id, leaf.getPath(distance))) {
         return true;
       }
     }
@@ -87,6 +87,11 @@ public record Covers(
 
   boolean covers(byte[] id, int epoch, Revision revision) {
     return toPosition(epoch, revision.generation()) <= watermark || coversExactly(id, revision);
+  }
+
+  private boolean hasStemBoundary(byte[] id, List<Revision> path) {
+    byte[] boundaryKey = ExactCover.toBoundaryKey(id);
+    return path.stream().anyMatch(revision -> findExactCover(boundaryKey, revision) != null);
   }
 
   boolean coversExactly(byte[] id, Revision revision) {
@@ -187,16 +192,19 @@ public record Covers(
     return toPosition(epoch, Integer.MAX_VALUE) <= watermark;
   }
 
-  /** Returns equivalent covers that hold no revision id, for files that leave the cluster. */
-  public Covers hashLegacyRevisions() {
+  /**
+   * Returns equivalent covers that hold no revision id, for files that leave the cluster.
+   *
+   * @param id the key of the hashes; empty if the document has no leaf and therefore no stored id
+   */
+  public Covers hashLegacyRevisions(byte[] id) {
     if (legacyRevisions.isEmpty()) {
       return this;
     }
+    Kind kind = id.length == 0 ? Kind.LEGACY : Kind.ANCESTOR;
     List<ExactCover> hashed = new ArrayList<>();
     for (Revision revision : legacyRevisions) {
-      hashed.add(
-          ExactCover.create(
-              ExactCover.LEGACY_KEY, revision, ExactCover.UNKNOWN_EPOCH, Kind.LEGACY));
+      hashed.add(ExactCover.create(id, revision, ExactCover.UNKNOWN_EPOCH, kind));
     }
     return new Covers(watermark, pendingEpochCount, purgedGeneration, exactCovers, List.of())
         .merge(createExact(hashed));

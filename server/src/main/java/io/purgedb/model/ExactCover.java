@@ -2,6 +2,7 @@ package io.purgedb.model;
 
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
+import java.util.Arrays;
 import java.util.Comparator;
 
 /**
@@ -36,6 +37,18 @@ public record ExactCover(Revision keyedHash, int epoch, Kind kind) {
 
   static ExactCover create(byte[] id, Revision revision, int epoch, Kind kind) {
     return new ExactCover(computeKeyedHash(id, revision), epoch, kind);
+  }
+
+  /**
+   * Returns the hash key of a <em>stem boundary</em>, an entry that covers no revision. It marks
+   * the oldest known ancestor of a leaf that a purge spared, and exempts that revision and its
+   * descendants from the {@link Kind#SUBTREE} covers of its ancestors.
+   */
+  static byte[] toBoundaryKey(byte[] id) {
+    byte[] key = Arrays.copyOf(id, id.length + 1);
+    // UTF-8 never contains this byte, so the key differs from every id.
+    key[id.length] = (byte) 0xFF;
+    return key;
   }
 
   /** Returns the generation of {@code revision} with the truncated SHA-256 of it and {@code id}. */

@@ -36,6 +36,8 @@ public final class PurgeRules {
     EditResult result = computeResult(document, covers);
     if (result.remaining().isEmpty()) {
       covers = covers.merge(computeNextRoot(document.covers().merge(covers)));
+    } else {
+      covers = covers.merge(computeStemBoundaries(document.applyCovers(covers), purge));
     }
     boolean isComplete =
         includesCovers(document, covers)
@@ -70,24 +72,44 @@ public final class PurgeRules {
     boolean hasRemainingLeaf =
         confirmed.leaves().stream().anyMatch(leaf -> leaf.epoch() < epochCount);
     Covers covers = hasRemainingLeaf ? confirmed.covers() : confirmed.covers().closePendingEpochs();
+    return covers.merge(Covers.createExact(listNewSubtrees(confirmed, covers, purge)));
+  }
+
+  /** Returns the subtree covers that {@code covers} lacks, for revisions in no leaf's history. */
+  private static List<ExactCover> listNewSubtrees(
+      Document confirmed, Covers covers, Edit.Purge purge) {
     List<ExactCover> subtrees = new ArrayList<>();
     for (Revision revision : purge.revisions()) {
       ExactCover cover = covers.findExactCover(purge.id(), revision);
-      if (cover != null && !mayHaveDescendant(confirmed, revision)) {
+      if (cover != null
+          && cover.kind() != Kind.SUBTREE
+          && confirmed.findDescendant(revision) == null) {
         subtrees.add(cover.withKind(Kind.SUBTREE));
       }
     }
-    return covers.merge(Covers.createExact(subtrees));
+    return subtrees;
   }
 
-  /** A leaf whose history does not reach the generation of {@code revision} may descend from it. */
-  private static boolean mayHaveDescendant(Document document, Revision revision) {
-    return document.leaves().stream()
-        .anyMatch(
-            leaf ->
-                leaf.contains(revision)
-                    || leaf.revision().generation() - leaf.getAncestorCount()
-                        > revision.generation());
+  /**
+   * Returns a boundary for each leaf of {@code remaining} whose history ends above a subtree that
+   * the second phase covers, because the leaf may descend from its root.
+   */
+  private static Covers computeStemBoundaries(Document remaining, Edit.Purge purge) {
+    int lowestGeneration =
+        listNewSubtrees(remaining, remaining.covers(), purge).stream()
+            .mapToInt(subtree -> subtree.keyedHash().generation())
+            .min()
+            .orElse(Integer.MAX_VALUE);
+    List<ExactCover> boundaries = new ArrayList<>();
+    for (Leaf leaf : remaining.leaves()) {
+      Revision oldest = leaf.getAncestor(leaf.getAncestorCount());
+      if (oldest.generation() > lowestGeneration) {
+        boundaries.add(
+            ExactCover.create(
+                ExactCover.toBoundaryKey(purge.id()), oldest, leaf.epoch(), Kind.ANCESTOR));
+      }
+    }
+    return Covers.createExact(boundaries);
   }
 
   private static Covers computeExactCovers(Document document, Edit.Purge purge) {

@@ -168,7 +168,7 @@ public final class StateScan implements ShardEvaluator<StateScan.Request, StateS
    */
   private static Document createRegistryEntry(Document document) {
     Document entry = document.toRegistryEntry();
-    Covers covers = entry.covers().hashLegacyRevisions();
+    Covers covers = entry.covers();
     long stemVersion = covers.getExactCount() > 0 ? document.stemVersion() : entry.stemVersion();
     long version = Math.max(entry.version(), stemVersion);
     return new Document(entry.key(), entry.id(), List.of(), covers, version, stemVersion);
@@ -186,9 +186,19 @@ public final class StateScan implements ShardEvaluator<StateScan.Request, StateS
   /** Returns the parts of {@code documents} that are in {@code scope}. */
   public static List<Document> projectStates(List<Document> documents, Scope scope) {
     return documents.stream()
-        .map(document -> projectState(document, scope))
+        .map(document -> projectState(hashLegacyCovers(document), scope))
         .filter(state -> !state.leaves().isEmpty() || !state.covers().isEmpty())
         .toList();
+  }
+
+  private static Document hashLegacyCovers(Document document) {
+    return new Document(
+        document.key(),
+        document.id(),
+        document.leaves(),
+        document.covers().hashLegacyRevisions(document.id()),
+        document.version(),
+        document.stemVersion());
   }
 
   private static Document projectState(Document document, Scope scope) {

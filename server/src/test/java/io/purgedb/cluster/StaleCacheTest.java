@@ -1,7 +1,5 @@
 package io.purgedb.cluster;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static io.purgedb.cluster.SimulatedMetadataGroup.assertUnavailable;
 import static io.purgedb.cluster.SimulatedMetadataGroup.startGroup;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,6 +12,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Caches that are older or newer than the voters' logs. The voters are the nodes 0 to 2. */
 final class StaleCacheTest {

@@ -18,10 +18,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.purgedb.shard.StateScan;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class PurgeRulesTest {
   private final Document created = applyEdits(ABSENT, createUpdate(null, 1));
@@ -95,7 +98,7 @@ class PurgeRulesTest {
   void registryEntryHoldsNoRevisionId() {
     Document entry = applyEdits(conflicted, createPurge(tip)).toRegistryEntry();
     Document legacyEntry =
-        ABSENT.applyCovers(new Covers(0, List.of(root, tip)).hashLegacyRevisions());
+        ABSENT.applyCovers(new Covers(0, List.of(root, tip)).hashLegacyRevisions(ABSENT.id()));
     for (Document each : List.of(entry, legacyEntry)) {
       assertThat(HexFormat.of().formatHex(encodeDocument(each)))
           .doesNotContain(root.formatHash(), tip.formatHash());
@@ -103,6 +106,22 @@ class PurgeRulesTest {
       assertThat(created.merge(each).leaves()).isEmpty();
     }
     assertThat(entry.covers().coversExactly("other".getBytes(UTF_8), tip)).isFalse();
+  }
+
+  @ParameterizedTest
+  @EnumSource(StateScan.Scope.class)
+  void exportedLegacyCoverConfirmsARevisionOnlyWithItsDocumentId(StateScan.Scope scope) {
+    Document stored = conflicted.applyCovers(new Covers(0, List.of(root, tip)));
+
+    Document exported = StateScan.projectStates(List.of(stored), scope).getFirst();
+
+    assertThat(HexFormat.of().formatHex(encodeDocument(exported))).doesNotContain(tip.formatHash());
+    assertThat(exported.covers().coversExactly("other".getBytes(UTF_8), tip)).isFalse();
+    Document restored = conflicted.merge(exported);
+    assertThat(getLeafRevisions(restored)).containsExactly(sibling);
+    assertRefused(restored, createReplicate(tip, root), 403);
+    assertThat(applyEdits(restored, createReplicate(createRevision(2, 8), root)).leaves())
+        .hasSize(2);
   }
 
   @Test
@@ -166,10 +185,39 @@ class PurgeRulesTest {
   }
 
   @Test
-  void purgeOfAStemmedAncestorSparesItsDescendantInABackup() {
-    Document stemmed = Documents.updateWinner(updated, 50, 1);
-    Covers covers = applyEdits(stemmed, createPurge(root)).covers();
-    assertThat(getLeafRevisions(updated.applyCovers(covers))).containsExactly(tip);
+  void purgeOfABranchCoversItsUnsavedChildAlthoughTheRemainingLeafIsStemmed() {
+    Document stemmed = Documents.updateWinner(applyEdits(conflicted, createUpdate(tip, 3)), 50, 1);
+    Document truncated = applyEdits(conflicted, createReplicate(createRevision(9, 1)));
+
+    for (Document document : List.of(stemmed, truncated)) {
+      Document withUnsavedChild = applyEdits(document, createUpdate(sibling, 4));
+      Document firstPhase = applyMutation(document, createPurge(sibling), REVS_LIMIT);
+
+      for (Document state : List.of(document, firstPhase)) {
+        Document purged = applyEdits(state, createPurge(sibling));
+        assertThat(getLeafRevisions(purged.merge(withUnsavedChild)))
+            .isEqualTo(getLeafRevisions(purged));
+        assertThat(purged.computeRemovalDigest()).isEqualTo(firstPhase.computeRemovalDigest());
+        assertThat(EditRules.evaluate(purged, createPurge(sibling), REVS_LIMIT))
+            .isInstanceOf(Verdict.Unchanged.class);
+      }
+    }
+  }
+
+  @Test
+  void purgeOfAStemmedAncestorSparesEveryRevisionInTheHistoryOfItsDescendant() {
+    int updateCount = 50;
+    Document stemmed = Documents.updateWinner(updated, updateCount, 1);
+    Document purged = applyEdits(stemmed, createPurge(root));
+
+    for (int distance = 0; distance <= stemmed.getWinner().getAncestorCount(); distance++) {
+      // A backup or another copy holds this revision with a history that includes the root.
+      Document unstemmed = Documents.updateWinner(updated, updateCount - distance, REVS_LIMIT);
+
+      assertThat(getLeafRevisions(unstemmed.applyCovers(purged.covers())))
+          .containsExactly(stemmed.getWinner().getAncestor(distance));
+      assertThat(getLeafRevisions(purged.merge(unstemmed))).isEqualTo(getLeafRevisions(stemmed));
+    }
   }
 
   @Test
@@ -194,7 +242,7 @@ class PurgeRulesTest {
         List.of(
             Covers.NONE,
             legacy,
-            legacy.hashLegacyRevisions(),
+            legacy.hashLegacyRevisions(ABSENT.id()),
             legacy.merge(firstPhase),
             firstPhase.closePendingEpochs())) {
       ByteBuf buffer = Unpooled.buffer();

@@ -52,7 +52,14 @@ final class PurgedTreeIsNotReturned implements Checker {
         resolveRevisions(purge, requireNonNull(purge.result).remaining());
     return resolveRevisions(purge, ((Edit.Purge) purge.edit).revisions()).stream()
         .filter(leaf::descendsFrom)
-        .anyMatch(named -> remaining.stream().noneMatch(other -> mayDescendFrom(other, named)));
+        .anyMatch(
+            named ->
+                remaining.stream()
+                    .noneMatch(
+                        other ->
+                            named.equals(leaf.parent)
+                                ? other.descendsFrom(named)
+                                : mayDescendFrom(other, named)));
   }
 
   /** Stemming may leave a leaf with no known ancestor but its parent. */

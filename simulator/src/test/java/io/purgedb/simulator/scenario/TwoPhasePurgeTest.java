@@ -54,6 +54,23 @@ class TwoPhasePurgeTest {
   }
 
   @SeededTest
+  void purgeOfOneLeafCoversItsUnsavedChildAlthoughTheOtherLeafIsStemmed(long seed) {
+    Scenario scenario = new Scenario(seed);
+    KnownRevision leaf = scenario.saveUpdate(scenario.first, null);
+    KnownRevision conflict = scenario.saveEdit(scenario.first, scenario.createBranch(null));
+    for (int updateCount = 0; updateCount < 20; updateCount++) {
+      conflict = scenario.saveUpdate(scenario.first, conflict);
+    }
+    KnownRevision unsaved = scenario.storeOnThirdOnly(scenario.createUpdate(ID, leaf)).revision;
+
+    scenario.saveEdit(scenario.first, createPurge(leaf));
+
+    scenario.assertConvergesTo(conflict);
+    scenario.runForSeconds(10);
+    assertThat(hasMarker(scenario.third, unsaved)).isFalse();
+  }
+
+  @SeededTest
   void secondPhaseSurvivesAPowerLossRightAfterTheResponse(long seed) {
     Scenario scenario = new Scenario(seed);
     KnownRevision leaf = scenario.saveUpdate(scenario.first, null);
