@@ -296,7 +296,7 @@ public final class FaultInjector {
 
   private void compactNode(SimulatedNode node) {
     cluster.trace("compact", node);
-    node.execute(() -> node.getQueries().startCompaction(cluster.getDatabase()));
+    node.execute(() -> requireNonNull(node.getQueries()).startCompaction(cluster.getDatabase()));
   }
 
   private void restartNode(SimulatedNode node) {

@@ -258,8 +258,9 @@ public final class SimulatedNode {
     return attachments;
   }
 
-  public QueryService getQueries() {
-    return requireNonNull(queries);
+  /** Returns null until the node has started. */
+  public @Nullable QueryService getQueries() {
+    return queries;
   }
 
   public List<SimulatedCopy> getCopies() {

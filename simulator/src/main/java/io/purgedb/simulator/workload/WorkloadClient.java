@@ -1,6 +1,7 @@
 package io.purgedb.simulator.workload;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import io.purgedb.coordinator.changes.ChangeFeed;
 import io.purgedb.coordinator.range.RangeReader;
@@ -110,7 +111,7 @@ public final class WorkloadClient {
         Event.QUERY,
         () -> {
           RangeReader reader =
-              node.getQueries()
+              requireNonNull(node.getQueries())
                   .openRange(cluster.getDatabase(), IdRange.ALL, 0, Long.MAX_VALUE, true);
           return readBatches(reader::isFinished, reader::readBatch, new ArrayList<>());
         },
@@ -176,7 +177,7 @@ public final class WorkloadClient {
             node,
             Event.QUERY,
             () ->
-                node.getQueries()
+                requireNonNull(node.getQueries())
                     .openChanges(cluster.getDatabase(), options)
                     .thenCompose(
                         feed ->
@@ -202,7 +203,7 @@ public final class WorkloadClient {
         node,
         Event.QUERY,
         () ->
-            node.getQueries()
+            requireNonNull(node.getQueries())
                 .search(cluster.getDatabase(), DESIGN_ID, INDEX_NAME, term, SEARCH_LIMIT, null),
         onResult);
   }
