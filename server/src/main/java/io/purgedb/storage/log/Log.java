@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -155,7 +156,8 @@ public final class Log {
     long position = getEndPosition();
     ByteBuf buffer = openBatch.buffer;
     if (buffer.writableBytes() < payload.readableBytes()) {
-      buffer.ensureWritable(Math.max(buffer.capacity(), payload.readableBytes()));
+      // Without the margin, the header and the commit record would cause a second copy.
+      buffer.ensureWritable(Math.max(buffer.capacity(), payload.readableBytes() / 16 * 17));
     }
     RecordFormat.writeRecord(
         buffer, files.getSalt(), position, type, previousPosition, metadata, payload);
@@ -259,6 +261,12 @@ public final class Log {
    * gap; the caller decides whether it was moved or erased meanwhile, or is damaged.
    */
   public CompletableFuture<List<LogRecord>> readAll(long[] positions, int[] sizes) {
+    return readAndDecode(positions, sizes, records -> records);
+  }
+
+  /** As {@link #readAll}, followed by {@code decoder} on the thread that has read the records. */
+  public <T> CompletableFuture<T> readAndDecode(
+      long[] positions, int[] sizes, Function<List<LogRecord>, T> decoder) {
     LogRecord[] records = new LogRecord[positions.length];
     boolean isComplete = true;
     for (int index = 0; index < positions.length; index++) {
@@ -273,11 +281,11 @@ public final class Log {
       }
     }
     if (isComplete) {
-      return CompletableFuture.completedFuture(Arrays.asList(records));
+      return CompletableFuture.completedFuture(decoder.apply(Arrays.asList(records)));
     }
     return haltOnFailure(
         readLimiter.submitTask(
-            () -> files.call(view -> readMissing(view, positions, sizes, records))));
+            () -> files.call(view -> decoder.apply(readMissing(view, positions, sizes, records)))));
   }
 
   /** Replaces the null elements of {@code records}. Blocks. */

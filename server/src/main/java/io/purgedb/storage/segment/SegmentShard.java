@@ -13,10 +13,8 @@ import io.purgedb.storage.ShardStore;
 import io.purgedb.storage.ShardStore.ChangeVisitor;
 import io.purgedb.storage.log.Log;
 import io.purgedb.storage.log.LogRecord;
-import io.purgedb.storage.log.RecordType;
 import io.purgedb.storage.registry.RegistryFile;
 import io.purgedb.storage.state.DataRecords;
-import io.purgedb.storage.state.LeafPages;
 import io.purgedb.storage.state.ShardState;
 import io.purgedb.storage.table.ArchiveTable;
 import io.purgedb.storage.table.ChangeList;
@@ -137,7 +135,8 @@ final class SegmentShard implements ShardStore {
     if (parts.isEmpty()) {
       LogRecord record = log.tryRead(position, keys.getSizeBytes(ordinal));
       if (record != null) {
-        return decodeDocument(ordinal, key, needsFullHistory, parts, List.of(record));
+        return finishLoad(
+            ordinal, DecodedState.decode(key, needsFullHistory, parts, List.of(record)));
       }
     }
     long[] positions = new long[1 + parts.size()];
@@ -148,14 +147,15 @@ final class SegmentShard implements ShardStore {
       positions[index] = parts.get(index - 1).position();
       sizes[index] = parts.get(index - 1).sizeBytes();
     }
-    return log.readAll(positions, sizes)
+    return log.readAndDecode(
+            positions, sizes, records -> DecodedState.decode(key, needsFullHistory, parts, records))
         .thenCompose(
-            records ->
+            decoded ->
                 isDropped
                         || keys.getPosition(ordinal) != position
                         || !getNeededParts(ordinal, needsFullHistory).equals(parts)
                     ? loadDocument(key, needsFullHistory, isReserved)
-                    : decodeDocument(ordinal, key, needsFullHistory, parts, records));
+                    : finishLoad(ordinal, decoded));
   }
 
   @Override
@@ -396,38 +396,14 @@ final class SegmentShard implements ShardStore {
     return parts;
   }
 
-  /** Decodes the current record of {@code ordinal}, followed by those of {@code parts}. */
-  private CompletableFuture<Document> decodeDocument(
-      int ordinal,
-      DocumentKey key,
-      boolean needsFullHistory,
-      List<ArchiveTable.Entry> parts,
-      List<LogRecord> records) {
-    for (LogRecord record : records) {
-      if (record.type() == RecordType.GAP) {
-        return failDamagedLoad(ordinal, record);
+  private CompletableFuture<Document> finishLoad(int ordinal, DecodedState decoded) {
+    return switch (decoded) {
+      case DecodedState.Intact(Document document) -> CompletableFuture.completedFuture(document);
+      case DecodedState.Damaged(LogRecord record) -> {
+        reportLostKey(ordinal, record);
+        yield CompletableFuture.failedFuture(createDamageFailure());
       }
-    }
-    Document document = DataRecords.readDocument(records.getFirst(), key);
-    if (records.getFirst().type() == RecordType.DOCUMENT && document.leaves().isEmpty()) {
-      long[] pageIds = DataRecords.readPageIds(records.getFirst());
-      document = LeafPages.addLeaves(document, pageIds, parts, records.subList(1, records.size()));
-      if (document == null) {
-        return failDamagedLoad(ordinal, records.getFirst());
-      }
-    }
-    if (needsFullHistory && !document.hasFullHistory()) {
-      document = DataRecords.addArchives(document, parts, records.subList(1, records.size()));
-      if (!document.hasFullHistory()) {
-        return failDamagedLoad(ordinal, records.getFirst());
-      }
-    }
-    return CompletableFuture.completedFuture(document);
-  }
-
-  private CompletableFuture<Document> failDamagedLoad(int ordinal, LogRecord record) {
-    reportLostKey(ordinal, record);
-    return CompletableFuture.failedFuture(createDamageFailure());
+    };
   }
 
   /**
