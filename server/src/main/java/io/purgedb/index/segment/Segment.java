@@ -1,12 +1,12 @@
 package io.purgedb.index.segment;
 
 import io.purgedb.index.analysis.TermQuery;
-import io.purgedb.index.postings.BloomFilter;
 import io.purgedb.index.postings.ByteBuilder;
 import io.purgedb.index.postings.Bytes;
 import io.purgedb.index.postings.DocumentSet;
 import io.purgedb.index.postings.IndexPart;
 import io.purgedb.index.postings.TermIterator;
+import io.purgedb.model.BloomFilter;
 import io.purgedb.runtime.io.FileHandle;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * An immutable file of sorted terms and their postings, with its metadata in memory.
  *
- * <p>Format version 2 is a series of regions, each followed by its CRC-32C. Fixed-width numbers are
+ * <p>Format version 3 is a series of regions, each followed by its CRC-32C. Fixed-width numbers are
  * little-endian, and an array is prefixed by its 4-byte length.
  *
  * <pre>
@@ -36,6 +36,8 @@ import org.jspecify.annotations.Nullable;
  * A block entry is, in LEB128 numbers: the length of the prefix shared with the previous term, the
  * length of the rest, the rest, and the posting count. A single posting follows directly. Otherwise
  * {@code 2 * length + isExternal} follows, and then the {@link PostingList} or its file offset.
+ *
+ * <p>The Bloom filter of version 2 has another layout and is not used.
  */
 public final class Segment extends IndexPart {
   /**
@@ -67,13 +69,17 @@ public final class Segment extends IndexPart {
   }
 
   static final int MAGIC = 0x58494450;
-  static final int VERSION = 2;
+  static final int VERSION = 3;
+  private static final int MIN_VERSION = 2;
   static final int FOOTER_LENGTH = 20;
 
   final Path path;
   final FileHandle file;
   final long sizeBytes;
-  final long[] bloomWords;
+
+  /** Is empty if the segment has no filter. */
+  private final long[] bloomWords;
+
   final long[] blockOffsets;
   final int[] blockLengths;
 
@@ -102,7 +108,7 @@ public final class Segment extends IndexPart {
   private final long[] separatorPrefixes;
 
   /** Parses the verified {@code metadataBytes}. */
-  Segment(Path path, FileHandle file, long sizeBytes, byte[] metadataBytes) {
+  Segment(Path path, FileHandle file, long sizeBytes, int version, byte[] metadataBytes) {
     ByteBuffer metadata = ByteBuffer.wrap(metadataBytes).order(ByteOrder.LITTLE_ENDIAN);
     this.keysOffset = metadata.getLong();
     this.stemCount = metadata.getInt();
@@ -120,7 +126,8 @@ public final class Segment extends IndexPart {
     sectionStarts =
         IntStream.concat(sections.stream().mapToInt(Section::start), IntStream.of(documentCount))
             .toArray();
-    bloomWords = readLongs(metadata, metadata.getInt());
+    long[] storedWords = readLongs(metadata, metadata.getInt());
+    bloomWords = version == MIN_VERSION ? new long[0] : storedWords;
     blockOffsets = readLongs(metadata, metadata.getInt());
     blockLengths = readInts(metadata);
     firstTermIndexes = readInts(metadata);
@@ -143,12 +150,14 @@ public final class Segment extends IndexPart {
       throw new CorruptIndexException(path, "the size " + sizeBytes + " is too small", null);
     }
     byte[] footer = RegionReader.readRegion(path, file, footerOffset, FOOTER_LENGTH);
-    if (Bytes.getInt(footer, 0) != MAGIC || Bytes.getInt(footer, 4) != VERSION) {
-      throw new CorruptIndexException(path, "not a segment of version " + VERSION, null);
+    int version = Bytes.getInt(footer, 4);
+    if (Bytes.getInt(footer, 0) != MAGIC || version < MIN_VERSION || version > VERSION) {
+      throw new CorruptIndexException(
+          path, "not a segment of version " + MIN_VERSION + " to " + VERSION, null);
     }
     byte[] metadata =
         RegionReader.readRegion(path, file, Bytes.getLong(footer, 8), Bytes.getInt(footer, 16));
-    return new Segment(path, file, sizeBytes, metadata);
+    return new Segment(path, file, sizeBytes, version, metadata);
   }
 
   /** Returns the last block whose separator is at most the padded term, or 0. */
@@ -177,7 +186,9 @@ public final class Segment extends IndexPart {
   public DocumentSet findDocuments(
       TermQuery query, @Nullable DocumentSet candidates, RegionReader reader) throws IOException {
     DocumentSet result = DocumentSet.EMPTY;
-    if (query.isPrefix || BloomFilter.mightContain(bloomWords, query.stemHash)) {
+    if (query.isPrefix
+        || bloomWords.length == 0
+        || BloomFilter.mightContain(bloomWords, query.stemHash)) {
       SegmentCursor cursor = new SegmentCursor(this, reader);
       boolean hasTerm = cursor.seekTerm(query.bytes, query.length);
       while (hasTerm && query.matchesWord(cursor.term, 0, cursor.termLength)) {

@@ -2,12 +2,12 @@ package io.purgedb.index.segment;
 
 import io.purgedb.index.analysis.Analyzer;
 import io.purgedb.index.postings.Bitmaps;
-import io.purgedb.index.postings.BloomFilter;
 import io.purgedb.index.postings.ByteBuilder;
 import io.purgedb.index.postings.IndexPart;
 import io.purgedb.index.postings.PostingList;
 import io.purgedb.index.postings.TermIterator;
 import io.purgedb.index.segment.Segment.Section;
+import io.purgedb.model.BloomFilter;
 import io.purgedb.runtime.io.FileHandle;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.io.IOException;
@@ -22,6 +22,11 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * a merge has segments. The constructor takes a snapshot on the event loop; {@link #build} blocks.
  */
 final class SegmentBuilder {
+  /** These bound the heap of a Bloom filter, at 56 KiB plus 7 bytes for each document. */
+  private static final int BASE_FILTER_STEM_COUNT = 1 << 15;
+
+  private static final int FILTER_STEMS_PER_DOCUMENT = 4;
+
   private final Analyzer analyzer;
   private final List<? extends IndexPart> inputs;
   private final long[][] liveBits;
@@ -85,7 +90,9 @@ final class SegmentBuilder {
       renumberDocuments(newNumbers, order);
       stemCount = inputs.stream().mapToLong(IndexPart::getStemCount).sum();
     }
-    long[] bloomWords = BloomFilter.createWords(stemCount, outputCount);
+    int filterCapacity =
+        (int) Math.min(stemCount, BASE_FILTER_STEM_COUNT + FILTER_STEMS_PER_DOCUMENT * outputCount);
+    long[] bloomWords = new long[BloomFilter.computeWordCount(filterCapacity)];
     SegmentWriter writer =
         new SegmentWriter(file, blockSizeBytes, analyzer.getSuffixLength(), bloomWords);
     mergeTerms(newNumbers, order, writer, isCancelled);

@@ -133,7 +133,11 @@ final class SegmentFiles {
         sizeBytes = file.getSize();
       }
       return new Segment(
-          path, resources.fileSystem.openMapped(path, sizeBytes), sizeBytes, metadata);
+          path,
+          resources.fileSystem.openMapped(path, sizeBytes),
+          sizeBytes,
+          Segment.VERSION,
+          metadata);
     } catch (IOException exception) {
       // Free the space at once: on a full disk, no commit would succeed to release the file.
       directory.eraseFile(path);

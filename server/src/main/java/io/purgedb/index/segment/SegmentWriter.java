@@ -1,10 +1,10 @@
 package io.purgedb.index.segment;
 
-import io.purgedb.index.postings.BloomFilter;
 import io.purgedb.index.postings.ByteBuilder;
 import io.purgedb.index.postings.Bytes;
 import io.purgedb.index.postings.PostingList;
 import io.purgedb.index.segment.Segment.Section;
+import io.purgedb.model.BloomFilter;
 import io.purgedb.runtime.io.FileEraser;
 import io.purgedb.runtime.io.FileHandle;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -46,9 +46,10 @@ final class SegmentWriter {
     int sharedLength =
         Bytes.countCommonPrefix(
             previousTerm.bytes, 0, term, offset, Math.min(previousTerm.size, length));
-    if (sharedLength < length - suffixLength) {
+    if (bloomWords.length > 0 && sharedLength < length - suffixLength) {
       stemCount++;
-      BloomFilter.addHash(bloomWords, Bytes.computeHash(term, offset, length - suffixLength, 0));
+      BloomFilter.addFingerprint(
+          bloomWords, Bytes.computeHash(term, offset, length - suffixLength, 0));
     }
     previousTerm.size = 0;
     previousTerm.appendPadded(term, offset, length);
@@ -104,7 +105,7 @@ final class SegmentWriter {
     metadata.appendInt(sections.size());
     sections.forEach(section -> section.write(metadata));
     appendInts(metadata, ordinals);
-    appendLongs(metadata, BloomFilter.shrinkWords(bloomWords, stemCount));
+    appendLongs(metadata, bloomWords);
     appendLongs(metadata, blockOffsets.toLongArray());
     appendInts(metadata, blockLengths.toIntArray());
     appendInts(metadata, firstTermIndexes.toIntArray());

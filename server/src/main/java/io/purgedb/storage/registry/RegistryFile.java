@@ -7,6 +7,7 @@ import static io.purgedb.storage.registry.RegistryFormat.PAGE_MASK;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.purgedb.model.BloomFilter;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.runtime.io.FileHandle;
@@ -89,7 +90,7 @@ public final class RegistryFile implements Closeable {
 
   /** Returns false only if the file has no entry with {@code fingerprint}. Memory only. */
   public boolean mightContain(long fingerprint) {
-    return summary == null || KeyFilter.mightContain(summary.filter, fingerprint);
+    return summary == null || BloomFilter.mightContain(summary.filter, fingerprint);
   }
 
   /** Returns the latest state of {@code key} in this file, or null. */
@@ -213,7 +214,7 @@ public final class RegistryFile implements Closeable {
         new Summary(
             new long[indexPage - FIRST_ENTRY_PAGE],
             new long[RegistryFormat.countWordPages(descriptor.entryCount)],
-            new long[KeyFilter.computeWordCount(descriptor.entryCount)]);
+            new long[BloomFilter.computeWordCount(descriptor.entryCount)]);
     int page = indexPage + sections.indexFences.length;
     for (long[] section : List.of(sections.entryFences, sections.indexFences, sections.filter)) {
       for (int offset = 0; offset < section.length; offset += RegistryFormat.WORDS_PER_PAGE) {

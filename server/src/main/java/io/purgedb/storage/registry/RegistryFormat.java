@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * index          one word for each entry, sorted: 39 bits of the key's hash, 25 bits of its page
  * entry fences   for each page of entries, the first sequence of its block
  * index fences   for each page of the index, its first word
- * filter         the words of a {@link KeyFilter}
+ * filter         the words of a {@code BloomFilter}
  * </pre>
  *
  * <p>A <em>block</em> is an int size, a kind byte, the content, and the CRC32C of all that XOR a

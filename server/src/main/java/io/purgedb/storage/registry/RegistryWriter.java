@@ -6,6 +6,7 @@ import static io.purgedb.storage.registry.RegistryFormat.PAGE_MASK;
 import static io.purgedb.storage.registry.RegistryFormat.WORDS_PER_PAGE;
 
 import io.netty.buffer.ByteBuf;
+import io.purgedb.model.BloomFilter;
 import io.purgedb.runtime.io.FileHandle;
 import io.purgedb.storage.ColdEntry;
 import io.purgedb.storage.log.FileHeader;
@@ -99,7 +100,7 @@ public final class RegistryWriter {
   }
 
   void beginIndex(int entryCount) {
-    filter = new long[KeyFilter.computeWordCount(entryCount)];
+    filter = new long[BloomFilter.computeWordCount(entryCount)];
     content.clear();
   }
 
@@ -108,7 +109,7 @@ public final class RegistryWriter {
     if (indexWordCount++ % WORDS_PER_PAGE == 0) {
       indexFences.add(word);
     }
-    KeyFilter.addFingerprint(filter, word & ~(long) PAGE_MASK);
+    BloomFilter.addFingerprint(filter, word & ~(long) PAGE_MASK);
     appendWord(word);
   }
 

@@ -30,7 +30,7 @@ class MergePolicyTest {
   }
 
   private static Segment createSegment(int documentCount) {
-    Segment segment = new Segment(Path.of("0.segment"), null, 0, new byte[64]);
+    Segment segment = new Segment(Path.of("0.segment"), null, 0, Segment.VERSION, new byte[64]);
     segment.documentCount = documentCount;
     segment.liveCount = documentCount;
     return segment;

@@ -1,24 +1,25 @@
-package io.purgedb.storage.registry;
+package io.purgedb.model;
 
 import it.unimi.dsi.fastutil.HashCommon;
 
 /**
  * A split-block Bloom filter over fingerprints: a key sets one bit in each of 8 adjacent words. At
- * 14 bits for each key, about 0.2% of the absent keys pass.
+ * 14 bits for each key, about 0.2% of the absent keys pass. Registry files and index segments store
+ * the words, so the bits of a fingerprint must never change.
  */
-final class KeyFilter {
+public final class BloomFilter {
   private static final int BITS_PER_KEY = 14;
   private static final int BLOCK_WORD_COUNT = 8;
   private static final int BIT_INDEX_BITS = 6;
 
-  private KeyFilter() {}
+  private BloomFilter() {}
 
-  static int computeWordCount(int keyCount) {
+  public static int computeWordCount(int keyCount) {
     long blockCount = Math.ceilDiv((long) keyCount * BITS_PER_KEY, BLOCK_WORD_COUNT * Long.SIZE);
     return Math.toIntExact(blockCount * BLOCK_WORD_COUNT);
   }
 
-  static void addFingerprint(long[] words, long fingerprint) {
+  public static void addFingerprint(long[] words, long fingerprint) {
     int offset = getBlockOffset(words, fingerprint);
     long bits = HashCommon.murmurHash3(fingerprint);
     for (int index = 0; index < BLOCK_WORD_COUNT; index++, bits >>>= BIT_INDEX_BITS) {
@@ -26,7 +27,7 @@ final class KeyFilter {
     }
   }
 
-  static boolean mightContain(long[] words, long fingerprint) {
+  public static boolean mightContain(long[] words, long fingerprint) {
     int offset = getBlockOffset(words, fingerprint);
     long bits = HashCommon.murmurHash3(fingerprint);
     // Without a branch for each word, the cache misses of several files overlap.
