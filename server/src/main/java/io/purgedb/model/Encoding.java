@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * Readers throw {@link IndexOutOfBoundsException} on truncated input.
  */
 public final class Encoding {
+  public static final int MAX_VAR_LONG_BYTES = 10;
+
   private static final byte[] NO_BYTES = {};
   private static final long[] NO_LONGS = {};
 
@@ -32,12 +34,24 @@ public final class Encoding {
   private Encoding() {}
 
   public static void writeVarLong(ByteBuf buffer, long value) {
+    if ((value & ~0x7FL) == 0) {
+      buffer.writeByte((int) value);
+    } else {
+      byte[] bytes = new byte[MAX_VAR_LONG_BYTES];
+      buffer.writeBytes(bytes, 0, writeVarLong(bytes, 0, value));
+    }
+  }
+
+  /** Writes an unsigned LEB128 number and returns the offset after it. */
+  public static int writeVarLong(byte[] target, int offset, long value) {
+    int position = offset;
     long rest = value;
     while ((rest & ~0x7FL) != 0) {
-      buffer.writeByte((int) (rest | 0x80));
+      target[position++] = (byte) (rest | 0x80);
       rest >>>= 7;
     }
-    buffer.writeByte((int) rest);
+    target[position] = (byte) rest;
+    return position + 1;
   }
 
   public static long readVarLong(ByteBuf buffer) {

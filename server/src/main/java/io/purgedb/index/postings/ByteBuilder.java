@@ -1,6 +1,7 @@
 package io.purgedb.index.postings;
 
 import io.purgedb.model.Checksums;
+import io.purgedb.model.Encoding;
 import java.util.Arrays;
 
 /** A growing byte array that always keeps {@link Bytes#PADDING} spare bytes. */
@@ -43,23 +44,11 @@ public final class ByteBuilder {
 
   /** Appends an unsigned LEB128 number. */
   public void appendVarLong(long value) {
-    size = writeVarLong(reserve(10), size, value);
+    size = Encoding.writeVarLong(reserve(Encoding.MAX_VAR_LONG_BYTES), size, value);
   }
 
   /** Appends the CRC-32C of the bytes from {@code offset} on. */
   public void appendChecksum(int offset) {
     appendInt(Checksums.computeCrc32c(bytes, offset, size - offset));
-  }
-
-  /** Writes an unsigned LEB128 number and returns the offset after it. */
-  public static int writeVarLong(byte[] target, int offset, long value) {
-    int position = offset;
-    long rest = value;
-    while ((rest & ~0x7FL) != 0) {
-      target[position++] = (byte) (rest | 0x80);
-      rest >>>= 7;
-    }
-    target[position] = (byte) rest;
-    return position + 1;
   }
 }

@@ -1,5 +1,6 @@
 package io.purgedb.index.postings;
 
+import io.purgedb.model.Encoding;
 import java.util.Arrays;
 
 /**
@@ -82,7 +83,7 @@ public final class PostingList {
             bytes, position, (difference & 127) | hasSecondByte << 7 | (difference >>> 7) << 8);
         position += 1 + hasSecondByte;
       } else {
-        position = ByteBuilder.writeVarLong(bytes, position, difference);
+        position = Encoding.writeVarLong(bytes, position, difference);
       }
     }
     output.size = position;

@@ -5,6 +5,7 @@ import io.purgedb.index.postings.Bytes;
 import io.purgedb.index.postings.PostingList;
 import io.purgedb.index.segment.Segment.Section;
 import io.purgedb.model.BloomFilter;
+import io.purgedb.model.Encoding;
 import io.purgedb.runtime.io.FileEraser;
 import io.purgedb.runtime.io.FileHandle;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -62,12 +63,12 @@ final class SegmentWriter {
     termCount++;
     int restLength = length - sharedLength;
     byte[] bytes = block.reserve(restLength + 32);
-    int position = ByteBuilder.writeVarLong(bytes, block.size, sharedLength);
-    position = ByteBuilder.writeVarLong(bytes, position, restLength);
+    int position = Encoding.writeVarLong(bytes, block.size, sharedLength);
+    position = Encoding.writeVarLong(bytes, position, restLength);
     Bytes.copyPadded(term, offset + sharedLength, bytes, position, restLength);
-    block.size = ByteBuilder.writeVarLong(bytes, position + restLength, postings.count);
+    block.size = Encoding.writeVarLong(bytes, position + restLength, postings.count);
     if (postings.count == 1) {
-      block.size = ByteBuilder.writeVarLong(bytes, block.size, postings.numbers[0]);
+      block.size = Encoding.writeVarLong(bytes, block.size, postings.numbers[0]);
     } else {
       appendPostings(postings);
     }
