@@ -86,15 +86,16 @@ final class DataDirectory implements Closeable {
   /**
    * Throws a {@link ConfigException} if {@code path} belongs to another worker or node, whose
    * copies this worker would erase. Each worker's directory can be a mount point.
+   *
+   * @return the {@link FileSystem#getFileId} of the directory's identity file
    */
-  static void checkWorkerDirectory(FileSystem fileSystem, Path path, int nodeId, int workerIndex)
+  static long checkWorkerDirectory(FileSystem fileSystem, Path path, int nodeId, int workerIndex)
       throws IOException {
     fileSystem.createDirectories(path);
+    String identityName = IDENTITY_PREFIX + "node" + nodeId + "-worker" + workerIndex;
     checkIdentity(
-        fileSystem,
-        path,
-        IDENTITY_PREFIX + "node" + nodeId + "-worker" + workerIndex,
-        "a worker cannot use the files of another: directory");
+        fileSystem, path, identityName, "a worker cannot use the files of another: directory");
+    return fileSystem.getFileId(path.resolve(identityName));
   }
 
   private static void checkIdentity(

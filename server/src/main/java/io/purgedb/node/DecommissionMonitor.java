@@ -1,15 +1,24 @@
 package io.purgedb.node;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.purgedb.cluster.ClusterMetadata;
+import io.purgedb.cluster.FormerDisks;
+import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.MetadataCommand.ConfirmErasure;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.cluster.NodeInfo;
 import io.purgedb.runtime.EventLoop;
+import io.purgedb.storage.ReplacedDirectory;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
-/** Tells the metadata group when this node is leaving and has erased its last copy. */
+/**
+ * Tells the metadata group when a disk of this node goes out of service: when its data directory
+ * was replaced, and when the node is leaving and has erased its last copy.
+ */
 record DecommissionMonitor(
     EventLoop loop, int nodeId, MetadataService metadata, List<Worker> workers) {
   private static final long CHECK_PERIOD_NANOS = Duration.ofMillis(500).toNanos();
@@ -17,27 +26,48 @@ record DecommissionMonitor(
   void scheduleCheck() {
     loop.schedule(
         CHECK_PERIOD_NANOS,
-        () -> confirmErasure().whenCompleteAsync((_, _) -> scheduleCheck(), loop));
+        () ->
+            testAllWorkers(
+                    worker -> completedFuture(!ReplacedDirectory.isRecorded(worker.getStore())))
+                .thenComposeAsync(this::reportDisks, loop)
+                .whenCompleteAsync((_, _) -> scheduleCheck(), loop));
   }
 
-  private CompletableFuture<ClusterMetadata> confirmErasure() {
+  private CompletableFuture<ClusterMetadata> reportDisks(boolean hasOriginalDirectory) {
     ClusterMetadata state = metadata.getCurrent();
     NodeInfo node = state.nodes().get(nodeId);
-    if (node == null || node.state() != NodeInfo.State.LEAVING || state.assignsCopiesTo(nodeId)) {
-      return CompletableFuture.completedFuture(state);
+    boolean isLeaving = node != null && node.state() == NodeInfo.State.LEAVING;
+    if (hasOriginalDirectory || FormerDisks.listReplacedNodeIds(state).contains(nodeId)) {
+      return isLeaving && !state.assignsCopiesTo(nodeId)
+          ? submitIfAllWorkersMatch(Worker::hasErasedAllCopies, new ConfirmErasure(nodeId))
+          : completedFuture(state);
     }
-    CompletableFuture<Boolean> isErased = CompletableFuture.completedFuture(true);
+    // If the copies refuse service because all nodes have older directories, a commit would make
+    // the metadata of the latest directories count as rolled back.
+    return isLeaving || state.assignsCopiesTo(nodeId)
+        ? submitIfAllWorkersMatch(
+            worker -> completedFuture(worker.findUnavailabilityReason().isEmpty()),
+            FormerDisks.createReplacementCommand(nodeId))
+        : completedFuture(state);
+  }
+
+  private CompletableFuture<ClusterMetadata> submitIfAllWorkersMatch(
+      Function<Worker, CompletableFuture<Boolean>> predicate, MetadataCommand command) {
+    return testAllWorkers(predicate)
+        .thenCompose(
+            isMatch -> isMatch ? metadata.submit(command) : completedFuture(metadata.getCurrent()));
+  }
+
+  /** Evaluates {@code predicate} on the loop of each worker. */
+  private CompletableFuture<Boolean> testAllWorkers(
+      Function<Worker, CompletableFuture<Boolean>> predicate) {
+    CompletableFuture<Boolean> result = completedFuture(true);
     for (Worker worker : workers) {
-      isErased =
-          isErased.thenCombine(
-              CompletableFuture.completedFuture(worker)
-                  .thenComposeAsync(Worker::hasErasedAllCopies, worker.getLoop()),
+      result =
+          result.thenCombine(
+              completedFuture(worker).thenComposeAsync(predicate, worker.getLoop()),
               Boolean::logicalAnd);
     }
-    return isErased.thenCompose(
-        isEmpty ->
-            isEmpty
-                ? metadata.submit(new ConfirmErasure(nodeId))
-                : CompletableFuture.completedFuture(state));
+    return result;
   }
 }

@@ -16,6 +16,7 @@ import io.purgedb.replication.Replication;
 import io.purgedb.replication.copy.ReplicationConfig;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.io.FileSystem;
+import io.purgedb.storage.ReplacedDirectory;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.storage.Store;
 import io.purgedb.storage.StoreConfig;
@@ -75,9 +76,11 @@ public final class Worker {
     this.fileSystem = fileSystem;
     this.metadataService = metadataService;
     indexDirectory = directory.resolve("indexes");
-    DataDirectory.checkWorkerDirectory(
-        fileSystem, directory, network.getLocalNodeId(), workerIndex);
+    long directoryId =
+        DataDirectory.checkWorkerDirectory(
+            fileSystem, directory, network.getLocalNodeId(), workerIndex);
     store = SegmentStore.open(loop, fileSystem, directory.resolve("store"), config.store());
+    ReplacedDirectory.checkDirectoryId(store, fileSystem.openMarker(directory), directoryId);
     rpc = new Rpc(loop, network, workerIndex, workerCount);
     indexManager = new IndexManager(loop, fileSystem, indexDirectory, config.index());
     replication =

@@ -275,6 +275,12 @@ public final class SimulatedFileSystem implements FileSystem {
     return tree.find(path) != null;
   }
 
+  /** Distinguishes no snapshots, as if each were a clone of one block device. */
+  @Override
+  public long getFileId(Path path) {
+    return 1;
+  }
+
   @Override
   public List<Path> list(Path directory) throws IOException {
     checkAlive();

@@ -14,12 +14,13 @@ import io.purgedb.runtime.Futures;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -27,10 +28,10 @@ import java.util.stream.Stream;
 /**
  * Asks every node that may hold bytes of saved orders what it owes. Thread-safe.
  *
- * @param retainingNodeIds the nodes that have reported a file system that keeps overwritten bytes
+ * @param reportedDisks the disks that nodes have reported in an audit
  */
 record ClusterAudit(
-    List<WorkerParts> workers, MetadataService metadata, Set<Integer> retainingNodeIds) {
+    List<WorkerParts> workers, MetadataService metadata, Set<UnerasedDisk> reportedDisks) {
   /** One audit of {@code shards} for each of {@code cohorts}. */
   record Round(
       DatabaseInfo database,
@@ -48,7 +49,7 @@ record ClusterAudit(
   static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   ClusterAudit(List<WorkerParts> workers, MetadataService metadata) {
-    this(workers, metadata, new ConcurrentSkipListSet<>());
+    this(workers, metadata, ConcurrentHashMap.newKeySet());
   }
 
   /** A shard without an obligation is clean only if {@link #findChangedShards} then omits it. */
@@ -124,9 +125,12 @@ record ClusterAudit(
                 .map(nodeId -> new UnerasedDisk(nodeId, UnerasedDisk.Cause.REMOVED_AS_LOST)),
             FormerDisks.listDeclaredNodeIds(cluster).stream()
                 .map(nodeId -> new UnerasedDisk(nodeId, UnerasedDisk.Cause.DECLARED_LOST)),
-            retainingNodeIds.stream()
-                .map(nodeId -> new UnerasedDisk(nodeId, UnerasedDisk.Cause.OVERWRITE_INEFFECTIVE)))
+            FormerDisks.listReplacedNodeIds(cluster).stream()
+                .map(nodeId -> new UnerasedDisk(nodeId, UnerasedDisk.Cause.DIRECTORY_REPLACED)),
+            reportedDisks.stream())
         .flatMap(disks -> disks)
+        .distinct()
+        .sorted(Comparator.comparing(UnerasedDisk::cause).thenComparingInt(UnerasedDisk::node))
         .toList();
   }
 
@@ -143,7 +147,11 @@ record ClusterAudit(
         .thenApply(
             report -> {
               if (report.retainsOverwrittenData()) {
-                retainingNodeIds.add(nodeId);
+                reportedDisks.add(
+                    new UnerasedDisk(nodeId, UnerasedDisk.Cause.OVERWRITE_INEFFECTIVE));
+              }
+              if (report.hasReplacedDirectory()) {
+                reportedDisks.add(new UnerasedDisk(nodeId, UnerasedDisk.Cause.DIRECTORY_REPLACED));
               }
               return report.obligationsByCohort();
             })

@@ -6,6 +6,7 @@ import io.purgedb.model.ShardId;
 import io.purgedb.runtime.Futures;
 import io.purgedb.storage.PurgeCheckpoint;
 import io.purgedb.storage.PurgeLog;
+import io.purgedb.storage.ReplacedDirectory;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.transport.Method;
 import io.purgedb.transport.WorkerRouting;
@@ -51,7 +52,10 @@ final class ErasureAuditor {
   record Request(Session session, List<Cohort> cohorts, List<AuditedShard> shards) {}
 
   /** {@code obligationsByCohort} has the order of {@link Request#cohorts}. */
-  record Report(List<List<Obligation>> obligationsByCohort, boolean retainsOverwrittenData) {}
+  record Report(
+      List<List<Obligation>> obligationsByCohort,
+      boolean retainsOverwrittenData,
+      boolean hasReplacedDirectory) {}
 
   /** A copy that has applied a cohort's purges, through at most {@code purgeSequence}. */
   private record AppliedCopy(ShardStore store, long integrityId, long purgeSequence) {}
@@ -121,7 +125,10 @@ final class ErasureAuditor {
           Obligation.mergeShards(
               entries.stream().flatMap(entry -> listObligations(cohort, entry).stream()).toList()));
     }
-    return new Report(obligationsByCohort, parts.store().retainsOverwrittenData());
+    return new Report(
+        obligationsByCohort,
+        parts.store().retainsOverwrittenData(),
+        ReplacedDirectory.isRecorded(parts.store()));
   }
 
   private boolean isValid(Progress entry) {
@@ -275,6 +282,7 @@ final class ErasureAuditor {
                         .flatMap(report -> report.obligationsByCohort().get(index).stream())
                         .toList())
             .toList(),
-        reports.stream().anyMatch(Report::retainsOverwrittenData));
+        reports.stream().anyMatch(Report::retainsOverwrittenData),
+        reports.stream().anyMatch(Report::hasReplacedDirectory));
   }
 }

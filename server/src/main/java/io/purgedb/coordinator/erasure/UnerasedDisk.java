@@ -8,6 +8,8 @@ public record UnerasedDisk(int node, Cause cause) {
     REMOVED_AS_LOST,
     /** An operator declared a data directory of the node lost. */
     DECLARED_LOST,
+    /** The node has started on an empty, older or copied data directory. */
+    DIRECTORY_REPLACED,
     /** The node's file system leaves overwritten bytes on the device. */
     OVERWRITE_INEFFECTIVE
   }

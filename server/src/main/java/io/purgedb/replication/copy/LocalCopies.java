@@ -7,6 +7,7 @@ import io.purgedb.cluster.NodeInfo;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.ShardId;
 import io.purgedb.runtime.EventLoop;
+import io.purgedb.storage.ReplacedDirectory;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.storage.Store;
 import io.purgedb.transport.Rpc;
@@ -171,6 +172,9 @@ public final class LocalCopies {
     }
     clusterId = metadata.clusterId();
     long lossProofId = store.getLossProofId(clusterId);
+    if (lossProofId != 0) {
+      ReplacedDirectory.recordReplacement(store);
+    }
     lostNodeIds =
         metadata.nodes().values().stream()
             .filter(node -> node.state() == NodeInfo.State.LOST)
@@ -280,6 +284,7 @@ public final class LocalCopies {
               nodeIds.size(),
               isFresh,
               lossProofId,
+              () -> ReplacedDirectory.recordReplacement(store),
               loop.getNanos());
     }
     copy.revsLimit = database.revsLimit();

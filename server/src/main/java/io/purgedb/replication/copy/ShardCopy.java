@@ -83,6 +83,7 @@ public final class ShardCopy {
   /** The current incarnation and those that issued a sequence on this disk, oldest first. */
   private List<Long> lineage = new ArrayList<>();
 
+  private final Runnable rollbackListener;
   private Vote vote = new Vote(0, new int[0]);
   private boolean isIncarnationSynced = true;
   private boolean isStale;
@@ -92,6 +93,7 @@ public final class ShardCopy {
   /**
    * @param isFresh whether this copy has provably never voted, so that an empty store is current
    * @param lossProofId see {@link io.purgedb.storage.Store#getLossProofId}
+   * @param rollbackListener runs when a peer proves that the disk lacks a former state of this copy
    */
   ShardCopy(
       ShardStore store,
@@ -100,7 +102,9 @@ public final class ShardCopy {
       int copyCount,
       boolean isFresh,
       long lossProofId,
+      Runnable rollbackListener,
       long nowNanos) {
+    this.rollbackListener = rollbackListener;
     this.store = store;
     this.activity = activity;
     activity.markBusy(this);
@@ -268,6 +272,7 @@ public final class ShardCopy {
             store.getUpdateSequence(),
             store.getPurgeLog().getSequence());
     if (observed.isAheadOf(stored) && role.getKind() == CopyRole.Kind.HOLDER) {
+      rollbackListener.run();
       recordLoss();
       requireIncarnation();
     }

@@ -25,6 +25,9 @@ public interface FileSystem {
 
   boolean exists(Path path) throws IOException;
 
+  /** Returns a nonzero id of a file that survives a rename and a reboot, and differs in a copy. */
+  long getFileId(Path path) throws IOException;
+
   /** Returns the entries of {@code directory}, sorted by name. */
   List<Path> list(Path directory) throws IOException;
 

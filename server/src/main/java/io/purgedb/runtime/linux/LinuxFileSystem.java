@@ -11,7 +11,9 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +62,14 @@ public final class LinuxFileSystem implements FileSystem {
     } catch (NoSuchFileException absent) {
       return false;
     }
+  }
+
+  /** Omits the device number, which a reboot may change. */
+  @Override
+  public long getFileId(Path path) throws IOException {
+    FileTime creationTime = (FileTime) Files.getAttribute(path, "creationTime");
+    long inodeNumber = (Long) Files.getAttribute(path, "unix:ino");
+    return (creationTime.to(TimeUnit.NANOSECONDS) + inodeNumber) << 1 | 1;
   }
 
   @Override

@@ -31,6 +31,7 @@ import io.purgedb.replication.Replication;
 import io.purgedb.replication.copy.ChunkTable;
 import io.purgedb.selector.Selector;
 import io.purgedb.simulator.cluster.SimulatedNode;
+import io.purgedb.testing.SimulatedFileSystem;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -329,6 +330,33 @@ class ErasureOrderTest {
     assertThat(waitForState(State.ERASED).unerasedDisks())
         .containsExactly(new UnerasedDisk(2, UnerasedDisk.Cause.REMOVED_AS_LOST));
     assertThat(fixture.findNodesWithMarker(BODY_MARKER)).containsExactly(2);
+  }
+
+  @SeededTest
+  void receiptNamesANodeThatReturnedOnAnEmptyOrOlderDirectory(long seed) {
+    startCluster(seed);
+    SimulatedNode node = fixture.getNode(2);
+    SimulatedFileSystem.Snapshot olderDirectory = node.disk.createSnapshot();
+    fixture.saveDocument("later", "{}");
+    fixture.runForSeconds(2);
+    if (seed / 2 % 2 == 0) {
+      node.cutPower();
+    }
+    if (seed % 2 == 0) {
+      node.unmountDirectory();
+    } else {
+      node.mountOtherDirectory(olderDirectory);
+    }
+    fixture.restartNode(2);
+    fixture.waitForEqualCopies();
+    // A reboot neither clears the record nor counts as a replacement.
+    List.of(1, 2).forEach(nodeId -> fixture.getNode(nodeId).cutPower());
+    List.of(1, 2).forEach(fixture::restartNode);
+
+    submitOrder(new ErasureService.IdScope(ids));
+
+    assertThat(waitForState(State.ERASED).unerasedDisks())
+        .containsExactly(new UnerasedDisk(2, UnerasedDisk.Cause.DIRECTORY_REPLACED));
   }
 
   @SeededTest
