@@ -87,9 +87,6 @@ public record Tuning(ObjectNode source, Worker.Config worker, WriteRouting write
 
   private static int readMaxCatchUpRate(SettingReader reader, int defaultRate) {
     int maxRate = reader.readInteger("catch_up.max_rate", defaultRate, 1, UNLIMITED_RATE);
-    // These two have no effect: the scheduler gives catch-up a minimum share, and runs reads first.
-    reader.readInteger("catch_up.min_rate", 1, 1, UNLIMITED_RATE);
-    reader.readDuration("catch_up.target_read_latency", Duration.ofMillis(1), "1ms", "10s");
     return reader.readBoolean("catch_up.rate_limited", true) ? maxRate : UNLIMITED_RATE;
   }
 

@@ -116,7 +116,8 @@ class NodeConfigFileTest {
           storage: {reserve: 1GiB}           | storage.reserve is not a known setting
           storage: 5                         | storage is 5, expected a mapping
           catch_up: {max_rate: 0}            | catch_up.max_rate is 0, expected 1 to
-          catch_up: {min_rate: 1.5}          | catch_up.min_rate is 1.5, expected an integer
+          catch_up: {max_rate: 1.5}          | catch_up.max_rate is 1.5, expected an integer
+          catch_up: {min_rate: 3000}         | catch_up.min_rate is not a known setting
           catch_up: {rate_limited: 0}        | catch_up.rate_limited is 0, expected true or false
           tuning: {}                         | tuning is not a known setting
           """)
