@@ -10,6 +10,7 @@ import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.cluster.Placement;
 import io.purgedb.model.DatabaseException;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -64,6 +65,7 @@ public final class DatabaseRoutes {
     if (isPartitioned && name.startsWith("_")) {
       throw DatabaseException.createBadRequest("A system database cannot be partitioned.");
     }
+    parameters.getChoice("engine", List.of("couch"));
     if (parameters.findString("placement") != null) {
       throw DatabaseException.createBadRequest(
           "`placement` is not supported; copies are spread over all zones.");

@@ -42,13 +42,22 @@ public record DocumentRenderer(
     if (parameters.getBoolean("local_seq", false)) {
       throw Parameters.createError("local_seq", "false, because each copy has its own sequence");
     }
+    checkEncodingInfo(parameters);
     boolean includesMetadata = parameters.getBoolean("meta", false);
     return new DocumentRenderer(
         parameters.getBoolean("revs", false),
-        parameters.getBoolean("revs_info", includesMetadata),
-        parameters.getBoolean("conflicts", includesMetadata),
-        parameters.getBoolean("deleted_conflicts", includesMetadata),
+        parameters.getBoolean("revs_info", false) || includesMetadata,
+        parameters.getBoolean("conflicts", false) || includesMetadata,
+        parameters.getBoolean("deleted_conflicts", false) || includesMetadata,
         request.getDatabase().revsLimit());
+  }
+
+  /**
+   * Validates {@code att_encoding_info}. It adds members only to compressed attachments, and none
+   * is stored compressed.
+   */
+  public static void checkEncodingInfo(Parameters parameters) {
+    parameters.getBoolean("att_encoding_info", false);
   }
 
   /** Returns whether no optional member is selected. */

@@ -3,6 +3,7 @@ package io.purgedb.http;
 import io.purgedb.model.DatabaseException;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,7 +35,8 @@ public final class Parameters {
    */
   public Parameters withDefaults(
       Map<String, String> defaults, Map<String, JsonNode> parsedDefaults) {
-    Map<String, String> merged = new HashMap<>(defaults);
+    Map<String, String> merged = new LinkedHashMap<>(defaults);
+    merged.keySet().removeAll(values.keySet());
     merged.putAll(values);
     Map<String, JsonNode> mergedTrees = new HashMap<>(parsedDefaults);
     mergedTrees.keySet().removeAll(values.keySet());
@@ -43,6 +45,13 @@ public final class Parameters {
 
   public Set<String> getNames() {
     return Set.copyOf(values.keySet());
+  }
+
+  /** Returns the one of {@code names} that the request has last, or the first if it has none. */
+  public String selectLastName(String... names) {
+    return values.keySet().stream()
+        .filter(List.of(names)::contains)
+        .reduce(names[0], (_, later) -> later);
   }
 
   public @Nullable String findString(String name) {

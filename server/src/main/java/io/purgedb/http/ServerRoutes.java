@@ -86,8 +86,12 @@ public final class ServerRoutes {
         parameters.getBoolean("descending", false)
             ? Comparator.reverseOrder()
             : Comparator.naturalOrder();
-    String startKey = parameters.findJsonString("startkey", "start_key");
-    String endKey = parameters.findJsonString("endkey", "end_key");
+    if (parameters.findString("keys") != null) {
+      throw Parameters.createError("keys", "no value; send the names to POST /_dbs_info");
+    }
+    KeyBounds bounds = KeyBounds.parse(parameters);
+    String startKey = bounds.startKey();
+    String endKey = bounds.endKey();
     int maxEndOrder = parameters.getBoolean("inclusive_end", true) ? 0 : -1;
     long skip = parameters.getLong("skip", 0, 0, Long.MAX_VALUE);
     long limit = parameters.getLong("limit", Long.MAX_VALUE, 0, Long.MAX_VALUE);

@@ -5,8 +5,8 @@ import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -32,13 +32,16 @@ final class Uris {
     return segments;
   }
 
-  /** Returns the decoded query parameters of {@code target}. The last of a repeated name wins. */
+  /**
+   * Returns the decoded query parameters of {@code target}, in order. The last of a repeated name
+   * wins.
+   */
   static Map<String, String> splitQuery(String target) {
     int queryIndex = target.indexOf('?');
     if (queryIndex < 0) {
       return Map.of();
     }
-    Map<String, String> parameters = new HashMap<>();
+    Map<String, String> parameters = new LinkedHashMap<>();
     for (int start = queryIndex + 1; start < target.length(); ) {
       int end = findSeparator(target, '&', start, target.length());
       int nameEnd = findSeparator(target, '=', start, end);

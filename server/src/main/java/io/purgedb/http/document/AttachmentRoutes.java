@@ -64,7 +64,14 @@ final class AttachmentRoutes {
   }
 
   private CompletableFuture<Response> getAttachment(Request request) {
-    Revision revision = DocumentRequests.findRevisionParameter(request);
+    // If-Match holds a revision, as CouchDB documents, or the attachment's Base64 entity tag.
+    String expectedTags =
+        Objects.requireNonNullElse(request.findHeader(HttpHeaderNames.IF_MATCH), "*");
+    boolean isRevisionExpected = expectedTags.contains("-");
+    Revision revision =
+        isRevisionExpected
+            ? DocumentRequests.findNamedRevision(request)
+            : DocumentRequests.findRevisionParameter(request);
     return documents
         .read(request.getDatabase(), getId(request), false)
         .thenApply(
@@ -86,6 +93,11 @@ final class AttachmentRoutes {
                           ? leaf.revision()
                           : attachment.digest().substring("md5-".length()))
                       + "\"";
+              if (!isRevisionExpected
+                  && !DocumentRequests.matchesEntityTag(expectedTags, entityTag)) {
+                throw new DatabaseException(
+                    412, "precondition_failed", "The attachment does not match If-Match.");
+              }
               return addSandboxHeaders(
                       createDownload(request, document, leaf, attachment, entityTag))
                   .addHeader("ETag", entityTag)
@@ -96,7 +108,7 @@ final class AttachmentRoutes {
   private Response createDownload(
       Request request, Document document, Leaf leaf, Attachment attachment, String entityTag) {
     String cachedTags = request.findHeader(HttpHeaderNames.IF_NONE_MATCH);
-    if (cachedTags != null && cachedTags.contains(entityTag)) {
+    if (cachedTags != null && DocumentRequests.matchesEntityTag(cachedTags, entityTag)) {
       return Response.create(304, attachment.contentType(), new byte[0]);
     }
     long length = attachment.length();

@@ -16,6 +16,7 @@ import io.purgedb.model.Revision;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -45,6 +46,14 @@ final class BulkGetHandler implements Handler {
 
   @Override
   public CompletableFuture<Response> handle(Request request) {
+    if (LeafWriter.acceptsType(request, "multipart/")
+        && Stream.of("application/json", "application/*", "*/*")
+            .noneMatch(type -> LeafWriter.acceptsType(request, type))) {
+      throw new DatabaseException(
+          406,
+          "not_acceptable",
+          "_bulk_get has no multipart form. Add application/json to Accept.");
+    }
     JsonNode elements = request.parseJsonObject().path("docs");
     if (!elements.isArray()) {
       throw DatabaseException.createBadRequest("Missing JSON list of 'docs'.");

@@ -22,6 +22,13 @@ final class DocumentRequests {
     return text != null ? Revision.parse(text) : null;
   }
 
+  /**
+   * Returns whether the value of If-Match or If-None-Match includes the quoted {@code entityTag}.
+   */
+  static boolean matchesEntityTag(String header, String entityTag) {
+    return header.equals("*") || header.contains(entityTag);
+  }
+
   /** Returns the revision in the {@code rev} parameter or the {@code If-Match} header. */
   static @Nullable Revision findNamedRevision(Request request) {
     Revision parameter = findRevisionParameter(request);

@@ -29,7 +29,9 @@ final class GetHandler implements Handler {
     Parameters parameters = request.getParameters();
     byte[] id = DocumentRequests.getId(request);
     if (Document.isLocalId(id)) {
-      return documents.read(request.getDatabase(), id, false).thenApply(LocalDocuments::render);
+      return documents
+          .read(request.getDatabase(), id, false)
+          .thenApply(document -> LocalDocuments.render(document, parameters));
     }
     if (parameters.findString("open_revs") != null) {
       return OpenRevisions.respond(documents, attachments, request, id);
@@ -37,6 +39,7 @@ final class GetHandler implements Handler {
     DocumentRenderer renderer = DocumentRenderer.create(request);
     Revision revision = DocumentRequests.findRevisionParameter(request);
     boolean followsDescendants = parameters.getBoolean("latest", false) && revision != null;
+    boolean includesTombstone = parameters.getBoolean("deleted", false) || revision != null;
     List<Revision> knownRevisions = LeafWriter.findKnownRevisions(parameters);
     boolean needsFullHistory =
         followsDescendants
@@ -54,7 +57,7 @@ final class GetHandler implements Handler {
               } else {
                 leaf = document.findLeaf(revision);
               }
-              if (leaf == null || (revision == null && leaf.isDeleted())) {
+              if (leaf == null || (leaf.isDeleted() && !includesTombstone)) {
                 return Response.createError(DocumentResponses.createNotFound(leaf));
               }
               return LeafWriter.selectAttachments(leaf, knownRevisions).isEmpty()
@@ -72,7 +75,8 @@ final class GetHandler implements Handler {
       return response;
     }
     String cachedTags = request.findHeader(HttpHeaderNames.IF_NONE_MATCH);
-    if (cachedTags != null && cachedTags.contains("\"" + leaf.revision() + "\"")) {
+    if (cachedTags != null
+        && DocumentRequests.matchesEntityTag(cachedTags, "\"" + leaf.revision() + "\"")) {
       response = Response.create(304, Response.JSON_CONTENT_TYPE, new byte[0]);
     }
     return response.setEntityTag(leaf.revision());

@@ -5,6 +5,7 @@ import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.coordinator.document.DocumentServiceDecorator;
 import io.purgedb.http.DocumentRenderer;
 import io.purgedb.http.JsonWriter;
+import io.purgedb.http.Parameters;
 import io.purgedb.http.Response;
 import io.purgedb.model.Content;
 import io.purgedb.model.DatabaseException;
@@ -40,9 +41,16 @@ final class LocalDocuments extends DocumentServiceDecorator {
     return text.startsWith("0") && LOCAL_REVISION.matcher(text).matches();
   }
 
-  static Response render(Document document) {
+  static Response render(Document document, Parameters parameters) {
+    if (parameters.getBoolean("revs", false) || parameters.findString("open_revs") != null) {
+      throw DatabaseException.createBadRequest(
+          "`revs` and `open_revs` are not supported, because a local document has no history.");
+    }
+    String revision = parameters.findString("rev");
     Leaf winner = document.getWinner();
-    if (winner == null || winner.isDeleted()) {
+    if (winner == null
+        || winner.isDeleted()
+        || (revision != null && !revision.equals("0-" + winner.revision().generation()))) {
       return Response.createError(DatabaseException.createNotFound("missing"));
     }
     JsonWriter writer = new JsonWriter();

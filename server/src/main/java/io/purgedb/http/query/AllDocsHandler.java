@@ -9,6 +9,7 @@ import io.purgedb.http.DocumentRenderer;
 import io.purgedb.http.Handler;
 import io.purgedb.http.Json;
 import io.purgedb.http.JsonWriter;
+import io.purgedb.http.KeyBounds;
 import io.purgedb.http.Parameters;
 import io.purgedb.http.Request;
 import io.purgedb.http.Response;
@@ -47,7 +48,13 @@ final class AllDocsHandler implements Handler {
     parameters.getChoice("reduce", List.of("false"));
     parameters.getChoice("group", List.of("false"));
     parameters.getChoice("group_level", List.of("0"));
-    Partition partition = PartitionScope.findPartition(request);
+    // With `sorted=false` any order is valid, so the rows stay sorted.
+    parameters.getBoolean("sorted", true);
+    Partition partition = PartitionScope.findPartition(request, parameters.findString("partition"));
+    if (partition != null && scope != IdScope.ALL) {
+      throw Parameters.createError(
+          "partition", "no value, because these documents have no partition");
+    }
     // The token precedes the rows, so a feed from it has every change that they lack.
     return parameters.getBoolean("update_seq", false)
         ? queries
@@ -139,11 +146,12 @@ final class AllDocsHandler implements Handler {
   }
 
   private static IdRange parseRange(Parameters parameters) {
+    KeyBounds bounds = KeyBounds.parse(parameters);
     IdRange range =
         new IdRange(
-            findBound(parameters, "start"),
+            encodeBound(bounds.startKey()),
             true,
-            findBound(parameters, "end"),
+            encodeBound(bounds.endKey()),
             parameters.getBoolean("inclusive_end", true),
             parameters.getBoolean("descending", false),
             false);
@@ -159,14 +167,7 @@ final class AllDocsHandler implements Handler {
     return range;
   }
 
-  /** As in CouchDB, a bound that is not a string is open. {@code side} is "start" or "end". */
-  private static byte @Nullable [] findBound(Parameters parameters, String side) {
-    JsonNode bound = parameters.findJson(side + "key", side + "_key");
-    String id =
-        bound != null && bound.isString() ? bound.stringValue() : parameters.findJsonString("key");
-    for (String name : List.of(side + "key_docid", side + "_key_doc_id")) {
-      id = id != null ? id : parameters.findString(name);
-    }
+  private static byte @Nullable [] encodeBound(@Nullable String id) {
     return id == null ? null : id.getBytes(StandardCharsets.UTF_8);
   }
 

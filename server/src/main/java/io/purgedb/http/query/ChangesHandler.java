@@ -12,12 +12,14 @@ import io.purgedb.http.Response;
 import io.purgedb.http.RowStream;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.DocumentKey;
+import io.purgedb.selector.Projection;
 import io.purgedb.selector.Selector;
 import io.purgedb.shard.ChangeFilter;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** {@code GET} and {@code POST /{db}/_changes}. */
@@ -48,12 +50,13 @@ final class ChangesHandler implements Handler {
     String feedType = parameters.getChoice("feed", FEEDS).replace("live", "continuous");
     boolean isDescending = parameters.getBoolean("descending", false);
     boolean listsAllLeaves = parameters.getChoice("style", STYLES).equals("all_docs");
-    RowDocuments renderer = new RowDocuments(request, parameters, attachments);
+    RowDocuments renderer =
+        new RowDocuments(request, parameters, attachments, findProjection(parameters));
     ChangesFormat format =
         new ChangesFormat(feedType.equals("continuous"), listsAllLeaves, renderer);
     ChangeFeed.Options options =
         new ChangeFeed.Options(
-            isDescending ? "0" : parseSince(parameters),
+            isDescending ? "0" : parseSince(request, parameters),
             parameters.getLong("limit", Long.MAX_VALUE, 0, Long.MAX_VALUE),
             parameters.getInt("seq_interval", 1, 1, Integer.MAX_VALUE),
             renderer.isIncluded(),
@@ -72,8 +75,19 @@ final class ChangesHandler implements Handler {
                             request.getLoop(), request.getResources(), feed, format, policy)));
   }
 
+  /** As in CouchDB, {@code fields} belongs to the selector filter. */
+  private static @Nullable Projection findProjection(Parameters parameters) {
+    JsonNode fields =
+        "_selector".equals(parameters.findString("filter")) ? parameters.findJson("fields") : null;
+    return fields == null ? null : MangoOptions.parseProjection(fields);
+  }
+
   /** Some clients send the token as a JSON string. */
-  private static String parseSince(Parameters parameters) {
+  private static String parseSince(Request request, Parameters parameters) {
+    String lastEventId = request.findHeader("last-event-id");
+    if (lastEventId != null) {
+      return lastEventId;
+    }
     String name = parameters.findString("last-event-id") != null ? "last-event-id" : "since";
     String since = Objects.requireNonNullElse(parameters.findString(name), "0");
     return since.startsWith("\"") ? Objects.requireNonNull(parameters.findJsonString(name)) : since;

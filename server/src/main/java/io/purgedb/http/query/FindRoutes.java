@@ -14,7 +14,6 @@ import io.purgedb.http.RouteTable;
 import io.purgedb.http.RowStream;
 import io.purgedb.model.Document;
 import io.purgedb.model.Partition;
-import io.purgedb.selector.FieldPath;
 import io.purgedb.selector.Projection;
 import io.purgedb.selector.Selector;
 import io.purgedb.selector.SortField;
@@ -45,6 +44,7 @@ final class FindRoutes {
           "allow_fallback",
           "conflicts",
           "execution_stats",
+          "partition",
           "r",
           "update",
           "stable",
@@ -115,7 +115,8 @@ final class FindRoutes {
   }
 
   private static FindRequest parseRequest(Request request, MangoOptions options) {
-    Partition partition = PartitionScope.findPartition(request);
+    Partition partition =
+        PartitionScope.findPartition(request, options.findString("partition", "invalid_string"));
     JsonNode sort = options.object().get("sort");
     return new FindRequest(
         partition,
@@ -144,19 +145,6 @@ final class FindRoutes {
     return names.size() == 1 ? List.of(designId) : List.of(designId, names.get(1).stringValue());
   }
 
-  private static @Nullable Projection parseProjection(JsonNode fields) {
-    if (fields.isMissingNode() || "all_fields".equals(fields.stringValue(""))) {
-      return null;
-    }
-    if (!fields.isArray() || !fields.valueStream().allMatch(JsonNode::isString)) {
-      throw MangoOptions.createError("invalid_fields", "fields", "an array of field paths");
-    }
-    return fields.isEmpty()
-        ? null
-        : new Projection(
-            fields.valueStream().map(name -> FieldPath.parse(name.stringValue())).toList());
-  }
-
   /** Renders one {@code _find} response. */
   private static final class ResultRenderer {
     private final long startNanos = System.nanoTime();
@@ -169,7 +157,7 @@ final class FindRoutes {
     ResultRenderer(MangoOptions options) {
       renderer =
           new DocumentRenderer(false, false, options.getBoolean("conflicts", false), false, 0);
-      projection = parseProjection(options.object().path("fields"));
+      projection = MangoOptions.parseProjection(options.object().path("fields"));
       includesStatistics = options.getBoolean("execution_stats", false);
     }
 

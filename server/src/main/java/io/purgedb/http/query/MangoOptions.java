@@ -3,6 +3,8 @@ package io.purgedb.http.query;
 import io.purgedb.http.Request;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
+import io.purgedb.selector.FieldPath;
+import io.purgedb.selector.Projection;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -28,6 +30,20 @@ record MangoOptions(JsonNode object) {
   /** Returns the id of the design document {@code name}, which may have the prefix already. */
   static String toDesignId(String name) {
     return name.startsWith(Document.DESIGN_PREFIX) ? name : Document.DESIGN_PREFIX + name;
+  }
+
+  /** Returns null if {@code fields} selects the whole document. */
+  static @Nullable Projection parseProjection(JsonNode fields) {
+    if (fields.isMissingNode() || "all_fields".equals(fields.stringValue(""))) {
+      return null;
+    }
+    if (!fields.isArray() || !fields.valueStream().allMatch(JsonNode::isString)) {
+      throw MangoOptions.createError("invalid_fields", "fields", "an array of field paths");
+    }
+    return fields.isEmpty()
+        ? null
+        : new Projection(
+            fields.valueStream().map(name -> FieldPath.parse(name.stringValue())).toList());
   }
 
   JsonNode getRequired(String name) {

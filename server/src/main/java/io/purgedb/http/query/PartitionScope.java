@@ -20,16 +20,33 @@ final class PartitionScope {
 
   private PartitionScope() {}
 
-  /** Returns null for a global query. Throws status 400 if the partition cannot exist. */
+  /** As the other overload, for a request without a body. */
   static @Nullable Partition findPartition(Request request) {
+    return findPartition(request, null);
+  }
+
+  /**
+   * Returns the partition that the path, the parameter {@code partition} or {@code bodyName} names,
+   * or null for a global query. Throws status 400 if they differ, or the partition cannot exist.
+   */
+  static @Nullable Partition findPartition(Request request, @Nullable String bodyName) {
     List<String> segments = request.getSegments();
-    if (!segments.get(1).equals("_partition")) {
+    String pathName = segments.get(1).equals("_partition") ? segments.get(2) : null;
+    List<String> names =
+        Stream.of(pathName, request.getParameters().findString("partition"), bodyName)
+            .filter(name -> name != null && !name.isEmpty())
+            .distinct()
+            .toList();
+    if (names.isEmpty()) {
       return null;
+    }
+    if (names.size() > 1) {
+      throw DatabaseException.createBadRequest("The request names different partitions.");
     }
     if (!request.getDatabase().isPartitioned()) {
       throw DatabaseException.createBadRequest("The database is not partitioned.");
     }
-    return new Partition(segments.get(2));
+    return new Partition(names.getFirst());
   }
 
   static JsonNode restrictSelector(JsonNode selector, @Nullable Partition partition) {

@@ -5,6 +5,7 @@ import io.purgedb.http.Handler;
 import io.purgedb.http.Parameters;
 import io.purgedb.http.Request;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
@@ -25,7 +26,7 @@ final class QueryParameters {
     if (!request.getMethod().equals(HttpMethod.POST) || request.getBody().length == 0) {
       return request.getParameters();
     }
-    Map<String, String> bodyValues = new HashMap<>();
+    Map<String, String> bodyValues = new LinkedHashMap<>();
     Map<String, JsonNode> trees = new HashMap<>();
     for (Map.Entry<String, JsonNode> member : request.parseJsonObject().properties()) {
       JsonNode value = member.getValue();

@@ -11,6 +11,7 @@ import io.purgedb.http.RowStream;
 import io.purgedb.http.document.LeafWriter;
 import io.purgedb.model.Document;
 import io.purgedb.model.Leaf;
+import io.purgedb.selector.Projection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -23,8 +24,20 @@ final class RowDocuments {
   /** Null if attachments are stubs. */
   private final @Nullable LeafWriter leafWriter;
 
-  /** Reads {@code include_docs}, {@code conflicts} and {@code attachments}. */
+  private final @Nullable Projection projection;
+
   RowDocuments(Request request, Parameters parameters, AttachmentService attachments) {
+    this(request, parameters, attachments, null);
+  }
+
+  /** Reads {@code include_docs}, {@code conflicts} and {@code attachments}. */
+  RowDocuments(
+      Request request,
+      Parameters parameters,
+      AttachmentService attachments,
+      @Nullable Projection projection) {
+    this.projection = projection;
+    DocumentRenderer.checkEncodingInfo(parameters);
     isIncluded = parameters.getBoolean("include_docs", false);
     renderer =
         new DocumentRenderer(false, false, parameters.getBoolean("conflicts", false), false, 0);
@@ -33,6 +46,9 @@ final class RowDocuments {
             ? new LeafWriter(attachments, request, renderer)
             : null;
     if (leafWriter != null) {
+      if (projection != null) {
+        throw Parameters.createError("attachments", "false, because the request has `fields`");
+      }
       leafWriter.reserveBuffer();
     }
   }
@@ -45,6 +61,10 @@ final class RowDocuments {
   void writeMember(JsonWriter writer, Document document, Leaf leaf) {
     if (leafWriter != null) {
       leafWriter.writeJson(writer.writeName("doc"), document, leaf, List.of());
+    } else if (isIncluded && projection != null) {
+      JsonWriter wholeDocument = new JsonWriter();
+      renderer.render(wholeDocument, document, leaf);
+      writer.writeName("doc").writeRawValue(projection.selectFields(wholeDocument.takeBytes()));
     } else if (isIncluded) {
       renderer.render(writer.writeName("doc"), document, leaf);
     }

@@ -87,7 +87,7 @@ final class SearchRoutes {
     CompletableFuture<SearchHits> search =
         queries.search(
             request.getDatabase(),
-            PartitionScope.findPartition(request),
+            PartitionScope.findPartition(request, parameters.findString("partition")),
             Document.DESIGN_PREFIX + segments.get(segments.size() - 3),
             segments.getLast(),
             text,

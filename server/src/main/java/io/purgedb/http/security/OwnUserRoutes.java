@@ -9,6 +9,7 @@ import io.purgedb.http.Access;
 import io.purgedb.http.Authorizer;
 import io.purgedb.http.Json;
 import io.purgedb.http.JsonWriter;
+import io.purgedb.http.Parameters;
 import io.purgedb.http.Request;
 import io.purgedb.http.Response;
 import io.purgedb.http.RouteTable;
@@ -45,9 +46,14 @@ final class OwnUserRoutes {
 
   private CompletableFuture<Response> getUser(Request request) {
     Account account = Objects.requireNonNull(request.getCaller().account());
+    requirePlainRead(request.getParameters());
+    String revision = request.getParameters().findString("rev");
     return readWinner(getDatabase(), account)
         .thenApply(
             winner -> {
+              if (revision != null && !revision.equals(winner.revision().toString())) {
+                throw DatabaseException.createNotFound("missing");
+              }
               ObjectNode body = UserDocuments.parseBody(winner.content());
               body.put("_id", UserDocuments.ID_PREFIX + account.name());
               body.put("_rev", winner.revision().toString());
@@ -56,7 +62,34 @@ final class OwnUserRoutes {
             });
   }
 
+  /** Throws status 400 for a parameter that asks for more than the body of one revision. */
+  private static void requirePlainRead(Parameters parameters) {
+    String reason = ", because this path serves only the body of one revision";
+    for (String name :
+        List.of(
+            "attachments",
+            "conflicts",
+            "deleted_conflicts",
+            "latest",
+            "local_seq",
+            "meta",
+            "revs",
+            "revs_info")) {
+      if (parameters.getBoolean(name, false)) {
+        throw Parameters.createError(name, "false" + reason);
+      }
+    }
+    for (String name : List.of("atts_since", "open_revs")) {
+      if (parameters.findString(name) != null) {
+        throw Parameters.createError(name, "no value" + reason);
+      }
+    }
+  }
+
   private CompletableFuture<Response> putUser(Request request) {
+    if (!request.getParameters().getBoolean("new_edits", true)) {
+      throw DatabaseException.createForbidden("Only an admin may write with `new_edits=false`.");
+    }
     Account account = Objects.requireNonNull(request.getCaller().account());
     request.requireUtf8Charset();
     if (!(Json.parse(request.getBody()) instanceof ObjectNode body)) {

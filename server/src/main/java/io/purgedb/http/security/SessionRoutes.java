@@ -11,6 +11,7 @@ import io.purgedb.http.Access;
 import io.purgedb.http.Authorizer;
 import io.purgedb.http.Json;
 import io.purgedb.http.JsonWriter;
+import io.purgedb.http.Parameters;
 import io.purgedb.http.Request;
 import io.purgedb.http.Response;
 import io.purgedb.http.RouteTable;
@@ -25,11 +26,15 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Serves {@code /_session}. */
 final class SessionRoutes {
   private static final String PATTERN = "/_session";
+
+  /** A path on this server. Browsers read a second slash or a backslash as the start of a host. */
+  private static final Pattern LOCAL_PATH = Pattern.compile("/(?![/\\\\])[!-~]*");
 
   private final Authenticator authenticator;
 
@@ -40,15 +45,27 @@ final class SessionRoutes {
   void addTo(RouteTable routes) {
     routes.add(HttpMethod.POST, PATTERN, Access.PUBLIC, this::startSession);
     routes.add(HttpMethod.DELETE, PATTERN, Access.PUBLIC, _ -> endSession());
-    routes.add(
-        HttpMethod.GET,
-        PATTERN,
-        Access.PUBLIC,
-        request ->
-            Authorizer.authenticate(authenticator, request).thenApply(this::describeSession));
+    routes.add(HttpMethod.GET, PATTERN, Access.PUBLIC, this::getSession);
+  }
+
+  private CompletableFuture<Response> getSession(Request request) {
+    boolean requiresCredentials = request.getParameters().getBoolean("basic", false);
+    return Authorizer.authenticate(authenticator, request)
+        .thenApply(
+            caller -> {
+              if (requiresCredentials && caller.account() == null) {
+                throw new DatabaseException(
+                    401, "unauthorized", "`basic=true` requires credentials.");
+              }
+              return describeSession(caller);
+            });
   }
 
   private CompletableFuture<Response> startSession(Request request) {
+    String location = request.getParameters().findString("next");
+    if (location != null && !LOCAL_PATH.matcher(location).matches()) {
+      throw Parameters.createError("next", "a URL-encoded path that starts with one slash");
+    }
     Map<String, String> fields = parseFields(request);
     String name = fields.getOrDefault("name", fields.get("username"));
     String password = fields.get("password");
@@ -61,8 +78,13 @@ final class SessionRoutes {
             caller -> {
               Account account = Objects.requireNonNull(caller.account());
               JsonWriter writer = new JsonWriter().beginObject().writeName("ok").writeBoolean(true);
-              return Response.createJson(200, writeNameAndRoles(writer, account).endObject())
-                  .addHeader("Set-Cookie", authenticator.getCookies().formatLoginHeader(account));
+              Response response =
+                  Response.createJson(
+                          location == null ? 200 : 302,
+                          writeNameAndRoles(writer, account).endObject())
+                      .addHeader(
+                          "Set-Cookie", authenticator.getCookies().formatLoginHeader(account));
+              return location == null ? response : response.addHeader("Location", location);
             });
   }
 

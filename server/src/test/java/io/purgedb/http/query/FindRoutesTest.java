@@ -276,7 +276,7 @@ class FindRoutesTest {
         """
         _find missing_required_key {}
         _find invalid_selector_json {'selector':1}
-        _find invalid_key {'selector':{},'partition':'a'}
+        _find invalid_key {'selector':{},'unknown':'a'}
         _find invalid_non_neg_integer {'selector':{},'limit':-1}
         _find invalid_boolean {'selector':{},'conflicts':1}
         _find invalid_fields {'selector':{},'fields':'a'}
