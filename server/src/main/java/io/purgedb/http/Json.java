@@ -2,6 +2,7 @@ package io.purgedb.http;
 
 import io.purgedb.model.DatabaseException;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.json.JsonFactory;
@@ -29,11 +30,27 @@ public final class Json {
 
   /** Parses one JSON value, or throws a {@link DatabaseException} with status 400. */
   public static JsonNode parse(byte[] bytes) {
+    return parseValidated(bytes, scanText(bytes), bytes.length);
+  }
+
+  /** Applies the syntax rules and limits of {@link #parse}, without building a tree. */
+  public static void validate(byte[] bytes) {
+    int start = scanText(bytes);
+    try (JsonParser parser = MAPPER.createParser(bytes, start, bytes.length - start)) {
+      parser.nextToken();
+      parser.skipChildren();
+    } catch (JacksonException exception) {
+      throw createLimitError();
+    }
+  }
+
+  /** Checks the syntax, and returns the offset after a byte order mark. */
+  private static int scanText(byte[] bytes) {
     JsonScanner scanner = new JsonScanner(bytes);
     int start = scanner.getOffset();
     scanner.skipValue();
     scanner.expectEnd();
-    return parseValidated(bytes, start, bytes.length);
+    return start;
   }
 
   /** Throws status 400 if an object repeats a member name. {@link #parse} must accept the bytes. */
@@ -51,9 +68,13 @@ public final class Json {
     try {
       return MAPPER.readValue(bytes, start, end - start, JsonNode.class);
     } catch (JacksonException | NumberFormatException exception) {
-      throw DatabaseException.createBadRequest(
-          "A JSON name or number is too long, or the text exceeds " + MAX_TOKEN_COUNT + " tokens.");
+      throw createLimitError();
     }
+  }
+
+  private static DatabaseException createLimitError() {
+    return DatabaseException.createBadRequest(
+        "A JSON name or number is too long, or the text exceeds " + MAX_TOKEN_COUNT + " tokens.");
   }
 
   /** Serializes maps, lists, records, strings, numbers, booleans and {@link JsonNode}s. */

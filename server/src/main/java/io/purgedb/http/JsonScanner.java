@@ -126,6 +126,14 @@ public final class JsonScanner {
     return first == 't';
   }
 
+  /** Reads a value, and returns its JSON text. */
+  public byte[] readRawValue() {
+    peekByte();
+    int start = offset;
+    skipValue();
+    return Arrays.copyOfRange(bytes, start, offset);
+  }
+
   public void skipValue() {
     skipNestedValue(0);
   }

@@ -2,7 +2,6 @@ package io.purgedb.http;
 
 import io.purgedb.model.DatabaseException;
 import java.nio.charset.StandardCharsets;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,14 +12,8 @@ import tools.jackson.databind.JsonNode;
 /** The query parameters of a request. An invalid value raises 400 {@code query_parse_error}. */
 public final class Parameters {
   private final Map<String, String> values;
-  private final Map<String, JsonNode> trees;
 
   public Parameters(Map<String, String> values) {
-    this(values, Map.of());
-  }
-
-  private Parameters(Map<String, String> values, Map<String, JsonNode> trees) {
-    this.trees = trees;
     this.values = values;
   }
 
@@ -29,18 +22,12 @@ public final class Parameters {
         400, "query_parse_error", "Invalid value for `" + name + "`: expected " + expected + ".");
   }
 
-  /**
-   * Returns these parameters, and those of {@code defaults} that they lack. {@code parsedDefaults}
-   * has the trees of some of them.
-   */
-  public Parameters withDefaults(
-      Map<String, String> defaults, Map<String, JsonNode> parsedDefaults) {
+  /** Returns these parameters, and those of {@code defaults} that they lack. */
+  public Parameters withDefaults(Map<String, String> defaults) {
     Map<String, String> merged = new LinkedHashMap<>(defaults);
     merged.keySet().removeAll(values.keySet());
     merged.putAll(values);
-    Map<String, JsonNode> mergedTrees = new HashMap<>(parsedDefaults);
-    mergedTrees.keySet().removeAll(values.keySet());
-    return new Parameters(merged, mergedTrees);
+    return new Parameters(merged);
   }
 
   public Set<String> getNames() {
@@ -106,9 +93,7 @@ public final class Parameters {
       String value = values.get(name);
       if (value != null) {
         try {
-          return trees.containsKey(name)
-              ? trees.get(name)
-              : Json.parse(value.getBytes(StandardCharsets.UTF_8));
+          return Json.parse(value.getBytes(StandardCharsets.UTF_8));
         } catch (DatabaseException exception) {
           throw createError(name, "a JSON value");
         }

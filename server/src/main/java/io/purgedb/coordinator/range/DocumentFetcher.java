@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * Reads a long list of ids in batches of bounded size, each after a new barrier. A caller has at
@@ -42,8 +43,13 @@ public final class DocumentFetcher {
    * document of an unknown or purged id has no leaves.
    */
   public CompletableFuture<List<Document>> fetchPrefix(List<byte[]> ids) {
+    return fetchPrefix(ids.stream());
+  }
+
+  /** As the other overload. It consumes only the ids of one batch. */
+  public CompletableFuture<List<Document>> fetchPrefix(Stream<byte[]> ids) {
     int shardCount = database.getShardCount();
-    List<DocumentKey> keys = ids.stream().limit(batchSize).map(database::computeKey).toList();
+    List<DocumentKey> keys = ids.limit(batchSize).map(database::computeKey).toList();
     BitSet shards = new BitSet(shardCount);
     keys.forEach(key -> shards.set(key.getShardIndex(shardCount)));
     ShardQuery<FetchEvaluator.Parameters, List<Document>> query =

@@ -7,7 +7,6 @@ import io.purgedb.coordinator.range.DocumentFetcher;
 import io.purgedb.coordinator.range.RangeReader;
 import io.purgedb.http.DocumentRenderer;
 import io.purgedb.http.Handler;
-import io.purgedb.http.Json;
 import io.purgedb.http.JsonWriter;
 import io.purgedb.http.KeyBounds;
 import io.purgedb.http.Parameters;
@@ -79,8 +78,8 @@ final class AllDocsHandler implements Handler {
     long skipCount = parameters.getLong("skip", 0, 0, Long.MAX_VALUE);
     long limit = parameters.getLong("limit", Long.MAX_VALUE, 0, Long.MAX_VALUE);
     IdRange range = parseRange(parameters);
-    JsonNode keys = parameters.findJson("keys");
-    if (keys == null || keys.isNull()) {
+    List<byte[]> keys = KeyList.findKeys(parameters);
+    if (keys == null) {
       if (partition != null) {
         IdRange clamped =
             IdScope.clampRange(range, partition.getLowerBound(), partition.getUpperBound(), false);
@@ -123,16 +122,14 @@ final class AllDocsHandler implements Handler {
                       ? reader.getDocumentCount() - rowCount
                       : 0));
     }
-    if (!keys.isArray()) {
-      throw DatabaseException.createBadRequest("`keys` member must be an array.");
-    }
     if (range.startId() != null || range.endId() != null) {
       throw createParseError("`keys` is incompatible with `key`, `start_key` and `end_key`");
     }
-    List<JsonNode> allKeys = keys.valueStream().toList();
-    List<JsonNode> selectedKeys =
-        (range.isDescending() ? allKeys.reversed() : allKeys)
-            .stream().skip(skipCount).limit(limit).toList();
+    List<byte[]> orderedKeys = range.isDescending() ? keys.reversed() : keys;
+    int startIndex = (int) Math.min(skipCount, keys.size());
+    List<byte[]> selectedKeys =
+        orderedKeys.subList(
+            startIndex, startIndex + (int) Math.min(limit, keys.size() - startIndex));
     DocumentFetcher fetcher = queries.openFetcher(database, renderer.isIncluded());
     CompletableFuture<Long> documentCount =
         partition == null
@@ -272,8 +269,7 @@ final class AllDocsHandler implements Handler {
     private final @Nullable Partition partition;
     private final RowDocuments renderer;
     private final byte @Nullable [] changeToken;
-    private final List<JsonNode> keys;
-    private final List<byte[]> ids;
+    private final List<byte[]> keys;
     private final long documentCount;
     private int rowCount;
 
@@ -282,7 +278,7 @@ final class AllDocsHandler implements Handler {
         @Nullable Partition partition,
         RowDocuments renderer,
         byte @Nullable [] changeToken,
-        List<JsonNode> keys,
+        List<byte[]> keys,
         long documentCount) {
       this.fetcher = fetcher;
       this.partition = partition;
@@ -290,18 +286,12 @@ final class AllDocsHandler implements Handler {
       this.changeToken = changeToken;
       this.keys = keys;
       this.documentCount = documentCount;
-      // No document has the empty id, so a key that is not a string is not found.
-      this.ids =
-          keys.stream()
-              .map(
-                  key -> (key.isString() ? key.stringValue() : "").getBytes(StandardCharsets.UTF_8))
-              .toList();
     }
 
     @Override
     public CompletableFuture<Boolean> renderBatch(JsonWriter writer) {
       return fetcher
-          .fetchPrefix(ids.subList(rowCount, ids.size()))
+          .fetchPrefix(keys.subList(rowCount, keys.size()).stream().map(KeyList::decodeId))
           .thenApply(
               documents -> {
                 if (rowCount == 0) {
@@ -312,10 +302,10 @@ final class AllDocsHandler implements Handler {
               });
     }
 
-    private void writeKeyRow(JsonWriter writer, JsonNode key, Document document) {
+    private void writeKeyRow(JsonWriter writer, byte[] key, Document document) {
       if (!scope.contains(document)
           || (partition != null && !partition.containsId(document.id()))) {
-        writer.beginObject().writeName("key").writeRawValue(Json.serialize(key));
+        writer.beginObject().writeName("key").writeRawValue(key);
         writer.writeName("error").writeString("not_found").endObject();
       } else {
         writeRow(writer, document, renderer);

@@ -2,14 +2,16 @@ package io.purgedb.http.query;
 
 import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.http.Handler;
+import io.purgedb.http.Json;
+import io.purgedb.http.JsonScanner;
 import io.purgedb.http.Parameters;
 import io.purgedb.http.Request;
-import java.util.HashMap;
+import io.purgedb.model.DatabaseException;
+import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
-import tools.jackson.databind.JsonNode;
 
 /** The parameters that the query endpoints share. */
 final class QueryParameters {
@@ -26,19 +28,27 @@ final class QueryParameters {
     if (!request.getMethod().equals(HttpMethod.POST) || request.getBody().length == 0) {
       return request.getParameters();
     }
+    request.requireJsonContentType();
+    byte[] body = request.getBody();
+    Json.validate(body);
+    JsonScanner scanner = new JsonScanner(body);
+    if (scanner.peekByte() != '{') {
+      throw DatabaseException.createBadRequest("Request body must be a JSON object");
+    }
     Map<String, String> bodyValues = new LinkedHashMap<>();
-    Map<String, JsonNode> trees = new HashMap<>();
-    for (Map.Entry<String, JsonNode> member : request.parseJsonObject().properties()) {
-      JsonNode value = member.getValue();
-      if (value.isContainer()) {
-        trees.put(member.getKey(), value);
-      }
-      if (!value.isNull()) {
-        boolean isText = value.isString() && !JSON_NAMES.contains(member.getKey());
-        bodyValues.put(member.getKey(), isText ? value.stringValue() : value.toString());
+    for (boolean hasNext = scanner.beginObject(); hasNext; hasNext = scanner.continueObject()) {
+      String name = scanner.readName();
+      int firstByte = scanner.peekByte();
+      bodyValues.put(
+          name,
+          firstByte == '"' && !JSON_NAMES.contains(name)
+              ? scanner.readString()
+              : new String(scanner.readRawValue(), StandardCharsets.UTF_8));
+      if (firstByte == 'n') {
+        bodyValues.remove(name);
       }
     }
-    return request.getParameters().withDefaults(bodyValues, trees);
+    return request.getParameters().withDefaults(bodyValues);
   }
 
   /** Returns a handler that parses and plans a large request on another thread. */

@@ -82,6 +82,21 @@ class QueryRoutesTest {
   }
 
   @Test
+  void keysOfAnyTypeAreDecodedSkippedAndLimited() {
+    assertJson(
+        client.sendPost(
+            "/patients/_all_docs",
+            """
+            { "keys": [ "b", [ 1, {} ] , "\\u0061", "c" ], "startkey": null,
+              "descending": true, "skip": 1, "limit": 2 }
+            """),
+        """
+        {"total_rows":4,"offset":null,"rows":[
+          {"id":"a","key":"a","value":{"rev":"<a>"}},{"key":[1,{}],"error":"not_found"}]}
+        """);
+  }
+
+  @Test
   void longResultsAreChunkedAndWhole() {
     List<String> ids = QueryCluster.createIds("id", 1500);
     cluster.write(ids, "{}");
