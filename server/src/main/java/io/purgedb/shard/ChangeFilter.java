@@ -11,20 +11,23 @@ import io.purgedb.model.Revision;
 import io.purgedb.selector.Selector;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Selects the rows of a change feed. The copies apply it, so rejected documents do not travel.
  *
- * @param keys the only documents to report, or null for all
+ * @param keys the only documents to report, distinct and in ascending order; or null for all
  * @param selector must match the winner, or with {@code testsAllLeaves} any leaf
  */
 public record ChangeFilter(
     @Nullable List<DocumentKey> keys, @Nullable Selector selector, boolean testsAllLeaves) {
   public static final ChangeFilter NONE = new ChangeFilter(null, null, false);
+
+  public static ChangeFilter createForKeys(List<DocumentKey> keys) {
+    return new ChangeFilter(keys.stream().sorted().distinct().toList(), null, false);
+  }
 
   /** Returns the shards that can have a row. */
   public BitSet getShards(DatabaseInfo database) {
@@ -37,19 +40,25 @@ public record ChangeFilter(
   }
 
   public ChangeFilter restrictTo(BitSet shards, int shardCount) {
-    return keys == null
-        ? this
-        : new ChangeFilter(
-            keys.stream().filter(key -> shards.get(key.getShardIndex(shardCount))).toList(),
-            selector,
-            testsAllLeaves);
+    if (keys == null) {
+      return this;
+    }
+    List<DocumentKey> selectedKeys = new ArrayList<>();
+    shards.stream().forEach(shard -> selectedKeys.addAll(findKeys(shard, shardCount)));
+    return new ChangeFilter(selectedKeys, selector, testsAllLeaves);
   }
 
-  /** Returns the keys by shard index; the map is empty if the filter accepts all keys. */
-  Map<Integer, List<DocumentKey>> groupKeys(int shardCount) {
+  /** Returns the keys of {@code shard}, or null if the filter accepts all keys. */
+  @Nullable List<DocumentKey> findKeys(int shard, int shardCount) {
     return keys == null
-        ? Map.of()
-        : keys.stream().collect(Collectors.groupingBy(key -> key.getShardIndex(shardCount)));
+        ? null
+        : keys.subList(
+            countKeysBefore(keys, shard, shardCount), countKeysBefore(keys, shard + 1, shardCount));
+  }
+
+  private static int countKeysBefore(List<DocumentKey> keys, int shard, int shardCount) {
+    return ~Collections.binarySearch(
+        keys, null, (key, _) -> key.getShardIndex(shardCount) < shard ? -1 : 1);
   }
 
   /** The document has no row if the result has all of its leaves. */

@@ -9,11 +9,12 @@ import io.purgedb.shard.ChangesEvaluator.ShardChanges;
 import io.purgedb.shard.ChangesEvaluator.ShardRange;
 import io.purgedb.shard.DocumentLoader.Target;
 import io.purgedb.storage.ShardStore;
+import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
+import it.unimi.dsi.fastutil.ints.IntPriorityQueue;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Collections;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +35,7 @@ final class ChangeScan {
   private final ShardStore copy;
   private final int copyIndex;
   private final ShardRange range;
-  private final @Nullable Set<DocumentKey> keys;
+  private final @Nullable List<DocumentKey> keys;
   private final List<Target> targets;
   private final int firstTargetIndex;
   private final LongArrayList candidateCursors = new LongArrayList(0);
@@ -49,12 +50,12 @@ final class ChangeScan {
   /** The reader's position if it gets every candidate, or null if the scan stopped early. */
   private @Nullable ShardPosition end;
 
-  /** {@code keys} are the only documents to report, or null for all. */
+  /** {@code keys} is the result of {@link ChangeFilter#findKeys}. */
   ChangeScan(
       ShardStore copy,
       int copyIndex,
       ShardRange range,
-      @Nullable Set<DocumentKey> keys,
+      @Nullable List<DocumentKey> keys,
       List<Target> targets) {
     this.copy = copy;
     this.copyIndex = copyIndex;
@@ -82,7 +83,7 @@ final class ChangeScan {
     startCursor = startSequence;
     lastCursor = startSequence;
     boolean reachesHead =
-        (keys != null && keys.size() < copy.estimateChangeCount(startSequence))
+        (keys != null && keys.size() < estimateScanLength(keys.size()))
             ? scanKeys(keys)
             : copy.scanChanges(startSequence, this::visitKey);
     end = reachesHead ? head : null;
@@ -118,17 +119,39 @@ final class ChangeScan {
     end = current.end();
   }
 
-  private boolean scanKeys(Set<DocumentKey> selectedKeys) {
-    return selectedKeys.stream()
-        .map(copy::findOrdinal)
-        .filter(ordinal -> ordinal >= 0 && copy.getUpdateSequence(ordinal) > startSequence)
-        .sorted(Comparator.comparingLong(copy::getUpdateSequence))
-        .allMatch(ordinal -> visitKey(copy.getUpdateSequence(ordinal), ordinal));
+  /**
+   * Returns how many changes a scan passes for one batch, if the selected keys are spread evenly.
+   */
+  private long estimateScanLength(int keyCount) {
+    long changeCount = copy.estimateChangeCount(startSequence);
+    return Math.min(
+        changeCount, changeCount * (range.maxCandidateCount() + 1) / Math.max(1, keyCount));
+  }
+
+  private boolean scanKeys(List<DocumentKey> selectedKeys) {
+    int[] ordinals =
+        selectedKeys.stream()
+            .mapToInt(copy::findOrdinal)
+            .filter(ordinal -> ordinal >= 0 && copy.getUpdateSequence(ordinal) > startSequence)
+            .toArray();
+    IntPriorityQueue queue =
+        new IntHeapPriorityQueue(
+            ordinals,
+            (left, right) ->
+                Long.compare(copy.getUpdateSequence(left), copy.getUpdateSequence(right)));
+    while (!queue.isEmpty()) {
+      int ordinal = queue.dequeueInt();
+      if (!visitKey(copy.getUpdateSequence(ordinal), ordinal)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Returns whether the scan continues. */
   private boolean visitKey(long cursor, int ordinal) {
-    if (isHidden(copy, ordinal) || (keys != null && !keys.contains(copy.getKey(ordinal)))) {
+    if (isHidden(copy, ordinal)
+        || (keys != null && Collections.binarySearch(keys, copy.getKey(ordinal)) < 0)) {
       return skipKey(cursor);
     }
     if (candidateCursors.size() == range.maxCandidateCount()) {

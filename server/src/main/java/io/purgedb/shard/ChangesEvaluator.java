@@ -3,7 +3,6 @@ package io.purgedb.shard;
 import io.netty.buffer.ByteBuf;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentCodec;
-import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Encoding;
 import io.purgedb.model.Revision;
 import io.purgedb.replication.sync.ChangeCursors;
@@ -13,9 +12,7 @@ import io.purgedb.transport.Codec;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -151,8 +148,6 @@ public final class ChangesEvaluator
     List<Target> targets = new ArrayList<>();
     List<ChangeScan> scans = new ArrayList<>(copies.size());
     ChangeFilter filter = parameters.filter();
-    Map<Integer, List<DocumentKey>> keysByShard =
-        filter.groupKeys(evaluation.getDatabase().getShardCount());
     CompletableFuture<Void> scanned =
         evaluation.visitCopies(
             copy -> {
@@ -162,9 +157,7 @@ public final class ChangesEvaluator
                       copy,
                       evaluation.getCopyIndex(copy),
                       ranges.get(shard),
-                      filter.keys() == null
-                          ? null
-                          : new HashSet<>(keysByShard.getOrDefault(shard, List.of())),
+                      filter.findKeys(shard, evaluation.getDatabase().getShardCount()),
                       targets);
               int maxHiddenCount = MAX_HIDDEN_KEY_COUNT / copies.size() + 1;
               if (parameters.isDescending()) {

@@ -123,7 +123,7 @@ final class ChangesHandler implements Handler {
       Parameters parameters, DatabaseInfo database, boolean testsAllLeaves) {
     return switch (Objects.requireNonNullElse(parameters.findString("filter"), "")) {
       case "" -> ChangeFilter.NONE;
-      case "_doc_ids" -> new ChangeFilter(parseKeys(parameters, database), null, false);
+      case "_doc_ids" -> ChangeFilter.createForKeys(parseKeys(parameters, database));
       case "_design" -> new ChangeFilter(null, DESIGN_SELECTOR, false);
       case "_selector" -> {
         JsonNode selector = parameters.findJson("selector");

@@ -112,7 +112,7 @@ class LiveChangeFeedTest {
     ChangeFilter filter =
         usesSelector
             ? new ChangeFilter(null, Selector.parse("{\"match\":true}".getBytes(UTF_8)), false)
-            : new ChangeFilter(keys, null, false);
+            : ChangeFilter.createForKeys(keys);
     List<String> receivedIds = new ArrayList<>();
     String since = "0";
     for (int expectedCount : new int[] {3, 3, 3, 3, 2, 0}) {
