@@ -18,7 +18,7 @@ public final class HeapSizer {
   private static final String OPTION_NAME = "SoftMaxHeapSize";
 
   /** About a second of a busy worker's allocations. */
-  private static final long HEADROOM_BYTES_PER_WORKER = 256 << 20;
+  static final long HEADROOM_BYTES_PER_WORKER = 256 << 20;
 
   private final HotSpotDiagnosticMXBean vm =
       ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);

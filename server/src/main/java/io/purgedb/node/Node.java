@@ -52,11 +52,12 @@ public final class Node implements AutoCloseable {
   private final Consumer<Throwable> haltHandler;
 
   private final Deque<AutoCloseable> startedParts = new ArrayDeque<>();
-  private final MemoryBudget memoryBudget = new MemoryBudget(Runtime.getRuntime().maxMemory());
+  private final MemoryBudget memoryBudget;
   private List<Route> routes = List.of();
 
   private Node(NodeConfig config, Consumer<Throwable> haltHandler) {
     this.config = config;
+    this.memoryBudget = HeapMonitor.createForProcess(config.cluster().workerCount()).getBudget();
     this.haltHandler = haltHandler;
   }
 

@@ -103,11 +103,18 @@ final class TimedFeedStream implements BodySource {
       // Each batch queues behind those of the other feeds.
       resources.releaseBatch();
       startOperation(
-          resources.reserveBatch().thenComposeAsync(_ -> feed.readBatch(), resources),
-          this::writeRows);
+          resources.reserveBatch().thenComposeAsync(_ -> renderBatch(), resources), _ -> {});
     } else if (operation == null) {
       waitOrFinish();
     }
+  }
+
+  /**
+   * A future that has waited for memory may be in the old generation. If it held the rows, they
+   * would survive until the next major collection.
+   */
+  private CompletableFuture<Void> renderBatch() {
+    return feed.readBatch().thenAcceptAsync(this::writeRows, resources);
   }
 
   private void waitOrFinish() {

@@ -6,6 +6,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 
 /**
  * Divides part of a node's heap into one {@link MemoryShare} for each pool and work class. No class
@@ -14,14 +15,28 @@ import java.util.Objects;
 public final class MemoryBudget {
   private final Map<MemoryPool, List<MemoryShare>> sharesByPool = new EnumMap<>(MemoryPool.class);
 
+  /** Creates a budget that ignores the actual usage of the heap. */
   public MemoryBudget(long maxHeapBytes) {
+    this(maxHeapBytes, () -> true);
+  }
+
+  /** Once {@code hasHeapHeadroom} has returned false, a call of {@link #grantWaiters} is due. */
+  public MemoryBudget(long maxHeapBytes, BooleanSupplier hasHeapHeadroom) {
     for (MemoryPool pool : MemoryPool.values()) {
       sharesByPool.put(
           pool,
           Arrays.stream(WorkClass.values())
-              .map(each -> new MemoryShare(each, maxHeapBytes / 100 * pool.getHeapPercent(each)))
+              .map(
+                  each ->
+                      new MemoryShare(
+                          each, maxHeapBytes / 100 * pool.getHeapPercent(each), hasHeapHeadroom))
               .toList());
     }
+  }
+
+  /** Resumes the reservations that wait for headroom in the heap. */
+  public void grantWaiters() {
+    sharesByPool.values().forEach(shares -> shares.forEach(MemoryShare::grantWaiters));
   }
 
   public MemoryShare getShare(MemoryPool pool, WorkClass workClass) {

@@ -5,12 +5,14 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
  * The bytes that one work class may reserve in one pool. Waiting reservations are granted in FIFO
  * order. A reservation counts as at most 60% of the limit, so one of any size can be granted, and
- * small ones, which do not queue while they fit, proceed beside it. Thread-safe.
+ * small ones, which do not queue while they fit, proceed beside it. The others also wait while the
+ * heap lacks headroom. Thread-safe.
  */
 public final class MemoryShare {
   /**
@@ -30,13 +32,15 @@ public final class MemoryShare {
 
   private final WorkClass workClass;
   private final long limitBytes;
+  private final BooleanSupplier hasHeapHeadroom;
 
   // Guarded by this.
   private final LinkedHashMap<Reservation, Waiter> waiters = new LinkedHashMap<>();
   private long reservedBytes;
   private long exhaustionCount;
 
-  MemoryShare(WorkClass workClass, long limitBytes) {
+  MemoryShare(WorkClass workClass, long limitBytes, BooleanSupplier hasHeapHeadroom) {
+    this.hasHeapHeadroom = hasHeapHeadroom;
     this.workClass = workClass;
     this.limitBytes = limitBytes;
   }
@@ -58,12 +62,20 @@ public final class MemoryShare {
     return Math.min(sizeBytes, limitBytes * MAX_RESERVATION_PERCENT / 100);
   }
 
-  private void grantWaiters() {
+  private boolean isSmall(long sizeBytes) {
+    return sizeBytes <= limitBytes * SMALL_RESERVATION_PERCENT / 100;
+  }
+
+  private boolean mayAllocate(long sizeBytes) {
+    return isSmall(sizeBytes) || hasHeapHeadroom.getAsBoolean();
+  }
+
+  synchronized void grantWaiters() {
     while (!waiters.isEmpty()) {
       Map.Entry<Reservation, Waiter> first = waiters.firstEntry();
       Waiter waiter = first.getValue();
       long sizeBytes = capSize(waiter.getSizeBytes().getAsLong());
-      if (!first.getKey().hasCapacityFor(sizeBytes)) {
+      if (!first.getKey().hasCapacityFor(sizeBytes) || !mayAllocate(sizeBytes)) {
         return;
       }
       waiters.pollFirstEntry();
@@ -89,10 +101,7 @@ public final class MemoryShare {
       synchronized (MemoryShare.this) {
         long cappedBytes = capSize(sizeBytes);
         // A holder goes before the waiters, which need it to finish.
-        boolean skipsQueue =
-            heldBytes > 0
-                || waiters.isEmpty()
-                || sizeBytes <= limitBytes * SMALL_RESERVATION_PERCENT / 100;
+        boolean skipsQueue = heldBytes > 0 || waiters.isEmpty() || isSmall(sizeBytes);
         if (cappedBytes <= heldBytes || (skipsQueue && hasCapacityFor(cappedBytes))) {
           forceResize(cappedBytes);
           return true;
@@ -114,7 +123,8 @@ public final class MemoryShare {
     /** As the other overload, for an estimate that may change during the wait. */
     public CompletableFuture<Void> awaitResize(LongSupplier getSizeBytes, Executor executor) {
       synchronized (MemoryShare.this) {
-        if (tryResize(getSizeBytes.getAsLong())) {
+        long sizeBytes = getSizeBytes.getAsLong();
+        if (mayAllocate(sizeBytes) && tryResize(sizeBytes)) {
           return CompletableFuture.completedFuture(null);
         }
         CompletableFuture<Void> grant = new CompletableFuture<>();

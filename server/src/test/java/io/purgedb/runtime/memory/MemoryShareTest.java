@@ -8,7 +8,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class MemoryShareTest {
-  private final MemoryShare share = new MemoryShare(WorkClass.QUERY, 100);
+  private boolean hasHeapHeadroom = true;
+  private final MemoryShare share = new MemoryShare(WorkClass.QUERY, 100, () -> hasHeapHeadroom);
   private final Reservation first = share.createReservation();
   private final Reservation second = share.createReservation();
   private final Reservation third = share.createReservation();
@@ -30,6 +31,19 @@ class MemoryShareTest {
     second.release();
     assertThat(next).isDone();
     assertThat(share.getStatistics()).isEqualTo(new MemoryShare.Statistics(100, 46, 0, 2));
+  }
+
+  @Test
+  void delaysOnlyLargeReservationsWhileHeapLacksHeadroom() {
+    hasHeapHeadroom = false;
+    CompletableFuture<Void> large = first.awaitResize(10, Runnable::run);
+    assertThat(second.awaitResize(1, Runnable::run)).isDone();
+    second.release();
+    assertThat(large).isNotDone();
+
+    hasHeapHeadroom = true;
+    share.grantWaiters();
+    assertThat(large).isDone();
   }
 
   @Test
