@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -144,6 +145,8 @@ final class MetadataFaultTest {
   @MethodSource("listSeeds")
   void keepsOneHistoryWhileAnyVotersAreRolledBack(long seed) {
     group = new SimulatedMetadataGroup(seed, 5);
+    AtomicLong publishedVersion = new AtomicLong();
+    group.listener = state -> publishedVersion.accumulateAndGet(state.version(), Math::max);
     random = group.scheduler.createRandom();
     group.startAllNodes();
     group.readLatest(0);
@@ -173,8 +176,16 @@ final class MetadataFaultTest {
     group.scheduler.runFor(Duration.ofSeconds(30));
 
     assertThat(savedNames).isNotEmpty();
-    // A marker may prove a version that reached neither node 3 nor node 4.
-    group.scheduler.await(group.services[3].acceptLoss(false));
+    // A voter may have published a version that reached neither node 3 nor node 4.
+    boolean hasLostVersion =
+        Arrays.stream(group.services)
+            .allMatch(service -> service.getCurrent().version() < publishedVersion.get());
+    assertThat(group.scheduler.await(group.services[3].acceptLoss(/* isDryRun= */ true)))
+        .as("whether the voters wait for version %s", publishedVersion)
+        .isEqualTo(hasLostVersion);
+    if (hasLostVersion) {
+      assertThat(group.scheduler.await(group.services[3].acceptLoss(false))).isTrue();
+    }
     assertThat(group.createDatabase(3, "last").properties().keySet()).containsAll(savedNames);
   }
 
