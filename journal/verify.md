@@ -36,3 +36,15 @@ so no job outlives it.
 The runs did not alternate and the load differed, so the ratio is only approximate. With the first
 version running beside 4,000 requests/s, read p99 rose from 14 to 22 ms on that overloaded machine, and
 the worst second from 25 to 33 ms.
+
+## Retries
+
+On 60 nodes the concurrent steps exceeded one node's memory for queries, so the command began to retry every 503 for a minute. A dead node
+also answers 503, for each of its copies: with two copies at a time, 8 shards took 4 minutes, and 128 would take 64. The system test with a killed node timed out.
+
+| Option | Result |
+|---|---|
+| One retry budget for the whole run | Not built: the transient refusals of a long run would use it up |
+| Ask `/_cluster/status` after a refusal | Not built: under the same overload it may call a healthy node unreachable |
+| A separate error, `copy_unavailable`, as soon as the failure detector marks the node as down | Refused a node that had returned a moment earlier |
+| The same, after a ping of 250 ms to a node that is marked as down | Chosen |

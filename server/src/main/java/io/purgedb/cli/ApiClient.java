@@ -116,11 +116,11 @@ final class ApiClient implements AutoCloseable {
     String message = baseUri + " answered " + status;
     try {
       JsonNode error = Json.parse(body);
+      String name = error.path("error").asString();
       return new ApiException(
-          status,
-          message + " " + error.path("error").asString() + ": " + error.path("reason").asString());
+          status, name, message + " " + name + ": " + error.path("reason").asString());
     } catch (DatabaseException invalidJson) {
-      return new ApiException(status, message);
+      return new ApiException(status, "", message);
     }
   }
 }

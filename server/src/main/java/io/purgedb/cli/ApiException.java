@@ -7,10 +7,17 @@ final class ApiException extends IOException {
   private static final long serialVersionUID = 1L;
 
   private final int status;
+  private final String error;
 
-  ApiException(int status, String message) {
+  ApiException(int status, String error, String message) {
     super(message);
     this.status = status;
+    this.error = error;
+  }
+
+  /** Returns the member {@code error} of the response, or an empty string. */
+  String getError() {
+    return error;
   }
 
   int getStatus() {

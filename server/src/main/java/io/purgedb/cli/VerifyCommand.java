@@ -145,7 +145,8 @@ final class VerifyCommand implements Callable<Integer> {
         String stepPath = path + cursor;
         VerifyResult result =
             AdminJson.MAPPER.treeToValue(
-                Retries.callWithRetries(() -> client.sendJson("POST", stepPath, Map.of())),
+                Retries.callWithRetries(
+                    () -> client.sendJson("POST", stepPath, Map.of()), VerifyCommand::isTransient),
                 VerifyResult.class);
         checkedCount.addAndGet(result.checkedCount());
         changingCount.addAndGet(result.changingCount());
@@ -160,6 +161,13 @@ final class VerifyCommand implements Callable<Integer> {
       printFinding(copy, "unverified: " + failure.getMessage());
     }
     finishedCount.incrementAndGet();
+  }
+
+  /** Retries of an unavailable copy would add their timeout once for each copy of its node. */
+  private static boolean isTransient(IOException failure) {
+    return failure instanceof ApiException error
+        && error.getStatus() == 503
+        && !error.getError().equals(VerifyResult.COPY_UNAVAILABLE_ERROR);
   }
 
   private static void printFinding(Copy copy, String finding) {

@@ -60,6 +60,20 @@ class AdministrationTest extends ThreeNodeTestBase {
   }
 
   @Test
+  void everyCommandReportsAPausedNode() {
+    database.createDocuments(cluster.getNode(0), "saved", 20);
+    waitForConvergence();
+    cluster.getNode(2).pauseProcess();
+
+    assertThat(runCommand(1, "verify")).contains("Node 2 did not respond");
+    assertThat(runCommand(0, "status")).contains("Unreachable nodes: [2]");
+    assertThat(runCommand(1, "safe-to-stop", "1")).contains("no quorum");
+    assertThat(runCommand(0, "checkpoints", "list")).contains("Unreachable nodes: [2]");
+    assertThat(runCommand(0, "node", "list")).contains("No change is in progress");
+    assertThat(runCommand(0, "accept-loss", "--confirm")).contains("0 copies");
+  }
+
+  @Test
   void releasesTheCopiesAndVotersThatWaitForALostNode() {
     database.createDocuments(cluster.getNode(0), "saved", 10);
     assertThat(runCommand(1, "declare-lost", "2", "--confirm")).contains("Node 2 still responds");

@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.net.httpserver.HttpServer;
 import io.purgedb.system.harness.Launcher;
 import io.purgedb.system.harness.Polling;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -25,19 +27,50 @@ class VerifyCommandTest {
   private static final String DIFFERENCE =
       "{\"kind\":\"covers\",\"subject\":\"node 1\",\"count\":2}";
 
+  private static final String REFUSAL = "{\"error\":\"%s\",\"reason\":\"%s\"}";
+
+  @TempDir private Path directory;
+
+  private final List<String> requestedCursors = new CopyOnWriteArrayList<>();
+
   @Test
-  void followsTheCursorAndExitsWithStatus3OnADifference(@TempDir Path directory) throws Exception {
+  void followsTheCursorAndExitsWithStatus3OnADifference() throws IOException {
+    assertThat(runVerify(3, STEP.formatted("", 5), STEP.formatted(DIFFERENCE, null)))
+        .contains("patients shard 0 on node 0: 2 purge cover(s) differ from node 1", "Checked 10 ");
+    assertThat(requestedCursors).containsExactly("0", "5");
+  }
+
+  @Test
+  void repeatsAStepThatAnOverloadedNodeRefused() throws IOException {
+    String refusal = REFUSAL.formatted("service_unavailable", "Overloaded.");
+    assertThat(runVerify(0, STEP.formatted("", 5), refusal, STEP.formatted("", null)))
+        .contains("identical");
+    assertThat(requestedCursors).containsExactly("0", "5", "5");
+  }
+
+  @Test
+  void reportsAnUnavailableCopyWithoutARetry() throws IOException {
+    String refusal = REFUSAL.formatted("copy_unavailable", "Node 2 did not respond.");
+    assertThat(runVerify(1, refusal, STEP.formatted("", null)))
+        .contains("Node 2 did not respond.", "1 copies are unverified");
+    assertThat(requestedCursors).containsExactly("0");
+  }
+
+  /** Answers the steps with {@code stepBodies} in order, and returns the command's output. */
+  private String runVerify(int expectedExitCode, String... stepBodies) throws IOException {
     HttpServer server =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext(
         "/",
         exchange -> {
           String uri = exchange.getRequestURI().toString();
-          String step =
-              uri.endsWith("cursor=5") ? STEP.formatted(DIFFERENCE, null) : STEP.formatted("", 5);
-          byte[] body = (uri.contains("_verify") ? step : STATUS).getBytes(UTF_8);
-          exchange.sendResponseHeaders(200, body.length);
-          exchange.getResponseBody().write(body);
+          String body = STATUS;
+          if (uri.contains("_verify")) {
+            body = stepBodies[requestedCursors.size()];
+            requestedCursors.add(uri.replaceFirst(".*cursor=", ""));
+          }
+          exchange.sendResponseHeaders(body.contains("\"error\"") ? 503 : 200, 0);
+          exchange.getResponseBody().write(body.getBytes(UTF_8));
           exchange.close();
         });
     server.start();
@@ -46,10 +79,9 @@ class VerifyCommandTest {
       String url = "http://127.0.0.1:" + server.getAddress().getPort();
       Process command = Launcher.startCommand(outputFile, List.of("verify", "--url", url));
       Polling.waitUntil("the exit of verify", command::isAlive, isAlive -> !isAlive);
-      assertThat(Launcher.readFile(outputFile))
-          .contains(
-              "patients shard 0 on node 0: 2 purge cover(s) differ from node 1", "Checked 10 ");
-      assertThat(command.exitValue()).isEqualTo(3);
+      String output = Launcher.readFile(outputFile);
+      assertThat(command.exitValue()).as(output).isEqualTo(expectedExitCode);
+      return output;
     } finally {
       server.stop(0);
     }

@@ -243,13 +243,13 @@ public final class AdminService {
           "Node %d has no copy of shard %d.".formatted(nodeId, shardIndex));
     }
     ShardId shard = new ShardId(database.id(), shardIndex);
-    return workers
-        .get(shard.getWorkerIndex(workers.size()))
-        .call(
-            nodeId,
-            CopyVerification.VERIFY,
-            new CopyVerification.Step(shard, cursor, runId),
-            VERIFY_TIMEOUT_NANOS);
+    WorkerParts parts = workers.get(shard.getWorkerIndex(workers.size())).parts;
+    return CompletableFuture.completedFuture(new CopyVerification.Step(shard, cursor, runId))
+        .thenComposeAsync(
+            step ->
+                CopyVerification.callUnlessDown(
+                    parts.rpc(), nodeId, CopyVerification.VERIFY, step, VERIFY_TIMEOUT_NANOS),
+            parts.loop());
   }
 
   private CompletableFuture<LossResult> sendDeclaration(

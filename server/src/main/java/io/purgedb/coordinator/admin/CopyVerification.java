@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.coordinator.admin.VerifyResult.Difference;
 import io.purgedb.coordinator.admin.VerifyResult.Kind;
+import io.purgedb.index.feed.IndexStatus;
 import io.purgedb.index.segment.IndexAudit;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
@@ -16,6 +17,7 @@ import io.purgedb.storage.ColdEntry;
 import io.purgedb.storage.ColdPage;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.transport.Method;
+import io.purgedb.transport.Rpc;
 import io.purgedb.transport.WorkerRouting;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,6 +45,7 @@ final class CopyVerification {
 
   private static final long FIRST_COLD_CURSOR = 1L << Integer.SIZE;
   private static final long MAX_STEP_NANOS = TimeUnit.SECONDS.toNanos(60);
+  private static final long PROBE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final int PAGE_KEY_COUNT = 2048;
   private static final int MAX_MISMATCH_COUNT = 16_384;
   private static final int MAX_RUNNING_COUNT = 16;
@@ -105,15 +108,32 @@ final class CopyVerification {
                     .readFingerprints(request.keys()));
   }
 
+  /** Probes a node that is marked as down, so that no step waits for a connection timeout. */
+  static <Q, R> CompletableFuture<R> callUnlessDown(
+      Rpc rpc, int nodeId, Method<Q, R> method, Q request, long timeoutNanos) {
+    if (!rpc.isDown(nodeId)) {
+      return rpc.call(nodeId, method, request, timeoutNanos);
+    }
+    return rpc.call(nodeId, AdminWorker.PING, true, PROBE_TIMEOUT_NANOS)
+        .exceptionally(
+            _ -> {
+              throw createCopyError("Node " + nodeId + " did not respond.");
+            })
+        .thenCompose(_ -> rpc.call(nodeId, method, request, timeoutNanos));
+  }
+
+  private static DatabaseException createCopyError(String reason) {
+    return new DatabaseException(503, VerifyResult.COPY_UNAVAILABLE_ERROR, reason);
+  }
+
   private static LocalCopy getServingCopy(WorkerParts parts, ShardId shard) {
     String prefix = "The copy on node " + parts.rpc().getLocalNodeId();
     LocalCopy copy = parts.findCopy(shard);
     if (copy == null) {
-      throw DatabaseException.createUnavailable(prefix + " does not exist.");
+      throw createCopyError(prefix + " does not exist.");
     }
     if (copy.status().state() != CopyStatus.State.SERVING) {
-      throw DatabaseException.createUnavailable(
-          prefix + " is not serving: " + copy.findReason() + ".");
+      throw createCopyError(prefix + " is not serving: " + copy.findReason() + ".");
     }
     return copy;
   }
@@ -132,8 +152,20 @@ final class CopyVerification {
                 parts
                     .indexes()
                     .startAudit(copy, indexId, firstOrdinal, endOrdinal, runId)
+                    .exceptionallyCompose(
+                        failure ->
+                            CompletableFuture.failedFuture(convertAuditFailure(indexId, failure)))
                     .thenAccept(audit -> audits.put(name, audit))));
     return Futures.collectAll(reads);
+  }
+
+  private Throwable convertAuditFailure(long indexId, Throwable failure) {
+    IndexStatus status = parts.indexes().findStatus(copy, indexId);
+    return status != null
+            && status.state() != IndexStatus.State.READY
+            && DatabaseException.unwrap(failure) instanceof DatabaseException refusal
+        ? createCopyError(refusal.getReason())
+        : failure;
   }
 
   /**
@@ -204,8 +236,7 @@ final class CopyVerification {
 
   private void checkIntegrity() {
     if (copy.getIntegrityId() != integrityId) {
-      throw DatabaseException.createUnavailable(
-          "The copy on node " + parts.rpc().getLocalNodeId() + " is damaged.");
+      throw createCopyError("The copy on node " + parts.rpc().getLocalNodeId() + " is damaged.");
     }
   }
 

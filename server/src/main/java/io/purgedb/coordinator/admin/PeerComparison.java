@@ -142,8 +142,7 @@ final class PeerComparison {
   }
 
   private CompletableFuture<long[]> readRemote(List<DocumentKey> keys) {
-    return parts
-        .rpc()
-        .call(peerNodeId, READ_FINGERPRINTS, new KeyList(shard, keys), CALL_TIMEOUT_NANOS);
+    return CopyVerification.callUnlessDown(
+        parts.rpc(), peerNodeId, READ_FINGERPRINTS, new KeyList(shard, keys), CALL_TIMEOUT_NANOS);
   }
 }

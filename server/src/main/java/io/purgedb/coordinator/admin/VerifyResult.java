@@ -20,6 +20,12 @@ public record VerifyResult(
     @Nullable Long nextCursor) {
 
   /**
+   * The error of a 503 that outlasts any retry of the step: the node of the copy or of the next
+   * copy is down, one of both does not serve, or an index is being built.
+   */
+  public static final String COPY_UNAVAILABLE_ERROR = "copy_unavailable";
+
+  /**
    * The keys of a step that differ in one way.
    *
    * @param subject the other copy, such as {@code node 2}, or the index's name

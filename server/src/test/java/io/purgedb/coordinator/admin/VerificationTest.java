@@ -190,6 +190,29 @@ class VerificationTest {
         .isEqualTo(503);
   }
 
+  @Test
+  void refusesEveryStepThatNeedsADownNodeWithoutATimeout() {
+    cluster.network.isolate(2);
+    cluster.awaitFailure(Futures.collectAll(startAllCopies()));
+    cluster.scheduler.runFor(Duration.ofSeconds(3));
+
+    List<CompletableFuture<VerifyResult>> steps = startAllCopies();
+    cluster.scheduler.runFor(Duration.ofMillis(500));
+
+    assertThat(steps).allMatch(CompletableFuture::isDone);
+    assertThat(
+            steps.stream()
+                .filter(CompletableFuture::isCompletedExceptionally)
+                .map(cluster::awaitFailure))
+        .hasSize(2 * SHARD_COUNT)
+        .allMatch(error -> error.getError().equals("copy_unavailable"))
+        .allMatch(error -> error.getReason().equals("Node 2 did not respond."));
+
+    cluster.network.heal();
+    cluster.scheduler.runFor(Duration.ofSeconds(10));
+    assertThat(findDifferences()).isEmpty();
+  }
+
   private static boolean isReplicationRequest(byte[] message) {
     return message[0] == 0 && message[1 + Long.BYTES] < FIRST_ADMIN_METHOD_ID;
   }

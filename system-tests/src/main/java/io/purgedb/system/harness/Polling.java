@@ -4,7 +4,10 @@ import java.time.Duration;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
-/** Waits for conditions. The timeout detects a hang; it is not a speed requirement. */
+/**
+ * Waits for conditions. The timeout detects a hang; it is not a speed requirement. A wait that
+ * takes over a third of its timeout is printed.
+ */
 public final class Polling {
   static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final Duration POLL_PERIOD = Duration.ofMillis(20);
@@ -32,10 +35,16 @@ public final class Polling {
     long startNanos = System.nanoTime();
     while (true) {
       T value = supplier.get();
+      Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
       if (condition.test(value)) {
+        if (elapsed.compareTo(timeout.dividedBy(3)) > 0) {
+          System.out.printf(
+              "Slow wait: %d s of %d s for %s%n",
+              elapsed.toSeconds(), timeout.toSeconds(), description);
+        }
         return value;
       }
-      if (System.nanoTime() - startNanos > timeout.toNanos()) {
+      if (elapsed.compareTo(timeout) > 0) {
         throw new AssertionError("timeout waiting for " + description + "; last value: " + value);
       }
       sleepFor(POLL_PERIOD);
