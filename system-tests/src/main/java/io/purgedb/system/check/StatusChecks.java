@@ -1,6 +1,5 @@
 package io.purgedb.system.check;
 
-import io.purgedb.system.harness.ClusterOptions;
 import io.purgedb.system.history.NodeState;
 import io.purgedb.system.history.NodeState.Condition;
 import io.purgedb.system.history.RecordedExchange;
@@ -27,13 +26,16 @@ final class StatusChecks {
             request.kind() == Kind.CLUSTER_STATUS
                 && request.status() == 200
                 && request.response().required("is_converged").booleanValue()
-                && isMember(state.nodeId(), request.response()));
+                && isMember(state, request.response()));
   }
 
-  /** A fault may hit an added node after its removal. The initial nodes are never removed. */
-  private static boolean isMember(int nodeId, JsonNode status) {
-    return nodeId < ClusterOptions.ZONE_COUNT
-        || status.required("node_ids").valueStream().anyMatch(id -> id.intValue() == nodeId);
+  /** Only the cluster knows when a requested removal is complete. */
+  private static boolean isMember(NodeState state, JsonNode status) {
+    return !state.isLeaving()
+        || status
+            .required("node_ids")
+            .valueStream()
+            .anyMatch(id -> id.intValue() == state.nodeId());
   }
 
   /** A node that has had no quorum since its start does not report that it serves. */
@@ -77,9 +79,16 @@ final class StatusChecks {
         history,
         violations,
         (state, _, request) ->
-            state.condition() == Condition.ONE_OF_TWO_LOST
-                && state.holdsEveryShard()
-                && hasDocumentVerdict(request));
+            state.lostPair() != null
+                && hasDocumentVerdict(request)
+                && needsLostShard(request, state.lostPair()));
+  }
+
+  /** A bulk response may have an error in the row of each document of a lost shard. */
+  private static boolean needsLostShard(RecordedExchange request, NodeState.LostPair pair) {
+    return request.kind() == Kind.BULK_DOCS || request.kind() == Kind.BULK_GET
+        ? request.ids().stream().allMatch(pair::holdsDocument)
+        : request.ids().stream().anyMatch(pair::holdsDocument);
   }
 
   /**

@@ -1,13 +1,29 @@
 package io.purgedb.system.history;
 
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
  * The true state of a node during a fault. In each condition, the node is part of no quorum.
  *
  * @param holdsEveryShard whether the cluster has only three members
+ * @param isLeaving whether the node's removal was requested, and may be complete at any time
+ * @param lostPair the lost copies in the condition {@link Condition#ONE_OF_TWO_LOST}, or else null
  */
-public record NodeState(int nodeId, Condition condition, boolean holdsEveryShard) {
+public record NodeState(
+    int nodeId,
+    Condition condition,
+    boolean holdsEveryShard,
+    boolean isLeaving,
+    @Nullable LostPair lostPair) {
+  /** Two nodes that lost their disks, and the placement while no shard moved. */
+  public record LostPair(List<Integer> nodeIds, ShardMap shardMap) {
+    public boolean holdsDocument(String id) {
+      return shardMap.listHolderIds(id).containsAll(nodeIds);
+    }
+  }
+
   public enum Condition {
     /** The process is killed, paused or isolated. */
     UNREACHABLE,

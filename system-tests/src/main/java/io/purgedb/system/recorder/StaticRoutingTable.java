@@ -1,15 +1,10 @@
 package io.purgedb.system.recorder;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.purgedb.system.harness.HttpEndpoint;
 import io.purgedb.system.harness.Polling;
 import io.purgedb.system.harness.Reply;
-import java.nio.ByteBuffer;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
+import io.purgedb.system.history.ShardMap;
 import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -21,7 +16,7 @@ import tools.jackson.databind.node.MissingNode;
  * The table of docs/reference/routing.md. It is never refreshed, so it is stale after the first
  * move.
  */
-record StaticRoutingTable(JsonNode table, Map<Integer, HttpEndpoint> endpointByNodeId) {
+record StaticRoutingTable(ShardMap shardMap, Map<Integer, HttpEndpoint> endpointByNodeId) {
   static StaticRoutingTable fetchTable(List<HttpEndpoint> endpoints, String databasePath) {
     Map<Integer, HttpEndpoint> endpointByNodeId = new HashMap<>();
     JsonNode table = MissingNode.getInstance();
@@ -34,37 +29,22 @@ record StaticRoutingTable(JsonNode table, Map<Integer, HttpEndpoint> endpointByN
               .expectStatus(200);
       endpointByNodeId.put(table.required("node").intValue(), endpoint);
     }
-    return new StaticRoutingTable(table, endpointByNodeId);
+    return new StaticRoutingTable(new ShardMap(table), endpointByNodeId);
   }
 
   boolean isPartitioned() {
-    return table.required("partitioned").booleanValue();
+    return shardMap.isPartitioned();
   }
 
   /** Returns a random holder of {@code id}, or {@code fallback} if no holder has a known URL. */
   HttpEndpoint selectHolder(String id, HttpEndpoint fallback) {
-    JsonNode shards = table.required("shards");
-    long hash = computeHash(isPartitioned() ? id.substring(0, id.indexOf(':')) : id);
     List<HttpEndpoint> holders =
-        shards
-            .required((int) ((hash * shards.size()) >>> Integer.SIZE))
-            .valueStream()
-            .map(nodeId -> endpointByNodeId.get(nodeId.intValue()))
+        shardMap.listHolderIds(id).stream()
+            .map(endpointByNodeId::get)
             .filter(Objects::nonNull)
             .toList();
     return holders.isEmpty()
         ? fallback
         : holders.get(ThreadLocalRandom.current().nextInt(holders.size()));
-  }
-
-  private long computeHash(String routingKey) {
-    try {
-      MessageDigest digest = MessageDigest.getInstance("SHA-256");
-      digest.update(HexFormat.of().parseHex(table.required("salt").stringValue()));
-      return Integer.toUnsignedLong(
-          ByteBuffer.wrap(digest.digest(routingKey.getBytes(UTF_8))).getInt());
-    } catch (NoSuchAlgorithmException exception) {
-      throw new IllegalStateException(exception);
-    }
   }
 }

@@ -10,7 +10,9 @@ import io.purgedb.system.harness.TestCluster;
 import io.purgedb.system.harness.TestNode;
 import io.purgedb.system.history.NodeState;
 import io.purgedb.system.history.NodeState.Condition;
+import io.purgedb.system.history.NodeState.LostPair;
 import io.purgedb.system.history.RecordedExchange.Kind;
+import io.purgedb.system.history.ShardMap;
 import io.purgedb.system.recorder.Recorder;
 import io.purgedb.system.recorder.UnsavedChangeClient;
 import java.time.Duration;
@@ -22,6 +24,7 @@ import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 
@@ -32,6 +35,7 @@ final class ActiveFault {
   private static final Duration OVERLOAD_DURATION = Duration.ofSeconds(5);
 
   private final TestCluster cluster;
+  private final Membership membership;
   private final Recorder recorder;
   private final Random random;
   private final int nodeIndex;
@@ -49,13 +53,14 @@ final class ActiveFault {
       Random random,
       int nodeIndex,
       int peerIndex,
-      int memberCount) {
+      Membership membership) {
+    this.membership = membership;
     this.cluster = cluster;
     this.recorder = recorder;
     this.random = random;
     this.nodeIndex = nodeIndex;
     this.peerIndex = peerIndex;
-    holdsEveryShard = memberCount == ClusterOptions.ZONE_COUNT;
+    holdsEveryShard = membership.getMemberIndexes().size() == ClusterOptions.ZONE_COUNT;
     node = cluster.getNode(nodeIndex);
     peer = cluster.getNode(peerIndex);
     nodeLayout = new NodeLayout(node);
@@ -64,9 +69,13 @@ final class ActiveFault {
 
   /** Records that the node at {@code index} is in {@code condition} until {@link #endFault}. */
   void recordState(int index, Condition condition) {
-    endActions.addFirst(
-        recorder.startState(
-            cluster.getNode(index), new NodeState(index, condition, holdsEveryShard)));
+    endActions.addFirst(startState(index, condition, null));
+  }
+
+  private Runnable startState(int index, Condition condition, @Nullable LostPair lostPair) {
+    return recorder.startState(
+        cluster.getNode(index),
+        new NodeState(index, condition, holdsEveryShard, membership.isLeaving(index), lostPair));
   }
 
   /** Ends the recorded states, and then corrects the files. The caller heals and restarts. */
@@ -93,9 +102,7 @@ final class ActiveFault {
     otherNodes.stream().filter(other -> !other.equals(peer)).forEach(TestNode::killProcess);
     otherIndexes.forEach(index -> cluster.getNetwork().blockOneWay(nodeIndex, index));
     recordState(nodeIndex, Condition.UNREACHABLE);
-    Runnable endPeerState =
-        recorder.startState(
-            peer, new NodeState(peerIndex, Condition.ALONE_UNTIL_KILLED, holdsEveryShard));
+    Runnable endPeerState = startState(peerIndex, Condition.ALONE_UNTIL_KILLED, null);
     CompletableFuture<Void> requests = client.startChanges();
     waitRandomly();
     node.killProcess();
@@ -156,7 +163,7 @@ final class ActiveFault {
   }
 
   /** The node and the peer are the only quorum, and then both start on empty mount points. */
-  void unmountTwoDirectories() {
+  void unmountTwoDirectories(ShardMap shardMap) {
     cluster.getNetwork().isolateNodes(List.of(nodeIndex, peerIndex));
     waitRandomly();
     node.killProcess();
@@ -164,8 +171,9 @@ final class ActiveFault {
     cluster.getNetwork().healLinks();
     nodeLayout.unmountData();
     peerLayout.unmountData();
-    recordState(nodeIndex, Condition.ONE_OF_TWO_LOST);
-    recordState(peerIndex, Condition.ONE_OF_TWO_LOST);
+    LostPair pair = new LostPair(List.of(nodeIndex, peerIndex), shardMap);
+    pair.nodeIds()
+        .forEach(index -> endActions.addFirst(startState(index, Condition.ONE_OF_TWO_LOST, pair)));
     startMisconfiguredNodes(List.of(node, peer));
     // A recovery from the third copy would take a few seconds.
     waitRandomly();

@@ -6,6 +6,7 @@ import io.purgedb.system.harness.TestCluster;
 import io.purgedb.system.harness.TestDatabase;
 import io.purgedb.system.harness.TestNode;
 import io.purgedb.system.history.NodeState.Condition;
+import io.purgedb.system.history.ShardMap;
 import io.purgedb.system.recorder.Recorder;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -117,13 +118,7 @@ final class ClusterFaultInjector {
           cluster.getNode(peerIndex).sendRequest("POST", database.getPath("_compact"), Map.of());
         }
         ActiveFault active =
-            new ActiveFault(
-                cluster,
-                recorder,
-                random,
-                nodeIndex,
-                peerIndex,
-                membership.getMemberIndexes().size());
+            new ActiveFault(cluster, recorder, random, nodeIndex, peerIndex, membership);
         injectFault(fault, active, nodeIndex, peerIndex);
         active.waitRandomly();
         active.endFault();
@@ -179,7 +174,7 @@ final class ClusterFaultInjector {
       case SWAPPED_DIRECTORIES -> active.swapDirectories();
       case COPIED_DIRECTORY -> active.copyPeerDirectory();
       case UNMOUNTED_DIRECTORY -> active.unmountDirectory();
-      case TWO_UNMOUNTED_DIRECTORIES -> active.unmountTwoDirectories();
+      case TWO_UNMOUNTED_DIRECTORIES -> active.unmountTwoDirectories(readShardMap());
       case STALE_CONFIGURATION -> active.useStaleConfiguration();
     }
     switch (fault) {
@@ -189,6 +184,14 @@ final class ClusterFaultInjector {
 
       default -> {}
     }
+  }
+
+  private ShardMap readShardMap() {
+    return new ShardMap(
+        cluster
+            .getNode(0)
+            .sendUntilDefinite("GET", database.getPath("_routing"), null)
+            .expectStatus(200));
   }
 
   private List<Integer> listPeerIndexes(int nodeIndex) {

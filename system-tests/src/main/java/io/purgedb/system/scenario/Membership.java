@@ -58,6 +58,11 @@ final class Membership {
     return memberIndexes;
   }
 
+  /** Returns whether the removal of the node was requested. It may be complete already. */
+  boolean isLeaving(Integer index) {
+    return index.equals(leavingIndex);
+  }
+
   List<TestNode> listMembers() {
     return memberIndexes.stream().map(cluster::getNode).toList();
   }
@@ -66,7 +71,7 @@ final class Membership {
   void restoreMembers() {
     listMembers().forEach(TestNode::restoreProcess);
     memberIndexes.stream()
-        .filter(index -> !index.equals(leavingIndex))
+        .filter(index -> !isLeaving(index))
         .map(cluster::getNode)
         .forEach(TestNode::waitUntilUp);
   }
@@ -101,6 +106,10 @@ final class Membership {
       assertThat(status).as("status of the change %s", request).isGreaterThanOrEqualTo(500);
       assertThat(entryNode.sendUntilDefinite("POST", "/_cluster/nodes", request).status())
           .isIn(202, 404, 409);
+    }
+    // A status uses the node's cached members, which this read updates.
+    for (int index : listInitialIndexes()) {
+      cluster.getNode(index).sendUntilDefinite("GET", "/_cluster/nodes", null).expectStatus(200);
     }
   }
 

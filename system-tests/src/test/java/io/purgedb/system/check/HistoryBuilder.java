@@ -5,6 +5,7 @@ import io.purgedb.system.history.NodeState;
 import io.purgedb.system.history.RecordedExchange;
 import io.purgedb.system.history.RecordedExchange.Kind;
 import io.purgedb.system.history.RecordedHistory;
+import io.purgedb.system.history.ShardMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -195,7 +196,27 @@ final class HistoryBuilder {
 
   /** Puts node 0 into {@code condition} for the next {@code exchangeCount} exchanges. */
   HistoryBuilder addState(NodeState.Condition condition, int exchangeCount) {
-    JsonNode state = JsonMapper.shared().valueToTree(new NodeState(0, condition, true));
+    return addState(new NodeState(0, condition, true, false, null), exchangeCount);
+  }
+
+  /** Stops the added node 3 for the next exchange. */
+  HistoryBuilder addStoppedFourthNode(boolean isLeaving) {
+    return addState(new NodeState(3, NodeState.Condition.UNREACHABLE, false, isLeaving, null), 1);
+  }
+
+  /** Nodes 0 and 1 are lost for the next exchange, and {@code holderIds} have the only shard. */
+  HistoryBuilder addLostPair(int... holderIds) {
+    ShardMap shardMap =
+        new ShardMap(
+            JsonMapper.shared()
+                .valueToTree(
+                    Map.of("salt", "00", "partitioned", false, "shards", List.of(holderIds))));
+    NodeState.LostPair pair = new NodeState.LostPair(List.of(0, 1), shardMap);
+    return addState(new NodeState(0, NodeState.Condition.ONE_OF_TWO_LOST, false, false, pair), 1);
+  }
+
+  private HistoryBuilder addState(NodeState nodeState, int exchangeCount) {
+    JsonNode state = JsonMapper.shared().valueToTree(nodeState);
     exchanges.add(
         new RecordedExchange(
             Kind.NODE_STATE,
@@ -213,8 +234,13 @@ final class HistoryBuilder {
     return this;
   }
 
-  HistoryBuilder addClusterStatus(boolean isConverged) {
-    return addExchange(Kind.CLUSTER_STATUS, "", null, 200, Map.of("is_converged", isConverged));
+  HistoryBuilder addClusterStatus(boolean isConverged, int... nodeIds) {
+    return addExchange(
+        Kind.CLUSTER_STATUS,
+        "",
+        null,
+        200,
+        Map.of("is_converged", isConverged, "node_ids", nodeIds));
   }
 
   HistoryBuilder addSafeToStop(int nodeId, boolean isSafe) {

@@ -39,9 +39,15 @@ final class StateCases {
           new Case(
               Promise.TWO_LOST_COPIES_REFUSE_SERVICE,
               "read",
-              history -> history.addState(Condition.ONE_OF_TWO_LOST, 1),
+              history -> history.addLostPair(0, 1, 2),
               history -> history.addStatus(Kind.READ, 503).addRead("1-a", "w1"),
               history -> history.addRead("1-a", "w1")),
+          new Case(
+              Promise.TWO_LOST_COPIES_REFUSE_SERVICE,
+              "four members",
+              _ -> {},
+              history -> history.addLostPair(3, 1, 2).addRead("1-a", "w1"),
+              history -> history.addLostPair(0, 1, 3).addRead("1-a", "w1")),
           new Case(
               Promise.FOREIGN_DIRECTORY_GIVES_NO_VERDICT,
               "read",
@@ -54,6 +60,18 @@ final class StateCases {
               history -> history.addState(Condition.UNREACHABLE, 1),
               history -> history.addClusterStatus(false).addClusterStatus(true),
               history -> history.addClusterStatus(true)),
+          new Case(
+              Promise.STATUS_MATCHES_STATE,
+              "status omits an added node",
+              _ -> {},
+              history -> history.addStoppedFourthNode(true).addClusterStatus(true, 0, 1, 2),
+              history -> history.addStoppedFourthNode(false).addClusterStatus(true, 0, 1, 2)),
+          new Case(
+              Promise.STATUS_MATCHES_STATE,
+              "status lists a leaving node",
+              history -> history.addStoppedFourthNode(true),
+              history -> history.addClusterStatus(false, 0, 1, 2, 3),
+              history -> history.addClusterStatus(true, 0, 1, 2, 3)),
           new Case(
               Promise.HEALTH_MATCHES_STATE,
               "old disk",
