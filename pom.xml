@@ -21,6 +21,8 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <assertj.version>3.27.7</assertj.version>
+    <!-- One test JVM for every 8 cores. -->
+    <forkCount>0.125C</forkCount>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- FutureReturnValueIgnored reports every Netty write. ArrayRecordComponent reports every record
          that holds document bytes. -->
@@ -196,10 +198,10 @@
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
             <systemPropertyVariables>
               <purgedb.home>${maven.multiModuleProjectDirectory}</purgedb.home>
+              <jqwik.database>target/jqwik-database-${surefire.forkNumber}</jqwik.database>
             </systemPropertyVariables>
             <properties>
               <configurationParameters>
-                jqwik.database = target/jqwik-database
                 jqwik.reporting.onlyFailures = true
               </configurationParameters>
             </properties>

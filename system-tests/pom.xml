@@ -14,6 +14,8 @@
 
   <properties>
     <main.class>io.purgedb.system.scenario.ScenarioCommand</main.class>
+    <!-- junit-platform.properties sets the parallelism of this module. -->
+    <forkCount>1</forkCount>
   </properties>
 
   <dependencies>

@@ -9,6 +9,7 @@ import io.purgedb.http.Json;
 import io.purgedb.http.auth.PasswordHash;
 import io.purgedb.runtime.linux.SharedMemoryMarker;
 import java.io.IOException;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
@@ -46,7 +47,7 @@ final class LocalCluster implements AutoCloseable {
   private final Path directory;
   private final int nodeCount;
   private final String secret = UUID.randomUUID().toString();
-  private final List<Integer> ports = new ArrayList<>();
+  private final List<DatagramSocket> portReservations = new ArrayList<>();
   private final List<Node> nodes = new ArrayList<>();
   private final List<Throwable> haltCauses = new CopyOnWriteArrayList<>();
   private Worker.Config workerConfig = Tuning.DEFAULT.worker();
@@ -70,12 +71,9 @@ final class LocalCluster implements AutoCloseable {
   LocalCluster(Path directory, int nodeCount) throws Exception {
     this.directory = directory;
     this.nodeCount = nodeCount;
-    while (ports.size() < 2 * nodeCount) {
+    while (portReservations.size() < 2 * nodeCount) {
       // Below the ephemeral range, so that no outgoing connection takes the port.
-      int port = ThreadLocalRandom.current().nextInt(10_600, 11_000);
-      if (!ports.contains(port) && isPortFree(port)) {
-        ports.add(port);
-      }
+      reservePortIfFree(ThreadLocalRandom.current().nextInt(10_600, 11_000));
     }
     for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
       writeConfig(nodeId);
@@ -108,11 +106,11 @@ final class LocalCluster implements AutoCloseable {
   }
 
   int getHttpPort(int nodeId) {
-    return ports.get(nodeId);
+    return portReservations.get(nodeId).getLocalPort();
   }
 
   int getClusterPort(int nodeId) {
-    return ports.get(nodeCount + nodeId);
+    return portReservations.get(nodeCount + nodeId).getLocalPort();
   }
 
   Node getNode(int index) {
@@ -222,6 +220,7 @@ final class LocalCluster implements AutoCloseable {
   public void close() throws IOException {
     client.shutdownNow();
     nodes.forEach(Node::close);
+    portReservations.forEach(DatagramSocket::close);
     for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
       Path markerDirectory = SharedMemoryMarker.getNodeDirectory(secret, nodeId);
       if (Files.exists(markerDirectory)) {
@@ -265,11 +264,17 @@ final class LocalCluster implements AutoCloseable {
     Files.writeString(getConfigFile(nodeId), yaml);
   }
 
-  private static boolean isPortFree(int port) {
-    try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      return true;
+  /** A UDP socket with the same number keeps other test processes from selecting the port. */
+  private void reservePortIfFree(int port) {
+    DatagramSocket reservation = null;
+    try {
+      reservation = new DatagramSocket(port, InetAddress.getLoopbackAddress());
+      new ServerSocket(port, 1, InetAddress.getLoopbackAddress()).close();
+      portReservations.add(reservation);
     } catch (IOException _) {
-      return false;
+      if (reservation != null) {
+        reservation.close();
+      }
     }
   }
 }

@@ -3,6 +3,7 @@ package io.purgedb.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.system.scenario.ScenarioCommand;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -10,6 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs each command of {@code bin/scenario} at a small size. */
 @Execution(ExecutionMode.CONCURRENT)
+@Order(1)
 class ScenarioTest {
   @ParameterizedTest
   @ValueSource(

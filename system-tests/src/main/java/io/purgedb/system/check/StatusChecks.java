@@ -86,7 +86,7 @@ final class StatusChecks {
 
   /** A bulk response may have an error in the row of each document of a lost shard. */
   private static boolean needsLostShard(RecordedExchange request, NodeState.LostPair pair) {
-    return request.kind() == Kind.BULK_DOCS || request.kind() == Kind.BULK_GET
+    return (request.kind() == Kind.BULK_DOCS || request.kind() == Kind.BULK_GET)
         ? request.ids().stream().allMatch(pair::holdsDocument)
         : request.ids().stream().anyMatch(pair::holdsDocument);
   }

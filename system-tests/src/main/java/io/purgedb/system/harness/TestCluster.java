@@ -2,16 +2,12 @@ package io.purgedb.system.harness;
 
 import static java.util.Objects.requireNonNull;
 
-import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -28,9 +24,6 @@ public final class TestCluster implements AutoCloseable {
   private static final int MIN_PORT =
       Integer.parseInt(System.getenv().getOrDefault("PURGEDB_TEST_MIN_PORT", "12000"));
   private static final int CLUSTER_PORT_OFFSET = 500;
-
-  /** The ports of the open clusters of this process, whose nodes may be stopped. */
-  private static final Set<Integer> RESERVED_PORTS = ConcurrentHashMap.newKeySet();
 
   private final Path directory;
   private final int basePort;
@@ -190,36 +183,23 @@ public final class TestCluster implements AutoCloseable {
     }
     // Markers are in shared memory, so deleting the cluster's directory would leave them behind.
     nodes.forEach(node -> node.getFiles().deleteMarkers());
-    listPorts(basePort, capacity, clusterPortOffset).forEach(RESERVED_PORTS::remove);
+    listPorts(basePort, capacity, clusterPortOffset).forEach(PortReservations::releasePort);
   }
 
   /** Reserves {@code capacity} ports from the result, and as many at {@code clusterPortOffset}. */
   public static int reserveBasePort(int capacity, int clusterPortOffset) {
-    synchronized (RESERVED_PORTS) {
-      int freeBasePort =
-          ThreadLocalRandom.current()
-              .ints(1_000, MIN_PORT, MIN_PORT + CLUSTER_PORT_OFFSET - 2 * capacity)
-              .filter(
-                  first ->
-                      listPorts(first, capacity, clusterPortOffset)
-                          .allMatch(port -> !RESERVED_PORTS.contains(port) && isPortFree(port)))
-              .findFirst()
-              .orElseThrow(() -> new AssertionError("no free ports for " + capacity + " nodes"));
-      listPorts(freeBasePort, capacity, clusterPortOffset).forEach(RESERVED_PORTS::add);
-      return freeBasePort;
-    }
+    return ThreadLocalRandom.current()
+        .ints(1_000, MIN_PORT, MIN_PORT + CLUSTER_PORT_OFFSET - 2 * capacity)
+        .filter(
+            first ->
+                PortReservations.tryReservePorts(
+                    listPorts(first, capacity, clusterPortOffset).toArray()))
+        .findFirst()
+        .orElseThrow(() -> new AssertionError("no free ports for " + capacity + " nodes"));
   }
 
   private static IntStream listPorts(int firstPort, int capacity, int clusterPortOffset) {
     return IntStream.range(firstPort, firstPort + capacity)
         .flatMap(port -> IntStream.of(port, port + clusterPortOffset));
-  }
-
-  private static boolean isPortFree(int port) {
-    try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      return true;
-    } catch (IOException _) {
-      return false;
-    }
   }
 }
