@@ -6,13 +6,12 @@ import io.purgedb.http.Failures;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
-import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
+import io.purgedb.runtime.InFlightWindow;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,20 +40,23 @@ final class EditBatch {
   /** For each edit, the index of the next edit of its id. */
   private final int[] successorIndexes;
 
-  /** Lets one thread at a time start edits, without recursion if they complete synchronously. */
-  private final AtomicInteger advanceRequestCount = new AtomicInteger();
+  /** Holds the indexes of the edits whose predecessors have ended. */
+  private final InFlightWindow<Integer> window;
 
   // Guarded by this.
   private final Outcome[] outcomes;
-  private final IntArrayFIFOQueue readyIndexes = new IntArrayFIFOQueue();
-  private int inFlightCount;
-  private int inFlightBytes;
   private @Nullable DatabaseException serverError;
 
   private EditBatch(DocumentService documents, DatabaseInfo database, List<Edit> edits) {
     this.documents = documents;
     this.database = database;
     this.edits = edits;
+    window =
+        new InFlightWindow<>(
+            MAX_IN_FLIGHT_COUNT,
+            MAX_IN_FLIGHT_BYTES,
+            index -> edits.get(index).getContentSizeBytes(),
+            this::startEdit);
     outcomes = new Outcome[edits.size()];
     successorIndexes = new int[edits.size()];
     Map<ByteBuffer, Integer> lastIndexById = HashMap.newHashMap(edits.size());
@@ -62,7 +64,7 @@ final class EditBatch {
       successorIndexes[index] = NO_EDIT;
       Integer previousIndex = lastIndexById.put(ByteBuffer.wrap(edits.get(index).id()), index);
       if (previousIndex == null) {
-        readyIndexes.enqueue(index);
+        window.enqueueLast(index);
       } else {
         successorIndexes[previousIndex] = index;
       }
@@ -76,43 +78,20 @@ final class EditBatch {
   static CompletableFuture<List<Outcome>> run(
       DocumentService documents, DatabaseInfo database, List<Edit> edits) {
     EditBatch batch = new EditBatch(documents, database, edits);
-    batch.advanceBatch();
+    batch.window.drainQueue();
+    batch.completeIfIdle();
     return batch.completion;
   }
 
-  private void advanceBatch() {
-    if (advanceRequestCount.getAndIncrement() > 0) {
+  private void completeIfIdle() {
+    if (!window.isIdle()) {
       return;
     }
-    do {
-      for (int index = takeReadyIndex(); index != NO_EDIT; index = takeReadyIndex()) {
-        startEdit(index);
-      }
-    } while (advanceRequestCount.decrementAndGet() > 0);
-    if (isFinished()) {
-      if (serverError != null) {
-        completion.completeExceptionally(serverError);
-      } else {
-        completion.complete(List.of(outcomes));
-      }
+    if (serverError != null) {
+      completion.completeExceptionally(serverError);
+    } else {
+      completion.complete(List.of(outcomes));
     }
-  }
-
-  private synchronized boolean isFinished() {
-    return inFlightCount == 0 && (serverError != null || readyIndexes.isEmpty());
-  }
-
-  private synchronized int takeReadyIndex() {
-    if (readyIndexes.isEmpty()
-        || serverError != null
-        || inFlightCount >= MAX_IN_FLIGHT_COUNT
-        || inFlightBytes >= MAX_IN_FLIGHT_BYTES) {
-      return NO_EDIT;
-    }
-    int index = readyIndexes.dequeueInt();
-    inFlightCount++;
-    inFlightBytes += edits.get(index).getContentSizeBytes();
-    return index;
   }
 
   private void startEdit(int index) {
@@ -125,14 +104,13 @@ final class EditBatch {
     edit.whenComplete(
         (result, failure) -> {
           recordOutcome(index, result, failure);
-          advanceBatch();
+          window.finishTask(index);
+          completeIfIdle();
         });
   }
 
   private synchronized void recordOutcome(
       int index, EditResult result, @Nullable Throwable failure) {
-    inFlightCount--;
-    inFlightBytes -= edits.get(index).getContentSizeBytes();
     DatabaseException error = failure != null ? Failures.toError(failure) : null;
     if (error == null) {
       outcomes[index] = new Saved(result);
@@ -140,9 +118,10 @@ final class EditBatch {
       outcomes[index] = new Refused(error);
     } else if (serverError == null) {
       serverError = error;
+      window.clearQueue();
     }
-    if (successorIndexes[index] != NO_EDIT) {
-      readyIndexes.enqueueFirst(successorIndexes[index]);
+    if (serverError == null && successorIndexes[index] != NO_EDIT) {
+      window.enqueueFirst(successorIndexes[index]);
     }
   }
 }
