@@ -28,6 +28,10 @@ final class OutputFile implements AutoCloseable {
     if (Files.exists(path) && !overwrites) {
       throw new IOException(path + " exists; use --overwrite to replace it");
     }
+    Path directory = path.toAbsolutePath().getParent();
+    if (directory == null || !Files.isDirectory(directory)) {
+      throw new IOException("the directory " + directory + " does not exist");
+    }
     String suffix = "." + UUID.randomUUID() + ".partial";
     file = AtomicFile.createUnlinking(new LinuxFileSystem(), path.toAbsolutePath(), suffix);
     temporaryFile = file.openTemporary();

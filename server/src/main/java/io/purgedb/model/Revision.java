@@ -100,6 +100,7 @@ public record Revision(int generation, long hashHigh, long hashLow)
   }
 
   private static DatabaseException createFormatError() {
-    return DatabaseException.createBadRequest("Invalid rev format");
+    return DatabaseException.createBadRequest(
+        "Invalid rev format: expected a generation, a hyphen and 32 hexadecimal digits.");
   }
 }

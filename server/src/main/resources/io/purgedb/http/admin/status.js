@@ -72,7 +72,8 @@ function renderDatabase(database, copies) {
     .map((copy) => `Node ${copy.node}, ${copy.state.replace('_', ' ')}: ${copy.reason}.`));
   return createElement('div', 'database',
     createElement('div', 'legend', createElement('h3', '', database.name),
-      createElement('span', 'note', `${shards.length} shards`), ...createCountBadges(database.copies)),
+      createElement('span', 'note', shards.length === 1 ? '1 shard' : `${shards.length} shards`),
+      ...createCountBadges(database.copies)),
     createElement('div', 'map', ...shards),
     ...[...reasons].map((reason) => createElement('p', 'note', reason)));
 }
