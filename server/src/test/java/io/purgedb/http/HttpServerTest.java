@@ -1,58 +1,25 @@
 package io.purgedb.http;
 
-import static io.netty.handler.codec.http.HttpMethod.GET;
-import static io.netty.handler.codec.http.HttpMethod.PUT;
 import static io.purgedb.http.TestConnection.formatHead;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.purgedb.cluster.InMemoryMetadataService;
 import io.purgedb.http.TestConnection.Reply;
-import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.memory.MemoryPool;
 import io.purgedb.runtime.memory.MemoryShare;
 import io.purgedb.runtime.scheduler.WorkClass;
-import java.io.ByteArrayOutputStream;
-import java.io.EOFException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.zip.GZIPOutputStream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
-final class HttpServerTest {
-  private static final int MAX_BODY_BYTES = 200_000;
-  private static final String CHUNKED = "Transfer-Encoding: chunked";
-  private static final String GZIP = "Content-Encoding: gzip";
-
-  private final BlockingQueue<CompletableFuture<Response>> pendingResponses =
-      new LinkedBlockingQueue<>();
-  private final BlockingQueue<CompletableFuture<byte[]>> pendingChunks =
-      new LinkedBlockingQueue<>();
-  private final BlockingQueue<BodySource> uploads = new LinkedBlockingQueue<>();
-  private final AtomicInteger endlessChunkCount = new AtomicInteger();
-  private final CountDownLatch sourceClosed = new CountDownLatch(1);
-  private TestServer server;
-
-  @AfterEach
-  void stopServer() throws IOException {
-    server.close();
-  }
-
+final class HttpServerTest extends HttpServerTestBase {
   @Test
   void answersPipelinedRequestsInOrder() throws Exception {
     TestConnection client = startServer(HttpLimits.DEFAULT);
@@ -354,161 +321,5 @@ final class HttpServerTest {
 
     pending.complete(Response.createOk(200));
     assertThat(waiting.readReply().status()).isEqualTo(200);
-  }
-
-  @Test
-  void streamsChunksAsTheyBecomeAvailable() throws Exception {
-    TestConnection client = startServer(HttpLimits.DEFAULT);
-    client.writeText(formatHead("GET", "/stream"));
-
-    pendingChunks.take().complete("first".getBytes(UTF_8));
-    assertThat(client.readHead().status()).isEqualTo(200);
-    assertThat(client.readChunk()).asString(UTF_8).isEqualTo("first");
-    pendingChunks.take().complete(new byte[0]);
-    assertThat(client.readChunk()).isEmpty();
-
-    sourceClosed.await();
-    assertThat(client.sendRequest("GET", "/segments/a").status()).isEqualTo(200);
-  }
-
-  @Test
-  void reportsStreamFailureByStatusOrByMissingTerminator() throws Exception {
-    TestConnection client = startServer(HttpLimits.DEFAULT);
-    DatabaseException failure = DatabaseException.createUnavailable("no quorum");
-
-    client.writeText(formatHead("GET", "/stream"));
-    pendingChunks.take().completeExceptionally(failure);
-    assertThat(client.readReply().status()).isEqualTo(503);
-
-    client.writeText(formatHead("GET", "/stream"));
-    pendingChunks.take().complete(new byte[1]);
-    pendingChunks.take().completeExceptionally(failure);
-    assertThatThrownBy(client::readReply).isInstanceOf(EOFException.class);
-  }
-
-  @Test
-  void endsStreamForHttp10ClientByClosing() throws Exception {
-    TestConnection client = startServer(HttpLimits.DEFAULT);
-    client.writeText("GET /stream HTTP/1.0\r\nConnection: keep-alive\r\n\r\n");
-
-    pendingChunks.take().complete("text".getBytes(UTF_8));
-    pendingChunks.take().complete(new byte[0]);
-
-    assertThat(client.readHead().headers()).doesNotContainKey("Transfer-Encoding");
-    assertThat(client.readToEnd()).isEqualTo("text");
-  }
-
-  @Test
-  void closesSourceWhenClientDisconnectsDuringRead() throws Exception {
-    TestConnection client = startServer(HttpLimits.DEFAULT);
-    client.writeText(formatHead("GET", "/stream"));
-    CompletableFuture<byte[]> read = pendingChunks.take();
-
-    client.close();
-
-    sourceClosed.await();
-    assertThat(read).isNotDone();
-  }
-
-  @Test
-  void stopsReadingSourceWhileClientDoesNotRead() throws Exception {
-    TestConnection client =
-        startServer(new HttpLimits(10, 10, Duration.ofMinutes(1), Duration.ofSeconds(1)));
-
-    client.writeText(formatHead("GET", "/endless"));
-
-    // The idle timeout ends the stream. The socket buffers hold far less than 64 MiB.
-    sourceClosed.await();
-    assertThat(endlessChunkCount.get()).isBetween(1, 1024);
-  }
-
-  @Test
-  void passesStreamedBodyToHandlerAsItArrives() throws Exception {
-    TestConnection client = startServer(HttpLimits.DEFAULT);
-    client.writeText(formatHead("PUT", "/upload", CHUNKED));
-    BodySource upload = uploads.take();
-
-    client.writeChunk(new byte[] {7});
-    assertThat(upload.readChunk().join()).containsExactly(7);
-    client.writeChunk(new byte[0]);
-    assertThat(upload.readChunk().join()).isEmpty();
-    pendingResponses.take().complete(Response.createOk(201));
-    assertThat(client.readReply().status()).isEqualTo(201);
-
-    client.writeText(formatHead("PUT", "/upload", "Content-Length: 5"));
-    CompletableFuture<byte[]> read = uploads.take().readChunk();
-    client.close();
-    assertThatThrownBy(read::join).hasMessageContaining("incomplete");
-  }
-
-  private TestConnection startServer(HttpLimits limits) throws IOException {
-    RouteTable routes = new RouteTable();
-    Handler echo =
-        request -> completedFuture(Response.create(200, "text/plain", request.getBody()));
-    Handler upload =
-        request -> {
-          uploads.add(request.getBodySource());
-          return addPendingFuture(pendingResponses);
-        };
-    routes.add(new Route(PUT, "/echo", Access.PUBLIC, MAX_BODY_BYTES, false, echo));
-    routes.add(new Route(PUT, "/upload", Access.USER, MAX_BODY_BYTES, true, upload));
-    routes.add(GET, "/pending", Access.USER, _ -> addPendingFuture(pendingResponses));
-    routes.add(
-        GET, "/defect", Access.USER, _ -> failedFuture(new IllegalStateException("content")));
-    routes.add(
-        GET,
-        "/segments/{value}",
-        Access.USER,
-        request -> completedFuture(Response.serializeJson(200, request.getSegments())));
-    routes.add(
-        GET, "/stream", Access.PUBLIC, _ -> createStream(() -> addPendingFuture(pendingChunks)));
-    routes.add(GET, "/endless", Access.USER, _ -> createStream(this::readEndlessChunk));
-    routes.add(
-        new Route(
-            GET,
-            "/query",
-            Access.USER,
-            0,
-            false,
-            _ -> createStream(this::readEndlessChunk),
-            WorkClass.QUERY));
-    server = new TestServer(routes, new InMemoryMetadataService(1), limits);
-    return server.connect();
-  }
-
-  private CompletableFuture<byte[]> readEndlessChunk() {
-    endlessChunkCount.incrementAndGet();
-    return completedFuture(new byte[64 << 10]);
-  }
-
-  private CompletableFuture<Response> createStream(BodySource chunks) {
-    BodySource source =
-        new BodySource() {
-          @Override
-          public CompletableFuture<byte[]> readChunk() {
-            return chunks.readChunk();
-          }
-
-          @Override
-          public void close() {
-            sourceClosed.countDown();
-          }
-        };
-    return completedFuture(Response.createStream(200, "text/plain", source));
-  }
-
-  private static <T> CompletableFuture<T> addPendingFuture(
-      BlockingQueue<CompletableFuture<T>> queue) {
-    CompletableFuture<T> future = new CompletableFuture<>();
-    queue.add(future);
-    return future;
-  }
-
-  private static byte[] compressBytes(byte[] bytes) throws IOException {
-    ByteArrayOutputStream compressed = new ByteArrayOutputStream();
-    try (GZIPOutputStream output = new GZIPOutputStream(compressed)) {
-      output.write(bytes);
-    }
-    return compressed.toByteArray();
   }
 }

@@ -1,74 +1,27 @@
 package io.purgedb.system;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.purgedb.system.harness.ClusterOptions;
-import io.purgedb.system.harness.HttpEndpoint;
-import io.purgedb.system.harness.Launcher;
 import io.purgedb.system.harness.Polling;
-import io.purgedb.system.harness.TestCluster;
 import io.purgedb.system.harness.TestDatabase;
 import io.purgedb.system.harness.TestDocument;
-import io.purgedb.system.harness.TestNode;
 import java.io.IOException;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.CleanupMode;
-import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /** Runs the backup, restore, import and export commands against three processes. */
-class BackupTest {
+class BackupTest extends BackupTestBase {
   private static final String REVISION_HASH = "f".repeat(32);
-
-  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
-  private static Path directory;
-
-  private static TestCluster cluster;
-  private static TestNode node;
-
-  private TestDatabase database;
-  private String name;
-  private String backup;
-
-  @BeforeAll
-  static void startCluster() {
-    cluster = TestCluster.startCluster(directory, ClusterOptions.THREE_SMALL_NODES);
-    node = cluster.getNode(0);
-  }
-
-  @AfterAll
-  static void stopCluster() {
-    if (cluster != null) {
-      cluster.close();
-    }
-  }
-
-  @BeforeEach
-  void createDatabase() {
-    cluster.restoreNodes();
-    database = TestDatabase.createDatabase(cluster.getEndpoints(), 2);
-    name = database.getName();
-    backup = directory.resolve(name + ".backup").toString();
-  }
 
   @Test
   void restoreOverSurvivorKeepsEveryPurgeThatWasSavedBeforeOrDuringIt() throws Exception {
@@ -349,13 +302,7 @@ class BackupTest {
   void rightsThatWereRevokedDuringARestoreOrBeforeTheRegistryExportStayRevoked() throws Exception {
     sendRequest("PUT", "_security", createSecurity("first"), 200);
     node.runCommand(0, "backup", name, backup);
-    sendBytes(
-        "PUT",
-        "/_restores?replace=true",
-        sendBytes("GET", database.getPath("_backup"), new byte[0]));
-    long id =
-        node.sendUntilDefinite("GET", "/_restores", null).expectStatus(200).path(name).asLong();
-    node.sendUntilDefinite("PUT", "/_restores/freeze?id=" + id, null).expectStatus(200);
+    long id = startFrozenRestore();
     sendRequest("PUT", "_security", createSecurity("second"), 200);
     node.sendUntilDefinite("PUT", "/_restores/finish?id=" + id, null).expectStatus(200);
     assertThat(sendRequest("GET", "_security", null, 200).at("/members/names/0").asString())
@@ -371,13 +318,7 @@ class BackupTest {
 
   @Test
   void replacementIsConfirmedOnlyOnceEveryMemberHasAppliedIt() throws Exception {
-    sendBytes(
-        "PUT",
-        "/_restores?replace=true",
-        sendBytes("GET", database.getPath("_backup"), new byte[0]));
-    long id =
-        node.sendUntilDefinite("GET", "/_restores", null).expectStatus(200).path(name).asLong();
-    node.sendUntilDefinite("PUT", "/_restores/freeze?id=" + id, null).expectStatus(200);
+    long id = startFrozenRestore();
     String confirmPath = "/_restores/confirm?id=" + id;
     node.sendRequest("PUT", confirmPath, null).expectStatus(503);
     cluster.getNode(2).killProcess();
@@ -431,82 +372,5 @@ class BackupTest {
     node.runCommand(1, "import", name, output.toString(), "--update");
     assertThat(sendRequest("GET", "a", null, 200).path("name").asString()).startsWith("Edited");
     sendRequest("GET", "gone", null, 404);
-  }
-
-  private JsonNode sendRequest(String method, String suffix, Object body, int expectedStatus) {
-    return node.sendUntilDefinite(method, database.getPath(suffix), body)
-        .expectStatus(expectedStatus);
-  }
-
-  private static byte[] sendBytes(String method, String path, byte[] body) throws Exception {
-    String credentials = Launcher.USER + ":" + Launcher.PASSWORD;
-    HttpRequest request =
-        HttpRequest.newBuilder(URI.create(node.getUrl() + path))
-            .header(
-                "Authorization",
-                "Basic " + Base64.getEncoder().encodeToString(credentials.getBytes(UTF_8)))
-            .method(method, HttpRequest.BodyPublishers.ofByteArray(body))
-            .build();
-    try (HttpClient client = HttpEndpoint.createClient()) {
-      HttpResponse<byte[]> response = client.send(request, HttpResponse.BodyHandlers.ofByteArray());
-      assertThat(response.statusCode()).isEqualTo(200);
-      return response.body();
-    }
-  }
-
-  /** Returns the path of the receipt. */
-  private String submitOrder(Object selector) {
-    return "_erasures/"
-        + sendRequest(
-                "POST", "_erasures", Map.of("selector", selector, "reference", "case 18"), 202)
-            .path("id")
-            .asString();
-  }
-
-  private JsonNode waitForReceipt(String path, String expectedState) {
-    return Polling.waitUntil(
-        "the state " + expectedState,
-        () -> sendRequest("GET", path, null, 200),
-        receipt -> receipt.path("state").asString().equals(expectedState));
-  }
-
-  private void deleteDatabase() {
-    assertThat(node.sendUntilDefinite("DELETE", "/" + name, null).status()).isIn(200, 404);
-  }
-
-  private void waitUntilIndexed() {
-    for (TestNode each : cluster.getNodes()) {
-      each.sendUntilDefinite("GET", database.getQueryPath("*:*"), null).expectStatus(200);
-    }
-  }
-
-  private static void waitUntilErased(List<String> markers) {
-    for (TestNode each : cluster.getNodes()) {
-      Polling.waitUntil(
-          "the erasure of " + markers + " on " + each,
-          () ->
-              each.getFiles().readAllFiles().entrySet().stream()
-                  .filter(file -> markers.stream().anyMatch(file.getValue()::contains))
-                  .map(Map.Entry::getKey)
-                  .toList(),
-          List::isEmpty);
-    }
-  }
-
-  private static Object createSecurity(String member) {
-    return Map.of("members", Map.of("names", List.of(member)));
-  }
-
-  /** Returns a document with an attachment of several chunks. */
-  private static Object createAttachment(String marker) {
-    String text =
-        IntStream.range(0, 100_000).mapToObj(index -> marker + index).collect(Collectors.joining());
-    String data = Base64.getEncoder().encodeToString(text.getBytes(UTF_8));
-    return Map.of(
-        "_attachments", Map.of("file", Map.of("content_type", "text/plain", "data", data)));
-  }
-
-  private static String parseTime(String output) {
-    return output.substring(output.lastIndexOf(' ') + 1, output.lastIndexOf('.'));
   }
 }

@@ -4,16 +4,12 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import io.purgedb.runtime.io.DiskFullException;
 import io.purgedb.runtime.io.FileHandle;
 import io.purgedb.runtime.io.FileSystem;
 import io.purgedb.runtime.io.Marker;
 import io.purgedb.storage.log.FileHeader;
 import io.purgedb.testing.Inode.Directory;
-import java.io.EOFException;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.ClosedChannelException;
 import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
@@ -63,23 +59,23 @@ public final class SimulatedFileSystem implements FileSystem {
 
   public static final long UNLIMITED_CAPACITY_BYTES = 1L << 40;
 
-  private final RandomGenerator random;
+  final RandomGenerator random;
   private final Map<Path, Marker> markers = new HashMap<>();
   private DirectoryTree tree = new DirectoryTree(new Directory());
-  private long capacityBytes = UNLIMITED_CAPACITY_BYTES;
-  private double cacheMissRate = 0.2;
-  private long blockingReadCount;
+  long capacityBytes = UNLIMITED_CAPACITY_BYTES;
+  double cacheMissRate = 0.2;
+  long blockingReadCount;
   private long operationCount;
   private long crashOperationNumber = -1;
   private long errorOperationNumber = -1;
   private @Nullable Runnable onCrash;
-  private Runnable syncListener = () -> {};
+  Runnable syncListener = () -> {};
   private Consumer<FileInode> releaseListener = _ -> {};
   private @Nullable String overwriteLimitation;
   private boolean hasFlippedBit;
   private boolean isCrashed;
-  private int processGeneration;
-  private int openHandleCount;
+  int processGeneration;
+  int openHandleCount;
 
   public SimulatedFileSystem(RandomGenerator random) {
     this.random = random;
@@ -266,7 +262,7 @@ public final class SimulatedFileSystem implements FileSystem {
       throw new FileSystemException(path.toString(), null, "Is a directory");
     }
     openHandleCount++;
-    return new Handle(path, file);
+    return new SimulatedFileHandle(this, path, file);
   }
 
   @Override
@@ -349,13 +345,13 @@ public final class SimulatedFileSystem implements FileSystem {
     }
   }
 
-  private void checkAlive() {
+  void checkAlive() {
     if (isCrashed) {
       throw new SimulatedCrashError();
     }
   }
 
-  private void beginMutation() throws IOException {
+  void beginMutation() throws IOException {
     checkAlive();
     operationCount++;
     if (operationCount == crashOperationNumber) {
@@ -365,122 +361,6 @@ public final class SimulatedFileSystem implements FileSystem {
     }
     if (operationCount == errorOperationNumber) {
       throw new InjectedIoException(operationCount);
-    }
-  }
-
-  private final class Handle implements FileHandle {
-    private final Path path;
-    private final FileInode file;
-    private final int generation = processGeneration;
-    private boolean isClosed;
-
-    Handle(Path path, FileInode file) {
-      this.path = path;
-      this.file = file;
-    }
-
-    @Override
-    public void read(ByteBuffer target, long offset) throws IOException {
-      blockingReadCount++;
-      checkOpen();
-      if (!isInFile(target, offset)) {
-        throw new EOFException(target.remaining() + " bytes at " + offset + " exceed " + path);
-      }
-      file.read(target, (int) offset);
-    }
-
-    @Override
-    public boolean tryReadCached(byte[] bytes, int length, long offset) {
-      ByteBuffer target = ByteBuffer.wrap(bytes, 0, length);
-      if (isClosed || !isInFile(target, offset) || random.nextDouble() < cacheMissRate) {
-        return false;
-      }
-      file.read(target, (int) offset);
-      return true;
-    }
-
-    @Override
-    public void write(ByteBuffer source, long offset) throws IOException {
-      checkOpen();
-      beginMutation();
-      long lengthBytes = source.remaining();
-      if (capacityBytes != UNLIMITED_CAPACITY_BYTES) {
-        lengthBytes = Math.clamp(file.getSize() + getFreeBytes(path) - offset, 0, lengthBytes);
-      }
-      file.write(source, Math.toIntExact(offset), (int) lengthBytes);
-      if (source.hasRemaining()) {
-        throw new DiskFullException(path);
-      }
-    }
-
-    @Override
-    public void writeDurably(ByteBuffer source, long offset) throws IOException {
-      if (!source.isDirect()) {
-        throw new IllegalArgumentException("source must be a direct buffer in a write of " + path);
-      }
-      long endOffset = offset + source.remaining();
-      write(source, offset);
-      beginSync((int) offset, (int) endOffset);
-      file.syncRange((int) offset, (int) endOffset);
-      syncListener.run();
-    }
-
-    @Override
-    public void sync() throws IOException {
-      checkOpen();
-      beginSync(0, file.getSize());
-      file.sync();
-      syncListener.run();
-    }
-
-    @Override
-    public void syncAndDropCache() throws IOException {
-      sync();
-      file.dropCleanSectors();
-    }
-
-    @Override
-    public long getSize() throws IOException {
-      checkOpen();
-      return file.getSize();
-    }
-
-    @Override
-    public void truncate(long sizeBytes) throws IOException {
-      checkOpen();
-      beginMutation();
-      file.truncate(Math.toIntExact(sizeBytes));
-    }
-
-    @Override
-    public void close() {
-      if (!isClosed && generation == processGeneration) {
-        openHandleCount--;
-      }
-      isClosed = true;
-    }
-
-    private void beginSync(int startOffset, int endOffset) throws IOException {
-      try {
-        beginMutation();
-      } catch (InjectedIoException failure) {
-        file.failSync(random, startOffset, endOffset);
-        throw failure;
-      }
-    }
-
-    private boolean isInFile(ByteBuffer target, long offset) {
-      return !target.hasRemaining() || offset + target.remaining() <= file.getSize();
-    }
-
-    private void checkOpen() throws IOException {
-      checkAlive();
-      if (generation != processGeneration) {
-        throw new SimulatedCrashError();
-      }
-      if (isClosed) {
-        throw new ClosedChannelException();
-      }
     }
   }
 }

@@ -9,7 +9,6 @@ import io.purgedb.index.postings.DocumentSet;
 import io.purgedb.index.postings.PostingList;
 import io.purgedb.index.postings.TermIterator;
 import io.purgedb.index.postings.TermRecords;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
@@ -61,10 +60,7 @@ public final class WordBuffer extends PostingBuffer {
   /** For each word, its length (1 byte) and its bytes. */
   private final ByteBuilder longWords = new ByteBuilder(0);
 
-  /** A field number is the index in {@link #fieldHashes} plus 1. */
-  private final Long2IntOpenHashMap fieldNumbers = new Long2IntOpenHashMap();
-
-  private final LongArrayList fieldHashes = new LongArrayList();
+  private final FieldNumbers fields = new FieldNumbers();
 
   /** The terms of a group that are not in their home slot, as indexes in their list. */
   private final int[] displacedTerms = new int[GROUP_SIZE];
@@ -135,7 +131,7 @@ public final class WordBuffer extends PostingBuffer {
       int keyIndex = TermList.KEY_LENGTH * (start + index);
       if (keys[keyIndex + 2] != fieldHash || tag == 0) {
         fieldHash = keys[keyIndex + 2];
-        tag = (long) assignFieldNumber(fieldHash) << 32;
+        tag = (long) fields.assignNumber(fieldHash) << 32;
       }
       groupSlots[index] = getHomeSlot(keys[keyIndex], keys[keyIndex + 1], tag);
       groupTags[index] = tag;
@@ -213,16 +209,6 @@ public final class WordBuffer extends PostingBuffer {
     groupKeys[3 * index + 1] = second;
     groupKeys[3 * index + TAG] = tag;
     groupSlots[index] = getHomeSlot(first, second, tag);
-  }
-
-  private int assignFieldNumber(long fieldHash) {
-    int fieldNumber = fieldNumbers.get(fieldHash);
-    if (fieldNumber == 0) {
-      fieldHashes.add(fieldHash);
-      fieldNumber = fieldHashes.size();
-      fieldNumbers.put(fieldHash, fieldNumber);
-    }
-    return fieldNumber;
   }
 
   private int getHomeSlot(long first, long second, long tag) {
@@ -332,14 +318,14 @@ public final class WordBuffer extends PostingBuffer {
 
   /** The result may be limited to {@code candidates}. */
   public DocumentSet findDocuments(TermQuery query, @Nullable DocumentSet candidates) {
-    if (query.isPrefix || (!query.hasField && fieldHashes.size() > termCount / TERMS_PER_LOOKUP)) {
+    if (query.isPrefix || (!query.hasField && fields.getCount() > termCount / TERMS_PER_LOOKUP)) {
       return scanTerms(query);
     }
     if (query.hasField) {
-      return findInField(query, fieldNumbers.get(query.fieldHash), candidates);
+      return findInField(query, fields.findNumber(query.fieldHash), candidates);
     }
     DocumentSet result = DocumentSet.EMPTY;
-    for (int fieldNumber = 1; fieldNumber <= fieldHashes.size(); fieldNumber++) {
+    for (int fieldNumber = 1; fieldNumber <= fields.getCount(); fieldNumber++) {
       result = result.unionWith(findInField(query, fieldNumber, candidates), documentCount);
     }
     return result;
@@ -415,7 +401,7 @@ public final class WordBuffer extends PostingBuffer {
       TermList.appendWordPart(output, table[slot + 1]);
       TermList.appendWordPart(output, tag & 0xFFFF_FFFFL);
     }
-    TermList.appendSuffix(output, fieldHashes.getLong((int) (tag >>> 32) - 1));
+    TermList.appendSuffix(output, fields.getHash((int) (tag >>> 32)));
   }
 
   @Override
@@ -479,7 +465,7 @@ public final class WordBuffer extends PostingBuffer {
         + blocks.getHeapSizeBytes()
         + longWords.bytes.length
         + 8L * termHeads.elements().length
-        + 32L * fieldHashes.size()
+        + 32L * fields.getCount()
         + 44L * GROUP_SIZE;
   }
 }

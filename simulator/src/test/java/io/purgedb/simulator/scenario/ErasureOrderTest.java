@@ -79,16 +79,7 @@ class ErasureOrderTest {
     startCluster(seed);
     DatabaseInfo database = fixture.getDatabase();
     MetadataService metadata = fixture.cluster.metadata;
-    metadata
-        .submit(
-            new MetadataCommand.BeginRestore(
-                database.name(),
-                database.getShardCount(),
-                database.hashKey(),
-                database.revsLimit(),
-                Map.of(),
-                true))
-        .join();
+    beginRestore(database);
     submitOrder(new ErasureService.IdScope(ids));
     fixture.runForSeconds(60);
     Receipt receipt = readReceipt();
@@ -105,19 +96,7 @@ class ErasureOrderTest {
     startCluster(seed);
     DatabaseInfo database = fixture.getDatabase();
     MetadataService metadata = fixture.cluster.metadata;
-    DatabaseInfo staging =
-        metadata
-            .submit(
-                new MetadataCommand.BeginRestore(
-                    database.name(),
-                    database.getShardCount(),
-                    database.hashKey(),
-                    database.revsLimit(),
-                    Map.of(),
-                    true))
-            .join()
-            .databases()
-            .get("_restore/" + database.name());
+    DatabaseInfo staging = beginRestore(database);
     List<Replication> workers =
         fixture.getNode(0).getWorkers().stream().map(Worker::getReplication).toList();
     BackupService backups =
@@ -428,5 +407,23 @@ class ErasureOrderTest {
             1,
             service -> service.listReceipts(fixture.getDatabase(), null, ReceiptFilter.NONE, 10));
     assertThat(listed).containsExactly(receipt);
+  }
+
+  /** Returns the staging database. */
+  private DatabaseInfo beginRestore(DatabaseInfo database) {
+    return fixture
+        .cluster
+        .metadata
+        .submit(
+            new MetadataCommand.BeginRestore(
+                database.name(),
+                database.getShardCount(),
+                database.hashKey(),
+                database.revsLimit(),
+                Map.of(),
+                true))
+        .join()
+        .databases()
+        .get("_restore/" + database.name());
   }
 }

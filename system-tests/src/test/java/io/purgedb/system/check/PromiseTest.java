@@ -4,13 +4,10 @@ import static io.purgedb.system.check.Promise.ATTACHMENT_STAYS_WITH_LEAF;
 import static io.purgedb.system.check.Promise.CHANGE_FEED_SKIPS_NOTHING;
 import static io.purgedb.system.check.Promise.CONTENT_MATCHES_WRITE;
 import static io.purgedb.system.check.Promise.EDIT_OF_PURGED_REVISION_IS_REFUSED;
-import static io.purgedb.system.check.Promise.ERASED_BODY_IS_IN_NO_FILE;
-import static io.purgedb.system.check.Promise.ERASURE_ORDER_COMPLETES;
 import static io.purgedb.system.check.Promise.FENCED_NODE_GIVES_NO_VERDICT;
 import static io.purgedb.system.check.Promise.NODES_CONVERGE;
 import static io.purgedb.system.check.Promise.ONE_CONCURRENT_UPDATE_IS_SAVED;
 import static io.purgedb.system.check.Promise.PURGED_REVISION_NEVER_RETURNS;
-import static io.purgedb.system.check.Promise.PURGE_FEED_SKIPS_NOTHING;
 import static io.purgedb.system.check.Promise.READS_ARE_MONOTONIC;
 import static io.purgedb.system.check.Promise.REFUSED_WRITE_IS_NOT_STORED;
 import static io.purgedb.system.check.Promise.REPLAY_OF_PURGED_REVISION_IS_REFUSED;
@@ -48,8 +45,7 @@ class PromiseTest {
     }
   }
 
-  private static final Consumer<HistoryBuilder> UPDATE =
-      history -> history.addPut("w2", "1-a", 201, "2-b");
+  static final Consumer<HistoryBuilder> UPDATE = history -> history.addPut("w2", "1-a", 201, "2-b");
   private static final Consumer<HistoryBuilder> PURGE = history -> history.addPurge("1-a", 201);
 
   static final List<Case> CASES =
@@ -312,60 +308,6 @@ class PromiseTest {
               history -> history.addChanges(Kind.LONGPOLL, "0", "t1", "1-a"),
               history -> history.addChanges(Kind.LONGPOLL, "0", "t1")),
           new Case(
-              PURGE_FEED_SKIPS_NOTHING,
-              "gap",
-              history -> history.addFeedRegistration().addPurge("*", 201),
-              history ->
-                  history
-                      .addFeedBatch(/* hasId= */ false, /* hasMore= */ true)
-                      .addFeedBatch(/* hasId= */ true, /* hasMore= */ false),
-              history -> history.addFeedBatch(/* hasId= */ false, /* hasMore= */ false)),
-          new Case(
-              PURGE_FEED_SKIPS_NOTHING,
-              "second purge of an id",
-              history ->
-                  history
-                      .addFeedRegistration()
-                      .addPurge("*", 201)
-                      .addFeedBatch(/* hasId= */ true, /* hasMore= */ false)
-                      .addPurge("*", 201),
-              history -> history.addFeedBatch(/* hasId= */ true, /* hasMore= */ false),
-              history -> history.addFeedBatch(/* hasId= */ false, /* hasMore= */ false)),
-          new Case(
-              ERASURE_ORDER_COMPLETES,
-              "never erased",
-              history -> history.addErasureOrder().addReceipt("saved"),
-              history -> history.addReceipt("erased"),
-              history -> history.addReceipt("saved")),
-          new Case(
-              ERASURE_ORDER_COMPLETES,
-              "state goes back",
-              history -> history.addErasureOrder().addReceipt("saved"),
-              history -> history.addReceipt("saved").addReceipt("erased"),
-              history -> history.addReceipt("running").addReceipt("erased")),
-          new Case(
-              ERASED_BODY_IS_IN_NO_FILE,
-              "search after the receipt",
-              HistoryBuilder::addErasureOrder,
-              history -> history.addFileAction(Kind.FILE_SEARCH, "w1").addReceipt("erased"),
-              history -> history.addReceipt("erased").addFileAction(Kind.FILE_SEARCH, "w1")),
-          new Case(
-              ERASED_BODY_IS_IN_NO_FILE,
-              "old disk",
-              _ -> {},
-              history ->
-                  history
-                      .addErasureOrder()
-                      .addReceipt("erased")
-                      .addFileAction(Kind.DISK_ROLLBACK)
-                      .addFileAction(Kind.FILE_SEARCH, "w1"),
-              history ->
-                  history
-                      .addFileAction(Kind.DISK_ROLLBACK)
-                      .addErasureOrder()
-                      .addReceipt("erased")
-                      .addFileAction(Kind.FILE_SEARCH, "w1")),
-          new Case(
               PURGED_REVISION_NEVER_RETURNS,
               "selector order for a leaf",
               history -> history.addSelectorOrder("w1").addReceipt("erased"),
@@ -393,18 +335,6 @@ class PromiseTest {
               UPDATE.andThen(history -> history.addSelectorOrder("w1").addReceipt("erased")),
               history -> history.addRead("2-b", "w2"),
               HistoryBuilder::addMissingRead),
-          new Case(
-              ERASED_BODY_IS_IN_NO_FILE,
-              "superseded body after a selector order",
-              UPDATE.andThen(history -> history.addSelectorOrder("w1").addReceipt("erased")),
-              history -> history.addFileAction(Kind.FILE_SEARCH, "w2"),
-              history -> history.addFileAction(Kind.FILE_SEARCH, "w1", "w2")),
-          new Case(
-              ERASURE_ORDER_COMPLETES,
-              "selector order",
-              history -> history.addSelectorOrder("w1"),
-              history -> history.addReceipt("erased"),
-              history -> history.addReceipt("saved")),
           new Case(
               REVOKED_USER_IS_REFUSED,
               "saved revocation",
@@ -463,8 +393,11 @@ class PromiseTest {
               history -> history.addDatabaseInfo(1),
               history -> history.addDatabaseInfo(2)));
 
+  static final List<Case> ALL_CASES =
+      Stream.of(CASES, ErasureCases.CASES, StateCases.CASES).flatMap(List::stream).toList();
+
   @ParameterizedTest
-  @FieldSource({"CASES", "io.purgedb.system.check.StateCases#CASES"})
+  @FieldSource("ALL_CASES")
   void reportsOnlyTheViolatingHistory(Case testCase) {
     HistoryBuilder permitted = buildHistory(testCase.prefix().andThen(testCase.permitted()));
     RecordedHistory history = permitted.startFinalRound().addDatabaseInfoIfRoundIsEmpty().build();
@@ -483,8 +416,7 @@ class PromiseTest {
 
   @Test
   void everyPromiseHasCase() {
-    assertThat(Stream.concat(CASES.stream(), StateCases.CASES.stream()).map(Case::promise))
-        .contains(Promise.values());
+    assertThat(ALL_CASES.stream().map(Case::promise)).contains(Promise.values());
   }
 
   private static HistoryBuilder buildHistory(Consumer<HistoryBuilder> steps) {

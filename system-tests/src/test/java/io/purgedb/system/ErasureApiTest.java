@@ -31,7 +31,7 @@ import tools.jackson.databind.JsonNode;
  * Erasure orders and the purge feed through HTTP, the command line and the example consumer. Each
  * test has markers of its own, because the nodes keep the databases of the other tests.
  */
-class ErasureOrderTest extends ThreeNodeTestBase {
+class ErasureApiTest extends ThreeNodeTestBase {
   private static final int BULK_SIZE = 5_000;
 
   @TempDir private Path directory;

@@ -1,0 +1,151 @@
+package io.purgedb.system;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.purgedb.system.harness.ClusterOptions;
+import io.purgedb.system.harness.HttpEndpoint;
+import io.purgedb.system.harness.Launcher;
+import io.purgedb.system.harness.Polling;
+import io.purgedb.system.harness.TestCluster;
+import io.purgedb.system.harness.TestDatabase;
+import io.purgedb.system.harness.TestNode;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Three small nodes, with a new database and the path of its backup for each test. */
+abstract class BackupTestBase {
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  static Path directory;
+
+  static TestCluster cluster;
+  static TestNode node;
+
+  TestDatabase database;
+  String name;
+  String backup;
+
+  @BeforeAll
+  static void startCluster() {
+    cluster = TestCluster.startCluster(directory, ClusterOptions.THREE_SMALL_NODES);
+    node = cluster.getNode(0);
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    if (cluster != null) {
+      cluster.close();
+    }
+  }
+
+  @BeforeEach
+  void createDatabase() {
+    cluster.restoreNodes();
+    database = TestDatabase.createDatabase(cluster.getEndpoints(), 2);
+    name = database.getName();
+    backup = directory.resolve(name + ".backup").toString();
+  }
+
+  JsonNode sendRequest(String method, String suffix, Object body, int expectedStatus) {
+    return node.sendUntilDefinite(method, database.getPath(suffix), body)
+        .expectStatus(expectedStatus);
+  }
+
+  static byte[] sendBytes(String method, String path, byte[] body) throws Exception {
+    String credentials = Launcher.USER + ":" + Launcher.PASSWORD;
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create(node.getUrl() + path))
+            .header(
+                "Authorization",
+                "Basic " + Base64.getEncoder().encodeToString(credentials.getBytes(UTF_8)))
+            .method(method, HttpRequest.BodyPublishers.ofByteArray(body))
+            .build();
+    try (HttpClient client = HttpEndpoint.createClient()) {
+      HttpResponse<byte[]> response = client.send(request, HttpResponse.BodyHandlers.ofByteArray());
+      assertThat(response.statusCode()).isEqualTo(200);
+      return response.body();
+    }
+  }
+
+  /** Returns the path of the receipt. */
+  String submitOrder(Object selector) {
+    return "_erasures/"
+        + sendRequest(
+                "POST", "_erasures", Map.of("selector", selector, "reference", "case 18"), 202)
+            .path("id")
+            .asString();
+  }
+
+  JsonNode waitForReceipt(String path, String expectedState) {
+    return Polling.waitUntil(
+        "the state " + expectedState,
+        () -> sendRequest("GET", path, null, 200),
+        receipt -> receipt.path("state").asString().equals(expectedState));
+  }
+
+  void deleteDatabase() {
+    assertThat(node.sendUntilDefinite("DELETE", "/" + name, null).status()).isIn(200, 404);
+  }
+
+  void waitUntilIndexed() {
+    for (TestNode each : cluster.getNodes()) {
+      each.sendUntilDefinite("GET", database.getQueryPath("*:*"), null).expectStatus(200);
+    }
+  }
+
+  static void waitUntilErased(List<String> markers) {
+    for (TestNode each : cluster.getNodes()) {
+      Polling.waitUntil(
+          "the erasure of " + markers + " on " + each,
+          () ->
+              each.getFiles().readAllFiles().entrySet().stream()
+                  .filter(file -> markers.stream().anyMatch(file.getValue()::contains))
+                  .map(Map.Entry::getKey)
+                  .toList(),
+          List::isEmpty);
+    }
+  }
+
+  static Object createSecurity(String member) {
+    return Map.of("members", Map.of("names", List.of(member)));
+  }
+
+  /** Returns a document with an attachment of several chunks. */
+  static Object createAttachment(String marker) {
+    String text =
+        IntStream.range(0, 100_000).mapToObj(index -> marker + index).collect(Collectors.joining());
+    String data = Base64.getEncoder().encodeToString(text.getBytes(UTF_8));
+    return Map.of(
+        "_attachments", Map.of("file", Map.of("content_type", "text/plain", "data", data)));
+  }
+
+  static String parseTime(String output) {
+    return output.substring(output.lastIndexOf(' ') + 1, output.lastIndexOf('.'));
+  }
+
+  /** Loads a new backup as the replacement, freezes the database and returns the restore's id. */
+  long startFrozenRestore() throws Exception {
+    sendBytes(
+        "PUT",
+        "/_restores?replace=true",
+        sendBytes("GET", database.getPath("_backup"), new byte[0]));
+    long id =
+        node.sendUntilDefinite("GET", "/_restores", null).expectStatus(200).path(name).asLong();
+    node.sendUntilDefinite("PUT", "/_restores/freeze?id=" + id, null).expectStatus(200);
+    return id;
+  }
+}

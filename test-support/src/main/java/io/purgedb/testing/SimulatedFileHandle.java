@@ -1,0 +1,129 @@
+package io.purgedb.testing;
+
+import io.purgedb.runtime.io.DiskFullException;
+import io.purgedb.runtime.io.FileHandle;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
+import java.nio.file.Path;
+
+/** An open file of one process on a {@link SimulatedFileSystem}. */
+final class SimulatedFileHandle implements FileHandle {
+  private final SimulatedFileSystem disk;
+  private final Path path;
+  private final FileInode file;
+  private final int generation;
+  private boolean isClosed;
+
+  SimulatedFileHandle(SimulatedFileSystem disk, Path path, FileInode file) {
+    this.disk = disk;
+    this.generation = disk.processGeneration;
+    this.path = path;
+    this.file = file;
+  }
+
+  @Override
+  public void read(ByteBuffer target, long offset) throws IOException {
+    disk.blockingReadCount++;
+    checkOpen();
+    if (!isInFile(target, offset)) {
+      throw new EOFException(target.remaining() + " bytes at " + offset + " exceed " + path);
+    }
+    file.read(target, (int) offset);
+  }
+
+  @Override
+  public boolean tryReadCached(byte[] bytes, int length, long offset) {
+    ByteBuffer target = ByteBuffer.wrap(bytes, 0, length);
+    if (isClosed || !isInFile(target, offset) || disk.random.nextDouble() < disk.cacheMissRate) {
+      return false;
+    }
+    file.read(target, (int) offset);
+    return true;
+  }
+
+  @Override
+  public void write(ByteBuffer source, long offset) throws IOException {
+    checkOpen();
+    disk.beginMutation();
+    long lengthBytes = source.remaining();
+    if (disk.capacityBytes != SimulatedFileSystem.UNLIMITED_CAPACITY_BYTES) {
+      lengthBytes = Math.clamp(file.getSize() + disk.getFreeBytes(path) - offset, 0, lengthBytes);
+    }
+    file.write(source, Math.toIntExact(offset), (int) lengthBytes);
+    if (source.hasRemaining()) {
+      throw new DiskFullException(path);
+    }
+  }
+
+  @Override
+  public void writeDurably(ByteBuffer source, long offset) throws IOException {
+    if (!source.isDirect()) {
+      throw new IllegalArgumentException("source must be a direct buffer in a write of " + path);
+    }
+    long endOffset = offset + source.remaining();
+    write(source, offset);
+    beginSync((int) offset, (int) endOffset);
+    file.syncRange((int) offset, (int) endOffset);
+    disk.syncListener.run();
+  }
+
+  @Override
+  public void sync() throws IOException {
+    checkOpen();
+    beginSync(0, file.getSize());
+    file.sync();
+    disk.syncListener.run();
+  }
+
+  @Override
+  public void syncAndDropCache() throws IOException {
+    sync();
+    file.dropCleanSectors();
+  }
+
+  @Override
+  public long getSize() throws IOException {
+    checkOpen();
+    return file.getSize();
+  }
+
+  @Override
+  public void truncate(long sizeBytes) throws IOException {
+    checkOpen();
+    disk.beginMutation();
+    file.truncate(Math.toIntExact(sizeBytes));
+  }
+
+  @Override
+  public void close() {
+    if (!isClosed && generation == disk.processGeneration) {
+      disk.openHandleCount--;
+    }
+    isClosed = true;
+  }
+
+  private void beginSync(int startOffset, int endOffset) throws IOException {
+    try {
+      disk.beginMutation();
+    } catch (SimulatedFileSystem.InjectedIoException failure) {
+      file.failSync(disk.random, startOffset, endOffset);
+      throw failure;
+    }
+  }
+
+  private boolean isInFile(ByteBuffer target, long offset) {
+    return !target.hasRemaining() || offset + target.remaining() <= file.getSize();
+  }
+
+  private void checkOpen() throws IOException {
+    disk.checkAlive();
+    if (generation != disk.processGeneration) {
+      throw new SimulatedCrashError();
+    }
+    if (isClosed) {
+      throw new ClosedChannelException();
+    }
+  }
+}
