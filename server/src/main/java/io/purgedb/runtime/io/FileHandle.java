@@ -1,8 +1,10 @@
 package io.purgedb.runtime.io;
 
+import io.purgedb.runtime.EventLoop;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * An open file with positional, thread-safe access. Writes are durable only after {@link #sync}.
@@ -28,6 +30,22 @@ public interface FileHandle extends Closeable {
    * the file. {@code source} is a direct buffer. Blocks.
    */
   void writeDurably(ByteBuffer source, long offset) throws IOException;
+
+  /**
+   * Starts a {@link #writeDurably} from {@code loop}, on which it completes in the current work
+   * class. {@code source} must not change until then.
+   *
+   * @param flushNanos the time of {@code loop} until which it may wait for commits to other files
+   * @return the number of commits that shared one flush of the device
+   */
+  default CompletableFuture<Integer> startCommit(
+      EventLoop loop, ByteBuffer source, long offset, long flushNanos) {
+    return loop.offload(
+        () -> {
+          writeDurably(source, offset);
+          return 1;
+        });
+  }
 
   /** Makes the content and size durable (fdatasync). Blocks. */
   void sync() throws IOException;

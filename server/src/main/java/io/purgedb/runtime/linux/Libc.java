@@ -27,6 +27,8 @@ final class Libc {
   static final int O_RDONLY = 0;
   static final int O_RDWR = 2;
   static final int O_CREAT = 0x40;
+  static final int SYNC_FILE_RANGE_WRITE = 2;
+  static final int SYNC_FILE_RANGE_WRITE_AND_WAIT = 7;
 
   private static final int O_CLOEXEC = 0x80000;
   private static final int OWNER_ONLY_FILE_MODE = 0600;
@@ -39,7 +41,7 @@ final class Libc {
   private static final long MAP_FAILED = -1;
   private static final int MADV_RANDOM = 1;
   private static final int POSIX_FADV_DONTNEED = 4;
-  private static final int SYNC_FILE_RANGE_WRITE_AND_WAIT = 7;
+
   private static final int PR_SET_DUMPABLE = 4;
   private static final long FS_IOC_GETFLAGS = 0x80086601L;
   private static final int RUSAGE_THREAD = 1;
@@ -161,15 +163,16 @@ final class Libc {
     callChecked("fdatasync", path, state -> (int) FDATASYNC.invokeExact(state, descriptor));
   }
 
-  /** Writes the dirty pages of a file to the device, without flushing its cache or any metadata. */
-  static void writeBackPages(int descriptor, Path path) throws IOException {
+  /**
+   * Writes the dirty pages of a range to the device, without flushing its cache or any metadata. A
+   * {@code length} of 0 reaches the end of the file.
+   */
+  static void syncFileRange(int descriptor, long offset, long length, int flags, Path path)
+      throws IOException {
     callChecked(
         "sync_file_range",
         path,
-        state ->
-            (int)
-                SYNC_FILE_RANGE.invokeExact(
-                    state, descriptor, 0L, 0L, SYNC_FILE_RANGE_WRITE_AND_WAIT));
+        state -> (int) SYNC_FILE_RANGE.invokeExact(state, descriptor, offset, length, flags));
   }
 
   /** Drops the pages of a file from the page cache, except dirty and mapped ones. */
@@ -189,12 +192,17 @@ final class Libc {
     }
   }
 
+  /** Returns whether {@code request} succeeded. */
+  static boolean tryIoctl(int descriptor, long request, MemorySegment argument) {
+    return callOnce(_ -> (int) IOCTL.invokeExact(descriptor, request, argument)) == 0;
+  }
+
   /** Returns the attributes that {@code lsattr} shows, or 0 if the file system has none. */
   static int getInodeFlags(Path path) throws IOException {
     int descriptor = open(path, O_RDONLY);
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment flags = arena.allocate(JAVA_LONG);
-      callOnce(_ -> (int) IOCTL.invokeExact(descriptor, FS_IOC_GETFLAGS, flags));
+      tryIoctl(descriptor, FS_IOC_GETFLAGS, flags);
       return flags.get(JAVA_INT, 0);
     } finally {
       close(descriptor, path);

@@ -1,8 +1,11 @@
 package io.purgedb.runtime.linux;
 
+import java.util.List;
+import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.io.FileHandle;
 import io.purgedb.runtime.scheduler.DiskScheduler;
 import io.purgedb.runtime.scheduler.DiskScheduler.Operation;
+import io.purgedb.runtime.scheduler.WorkClass;
 import java.io.EOFException;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -11,8 +14,10 @@ import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One file descriptor, whose device operations pass the {@link DiskScheduler}. Heap buffers are
@@ -29,11 +34,8 @@ sealed class LinuxFileHandle implements FileHandle permits MappedFileHandle {
   private final AtomicInteger descriptor;
   private final DiskScheduler scheduler;
 
-  /**
-   * Linux reports a failed write-back once to each open file description. A durable write has its
-   * own, or a concurrent sync could consume its error.
-   */
-  private int commitDescriptor = CLOSED;
+  /** Opened by the first {@link #writeDurably}. */
+  private volatile @Nullable DurableWriter durableWriter;
 
   /** The size of the pages that were written since the last write-back. */
   private final AtomicLong dirtyBytes = new AtomicLong();
@@ -98,24 +100,29 @@ sealed class LinuxFileHandle implements FileHandle permits MappedFileHandle {
     if (!source.isDirect()) {
       throw new IllegalArgumentException("source must be a direct buffer: " + source);
     }
-    MemorySegment segment = MemorySegment.ofBuffer(source);
-    scheduler.runOperation(
-        Operation.COMMIT,
-        segment.byteSize(),
-        () -> {
-          for (long start = 0; start < segment.byteSize(); ) {
-            start +=
-                Libc.pwriteAndSync(
-                    openCommitDescriptor(), segment.asSlice(start), offset + start, path);
-          }
-        });
+    openDurableWriter().writeAndSync(MemorySegment.ofBuffer(source), offset);
     source.position(source.limit());
   }
 
   @Override
+  public CompletableFuture<Integer> startCommit(
+      EventLoop loop, ByteBuffer source, long offset, long flushNanos) {
+    DurableWriter writer = durableWriter;
+    CompletableFuture<Integer> commit =
+        writer == null
+            ? null
+            : writer.trySubmitWrite(MemorySegment.ofBuffer(source), offset, flushNanos);
+    if (commit == null) {
+      return FileHandle.super.startCommit(loop, source, offset, flushNanos);
+    }
+    WorkClass workClass = loop.getWorkClass();
+    return commit.whenCompleteAsync((_, _) -> {}, task -> loop.execute(workClass, task));
+  }
+
+  @Override
   public void sync() throws IOException {
-    scheduler.runOperation(
-        Operation.SYNC, dirtyBytes.getAndSet(0), () -> Libc.fdatasync(getOpenDescriptor(), path));
+    long sizeBytes = dirtyBytes.getAndSet(0);
+scheduler.runOperation(Operation.SYNC, sizeBytes, () -> { if (sizeBytes > PAGE_BYTES) { writeBack(List.of(this)); } Libc.fdatasync(getOpenDescriptor(), path); });
   }
 
   @Override
@@ -131,6 +138,7 @@ sealed class LinuxFileHandle implements FileHandle permits MappedFileHandle {
 
   @Override
   public void truncate(long sizeBytes) throws IOException {
+    closeDurableWriter();
     Libc.ftruncate(getOpenDescriptor(), sizeBytes, path);
   }
 
@@ -141,20 +149,26 @@ sealed class LinuxFileHandle implements FileHandle permits MappedFileHandle {
       try {
         Libc.close(openDescriptor, path);
       } finally {
-        if (commitDescriptor != CLOSED) {
-          Libc.close(commitDescriptor, path);
-        }
+        closeDurableWriter();
       }
     }
   }
 
-  private synchronized int openCommitDescriptor() throws IOException {
-    int openDescriptor = getOpenDescriptor();
-    if (commitDescriptor == CLOSED) {
-      // The file may have been renamed.
-      commitDescriptor = Libc.open(Path.of("/proc/self/fd/" + openDescriptor), Libc.O_RDWR);
+  private synchronized DurableWriter openDurableWriter() throws IOException {
+    DurableWriter writer = durableWriter;
+    if (writer == null) {
+      writer = DurableWriter.open(getOpenDescriptor(), path, scheduler);
+      durableWriter = writer;
     }
-    return commitDescriptor;
+    return writer;
+  }
+
+  private synchronized void closeDurableWriter() throws IOException {
+    DurableWriter writer = durableWriter;
+    durableWriter = null;
+    if (writer != null) {
+      writer.close();
+    }
   }
 
   private void readFully(MemorySegment target, long offset) throws IOException {
@@ -173,7 +187,8 @@ sealed class LinuxFileHandle implements FileHandle permits MappedFileHandle {
         scheduler.runOperation(
             Operation.WRITE_BACK,
             dirtyBytes.getAndSet(0),
-            () -> Libc.writeBackPages(getOpenDescriptor(), path));
+            () ->
+                writeBack(List.of(this)));
       }
       long length = Math.min(source.byteSize() - start, DiskScheduler.WRITE_BACK_BYTES);
       long firstPage = (offset + start) / PAGE_BYTES;
@@ -183,7 +198,11 @@ sealed class LinuxFileHandle implements FileHandle permits MappedFileHandle {
     }
   }
 
-  final int getOpenDescriptor() throws ClosedChannelException {
+  /** Starts each write-back without waiting, as a group commit does. The block layer's throttle prefers the requests of a call that waits, so they would overtake commits. */
+private static void writeBack(List<LinuxFileHandle> files) throws IOException {
+for (int flags : new int[] {Libc.SYNC_FILE_RANGE_WRITE, Libc.SYNC_FILE_RANGE_WRITE_AND_WAIT}) { for (LinuxFileHandle file : files) { Libc.syncFileRange(file.getOpenDescriptor(), 0, 0, flags, file.path); } } }
+
+final int getOpenDescriptor() throws ClosedChannelException {
     int openDescriptor = descriptor.get();
     if (openDescriptor == CLOSED) {
       throw new ClosedChannelException();

@@ -1,8 +1,12 @@
 package io.purgedb.runtime.linux;
 
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -19,7 +23,50 @@ final class OverwriteSupport {
   /** The attribute of {@code chattr +j}, which new files inherit from their directory. */
   private static final int FS_JOURNAL_DATA_FL = 0x4000;
 
+  // The layouts of struct fiemap and struct fiemap_extent in linux/fiemap.h.
+  private static final long FS_IOC_FIEMAP = 0xC020660BL;
+  private static final int MAP_LENGTH_OFFSET = 8;
+  private static final int MAP_RESULT_COUNT_OFFSET = 20;
+  private static final int MAP_CAPACITY_OFFSET = 24;
+  private static final int MAP_HEADER_BYTES = 32;
+  private static final int EXTENT_LENGTH_OFFSET = 16;
+  private static final int EXTENT_FLAGS_OFFSET = 40;
+  private static final int EXTENT_BYTES = 56;
+  private static final int FIEMAP_EXTENT_LAST = 1;
+  private static final int MAX_EXTENT_COUNT = 1024;
+
   private OverwriteSupport() {}
+
+  static boolean isExt4WithoutDataJournal(Path file) throws IOException {
+    return Files.getFileStore(file).type().equals("ext4") && findLimitation(file) == null;
+  }
+
+  /**
+   * Returns the size of a prefix of the file that has no hole and no unwritten, delayed, shared or
+   * encoded extent. It is 0 if the file system does not report extents.
+   */
+  static long getWrittenPrefixBytes(int descriptor) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment map =
+          arena.allocate(MAP_HEADER_BYTES + MAX_EXTENT_COUNT * EXTENT_BYTES, Long.BYTES);
+      map.set(JAVA_LONG, MAP_LENGTH_OFFSET, Long.MAX_VALUE);
+      map.set(JAVA_INT, MAP_CAPACITY_OFFSET, MAX_EXTENT_COUNT);
+      int extentCount =
+          Libc.tryIoctl(descriptor, FS_IOC_FIEMAP, map)
+              ? map.get(JAVA_INT, MAP_RESULT_COUNT_OFFSET)
+              : 0;
+      long prefixBytes = 0;
+      for (long index = 0; index < extentCount; index++) {
+        MemorySegment extent = map.asSlice(MAP_HEADER_BYTES + index * EXTENT_BYTES);
+        if (extent.get(JAVA_LONG, 0) != prefixBytes
+            || (extent.get(JAVA_INT, EXTENT_FLAGS_OFFSET) & ~FIEMAP_EXTENT_LAST) != 0) {
+          break;
+        }
+        prefixBytes += extent.get(JAVA_LONG, EXTENT_LENGTH_OFFSET);
+      }
+      return prefixBytes;
+    }
+  }
 
   /** Returns why overwriting a file in {@code directory} does not erase it, or null. */
   static @Nullable String findLimitation(Path directory) throws IOException {

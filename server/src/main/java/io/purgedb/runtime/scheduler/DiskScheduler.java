@@ -27,6 +27,8 @@ public final class DiskScheduler {
     READ,
     /** A durable write to a log. */
     COMMIT,
+    /** The flush of the device's cache that completes a group of commits. */
+    FLUSH,
     /** A write-back of dirty pages, without a flush of the device's cache. */
     WRITE_BACK,
     /** A write-back with a flush. */
@@ -63,10 +65,16 @@ public final class DiskScheduler {
     return statistics;
   }
 
-  /** Runs {@code call}, which transfers {@code sizeBytes}, in the class of the calling thread. */
+  /**
+   * Runs {@code call}, which transfers {@code sizeBytes}, in the class of the calling thread.
+   * Commits count as writes.
+   */
   public void runOperation(Operation operation, long sizeBytes, DeviceCall call)
       throws IOException {
-    WorkClass workClass = WorkClass.getCurrent();
+    WorkClass workClass =
+        operation == Operation.COMMIT || operation == Operation.FLUSH
+            ? WorkClass.WRITE
+            : WorkClass.getCurrent();
     boolean needsPermit =
         (operation == Operation.WRITE_BACK || operation == Operation.SYNC)
             && workClass != WorkClass.CONTROL;
@@ -86,7 +94,10 @@ public final class DiskScheduler {
         workClass, operation, sizeBytes, startNanos - arrivalNanos, clock.getAsLong() - startNanos);
   }
 
-  synchronized CompletableFuture<Void> requestPermit(WorkClass workClass, long sizeBytes) {
+  /** Records a commit whose write-back, which began at {@code startNanos}, has finished. */
+public void recordCommit(long sizeBytes, long startNanos) { statistics.recordOperation(WorkClass.WRITE, Operation.COMMIT, sizeBytes, 0, clock.getAsLong() - startNanos); }
+
+synchronized CompletableFuture<Void> requestPermit(WorkClass workClass, long sizeBytes) {
     long startTag = Math.max(currentTag, finishTags[workClass.getIndex()]);
     finishTags[workClass.getIndex()] =
         startTag + (sizeBytes + OPERATION_COST_BYTES) / workClass.weight;

@@ -11,7 +11,6 @@ import io.purgedb.runtime.TaskLimiter;
 import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.storage.StoreConfig;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -32,15 +31,6 @@ public final class Log {
   /** Leaves offload threads for commits, which must not queue behind disk reads. */
   private static final int MAX_RUNNING_READ_COUNT = 32;
 
-  /** The records of one purge. A batch with no more, and no successor, indicates a lone client. */
-  private static final int IDLE_RECORD_COUNT = 2;
-
-  /**
-   * After this many such batches in a row, commits ignore their interval. Independent clients often
-   * cause a single one.
-   */
-  private static final int MIN_IDLE_BATCH_COUNT = 4;
-
   /**
    * Reads of a changing document wait for its commit, so the steps of a commit do not queue behind
    * writes. They still run at the expense of writes.
@@ -55,7 +45,8 @@ public final class Log {
   private final TaskLimiter readLimiter = new TaskLimiter(MAX_RUNNING_READ_COUNT);
   private final byte[] readBuffer = new byte[MAX_CACHED_READ_BYTES];
   private final byte[] scanBuffer = new byte[SCAN_WINDOW_BYTES];
-  private ByteBuffer stagingBuffer = ByteBuffer.allocateDirect(0);
+  private final CommitPacer pacer;
+  private final CommitWriter commitWriter;
   private ByteBuf metadataBuffer = createBuffer();
   private ByteBuf payloadBuffer = createBuffer();
   private Batch openBatch = new Batch();
@@ -64,8 +55,6 @@ public final class Log {
   private long appendedRecordCount;
   private long syncedPosition;
   private long sealedPosition;
-  private long nextCommitNanos;
-  private int idleBatchCount = MIN_IDLE_BATCH_COUNT;
   private boolean isCommitPending;
   private boolean isAwaitingSpace;
   private boolean isSealRequested;
@@ -84,6 +73,8 @@ public final class Log {
     this.files = files;
     this.marker = marker;
     this.config = config;
+    pacer = new CommitPacer(loop, config.commitIntervalNanos());
+    commitWriter = new CommitWriter(loop, files);
     try {
       files.finishRecovery(endPosition);
     } catch (IOException failure) {
@@ -367,8 +358,7 @@ public final class Log {
     }
     isCommitPending = true;
     Runnable commit = () -> loop.runAs(WorkClass.WRITE, this::closeBatch);
-    long delayNanos =
-        idleBatchCount == MIN_IDLE_BATCH_COUNT ? 0 : nextCommitNanos - loop.getNanos();
+    long delayNanos = pacer.planCommit();
     if (delayNanos > 0) {
       loop.schedule(COMMIT_QUEUE_CLASS, delayNanos, commit);
     } else {
@@ -386,7 +376,6 @@ public final class Log {
     openBatch.reset(batch.getEndPosition());
     closedBatch = batch;
     isSealRequested = false;
-    nextCommitNanos = loop.getNanos() + config.commitIntervalNanos();
     isAwaitingSpace = true;
     adjustAllocation();
   }
@@ -409,8 +398,13 @@ public final class Log {
   private void adjustAllocation() {
     if (isAwaitingSpace && closedBatch.getEndPosition() <= files.getAllocatedPosition()) {
       isAwaitingSpace = false;
-      writeClosedBatch();
+      loop.runAs(COMMIT_QUEUE_CLASS, this::writeClosedBatch);
     }
+    // In the class of a commit's steps, the zeros of a segment would bypass the disk queue.
+    loop.runAs(WorkClass.WRITE, this::startAllocationStep);
+  }
+
+  private void startAllocationStep() {
     CompletableFuture<Void> step = files.adjustAllocation(getEndPosition());
     if (step != null) {
       haltOnFailure(step.thenRun(this::adjustAllocation));
@@ -418,35 +412,20 @@ public final class Log {
   }
 
   private void writeClosedBatch() {
-    long position = closedBatch.position;
-    byte[] bytes = closedBatch.buffer.array();
-    int length = closedBatch.buffer.writerIndex();
-    if (stagingBuffer.capacity() < Math.min(length, MAX_RETAINED_BUFFER_BYTES)) {
-      stagingBuffer =
-          ByteBuffer.allocateDirect(
-              (int) Math.min(2L * Integer.highestOneBit(length), MAX_RETAINED_BUFFER_BYTES));
-    }
-    ByteBuffer staging = stagingBuffer;
-    // A sync of the whole file would also wait for the pages that the eraser overwrote in it.
-    LogSegmentFiles.Action write =
-        view -> {
-          WorkClass completionClass = WorkClass.WRITE.makeCurrent();
-          view.writeDurably(position, bytes, length, staging);
-          completionClass.makeCurrent();
-        };
-    Runnable finish = () -> loop.runAs(WorkClass.WRITE, this::finishCommit);
-    loop.runAs(COMMIT_QUEUE_CLASS, () -> haltOnFailure(files.run(write).thenRun(finish)));
+    haltOnFailure(
+        commitWriter
+            .writeBatch(closedBatch, pacer.getFlushNanos())
+            .thenAccept(groupSize -> loop.runAs(WorkClass.WRITE, () -> finishCommit(groupSize))));
   }
 
-  private void finishCommit() {
+  private void finishCommit(int groupSize) {
     if (isFailed) {
       return;
     }
     sealedPosition = closedBatch.position;
     syncedPosition = closedBatch.getEndPosition();
     marker.setSyncedPosition(syncedPosition);
-    boolean isIdle = openBatch.recordCount == 0 && closedBatch.recordCount - 1 <= IDLE_RECORD_COUNT;
-    idleBatchCount = isIdle ? Math.min(idleBatchCount + 1, MIN_IDLE_BATCH_COUNT) : 0;
+    pacer.recordCommit(closedBatch.recordCount - 1, openBatch.recordCount > 0, groupSize);
     while (!closedBatch.waiters.isEmpty()) {
       Batch.Waiter waiter = closedBatch.waiters.remove();
       loop.runAs(waiter.workClass(), () -> waiter.future().complete(null));

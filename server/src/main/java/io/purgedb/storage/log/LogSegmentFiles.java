@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -188,11 +189,15 @@ public final class LogSegmentFiles {
 
   /** Runs {@code task} on another thread. No segment of its view is reused or closed meanwhile. */
   public <T> CompletableFuture<T> call(Task<T> task) {
-    if (isClosed) {
-      return CompletableFuture.failedFuture(createClosedFailure());
-    }
     SegmentView taskView = view;
-    return tasks.trackTask(loop.offload(() -> task.run(taskView)));
+    return startTask(() -> loop.offload(() -> task.run(taskView)));
+  }
+
+  /** Starts asynchronous work. No segment of the current view is reused or closed meanwhile. */
+  <T> CompletableFuture<T> startTask(Supplier<CompletableFuture<T>> task) {
+    return isClosed
+        ? CompletableFuture.failedFuture(createClosedFailure())
+        : tasks.trackTask(task.get());
   }
 
   /** Like {@link #call}, without a result. */

@@ -35,12 +35,19 @@ final class OverwriteFence {
   }
 
   /**
-   * Gives the bytes before {@code position} to a commit. Blocks while zeros are written to them.
+   * Gives the bytes before {@code position} to a commit. Returns false while zeros are still being
+   * written to them.
    */
-  synchronized void reserveForCommit(long position) throws InterruptedIOException {
+  synchronized boolean tryReserveForCommit(long position) {
     reusedPosition = Math.max(reusedPosition, position);
+    return runningWritePositions.isEmpty()
+        || runningWritePositions.longStream().noneMatch(each -> each < position);
+  }
+
+  /** Blocks until {@link #tryReserveForCommit} succeeds. */
+  synchronized void reserveForCommit(long position) throws InterruptedIOException {
     try {
-      while (runningWritePositions.longStream().anyMatch(each -> each < position)) {
+      while (!tryReserveForCommit(position)) {
         wait();
       }
     } catch (InterruptedException _) {

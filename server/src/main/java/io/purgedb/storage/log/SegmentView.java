@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable list of segments, addressed by log position. Thread-safe. A range that no segment
@@ -135,6 +136,17 @@ public final class SegmentView {
   /** Returns the file offset of {@code position} in the segment that holds it. */
   long getFileOffset(long position) {
     return segments.get(findIndex(position)).toOffset(position);
+  }
+
+  /** Returns the segment to which a commit may write the whole range without waiting, or null. */
+  @Nullable LogSegment tryReserveForCommit(long position, int length) {
+    LogSegment segment = segments.get(findIndex(position));
+    long endPosition = position + length;
+    return endPosition <= segment.getEndPosition()
+            && (!segment.isReused()
+                || fence.tryReserveForCommit(segment.toFormerPosition(endPosition)))
+        ? segment
+        : null;
   }
 
   /** Writes and syncs the start of {@code source}, through the direct buffer {@code staging}. */

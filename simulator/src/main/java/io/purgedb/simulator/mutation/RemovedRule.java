@@ -46,7 +46,8 @@ public enum RemovedRule {
           "links.forEach(each -> each.isSyncRequired = false);")),
   FSYNC_BEFORE_ACKNOWLEDGEMENT(
       "DiskFaultTest#powerLossOfAllNodesRightAfterTheResponseLosesNothing",
-      new Patch("storage/log/SegmentView", "file().writeDurably(", "file().write(")),
+      new Patch("storage/log/SegmentView", "file().writeDurably(", "file().write("),
+      new Patch("runtime/io/FileHandle", "writeDurably(source, offset)", "write(source, offset)")),
   INCARNATION_VOTES(
       "DiskFaultTest#acknowledgementFromASinceLostDiskDoesNotCount",
       new Patch(

@@ -1,0 +1,119 @@
+package io.purgedb.runtime.linux;
+
+import io.purgedb.runtime.scheduler.DiskScheduler;
+import io.purgedb.runtime.scheduler.DiskScheduler.Operation;
+import java.io.Closeable;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The durable writes to one file. Linux reports a failed write-back once to each open file
+ * description, so they have their own, or a concurrent sync could consume their error.
+ */
+final class DurableWriter implements Closeable {
+  private final Path path;
+  private final DiskScheduler scheduler;
+  private final int descriptor;
+
+  /** The size of the prefix of the file whose writes may join {@link #queue}. */
+  private long overwritableBytes;
+
+  private @Nullable CommitQueue queue;
+
+  private DurableWriter(int descriptor, Path path, DiskScheduler scheduler) {
+    this.descriptor = descriptor;
+    this.path = path;
+    this.scheduler = scheduler;
+  }
+
+  /** Opens the file of {@code openDescriptor} again, which may no longer be at {@code path}. */
+  static DurableWriter open(int openDescriptor, Path path, DiskScheduler scheduler)
+      throws IOException {
+    DurableWriter writer =
+        new DurableWriter(
+            Libc.open(getDescriptorPath(openDescriptor), Libc.O_RDWR), path, scheduler);
+    try {
+      writer.enableGroupCommit();
+      return writer;
+    } catch (IOException failure) {
+      writer.close();
+      throw failure;
+    }
+  }
+
+  /**
+   * Enables {@link #trySubmitWrite} where an overwrite needs no metadata to be read back, so that
+   * the sync of another file completes it: on ext4 without data journaling, in blocks that were
+   * written before. A restored file may have holes. Blocks.
+   */
+  private void enableGroupCommit() throws IOException {
+    Path file = getDescriptorPath(descriptor);
+    if (OverwriteSupport.isExt4WithoutDataJournal(file)) {
+      long writtenBytes = OverwriteSupport.getWrittenPrefixBytes(descriptor);
+      // The extents that were reported may not be durable yet.
+      Libc.fdatasync(descriptor, path);
+      overwritableBytes = Math.min(writtenBytes, Libc.getSize(descriptor, path));
+      queue = CommitQueue.getForDevice((Long) Files.getAttribute(file, "unix:dev"));
+    }
+  }
+
+  /** Writes and syncs {@code source} by itself. Blocks. */
+  void writeAndSync(MemorySegment source, long offset) throws IOException {
+    scheduler.runOperation(
+        Operation.COMMIT,
+        source.byteSize(),
+        () -> {
+          for (long start = 0; start < source.byteSize(); ) {
+            start += Libc.pwriteAndSync(descriptor, source.asSlice(start), offset + start, path);
+          }
+        });
+  }
+
+  /** Calls {@link CommitQueue#submitCommit}, or returns null if the range needs its own sync. */
+  @Nullable CompletableFuture<Integer> trySubmitWrite(
+      MemorySegment source, long offset, long flushNanos) {
+    return queue == null || offset + source.byteSize() > overwritableBytes
+        ? null
+        : queue.submitCommit(new Overwrite(source, offset), flushNanos);
+  }
+
+  private final class Overwrite implements CommitQueue.Commit {
+    private final MemorySegment source;
+    private final long offset; private final long startNanos = System.nanoTime();
+
+    Overwrite(MemorySegment source, long offset) {
+      this.source = source;
+      this.offset = offset;
+    }
+
+    @Override
+    public void startWriteBack() throws IOException {
+      for (long start = 0; start < source.byteSize(); ) {
+        start += Libc.pwrite(descriptor, source.asSlice(start), offset + start, path);
+      }
+      Libc.syncFileRange(descriptor, offset, source.byteSize(), Libc.SYNC_FILE_RANGE_WRITE, path);
+    }
+
+    @Override
+    public void awaitWriteBack() throws IOException { Libc.syncFileRange(descriptor, offset, source.byteSize(), Libc.SYNC_FILE_RANGE_WRITE_AND_WAIT, path); scheduler.recordCommit(source.byteSize(), startNanos);
+    }
+
+    @Override
+    public void flushDevice() throws IOException {
+      scheduler.runOperation(Operation.FLUSH, 0, () -> Libc.fdatasync(descriptor, path));
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    Libc.close(descriptor, path);
+  }
+
+  private static Path getDescriptorPath(int descriptor) {
+    return Path.of("/proc/self/fd/" + descriptor);
+  }
+}

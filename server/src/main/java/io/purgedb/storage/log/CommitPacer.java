@@ -1,0 +1,104 @@
+package io.purgedb.storage.log;
+
+import io.purgedb.runtime.EventLoop;
+import io.purgedb.runtime.scheduler.WorkClass;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Decides when a log commits. A lone write commits at once. Under load, commits start at multiples
+ * of an interval on the node's clock, so that those of all workers share one flush. The interval
+ * grows on a saturated loop, whose requests wait longer for the CPU than for a commit.
+ */
+final class CommitPacer {
+  /** The records of one purge. A batch with no more, and no successor, indicates a lone client. */
+  private static final int IDLE_RECORD_COUNT = 2;
+
+  /**
+   * After this many such batches in a row, commits ignore their interval. Independent clients often
+   * cause a single one.
+   */
+  private static final int MIN_IDLE_BATCH_COUNT = 4;
+
+  /** A flush for this many logs shows a node under load, however few records each one has. */
+  private static final int MIN_LOADED_GROUP_SIZE = 3;
+
+  /**
+   * A flush waits for this fraction of the interval, because a busy loop starts its commit late.
+   */
+  private static final int FLUSH_DELAY_DIVISOR = 4;
+
+  private static final long MAX_GROWN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final int AVERAGE_SAMPLE_COUNT = 8;
+
+  private final EventLoop loop;
+  private final long minIntervalNanos;
+  private long lastStartNanos;
+  private long flushNanos;
+  private long averageQueueDelayNanos;
+  private int idleBatchCount = MIN_IDLE_BATCH_COUNT;
+  private boolean isNodeLoaded;
+  private boolean isProbeQueued;
+
+  CommitPacer(EventLoop loop, long minIntervalNanos) {
+    this.loop = loop;
+    this.minIntervalNanos = minIntervalNanos;
+  }
+
+  /** Sets the time of the next commit, and returns the delay until then. */
+  long planCommit() {
+    long nowNanos = loop.getNanos();
+    long intervalNanos = computeIntervalNanos();
+    if (intervalNanos == 0
+        || idleBatchCount == MIN_IDLE_BATCH_COUNT
+        || (!isNodeLoaded && nowNanos - lastStartNanos >= 2 * intervalNanos)) {
+      lastStartNanos = nowNanos;
+      flushNanos = nowNanos;
+      return 0;
+    }
+    long flushDelayNanos = intervalNanos / FLUSH_DELAY_DIVISOR;
+    // The current interval counts while its flush is still ahead, unless the log has used it.
+    long earliestNanos = Math.max(lastStartNanos + 1, nowNanos - flushDelayNanos / 2);
+    lastStartNanos = Math.ceilDiv(earliestNanos, intervalNanos) * intervalNanos;
+    flushNanos = lastStartNanos + flushDelayNanos;
+    return Math.max(0, lastStartNanos - nowNanos);
+  }
+
+  /** Returns the time until which the flush of the planned commit may wait for other logs. */
+  long getFlushNanos() {
+    return flushNanos;
+  }
+
+  /**
+   * Records a finished commit.
+   *
+   * @param hasSuccessor whether records were appended while it ran
+   * @param groupSize the number of commits that shared its flush
+   */
+  void recordCommit(int recordCount, boolean hasSuccessor, int groupSize) {
+    isNodeLoaded = groupSize >= MIN_LOADED_GROUP_SIZE;
+    boolean isIdle = !isNodeLoaded && !hasSuccessor && recordCount <= IDLE_RECORD_COUNT;
+    idleBatchCount = isIdle ? Math.min(idleBatchCount + 1, MIN_IDLE_BATCH_COUNT) : 0;
+    if (!isProbeQueued) {
+      isProbeQueued = true;
+      long queuedNanos = loop.getNanos();
+      loop.executeRequest(WorkClass.WRITE, () -> recordQueueDelay(loop.getNanos() - queuedNanos));
+    }
+  }
+
+  private void recordQueueDelay(long delayNanos) {
+    isProbeQueued = false;
+    averageQueueDelayNanos +=
+        (Math.min(delayNanos, MAX_GROWN_INTERVAL_NANOS) - averageQueueDelayNanos)
+            / AVERAGE_SAMPLE_COUNT;
+  }
+
+  /**
+   * Doubles the interval while the average wait for a commit, which is half of it, stays below that
+   * for the CPU. The commits of logs with different intervals therefore still coincide.
+   */
+  private long computeIntervalNanos() {
+    long limitNanos = Math.min(2 * averageQueueDelayNanos, MAX_GROWN_INTERVAL_NANOS);
+    return minIntervalNanos
+        * Long.highestOneBit(Math.max(1, limitNanos / Math.max(1, minIntervalNanos)));
+  }
+}
