@@ -81,7 +81,10 @@ final class DurableWriter implements Closeable {
         : queue.submitCommit(new Overwrite(source, offset), flushNanos);
   }
 
-  private final class Overwrite implements CommitQueue.Commit {
+  /** Returns whether a sync of {@code other} completes any write-back of this file. */
+boolean isFlushedBy(DurableWriter other) throws IOException { return queue != null && queue.equals(other.queue) && Libc.getSize(descriptor, path) <= overwritableBytes; }
+
+private final class Overwrite implements CommitQueue.Commit {
     private final MemorySegment source;
     private final long offset; private final long startNanos = System.nanoTime();
 

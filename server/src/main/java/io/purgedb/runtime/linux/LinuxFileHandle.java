@@ -1,5 +1,6 @@
 package io.purgedb.runtime.linux;
 
+import java.util.ArrayList;
 import java.util.List;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.io.FileHandle;
@@ -121,12 +122,21 @@ sealed class LinuxFileHandle implements FileHandle permits MappedFileHandle {
 
   @Override
   public void sync() throws IOException {
-    long sizeBytes = dirtyBytes.getAndSet(0);
-scheduler.runOperation(Operation.SYNC, sizeBytes, () -> { if (sizeBytes > PAGE_BYTES) { writeBack(List.of(this)); } Libc.fdatasync(getOpenDescriptor(), path); });
+    syncWith(List.of());
   }
 
-  @Override
-  public void syncAndDropCache() throws IOException {
+  @Override public void syncWith(List<FileHandle> others) throws IOException {
+List<LinuxFileHandle> group = new ArrayList<>();
+long groupBytes = 0;
+for (FileHandle other : others) {
+if (other instanceof LinuxFileHandle file && file.openDurableWriter().isFlushedBy(openDurableWriter())) { group.add(file); groupBytes += file.dirtyBytes.getAndSet(0); } else { other.sync(); }
+if (groupBytes >= DiskScheduler.WRITE_BACK_BYTES) { scheduler.runOperation(Operation.WRITE_BACK, groupBytes, () -> writeBack(group)); group.clear(); groupBytes = 0; }
+}
+group.add(this);
+scheduler.runOperation(Operation.SYNC, groupBytes + dirtyBytes.getAndSet(0), () -> { writeBack(group); Libc.fdatasync(getOpenDescriptor(), path); });
+}
+
+@Override public void syncAndDropCache() throws IOException {
     sync();
     Libc.dropCleanPages(getOpenDescriptor(), path);
   }

@@ -37,7 +37,7 @@ final class LogSegmentBuilder {
   }
 
   /**
-   * Writes and syncs up to {@code sizeBytes} of zeros. A failure leaves no file behind. Blocks.
+   * Writes up to {@code sizeBytes} of zeros. A failure leaves no file behind. Blocks.
    *
    * @return the durable segment for {@code basePosition}, or null if more steps are needed
    */
@@ -57,12 +57,12 @@ final class LogSegmentBuilder {
         endBytes -= (FileHeader.SIZE_BYTES + endBytes) % LogSegment.ZEROS_PER_WRITE_BYTES;
       }
       segment.writeZeros(basePosition + filledBytes, basePosition + endBytes);
-      file.sync();
+      
       filledBytes = endBytes;
       if (filledBytes < capacityBytes) {
         return null;
       }
-      fileSystem.rename(temporaryPath, segment.getPath(directory));
+      file.sync(); fileSystem.rename(temporaryPath, segment.getPath(directory));
     } catch (IOException failure) {
       deleteFile();
       throw failure;

@@ -1,5 +1,7 @@
 package io.purgedb.storage.log;
 
+import java.util.stream.Stream;
+import io.purgedb.runtime.io.FileHandle;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -60,11 +62,7 @@ public final class SegmentView {
     }
 
     public void sync() throws IOException {
-      for (int index = dirtyIndexes.nextSetBit(0);
-          index >= 0;
-          index = dirtyIndexes.nextSetBit(index + 1)) {
-        segments.get(index).file().sync();
-      }
+      syncSegments(dirtyIndexes.stream().mapToObj(segments::get));
       dirtyIndexes.clear();
     }
   }
@@ -105,12 +103,9 @@ public final class SegmentView {
    * that has left the view was wiped or reused as a whole.
    */
   public void syncWrites(List<Writer> writers) throws IOException {
-    for (LogSegment segment : segments) {
-      if (writers.stream().anyMatch(writer -> writer.hasWritten(segment))) {
-        segment.file().sync();
-      }
-    }
-  }
+    syncSegments(segments.stream().filter(segment -> writers.stream().anyMatch(writer -> writer.hasWritten(segment)))); }
+
+private static void syncSegments(Stream<LogSegment> dirtySegments) throws IOException { List<FileHandle> files = dirtySegments.map(LogSegment::file).toList(); if (!files.isEmpty()) { files.getFirst().syncWith(files.subList(1, files.size())); } }
 
   /**
    * Returns the position from which records may remain in the files. It only grows, and may lie
