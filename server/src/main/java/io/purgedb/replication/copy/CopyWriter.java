@@ -154,21 +154,19 @@ public final class CopyWriter {
       // The proposal of a repeated purge only confirms the state.
       return;
     }
-    put(copy, synced, next, id);
+    DocumentKey key = synced.key();
     if (!synced.leaves().isEmpty()) {
-      DocumentKey key = synced.key();
       copy.syncedStates.put(key, synced);
-      // Waiters complete in order, so this one runs before any acknowledgement of the edit.
-      copy.store.awaitSync(key).whenComplete((_, _) -> copy.syncedStates.remove(key));
     }
+    put(copy, synced, next, id, () -> copy.syncedStates.remove(key));
   }
 
   /** Replaces {@code previous}, the current state, by {@code next}, whose chunks the copy holds. */
-  private void put(ShardCopy copy, Document previous, Document next, byte[] id) {
+  private void put(ShardCopy copy, Document previous, Document next, byte[] id, Runnable onSync) {
     recordFormerState(copy, previous);
     // Chunks go first, so that an eraser that has passed the purge record has erased them too.
     copy.chunks.handleOwnerChange(previous, next, clock);
-    copy.unsyncedChanges.putDocument(previous, next, id.length > 0 ? id : previous.id());
+    copy.unsyncedChanges.putDocument(previous, next, id.length > 0 ? id : previous.id(), onSync);
   }
 
   /**
@@ -211,7 +209,7 @@ public final class CopyWriter {
                 }
                 // The merge may be a recovery's, before which the synced state was not current.
                 copy.syncedStates.remove(previous.key());
-                put(copy, previous, merged, id);
+                put(copy, previous, merged, id, () -> {});
               }
               return CompletableFuture.completedFuture(previous);
             });

@@ -5,18 +5,13 @@ import io.purgedb.storage.ShardStore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /** Stores every change of one copy, and remembers what it replaced until it is synced. */
 public final class UnsyncedChanges {
   /** The sequences are those of the copy before the change. */
   private record Change(
-      CompletableFuture<Void> sync,
-      long updateSequence,
-      long purgeSequence,
-      SyncedState.ReplacedState replaced) {}
+      long updateSequence, long purgeSequence, SyncedState.ReplacedState replaced) {}
 
   private final ShardStore store;
   private final Runnable changeListener;
@@ -29,7 +24,11 @@ public final class UnsyncedChanges {
 
   /** Calls {@link ShardStore#put}. */
   void putDocument(Document previous, Document next, byte @Nullable [] id) {
-    removeSyncedChanges();
+    putDocument(previous, next, id, () -> {});
+  }
+
+  /** Waiters complete in order, so {@code onSync} runs before any acknowledgement of the change. */
+  void putDocument(Document previous, Document next, byte @Nullable [] id, Runnable onSync) {
     long updateSequence = store.getUpdateSequence();
     long purgeSequence = store.getPurgeLog().getSequence();
     int ordinal = store.findOrdinal(next.key());
@@ -39,12 +38,19 @@ public final class UnsyncedChanges {
             ordinal < 0 ? store.getColdSequence() : store.getUpdateSequence(ordinal),
             previous.computeDigest());
     store.put(previous, next, id);
-    changes.add(new Change(store.awaitSync(), updateSequence, purgeSequence, replaced));
+    changes.add(new Change(updateSequence, purgeSequence, replaced));
+    store
+        .awaitSync()
+        .thenRun(
+            () -> {
+              changes.removeFirst();
+              onSync.run();
+            });
     changeListener.run();
   }
 
   public SyncedState getSyncedState() {
-    removeSyncedChanges();
+
     Change first = changes.peek();
     if (first == null) {
       return new SyncedState(
@@ -58,11 +64,5 @@ public final class UnsyncedChanges {
       }
     }
     return new SyncedState(first.updateSequence, first.purgeSequence, replacedStates);
-  }
-
-  private void removeSyncedChanges() {
-    while (!changes.isEmpty() && changes.getFirst().sync.state() == Future.State.SUCCESS) {
-      changes.removeFirst();
-    }
   }
 }

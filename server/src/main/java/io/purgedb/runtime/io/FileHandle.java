@@ -1,10 +1,10 @@
 package io.purgedb.runtime.io;
 
-import java.util.List;
 import io.purgedb.runtime.EventLoop;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -51,8 +51,15 @@ public interface FileHandle extends Closeable {
   /** Makes the content and size durable (fdatasync). Blocks. */
   void sync() throws IOException;
 
-/** Syncs this file and {@code others}, with one flush of the device where that suffices. Blocks. */
-default void syncWith(List<FileHandle> others) throws IOException { sync(); for (FileHandle other : others) { other.sync(); } }
+  /**
+   * Syncs this file and {@code others}, with one flush of the device where that suffices. Blocks.
+   */
+  default void syncWith(List<FileHandle> others) throws IOException {
+    sync();
+    for (FileHandle other : others) {
+      other.sync();
+    }
+  }
 
   /**
    * Syncs the file and drops it from the page cache, so that reads return what the device holds.

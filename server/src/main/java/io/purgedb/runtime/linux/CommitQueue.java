@@ -103,7 +103,7 @@ final class CommitQueue {
       startedCount = group.size();
       startWriteBacks(group);
       awaitFlushTime();
-      
+
     } finally {
       takeArrivals(group, /* closesGroup= */ true);
     }

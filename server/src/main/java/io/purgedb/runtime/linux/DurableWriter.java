@@ -82,11 +82,16 @@ final class DurableWriter implements Closeable {
   }
 
   /** Returns whether a sync of {@code other} completes any write-back of this file. */
-boolean isFlushedBy(DurableWriter other) throws IOException { return queue != null && queue.equals(other.queue) && Libc.getSize(descriptor, path) <= overwritableBytes; }
+  boolean isFlushedBy(DurableWriter other) throws IOException {
+    return queue != null
+        && queue.equals(other.queue)
+        && Libc.getSize(descriptor, path) <= overwritableBytes;
+  }
 
-private final class Overwrite implements CommitQueue.Commit {
+  private final class Overwrite implements CommitQueue.Commit {
     private final MemorySegment source;
-    private final long offset; private final long startNanos = System.nanoTime();
+    private final long offset;
+    private final long startNanos = System.nanoTime();
 
     Overwrite(MemorySegment source, long offset) {
       this.source = source;
@@ -102,7 +107,10 @@ private final class Overwrite implements CommitQueue.Commit {
     }
 
     @Override
-    public void awaitWriteBack() throws IOException { Libc.syncFileRange(descriptor, offset, source.byteSize(), Libc.SYNC_FILE_RANGE_WRITE_AND_WAIT, path); scheduler.recordCommit(source.byteSize(), startNanos);
+    public void awaitWriteBack() throws IOException {
+      Libc.syncFileRange(
+          descriptor, offset, source.byteSize(), Libc.SYNC_FILE_RANGE_WRITE_AND_WAIT, path);
+      scheduler.recordCommit(source.byteSize(), startNanos);
     }
 
     @Override

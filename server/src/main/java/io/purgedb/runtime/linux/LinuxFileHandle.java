@@ -1,7 +1,5 @@
 package io.purgedb.runtime.linux;
 
-import java.util.ArrayList;
-import java.util.List;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.io.FileHandle;
 import io.purgedb.runtime.scheduler.DiskScheduler;
@@ -15,6 +13,8 @@ import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -125,18 +125,36 @@ sealed class LinuxFileHandle implements FileHandle permits MappedFileHandle {
     syncWith(List.of());
   }
 
-  @Override public void syncWith(List<FileHandle> others) throws IOException {
-List<LinuxFileHandle> group = new ArrayList<>();
-long groupBytes = 0;
-for (FileHandle other : others) {
-if (other instanceof LinuxFileHandle file && file.openDurableWriter().isFlushedBy(openDurableWriter())) { group.add(file); groupBytes += file.dirtyBytes.getAndSet(0); } else { other.sync(); }
-if (groupBytes >= DiskScheduler.WRITE_BACK_BYTES) { scheduler.runOperation(Operation.WRITE_BACK, groupBytes, () -> writeBack(group)); group.clear(); groupBytes = 0; }
-}
-group.add(this);
-scheduler.runOperation(Operation.SYNC, groupBytes + dirtyBytes.getAndSet(0), () -> { writeBack(group); Libc.fdatasync(getOpenDescriptor(), path); });
-}
+  @Override
+  public void syncWith(List<FileHandle> others) throws IOException {
+    List<LinuxFileHandle> group = new ArrayList<>();
+    long groupBytes = 0;
+    for (FileHandle other : others) {
+      if (other instanceof LinuxFileHandle file
+          && file.openDurableWriter().isFlushedBy(openDurableWriter())) {
+        group.add(file);
+        groupBytes += file.dirtyBytes.getAndSet(0);
+      } else {
+        other.sync();
+      }
+      if (groupBytes >= DiskScheduler.WRITE_BACK_BYTES) {
+        scheduler.runOperation(Operation.WRITE_BACK, groupBytes, () -> writeBack(group));
+        group.clear();
+        groupBytes = 0;
+      }
+    }
+    group.add(this);
+    scheduler.runOperation(
+        Operation.SYNC,
+        groupBytes + dirtyBytes.getAndSet(0),
+        () -> {
+          writeBack(group);
+          Libc.fdatasync(getOpenDescriptor(), path);
+        });
+  }
 
-@Override public void syncAndDropCache() throws IOException {
+  @Override
+  public void syncAndDropCache() throws IOException {
     sync();
     Libc.dropCleanPages(getOpenDescriptor(), path);
   }
@@ -195,10 +213,7 @@ scheduler.runOperation(Operation.SYNC, groupBytes + dirtyBytes.getAndSet(0), () 
     for (long start = 0; start < source.byteSize(); ) {
       if (dirtyBytes.get() >= DiskScheduler.WRITE_BACK_BYTES) {
         scheduler.runOperation(
-            Operation.WRITE_BACK,
-            dirtyBytes.getAndSet(0),
-            () ->
-                writeBack(List.of(this)));
+            Operation.WRITE_BACK, dirtyBytes.getAndSet(0), () -> writeBack(List.of(this)));
       }
       long length = Math.min(source.byteSize() - start, DiskScheduler.WRITE_BACK_BYTES);
       long firstPage = (offset + start) / PAGE_BYTES;
@@ -208,11 +223,19 @@ scheduler.runOperation(Operation.SYNC, groupBytes + dirtyBytes.getAndSet(0), () 
     }
   }
 
-  /** Starts each write-back without waiting, as a group commit does. The block layer's throttle prefers the requests of a call that waits, so they would overtake commits. */
-private static void writeBack(List<LinuxFileHandle> files) throws IOException {
-for (int flags : new int[] {Libc.SYNC_FILE_RANGE_WRITE, Libc.SYNC_FILE_RANGE_WRITE_AND_WAIT}) { for (LinuxFileHandle file : files) { Libc.syncFileRange(file.getOpenDescriptor(), 0, 0, flags, file.path); } } }
+  /**
+   * Starts each write-back without waiting, as a group commit does. The block layer's throttle
+   * prefers the requests of a call that waits, so they would overtake commits.
+   */
+  private static void writeBack(List<LinuxFileHandle> files) throws IOException {
+    for (int flags : new int[] {Libc.SYNC_FILE_RANGE_WRITE, Libc.SYNC_FILE_RANGE_WRITE_AND_WAIT}) {
+      for (LinuxFileHandle file : files) {
+        Libc.syncFileRange(file.getOpenDescriptor(), 0, 0, flags, file.path);
+      }
+    }
+  }
 
-final int getOpenDescriptor() throws ClosedChannelException {
+  final int getOpenDescriptor() throws ClosedChannelException {
     int openDescriptor = descriptor.get();
     if (openDescriptor == CLOSED) {
       throw new ClosedChannelException();

@@ -95,9 +95,12 @@ public final class DiskScheduler {
   }
 
   /** Records a commit whose write-back, which began at {@code startNanos}, has finished. */
-public void recordCommit(long sizeBytes, long startNanos) { statistics.recordOperation(WorkClass.WRITE, Operation.COMMIT, sizeBytes, 0, clock.getAsLong() - startNanos); }
+  public void recordCommit(long sizeBytes, long startNanos) {
+    statistics.recordOperation(
+        WorkClass.WRITE, Operation.COMMIT, sizeBytes, 0, clock.getAsLong() - startNanos);
+  }
 
-synchronized CompletableFuture<Void> requestPermit(WorkClass workClass, long sizeBytes) {
+  synchronized CompletableFuture<Void> requestPermit(WorkClass workClass, long sizeBytes) {
     long startTag = Math.max(currentTag, finishTags[workClass.getIndex()]);
     finishTags[workClass.getIndex()] =
         startTag + (sizeBytes + OPERATION_COST_BYTES) / workClass.weight;

@@ -25,6 +25,14 @@ final class Batch {
     recordCount = 0;
   }
 
+  /** Completes the first waiter, and those of its class that follow it directly. */
+  void completeWaitersOfFirstClass() {
+    WorkClass workClass = waiters.element().workClass();
+    while (!waiters.isEmpty() && waiters.element().workClass() == workClass) {
+      waiters.remove().future().complete(null);
+    }
+  }
+
   CompletableFuture<Void> addWaiter() {
     CompletableFuture<Void> waiter = new CompletableFuture<>();
     waiters.add(new Waiter(WorkClass.getCurrent(), waiter));

@@ -427,8 +427,8 @@ public final class Log {
     marker.setSyncedPosition(syncedPosition);
     pacer.recordCommit(closedBatch.recordCount - 1, openBatch.recordCount > 0, groupSize);
     while (!closedBatch.waiters.isEmpty()) {
-      Batch.Waiter waiter = closedBatch.waiters.remove();
-      loop.runAs(waiter.workClass(), () -> waiter.future().complete(null));
+      loop.runAs(
+          closedBatch.waiters.element().workClass(), closedBatch::completeWaitersOfFirstClass);
     }
     isCommitPending = false;
     scheduleCommit();

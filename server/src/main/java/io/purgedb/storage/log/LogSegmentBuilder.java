@@ -57,12 +57,13 @@ final class LogSegmentBuilder {
         endBytes -= (FileHeader.SIZE_BYTES + endBytes) % LogSegment.ZEROS_PER_WRITE_BYTES;
       }
       segment.writeZeros(basePosition + filledBytes, basePosition + endBytes);
-      
+
       filledBytes = endBytes;
       if (filledBytes < capacityBytes) {
         return null;
       }
-      file.sync(); fileSystem.rename(temporaryPath, segment.getPath(directory));
+      file.sync();
+      fileSystem.rename(temporaryPath, segment.getPath(directory));
     } catch (IOException failure) {
       deleteFile();
       throw failure;

@@ -1,12 +1,12 @@
 package io.purgedb.storage.log;
 
-import java.util.stream.Stream;
 import io.purgedb.runtime.io.FileHandle;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -103,9 +103,17 @@ public final class SegmentView {
    * that has left the view was wiped or reused as a whole.
    */
   public void syncWrites(List<Writer> writers) throws IOException {
-    syncSegments(segments.stream().filter(segment -> writers.stream().anyMatch(writer -> writer.hasWritten(segment)))); }
+    syncSegments(
+        segments.stream()
+            .filter(segment -> writers.stream().anyMatch(writer -> writer.hasWritten(segment))));
+  }
 
-private static void syncSegments(Stream<LogSegment> dirtySegments) throws IOException { List<FileHandle> files = dirtySegments.map(LogSegment::file).toList(); if (!files.isEmpty()) { files.getFirst().syncWith(files.subList(1, files.size())); } }
+  private static void syncSegments(Stream<LogSegment> dirtySegments) throws IOException {
+    List<FileHandle> files = dirtySegments.map(LogSegment::file).toList();
+    if (!files.isEmpty()) {
+      files.getFirst().syncWith(files.subList(1, files.size()));
+    }
+  }
 
   /**
    * Returns the position from which records may remain in the files. It only grows, and may lie

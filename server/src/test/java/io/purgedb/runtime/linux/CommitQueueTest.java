@@ -64,11 +64,24 @@ class CommitQueueTest {
   private CompletableFuture<Integer> submitCommit(String name, long flushDelayNanos) {
     CommitQueue.Commit commit =
         new CommitQueue.Commit() {
-          @Override public void startWriteBack() throws IOException { runStep("start " + name); }
-          @Override public void awaitWriteBack() throws IOException { runStep("await " + name); }
-          @Override public void flushDevice() throws IOException { runStep("flush " + name); }
+          @Override
+          public void startWriteBack() throws IOException {
+            runStep("start " + name);
+          }
+
+          @Override
+          public void awaitWriteBack() throws IOException {
+            runStep("await " + name);
+          }
+
+          @Override
+          public void flushDevice() throws IOException {
+            runStep("flush " + name);
+          }
         };
-    return queue.submitCommit(commit, System.nanoTime() + flushDelayNanos).whenComplete((_, _) -> steps.add("done " + name));
+    return queue
+        .submitCommit(commit, System.nanoTime() + flushDelayNanos)
+        .whenComplete((_, _) -> steps.add("done " + name));
   }
 
   private void runStep(String step) throws IOException {

@@ -30,7 +30,9 @@ class DurableWriterTest {
         for (long offset : new long[] {RANGE_BYTES - 1, RANGE_BYTES, 3 * RANGE_BYTES}) {
           assertThat(writer.trySubmitWrite(source, offset, System.nanoTime())).isNull();
         }
-        assertThat(writer.isFlushedBy(writer)).isFalse(); assumeTrue( OverwriteSupport.isExt4WithoutDataJournal(path)
+        assertThat(writer.isFlushedBy(writer)).isFalse();
+        assumeTrue(
+            OverwriteSupport.isExt4WithoutDataJournal(path)
                 && OverwriteSupport.getWrittenPrefixBytes(file.getOpenDescriptor()) > 0);
         assertThat(writer.trySubmitWrite(source, 4096, System.nanoTime()).join()).isPositive();
         assertThat(Arrays.copyOfRange(Files.readAllBytes(path), 4096, 8192)).containsOnly(7);

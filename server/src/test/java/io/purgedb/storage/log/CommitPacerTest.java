@@ -30,7 +30,8 @@ class CommitPacerTest {
       pacer.recordCommit(1, false, 3);
       scheduler.runFor(Duration.ofNanos(7_300_001));
       pacer.planCommit();
-      assertThat(Math.floorMod(pacer.getFlushNanos(), INTERVAL_NANOS)).isEqualTo(INTERVAL_NANOS / 4);
+      assertThat(Math.floorMod(pacer.getFlushNanos(), INTERVAL_NANOS))
+          .isEqualTo(INTERVAL_NANOS / 4);
     }
   }
 
