@@ -12,6 +12,11 @@ public final class Bitmaps {
     return (words[index >>> 6] >>> index & 1) != 0;
   }
 
+  /** Tests a bit of the little-endian bitmap that starts at {@code offset}. */
+  public static boolean isSet(byte[] bytes, int offset, int index) {
+    return (bytes[offset + (index >>> 3)] >>> (index & 7) & 1) != 0;
+  }
+
   public static void setBit(long[] words, int index) {
     words[index >>> 6] |= 1L << index;
   }

@@ -2,7 +2,6 @@ package io.purgedb.index.postings;
 
 import java.util.Arrays;
 import java.util.function.IntConsumer;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +9,12 @@ import org.jspecify.annotations.Nullable;
  * operations consume their operands.
  */
 public final class DocumentSet {
+  /** A test of a document number that may fail. */
+  @FunctionalInterface
+  public interface MemberTest<E extends Exception> {
+    boolean test(int number) throws E;
+  }
+
   public static final DocumentSet EMPTY = new DocumentSet(new int[0], 0, null);
 
   private final int[] numbers;
@@ -40,7 +45,7 @@ public final class DocumentSet {
   }
 
   /** Tests the members of an array in ascending order. It does not consume this set. */
-  public DocumentSet selectMembers(IntPredicate isSelected) {
+  public <E extends Exception> DocumentSet selectMembers(MemberTest<E> isSelected) throws E {
     int[] selected = new int[size];
     int count = 0;
     for (int index = 0; index < size; index++) {

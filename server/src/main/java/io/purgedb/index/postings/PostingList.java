@@ -2,6 +2,7 @@ package io.purgedb.index.postings;
 
 import io.purgedb.model.Encoding;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Collects the distinct document numbers of one term in any order, and encodes them. A list is
@@ -58,22 +59,50 @@ public final class PostingList {
     count = nextIndex;
   }
 
-  public void encodeTo(ByteBuilder output) {
+  /**
+   * Replaces {@code output} by the list, and {@code pageEntries} by its {@link PageTable}, if any.
+   */
+  public void encodeTo(ByteBuilder output, ByteBuilder pageEntries) {
+    output.size = 0;
+    pageEntries.size = 0;
+    boolean hasPages = PageTable.getPageCount(count, documentCount) > 0;
     if (isBitmap(count, documentCount)) {
-      for (int index = 0; index < count; index++) {
-        Bitmaps.setBit(words, numbers[index]);
-      }
-      for (long word : words) {
-        output.appendLong(word);
-      }
-      Arrays.fill(words, 0);
+      encodeBitmap(output, hasPages ? pageEntries : null);
       return;
     }
     int[] sorted = sorter.sortNumbers(numbers, count);
-    byte[] bytes = output.reserve(count * 5);
-    int position = output.size;
-    int previous = 0;
+    for (int start = 0; start < count; start += PageTable.POSTINGS_PER_PAGE) {
+      int end = Math.min(count, start + PageTable.POSTINGS_PER_PAGE);
+      int pageOffset = output.size;
+      encodeDifferences(sorted, start, end, output);
+      if (hasPages) {
+        PageTable.appendEntry(pageEntries, sorted[end - 1], output, pageOffset);
+      }
+    }
+  }
+
+  private void encodeBitmap(ByteBuilder output, @Nullable ByteBuilder pageEntries) {
     for (int index = 0; index < count; index++) {
+      Bitmaps.setBit(words, numbers[index]);
+    }
+    int pageOffset = 0;
+    for (int index = 0; index < words.length; index++) {
+      output.appendLong(words[index]);
+      if (pageEntries != null
+          && (output.size - pageOffset == PageTable.BITMAP_PAGE_BYTES
+              || index == words.length - 1)) {
+        PageTable.appendEntry(pageEntries, output.size * Byte.SIZE - 1, output, pageOffset);
+        pageOffset = output.size;
+      }
+    }
+    Arrays.fill(words, 0);
+  }
+
+  private static void encodeDifferences(int[] sorted, int start, int end, ByteBuilder output) {
+    byte[] bytes = output.reserve((end - start) * 5);
+    int position = output.size;
+    int previous = start == 0 ? 0 : sorted[start - 1];
+    for (int index = start; index < end; index++) {
       int difference = sorted[index] - previous;
       previous = sorted[index];
       if (difference < 1 << 14) {

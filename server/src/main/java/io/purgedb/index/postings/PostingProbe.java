@@ -1,12 +1,11 @@
 package io.purgedb.index.postings;
 
-import java.util.function.IntPredicate;
 
 /**
  * Tests whether the differences of a {@link PostingList} include some numbers, in ascending order.
  * It skips eight bytes at a time by adding them up.
  */
-public final class PostingProbe implements IntPredicate {
+public final class PostingProbe implements DocumentSet.MemberTest<RuntimeException> {
   private static final long HIGH_BITS = 0x8080808080808080L;
   private static final long EVEN_BYTES = 0x00FF00FF00FF00FFL;
 

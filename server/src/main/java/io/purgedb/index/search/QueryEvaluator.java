@@ -4,7 +4,6 @@ import io.purgedb.index.analysis.Query;
 import io.purgedb.index.analysis.TermQuery;
 import io.purgedb.index.postings.DocumentSet;
 import java.util.List;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Combines the postings of the terms of a {@link Query}. */
@@ -17,17 +16,20 @@ public final class QueryEvaluator<E extends Exception> {
   }
 
   /** A conjunction looks up its later clauses for its candidates only, up to this many. */
-  private static final int MAX_CANDIDATE_COUNT = 1024;
+  private static final int MAX_CANDIDATE_COUNT = 8192;
 
   private final int documentCount;
-  private final IntPredicate isRelevant;
+  private final DocumentSet.MemberTest<RuntimeException> isRelevant;
   private final TermLookup<E> lookup;
 
   /**
    * Evaluates on documents 0 to {@code documentCount}. Results need only be right for those that
    * pass {@code isRelevant}.
    */
-  public QueryEvaluator(int documentCount, IntPredicate isRelevant, TermLookup<E> lookup) {
+  public QueryEvaluator(
+      int documentCount,
+      DocumentSet.MemberTest<RuntimeException> isRelevant,
+      TermLookup<E> lookup) {
     this.documentCount = documentCount;
     this.isRelevant = isRelevant;
     this.lookup = lookup;

@@ -23,6 +23,13 @@ final class CachedRegionReader implements RegionReader {
   /** The cost of a system call, in bytes of postings that take as long to process. */
   private static final int READ_COST_BYTES = 2048;
 
+  private static final int PAGE_COST_BYTES = 256;
+
+  /**
+   * A bitmap or a probed list takes this many times less time for each byte than a decoded list.
+   */
+  private static final int UNDECODED_COST_DIVISOR = 8;
+
   private final EventLoop loop;
 
   private byte[] scratch = new byte[0];
@@ -37,30 +44,40 @@ final class CachedRegionReader implements RegionReader {
     usedBytes = 0;
   }
 
-  int getUsedBytes() {
-    return usedBytes;
-  }
-
   @Override
   public byte[] read(Segment segment, long offset, int length) throws IOException {
-    chargeRead(length);
+    chargeRead(length + READ_COST_BYTES);
     return readInto(new byte[length + Bytes.PADDING], segment, offset, length);
   }
 
   @Override
-  public byte[] readTemporary(Segment segment, long offset, int length) throws IOException {
-    chargeRead(length);
+  public byte[] readTemporary(Segment segment, long offset, int length, boolean isDecoded)
+      throws IOException {
+    chargeRead(length / (isDecoded ? 1 : UNDECODED_COST_DIVISOR) + READ_COST_BYTES);
+    return readInto(reserveScratch(length), segment, offset, length);
+  }
+
+  /** As {@link #readTemporary}, for a part of a region with the CRC-32C {@code checksum}. */
+  byte[] readPage(Segment segment, long offset, int length, int checksum) throws IOException {
+    chargeRead(PAGE_COST_BYTES);
+    byte[] page = reserveScratch(length);
+    copyCached(page, segment, offset, length);
+    RegionReader.verifyChecksum(segment.path, page, offset, length, checksum);
+    return page;
+  }
+
+  private byte[] reserveScratch(int length) {
     if (scratch.length < length + Bytes.PADDING) {
       scratch = new byte[2 * length + Bytes.PADDING];
     }
-    return readInto(scratch, segment, offset, length);
+    return scratch;
   }
 
-  private void chargeRead(int length) {
-    if (length > BUDGET_BYTES - usedBytes) {
+  private void chargeRead(int costBytes) {
+    if (costBytes > BUDGET_BYTES - usedBytes) {
       throw new WouldBlockException();
     }
-    usedBytes += length + READ_COST_BYTES;
+    usedBytes += costBytes;
     if (!isResetQueued) {
       isResetQueued = true;
       loop.execute(
@@ -73,9 +90,13 @@ final class CachedRegionReader implements RegionReader {
 
   private static byte[] readInto(byte[] region, Segment segment, long offset, int length)
       throws IOException {
-    if (!segment.file.tryReadCached(region, length + Integer.BYTES, offset)) {
+    copyCached(region, segment, offset, length + Integer.BYTES);
+    return RegionReader.verifyRegion(segment.path, region, offset, length);
+  }
+
+  private static void copyCached(byte[] target, Segment segment, long offset, int length) {
+    if (!segment.file.tryReadCached(target, length, offset)) {
       throw new WouldBlockException();
     }
-    return RegionReader.verifyRegion(segment.path, region, offset, length);
   }
 }

@@ -57,7 +57,9 @@ public final class IndexResources {
 
   /** Runs {@code query} in its turn, or fails with status 503 if too many wait already. */
   public <T> CompletableFuture<T> submitQuery(Supplier<CompletableFuture<T>> query) {
-    return submitBounded(queries, () -> yieldIfDue().thenCompose(_ -> runQuery(query)));
+    // Permits that waited in the loop's queue would limit the queries per pass of that queue.
+    // The second yield is for queries that one permit's release starts in a row.
+    return runInQuantum(() -> submitBounded(queries, () -> runInQuantum(() -> runQuery(query))));
   }
 
   /** As {@link #submitQuery}, for a search that also loads the candidates of its phrases. */
@@ -79,10 +81,11 @@ public final class IndexResources {
     return query.get();
   }
 
-  private CompletableFuture<Void> yieldIfDue() {
+  /** Runs {@code task} now, or in a new task if the current one has used its quantum. */
+  private <T> CompletableFuture<T> runInQuantum(Supplier<CompletableFuture<T>> task) {
     return loop.shouldYield()
-        ? queueTask(loop.getWorkClass())
-        : CompletableFuture.completedFuture(null);
+        ? queueTask(loop.getWorkClass()).thenCompose(_ -> task.get())
+        : task.get();
   }
 
   /** Returns a future that completes in a new task of {@code workClass}. */

@@ -16,8 +16,13 @@ public interface RegionReader {
   /** Returns the verified payload of {@code length} bytes at the start of a padded array. */
   byte[] read(Segment segment, long offset, int length) throws IOException;
 
-  /** As {@link #read}, but the next call of this method may overwrite the array. */
-  default byte[] readTemporary(Segment segment, long offset, int length) throws IOException {
+  /**
+   * As {@link #read}, but the next call of this method may overwrite the array.
+   *
+   * @param isDecoded whether the caller will decode every posting, which costs more than the read
+   */
+  default byte[] readTemporary(Segment segment, long offset, int length, boolean isDecoded)
+      throws IOException {
     return read(segment, offset, length);
   }
 
@@ -39,15 +44,22 @@ public interface RegionReader {
 
   static byte[] verifyRegion(Path path, byte[] region, long offset, int length)
       throws CorruptIndexException {
-    int expected = Bytes.getInt(region, length);
-    int actual = Checksums.computeCrc32c(region, 0, length);
+    verifyChecksum(path, region, offset, length, Bytes.getInt(region, length));
+    return region;
+  }
+
+  /**
+   * Checks the first {@code length} of {@code bytes}, which were read at the file's {@code offset}.
+   */
+  static void verifyChecksum(Path path, byte[] bytes, long offset, int length, int expected)
+      throws CorruptIndexException {
+    int actual = Checksums.computeCrc32c(bytes, 0, length);
     if (actual != expected) {
       throw new CorruptIndexException(
           path,
           "the checksum at offset %d is %08x, expected %08x".formatted(offset, actual, expected),
           null);
     }
-    return region;
   }
 
   /** A blocking reader for one segment that reads ahead, for sequential scans. */

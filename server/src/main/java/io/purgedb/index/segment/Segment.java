@@ -5,6 +5,7 @@ import io.purgedb.index.postings.ByteBuilder;
 import io.purgedb.index.postings.Bytes;
 import io.purgedb.index.postings.DocumentSet;
 import io.purgedb.index.postings.IndexPart;
+import io.purgedb.index.postings.PageTable;
 import io.purgedb.index.postings.TermIterator;
 import io.purgedb.model.BloomFilter;
 import io.purgedb.runtime.io.FileHandle;
@@ -25,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * little-endian, and an array is prefixed by its 4-byte length.
  *
  * <pre>
- * term blocks, each preceded by its external posting lists
+ * term blocks, each preceded by its external posting lists; a long list is followed by its
+ *           {@link PageTable}
  * keys      16 bytes for each document; only merges read them
  * metadata  offset of the keys (8), stem count (4), then the arrays: sections (the fields of
  *           {@link Section} in order), ordinals, Bloom filter words, and for the blocks their
@@ -37,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  * length of the rest, the rest, and the posting count. A single posting follows directly. Otherwise
  * {@code 2 * length + isExternal} follows, and then the {@link PostingList} or its file offset.
  *
- * <p>The Bloom filter of version 2 has another layout and is not used.
+ * <p>Version 2 has no page tables, and its Bloom filter has another layout and is not used.
  */
 public final class Segment extends IndexPart {
   /**
@@ -76,6 +78,7 @@ public final class Segment extends IndexPart {
   final Path path;
   final FileHandle file;
   final long sizeBytes;
+  final boolean hasPageTables;
 
   /** Is empty if the segment has no filter. */
   private final long[] bloomWords;
@@ -121,6 +124,7 @@ public final class Segment extends IndexPart {
     this.path = path;
     this.file = file;
     this.sizeBytes = sizeBytes;
+    hasPageTables = version > MIN_VERSION;
     sections = List.copyOf(storedSections);
     sectionShards = sections.stream().mapToInt(Section::shard).toArray();
     sectionStarts =

@@ -3,6 +3,7 @@ package io.purgedb.index.segment;
 import io.purgedb.index.postings.Bitmaps;
 import io.purgedb.index.postings.Bytes;
 import io.purgedb.index.postings.DocumentSet;
+import io.purgedb.index.postings.PageTable;
 import io.purgedb.index.postings.PostingList;
 import io.purgedb.index.postings.PostingProbe;
 import io.purgedb.index.postings.TermIterator;
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 /** Decodes the term blocks of a {@link Segment}. */
 public final class SegmentCursor extends TermIterator {
   private static final byte[] NO_BLOCK = {};
+
+  /** Reading one page by itself costs as much as this many pages of a whole list. */
+  private static final int PAGES_PER_CANDIDATE = 3;
 
   private final Segment segment;
   private final RegionReader reader;
@@ -101,12 +105,32 @@ public final class SegmentCursor extends TermIterator {
     if (postingCount == 1) {
       return DocumentSet.wrapSorted(new int[] {(int) postingsValue}, 1);
     }
-    byte[] bytes = readPostingBytes();
+    int pageCount =
+        segment.hasPageTables ? PageTable.getPageCount(postingCount, segment.documentCount) : 0;
+    // A blocking reader would make one disk request for each page.
+    if (pageCount > 0
+        && candidates != null
+        && candidates.isArrayOfAtMost(pageCount / PAGES_PER_CANDIDATE)
+        && reader instanceof CachedRegionReader cachedReader) {
+      byte[] entries =
+          reader.read(
+              segment,
+              postingsValue + externalLength + Integer.BYTES,
+              pageCount * PageTable.ENTRY_BYTES);
+      return candidates.selectMembers(
+          new PageProbe(
+              segment,
+              cachedReader,
+              postingsValue,
+              postingCount,
+              new PageTable(entries, pageCount)));
+    }
+    boolean isBitmap = PostingList.isBitmap(postingCount, segment.documentCount);
+    byte[] bytes = readPostingBytes(!isBitmap && candidates == null);
     int offset = getPostingsOffset();
-    if (PostingList.isBitmap(postingCount, segment.documentCount)) {
+    if (isBitmap) {
       if (candidates != null) {
-        return candidates.selectMembers(
-            number -> (bytes[offset + (number >>> 3)] >>> (number & 7) & 1) != 0);
+        return candidates.selectMembers(number -> Bitmaps.isSet(bytes, offset, number));
       }
       long[] words = new long[Bitmaps.getWordCount(segment.documentCount)];
       for (int index = 0; index < words.length; index++) {
@@ -128,7 +152,7 @@ public final class SegmentCursor extends TermIterator {
       postings.addIfLive(newNumbers[(int) postingsValue]);
       return;
     }
-    byte[] bytes = readPostingBytes();
+    byte[] bytes = readPostingBytes(true);
     int offset = getPostingsOffset();
     if (PostingList.isBitmap(postingCount, segment.documentCount)) {
       for (int base = 0; base < segment.documentCount; base += Long.SIZE) {
@@ -142,10 +166,10 @@ public final class SegmentCursor extends TermIterator {
     postings.addRenumbered(postingCount, newNumbers);
   }
 
-  private byte[] readPostingBytes() throws IOException {
+  private byte[] readPostingBytes(boolean isDecoded) throws IOException {
     return externalLength == 0
         ? block
-        : reader.readTemporary(segment, postingsValue, externalLength);
+        : reader.readTemporary(segment, postingsValue, externalLength, isDecoded);
   }
 
   private int getPostingsOffset() {

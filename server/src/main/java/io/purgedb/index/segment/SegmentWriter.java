@@ -25,6 +25,7 @@ final class SegmentWriter {
   private final ByteBuilder output = new ByteBuilder(4096);
   private final ByteBuilder block = new ByteBuilder(1024);
   private final ByteBuilder encodedPostings = new ByteBuilder(1024);
+  private final ByteBuilder pageEntries = new ByteBuilder(0);
   private final ByteBuilder previousTerm = new ByteBuilder(64);
   private final ByteBuilder separators = new ByteBuilder(256);
   private final LongArrayList blockOffsets = new LongArrayList();
@@ -78,12 +79,14 @@ final class SegmentWriter {
   }
 
   private void appendPostings(PostingList postings) throws IOException {
-    encodedPostings.size = 0;
-    postings.encodeTo(encodedPostings);
-    boolean isExternal = encodedPostings.size > blockSizeBytes / 2;
+    postings.encodeTo(encodedPostings, pageEntries);
+    boolean isExternal = pageEntries.size > 0 || encodedPostings.size > blockSizeBytes / 2;
     block.appendVarLong(2L * encodedPostings.size + (isExternal ? 1 : 0));
     if (isExternal) {
       block.appendVarLong(writeRegion(encodedPostings));
+      if (pageEntries.size > 0) {
+        writeRegion(pageEntries);
+      }
     } else {
       block.appendPadded(encodedPostings.bytes, 0, encodedPostings.size);
     }
