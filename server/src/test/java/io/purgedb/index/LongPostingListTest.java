@@ -1,16 +1,15 @@
 package io.purgedb.index;
-import io.purgedb.index.segment.IndexConfig;
-import java.util.Set;
-import java.util.HashSet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.BitSet;
+import io.purgedb.index.segment.IndexConfig;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import java.util.List;
-import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
 
 class LongPostingListTest {
@@ -27,12 +26,19 @@ class LongPostingListTest {
     Map<String, Set<Integer>> documentsByWord = new TreeMap<>();
     for (int number = 0; number < DOCUMENT_COUNT; number++) {
       List<String> words = new ArrayList<>(List.of("rare" + number % RARE_WORD_COUNT));
-      if (random.nextBoolean()) { words.add("dense"); }
-      if (random.nextInt(27) == 0) { words.add("sparse"); }
-      for (String word : words) { documentsByWord.computeIfAbsent(word, _ -> new HashSet<>()).add(number); }
+      if (random.nextBoolean()) {
+        words.add("dense");
+      }
+      if (random.nextInt(27) == 0) {
+        words.add("sparse");
+      }
+      for (String word : words) {
+        documentsByWord.computeIfAbsent(word, _ -> new HashSet<>()).add(number);
+      }
       fixture.write("d" + number, String.join(" ", words));
     }
-    fixture.scheduler.runUntil(() -> fixture.getStatus(IndexFixture.TEXT_INDEX).segmentCount() == 1);
+    fixture.scheduler.runUntil(
+        () -> fixture.getStatus(IndexFixture.TEXT_INDEX).segmentCount() == 1);
 
     for (int index = 0; index < RARE_WORD_COUNT; index++) {
       Set<Integer> rare = documentsByWord.get("rare" + index);

@@ -13,7 +13,7 @@ import java.util.Arrays;
  */
 public final class TermList {
   public static final int KEY_LENGTH = 3;
-  static final int MAX_INLINE_BYTES = 2 * Long.BYTES;
+  public static final int MAX_INLINE_BYTES = 2 * Long.BYTES;
 
   /** UTF-8 never contains the byte 0xFF. */
   public static final long EXTERNAL = -1;

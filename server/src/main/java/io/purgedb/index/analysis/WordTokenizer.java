@@ -35,15 +35,29 @@ public final class WordTokenizer {
    */
   private static final int[] FOLDED_CHARACTERS = new int[0x800];
 
+  /**
+   * By the low six bits of a lead byte, a bit for each continuation byte with which folding keeps
+   * the character.
+   */
+  private static final long[] FOLDED_CONTINUATIONS = new long[64];
+
+  /** For each length of an inline word, the masks of its bytes in its two halves. */
+  private static final long[] WORD_MASKS = new long[64];
+
   static {
     for (int codePoint = 0; codePoint < CHARACTER_CLASSES.length; codePoint++) {
       int characterClass = classifyCharacter(codePoint);
       CHARACTER_CLASSES[codePoint] = characterClass;
+      FOLDED_CONTINUATIONS[codePoint >>> 6] |= characterClass == codePoint && codePoint != SHARP_S ? 1L << codePoint : 0;
       if (characterClass != 0 && characterClass < 0x800) {
         byte[] folded = new byte[Integer.BYTES];
         FOLDED_CHARACTERS[codePoint] =
             writeFolded(folded, 0, characterClass) << 16 | Bytes.getInt(folded, 0);
       }
+    }
+    for (int length = 1; length <= TermList.MAX_INLINE_BYTES; length++) {
+      WORD_MASKS[2 * length] = -1;
+      WORD_MASKS[2 * length + (length - 1) / Long.BYTES] = -1L >>> (-length * Byte.SIZE);
     }
     for (int ascii = 0; ascii < 0x80; ascii++) {
       IS_PLAIN_SEPARATOR[ascii] = CHARACTER_CLASSES[ascii] == 0 && ascii != '"' && ascii != '\\';
@@ -62,49 +76,95 @@ public final class WordTokenizer {
       byte[] json, int offset, long fieldHash, TermList terms, int termLimit) {
     int position = offset;
     while (json[position] != '"' && terms.count < termLimit) {
-      position = tokenizeAsciiWords(json, position, fieldHash, terms, termLimit - 1);
+      if ((json[position] & 0xFF) < 0xE0) {
+        position = tokenizeShortWords(json, position, fieldHash, terms, termLimit - 1);
+      }
       position = tokenizeWord(json, position, fieldHash, terms);
     }
     return position;
   }
 
   /**
-   * Appends words as long as they are short, alphanumeric ASCII and followed by a plain separator
-   * or the closing quote, and returns the offset after them. No branch depends on the length of a
-   * word.
+   * Appends words as long as they are short, change at most in the case of ASCII letters, and are
+   * followed by a plain separator or the closing quote. Returns the offset after them. It finds the
+   * separators of a window first, so that no word waits for the length of the previous one.
    */
-  private static int tokenizeAsciiWords(
+  private static int tokenizeShortWords(
       byte[] json, int offset, long fieldHash, TermList terms, int termLimit) {
-    long[] keys = terms.reserveKeys(1);
-    int count = terms.count;
-    int maxCount = Math.min(termLimit, keys.length / TermList.KEY_LENGTH);
-    int position = offset;
-    while (count < maxCount && position < json.length - TermList.MAX_INLINE_BYTES) {
-      long first = Bytes.getLong(json, position);
-      long second = Bytes.getLong(json, position + Long.BYTES);
-      long firstEnds = findNonAlphanumerics(first);
-      long secondEnds = findNonAlphanumerics(second);
-      int firstBitCount = Long.numberOfTrailingZeros(firstEnds);
-      long continuation = -(firstBitCount >>> 6);
-      int length =
-          (firstBitCount + (Long.numberOfTrailingZeros(secondEnds) & (int) continuation)) >>> 3;
-      int separator = json[position + length] & 0xFF;
-      if (!IS_PLAIN_SEPARATOR[separator] && (separator != '"' || length == 0)) {
-        break;
+    int start = offset;
+    int lastStart = json.length - TermList.MAX_INLINE_BYTES;
+    for (int window = offset;
+        window - start <= TermList.MAX_INLINE_BYTES && start <= lastStart;
+        window += Long.SIZE) {
+      long[] keys = terms.reserveKeys(Long.SIZE);
+      for (long ends = findSeparators(json, window); ends != 0; ends &= ends - 1) {
+        int end = window + Long.numberOfTrailingZeros(ends);
+        int length = end - start;
+        int count = terms.count;
+        if (length > TermList.MAX_INLINE_BYTES || start > lastStart || count >= termLimit) {
+          return start;
+        }
+        int separator = json[end] & 0xFF;
+        long firstMask = WORD_MASKS[(2 * length) & 63];
+        long secondMask = WORD_MASKS[(2 * length + 1) & 63];
+        long first = Bytes.getLong(json, start) & firstMask;
+        long second = Bytes.getLong(json, start + Long.BYTES) & secondMask;
+        if (((first | second) & HIGH_BITS) != 0) {
+          if (!isFolded(json, start, first, second)) {
+            return start;
+          }
+          firstMask &= ~first >>> 2;
+          secondMask &= ~second >>> 2;
+        }
+        keys[TermList.KEY_LENGTH * count] = first | (firstMask & CASE_BITS);
+        keys[TermList.KEY_LENGTH * count + 1] = second | (secondMask & CASE_BITS);
+        keys[TermList.KEY_LENGTH * count + 2] = fieldHash;
+        boolean isPlain = IS_PLAIN_SEPARATOR[separator];
+        if (!isPlain && separator != '"') {
+          return start;
+        }
+        terms.count = count + (-length >>> 31);
+        if (!isPlain) {
+          return end;
+        }
+        start = end + 1;
       }
-      keys[TermList.KEY_LENGTH * count] = (first | CASE_BITS) & maskBytesBefore(firstEnds);
-      keys[TermList.KEY_LENGTH * count + 1] =
-          (second | CASE_BITS) & maskBytesBefore(secondEnds) & continuation;
-      keys[TermList.KEY_LENGTH * count + 2] = fieldHash;
-      count += -length >>> 31;
-      if (separator == '"') {
-        position += length;
-        break;
-      }
-      position += length + 1;
     }
-    terms.count = count;
-    return position;
+    return start;
+  }
+
+  /**
+   * Returns a bit for each of up to 64 bytes, set if it is ASCII but neither a letter nor a digit.
+   */
+  private static long findSeparators(byte[] json, int offset) {
+    long bits = 0;
+    int length = Math.min(Long.SIZE, json.length - offset) & -Long.BYTES;
+    for (int index = 0; index < length; index += Long.BYTES) {
+      long chunk = Bytes.getLong(json, offset + index);
+      long ascii = chunk & ~HIGH_BITS;
+      long matches = matchRange(ascii | CASE_BITS, 'a', 'z') | matchRange(ascii, '0', '9');
+      bits |= gatherHighBits(~(matches | chunk)) << index;
+    }
+    return bits;
+  }
+
+  /**
+   * Returns whether the non-ASCII characters of the word at {@code offset} have two bytes, and are
+   * folded letters or digits.
+   */
+  private static boolean isFolded(byte[] json, int offset, long first, long second) {
+    long leads =
+        gatherHighBits(first & first << 1) | gatherHighBits(second & second << 1) << Long.BYTES;
+    long result = 1;
+    for (; leads != 0; leads &= leads - 1) {
+      int position = offset + Long.numberOfTrailingZeros(leads);
+      result &= FOLDED_CONTINUATIONS[json[position] & 0x3F] >>> json[position + 1];
+    }
+    return result != 0;
+  }
+
+  private static long gatherHighBits(long chunk) {
+    return ((chunk & HIGH_BITS) * 0x0002040810204081L) >>> 56;
   }
 
   /**
@@ -153,18 +213,6 @@ public final class WordTokenizer {
       terms.addWord(end - start, fieldHash);
     }
     return position;
-  }
-
-  /** Sets the high bit of each byte that is not an ASCII letter or digit. */
-  private static long findNonAlphanumerics(long chunk) {
-    long ascii = chunk & ~HIGH_BITS;
-    long matches = matchRange(ascii | CASE_BITS, 'a', 'z') | matchRange(ascii, '0', '9');
-    return (~matches | chunk) & HIGH_BITS;
-  }
-
-  /** Returns a mask of the bytes below the first one whose high bit is set, or of all. */
-  private static long maskBytesBefore(long highBits) {
-    return (Long.lowestOneBit(highBits) >>> 7) - 1;
   }
 
   /** Sets the high bit of each 7-bit byte that is between {@code min} and {@code max}. */

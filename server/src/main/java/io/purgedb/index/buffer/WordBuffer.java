@@ -10,6 +10,9 @@ import io.purgedb.index.postings.PostingList;
 import io.purgedb.index.postings.TermIterator;
 import io.purgedb.index.postings.TermRecords;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongIterator;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -19,34 +22,29 @@ import org.jspecify.annotations.Nullable;
  * takes one memory access, and those of a document overlap.
  *
  * <pre>
- * 0, 1   the first 16 bytes of the word, zero-extended
- * 2      the field number (32 bits) above the next 4 bytes of the word; 0 in an empty slot
+ * 0, 1   the zero-extended word; element 0 is 0 only in an empty slot
+ * 2      the field hash
  * 3      the address in {@link PostingBlocks} (32), the posting count (16), the last posting (16)
  * 4 to 7 the postings after the last full block, 16 bits each
  * </pre>
  *
- * The slot of a longer word has its hash, its offset in {@link #longWords}, and 1 in place of its
- * bytes 16 to 19. No word contains the byte 1.
+ * The slot of a word over 16 bytes has its hash, and the complement of its offset in {@link
+ * #longWords}. That ends with the byte 0xFF, which no word contains.
  */
 public final class WordBuffer extends PostingBuffer {
   private static final int SLOT_LENGTH = 8;
   private static final int SLOT_BYTES = SLOT_LENGTH * Long.BYTES;
-  private static final int TAG = 2;
+  private static final int FIELD = 2;
   private static final int STATE = 3;
   private static final int POSTINGS = 4;
 
   /** A large array starts 16 bytes into a cache line, so this element starts the next line. */
   private static final int FIRST_SLOT = 6;
 
-  private static final int MAX_SHORT_WORD_BYTES = 20;
-  private static final int LONG_WORD_MARK = 1;
   private static final int SUFFIX_LENGTH = 1 + WordTokenizer.FIELD_HASH_BYTES;
   private static final int GROUP_SIZE = 256;
   private static final int MIN_SLOT_COUNT = 16;
   private static final int MIN_CROWDED_SLOT_COUNT = 1 << 15;
-
-  /** Most terms that are not in their home slot are within this many slots after it. */
-  private static final int PROBE_LENGTH = 2;
 
   /** A lookup in one field costs as much as scanning this many terms. */
   private static final int TERMS_PER_LOOKUP = 256;
@@ -54,22 +52,21 @@ public final class WordBuffer extends PostingBuffer {
   /** A probe for one document costs as much as reading this many postings. */
   private static final int POSTINGS_PER_PROBE = 64;
 
-  private final long[] seeds;
+  private final long firstSeed;
+  private final long secondSeed;
+  private final long fieldSeed;
   private final PostingBlocks blocks = new PostingBlocks();
 
   /** For each word, its length (1 byte) and its bytes. */
   private final ByteBuilder longWords = new ByteBuilder(0);
 
-  private final FieldNumbers fields = new FieldNumbers();
+  private final LongSet fieldHashes = new LongLinkedOpenHashSet();
 
   /** The terms of a group that are not in their home slot, as indexes in their list. */
   private final int[] displacedTerms = new int[GROUP_SIZE];
 
-  /** For each displaced term, the first three elements of its slot. */
-  private final long[] groupKeys = new long[3 * GROUP_SIZE];
-
+  /** The home slots of the terms of a group, and later those of its displaced terms. */
   private final int[] groupSlots = new int[GROUP_SIZE];
-  private final long[] groupTags = new long[GROUP_SIZE];
 
   /** The slots whose block of postings became full in this group. */
   private final int[] fullSlots = new int[GROUP_SIZE + 1];
@@ -90,14 +87,17 @@ public final class WordBuffer extends PostingBuffer {
 
   /** Takes a result of {@link #allocateTable}, and replaces it by a larger one as needed. */
   public WordBuffer(RandomGenerator random, long[] emptyTable) {
-    seeds = new long[] {random.nextLong(), random.nextLong(), random.nextLong() | 1};
+    firstSeed = random.nextLong();
+    secondSeed = random.nextLong();
+    fieldSeed = random.nextLong() | 1;
     setTable(emptyTable);
   }
 
   /** Returns a table of at most {@code sizeBytes}, or of the minimum size. */
   public static long[] allocateTable(long sizeBytes) {
     long slotCount = Math.max(MIN_SLOT_COUNT, Long.highestOneBit(sizeBytes / SLOT_BYTES));
-    return new long[Math.toIntExact(FIRST_SLOT + slotCount * SLOT_LENGTH)];
+    // The last element is for a prefetch beyond the last slot.
+    return new long[Math.toIntExact(FIRST_SLOT + slotCount * SLOT_LENGTH + 1)];
   }
 
   /**
@@ -114,10 +114,11 @@ public final class WordBuffer extends PostingBuffer {
       computeHomeSlots(terms.keys, start, count);
       prefetchSlots(count, 0);
       int displacedCount = addToHomeSlots(terms.keys, start, count);
-      computeDisplacedKeys(terms, start, displacedCount);
-      prefetchSlots(displacedCount, PROBE_LENGTH);
+      prefetchSlots(displacedCount, SLOT_LENGTH);
       for (int index = 0; index < displacedCount; index++) {
-        fullCount = addPosting(findOrInsertSlot(index, terms, displacedTerms[index]), fullCount);
+        int slot = findOrInsertSlot(terms, displacedTerms[index], groupSlots[index]);
+        fullSlots[fullCount] = slot;
+        fullCount += addPosting(table, slot, documentCount - 1);
       }
       moveFullBlocks();
     }
@@ -125,29 +126,22 @@ public final class WordBuffer extends PostingBuffer {
 
   /** An external term gets an arbitrary slot, which it does not match. */
   private void computeHomeSlots(long[] keys, int start, int count) {
-    long fieldHash = 0;
-    long tag = 0;
+    int[] homeSlots = groupSlots;
     for (int index = 0; index < count; index++) {
-      int keyIndex = TermList.KEY_LENGTH * (start + index);
-      if (keys[keyIndex + 2] != fieldHash || tag == 0) {
-        fieldHash = keys[keyIndex + 2];
-        tag = (long) fields.assignNumber(fieldHash) << 32;
-      }
-      groupSlots[index] = getHomeSlot(keys[keyIndex], keys[keyIndex + 1], tag);
-      groupTags[index] = tag;
+      int keyIndex = TermList.KEY_LENGTH * start + TermList.KEY_LENGTH * index;
+      homeSlots[index] = getHomeSlot(keys[keyIndex], keys[keyIndex + 1], keys[keyIndex + 2]);
     }
   }
 
-  /** Loads each of the first {@code count} {@link #groupSlots}, and the slots that follow it. */
-  private void prefetchSlots(int count, int followingCount) {
+  /**
+   * Loads the element at {@code distance} from each of the first {@code count} {@link #groupSlots}.
+   */
+  private void prefetchSlots(int count, int distance) {
     long[] slots = table;
-    int mask = slotCount * SLOT_LENGTH - 1;
+    int[] homeSlots = groupSlots;
     long sum = 0;
-    for (int distance = 0; distance <= followingCount; distance++) {
-      int offset = distance * SLOT_LENGTH - FIRST_SLOT;
-      for (int index = 0; index < count; index++) {
-        sum += slots[FIRST_SLOT + ((groupSlots[index] + offset) & mask)];
-      }
+    for (int index = 0; index < count; index++) {
+      sum += slots[homeSlots[index] + distance];
     }
     prefetchSum = sum;
   }
@@ -155,74 +149,42 @@ public final class WordBuffer extends PostingBuffer {
   /** Returns the number of terms that it left in {@link #displacedTerms}. */
   private int addToHomeSlots(long[] keys, int start, int count) {
     long[] slots = table;
+    int[] homeSlots = groupSlots;
+    int[] displaced = displacedTerms;
+    int[] full = fullSlots;
+    int number = documentCount - 1;
     int displacedCount = 0;
     int nextFullIndex = 0;
     for (int index = 0; index < count; index++) {
-      int keyIndex = TermList.KEY_LENGTH * (start + index);
-      int slot = groupSlots[index];
+      int keyIndex = TermList.KEY_LENGTH * start + TermList.KEY_LENGTH * index;
+      int slot = homeSlots[index];
       long difference =
           (slots[slot] ^ keys[keyIndex])
               | (slots[slot + 1] ^ keys[keyIndex + 1])
-              | (slots[slot + TAG] ^ groupTags[index]);
+              | (slots[slot + FIELD] ^ keys[keyIndex + 2]);
       if (difference == 0) {
-        nextFullIndex = addPosting(slot, nextFullIndex);
+        full[nextFullIndex] = slot;
+        nextFullIndex += addPosting(slots, slot, number);
       } else {
-        displacedTerms[displacedCount++] = start + index;
+        homeSlots[displacedCount] = slot;
+        displaced[displacedCount++] = start + index;
       }
     }
     fullCount = nextFullIndex;
     return displacedCount;
   }
 
-  private void computeDisplacedKeys(TermList terms, int start, int displacedCount) {
-    for (int index = 0; index < displacedCount; index++) {
-      int termIndex = displacedTerms[index];
-      int keyIndex = TermList.KEY_LENGTH * termIndex;
-      long tag = groupTags[termIndex - start];
-      if (terms.keys[keyIndex + 1] == TermList.EXTERNAL) {
-        int length = terms.getLength(termIndex) - SUFFIX_LENGTH;
-        computeKey(
-            index, terms.content.bytes, terms.getOffset(termIndex), length, (int) (tag >>> 32));
-      } else {
-        setKey(index, terms.keys[keyIndex], terms.keys[keyIndex + 1], tag);
-      }
-    }
-  }
-
-  /** Fills entry {@code index} of the group. {@code bytes} has 16 bytes or more from the offset. */
-  private void computeKey(int index, byte[] bytes, int offset, int length, int fieldNumber) {
-    long first = Bytes.getLeadingBytes(bytes, offset, length);
-    long second = Bytes.getLeadingBytes(bytes, offset + 8, (length - 8) & ~((length - 8) >> 31));
-    long tag = (long) fieldNumber << 32;
-    if (length > MAX_SHORT_WORD_BYTES) {
-      first = Bytes.computeHash(bytes, offset, length, seeds[0]);
-      second = 0;
-      tag |= LONG_WORD_MARK;
-    } else if (length > 16) {
-      tag |= Bytes.getLeadingBytes(bytes, offset + 16, length - 16);
-    }
-    setKey(index, first, second, tag);
-  }
-
-  private void setKey(int index, long first, long second, long tag) {
-    groupKeys[3 * index] = first;
-    groupKeys[3 * index + 1] = second;
-    groupKeys[3 * index + TAG] = tag;
-    groupSlots[index] = getHomeSlot(first, second, tag);
-  }
-
-  private int getHomeSlot(long first, long second, long tag) {
-    long hash = Bytes.foldProduct(first ^ seeds[0], second ^ seeds[1] ^ tag * seeds[2]);
+  /** {@code second} is 0 for a long word. */
+  private int getHomeSlot(long first, long second, long fieldHash) {
+    long hash = Bytes.foldProduct(first ^ firstSeed, second ^ secondSeed ^ fieldHash * fieldSeed);
     return FIRST_SLOT + (int) ((hash * 0x9E3779B97F4A7C15L) >>> hashShift) * SLOT_LENGTH;
   }
 
   /**
-   * Adds the last document to a slot, and returns the new number of {@link #fullSlots}. A repeated
-   * word rewrites its posting, which saves an unpredictable branch.
+   * Adds document {@code number} to a slot, and returns 1 if that filled its block, or else 0. A
+   * repeated word rewrites its posting, which saves an unpredictable branch.
    */
-  private int addPosting(int slot, int nextFullIndex) {
-    long[] slots = table;
-    long number = documentCount - 1L;
+  private static int addPosting(long[] slots, int slot, long number) {
     long state = slots[slot + STATE];
     long increment = -((state ^ number) & 0xFFFF) >>> 63;
     state = ((state & ~0xFFFFL) | number) + (increment << 16);
@@ -231,8 +193,7 @@ public final class WordBuffer extends PostingBuffer {
     int element = slot + POSTINGS + (position >>> 2);
     int shift = position << 4;
     slots[element] = (slots[element] & ~(0xFFFFL << shift)) | number << shift;
-    fullSlots[nextFullIndex] = slot;
-    return nextFullIndex + ((position + (int) increment) >>> 4);
+    return (position + (int) increment) >>> 4;
   }
 
   private void moveFullBlocks() {
@@ -245,44 +206,77 @@ public final class WordBuffer extends PostingBuffer {
     }
   }
 
-  private int findOrInsertSlot(int index, TermList terms, int termIndex) {
-    byte[] bytes = terms.content.bytes;
-    boolean isLong = (int) groupKeys[3 * index + TAG] == LONG_WORD_MARK;
-    int offset = isLong ? terms.getOffset(termIndex) : 0;
-    int length = isLong ? terms.getLength(termIndex) - SUFFIX_LENGTH : 0;
-    int slot = findSlot(index, bytes, offset, length);
-    if (table[slot + TAG] == 0) {
-      termCount++;
-      long head = isLong ? Bytes.getLong(bytes, offset) : groupKeys[3 * index];
-      termHeads.add(head << 32 | slot);
-      table[slot] = groupKeys[3 * index];
-      table[slot + 1] = groupKeys[3 * index + 1];
-      table[slot + TAG] = groupKeys[3 * index + TAG];
-      // No document has this number.
-      table[slot + STATE] = MAX_DOCUMENT_COUNT;
-      if (isLong) {
-        longWords.reserve(1)[longWords.size++] = (byte) length;
-        table[slot + 1] = longWords.size;
-        longWords.appendPadded(bytes, offset, length);
-      }
+  private int findOrInsertSlot(TermList terms, int termIndex, int homeSlot) {
+    long first = terms.keys[TermList.KEY_LENGTH * termIndex];
+    long second = terms.keys[TermList.KEY_LENGTH * termIndex + 1];
+    long fieldHash = terms.keys[TermList.KEY_LENGTH * termIndex + 2];
+    if (second == TermList.EXTERNAL) {
+      return findOrInsertLongWord(
+          terms.content.bytes,
+          terms.getOffset(termIndex),
+          terms.getLength(termIndex) - SUFFIX_LENGTH,
+          fieldHash);
+    }
+    int slot = findShortWord(homeSlot, first, second, fieldHash);
+    if (table[slot] == 0) {
+      fillSlot(slot, first, second, fieldHash, first);
     }
     return slot;
   }
 
-  /** Returns the slot of entry {@code index} of the group, or the empty slot where it belongs. */
-  private int findSlot(int index, byte[] word, int offset, int length) {
-    long first = groupKeys[3 * index];
-    long tag = groupKeys[3 * index + TAG];
-    int slot = groupSlots[index];
-    for (; table[slot + TAG] != 0; slot = getNextSlot(slot)) {
-      if (((table[slot] ^ first) | (table[slot + TAG] ^ tag)) == 0
-          && (length > MAX_SHORT_WORD_BYTES
-              ? equalsLongWord((int) table[slot + 1], word, offset, length)
-              : table[slot + 1] == groupKeys[3 * index + 1])) {
-        break;
-      }
+  private int findOrInsertLongWord(byte[] word, int offset, int length, long fieldHash) {
+    long hash = computeLongWordHash(word, offset, length);
+    int slot = findLongWord(hash, word, offset, length, fieldHash);
+    if (table[slot] == 0) {
+      longWords.reserve(1)[longWords.size++] = (byte) length;
+      fillSlot(slot, hash, ~longWords.size, fieldHash, Bytes.getLong(word, offset));
+      longWords.appendPadded(word, offset, length);
     }
     return slot;
+  }
+
+  private void fillSlot(int slot, long first, long second, long fieldHash, long leadingBytes) {
+    termCount++;
+    termHeads.add(leadingBytes << 32 | slot);
+    fieldHashes.add(fieldHash);
+    table[slot] = first;
+    table[slot + 1] = second;
+    table[slot + FIELD] = fieldHash;
+    // No document has this number.
+    table[slot + STATE] = MAX_DOCUMENT_COUNT;
+  }
+
+  /** Returns the slot of a term, or the empty slot where it belongs. */
+  private int findShortWord(int homeSlot, long first, long second, long fieldHash) {
+    long[] slots = table;
+    int slot = homeSlot;
+    while (slots[slot] != 0
+        && ((slots[slot] ^ first) | (slots[slot + 1] ^ second) | (slots[slot + FIELD] ^ fieldHash))
+            != 0) {
+      slot = getNextSlot(slot);
+    }
+    return slot;
+  }
+
+  /** As {@link #findShortWord}. */
+  private int findLongWord(long hash, byte[] word, int offset, int length, long fieldHash) {
+    int slot = getHomeSlot(hash, 0, fieldHash);
+    while (table[slot] != 0
+        && !(table[slot] == hash
+            && table[slot + FIELD] == fieldHash
+            && isLongWord(table[slot + 1])
+            && equalsLongWord((int) ~table[slot + 1], word, offset, length))) {
+      slot = getNextSlot(slot);
+    }
+    return slot;
+  }
+
+  private long computeLongWordHash(byte[] word, int offset, int length) {
+    return Bytes.computeHash(word, offset, length, firstSeed) | 1;
+  }
+
+  private static boolean isLongWord(long second) {
+    return second >>> 56 == 0xFF;
   }
 
   private boolean equalsLongWord(int storedOffset, byte[] word, int offset, int length) {
@@ -291,7 +285,7 @@ public final class WordBuffer extends PostingBuffer {
   }
 
   private int getNextSlot(int slot) {
-    return slot + SLOT_LENGTH == table.length ? FIRST_SLOT : slot + SLOT_LENGTH;
+    return slot + SLOT_LENGTH == table.length - 1 ? FIRST_SLOT : slot + SLOT_LENGTH;
   }
 
   private void setTable(long[] emptyTable) {
@@ -306,9 +300,9 @@ public final class WordBuffer extends PostingBuffer {
     for (int index = 0; index < termCount; index++) {
       long entry = termHeads.getLong(index);
       int oldSlot = (int) entry;
-      long tag = old[oldSlot + TAG];
-      int slot = getHomeSlot(old[oldSlot], (int) tag == LONG_WORD_MARK ? 0 : old[oldSlot + 1], tag);
-      while (table[slot + TAG] != 0) {
+      long second = old[oldSlot + 1];
+      int slot = getHomeSlot(old[oldSlot], isLongWord(second) ? 0 : second, old[oldSlot + FIELD]);
+      while (table[slot] != 0) {
         slot = getNextSlot(slot);
       }
       System.arraycopy(old, oldSlot, table, slot, SLOT_LENGTH);
@@ -318,25 +312,32 @@ public final class WordBuffer extends PostingBuffer {
 
   /** The result may be limited to {@code candidates}. */
   public DocumentSet findDocuments(TermQuery query, @Nullable DocumentSet candidates) {
-    if (query.isPrefix || (!query.hasField && fields.getCount() > termCount / TERMS_PER_LOOKUP)) {
+    if (query.isPrefix || (!query.hasField && fieldHashes.size() > termCount / TERMS_PER_LOOKUP)) {
       return scanTerms(query);
     }
     if (query.hasField) {
-      return findInField(query, fields.findNumber(query.fieldHash), candidates);
+      return findInField(query, query.fieldHash, candidates);
     }
     DocumentSet result = DocumentSet.EMPTY;
-    for (int fieldNumber = 1; fieldNumber <= fields.getCount(); fieldNumber++) {
-      result = result.unionWith(findInField(query, fieldNumber, candidates), documentCount);
+    for (LongIterator fields = fieldHashes.iterator(); fields.hasNext(); ) {
+      result = result.unionWith(findInField(query, fields.nextLong(), candidates), documentCount);
     }
     return result;
   }
 
-  /** It uses the scratch arrays, and a long search calls it on another thread. */
-  private synchronized DocumentSet findInField(
-      TermQuery query, int fieldNumber, @Nullable DocumentSet candidates) {
-    computeKey(0, query.bytes, 0, query.length - 1, fieldNumber);
-    int slot = findSlot(0, query.bytes, 0, query.length - 1);
-    if (table[slot + TAG] == 0) {
+  private int findSlot(byte[] word, int length, long fieldHash) {
+    if (length > TermList.MAX_INLINE_BYTES) {
+      return findLongWord(computeLongWordHash(word, 0, length), word, 0, length, fieldHash);
+    }
+    long first = Bytes.getLeadingBytes(word, 0, length);
+    long second = Bytes.getLeadingBytes(word, Long.BYTES, Math.max(0, length - Long.BYTES));
+    return findShortWord(getHomeSlot(first, second, fieldHash), first, second, fieldHash);
+  }
+
+  private DocumentSet findInField(
+      TermQuery query, long fieldHash, @Nullable DocumentSet candidates) {
+    int slot = findSlot(query.bytes, query.length - 1, fieldHash);
+    if (table[slot] == 0) {
       return DocumentSet.EMPTY;
     }
     int count = getPostingCount(slot);
@@ -392,24 +393,22 @@ public final class WordBuffer extends PostingBuffer {
 
   /** Appends the term of a used slot in the format of {@link WordTokenizer}. */
   private void appendTerm(int slot, ByteBuilder output) {
-    long tag = table[slot + TAG];
-    if ((int) tag == LONG_WORD_MARK) {
-      int offset = (int) table[slot + 1];
+    if (isLongWord(table[slot + 1])) {
+      int offset = (int) ~table[slot + 1];
       output.appendPadded(longWords.bytes, offset, Byte.toUnsignedInt(longWords.bytes[offset - 1]));
     } else {
       TermList.appendWordPart(output, table[slot]);
       TermList.appendWordPart(output, table[slot + 1]);
-      TermList.appendWordPart(output, tag & 0xFFFF_FFFFL);
     }
-    TermList.appendSuffix(output, fields.getHash((int) (tag >>> 32)));
+    TermList.appendSuffix(output, table[slot + FIELD]);
   }
 
   @Override
   public TermIterator iterateTerms() {
     TermRecords records = new TermRecords(termCount * 28);
     ByteBuilder term = new ByteBuilder(0);
-    for (int slot = FIRST_SLOT; slot < table.length; slot += SLOT_LENGTH) {
-      if (table[slot + TAG] != 0) {
+    for (int slot = FIRST_SLOT; slot < table.length - 1; slot += SLOT_LENGTH) {
+      if (table[slot] != 0) {
         term.size = 0;
         appendTerm(slot, term);
         records.addRecord(term.bytes, 0, term.size, slot);
@@ -465,7 +464,7 @@ public final class WordBuffer extends PostingBuffer {
         + blocks.getHeapSizeBytes()
         + longWords.bytes.length
         + 8L * termHeads.elements().length
-        + 32L * fields.getCount()
+        + 32L * fieldHashes.size()
         + 44L * GROUP_SIZE;
   }
 }

@@ -1,6 +1,5 @@
 package io.purgedb.index.postings;
 
-
 /**
  * Tests whether the differences of a {@link PostingList} include some numbers, in ascending order.
  * It skips eight bytes at a time by adding them up.
