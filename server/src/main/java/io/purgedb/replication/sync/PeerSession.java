@@ -30,6 +30,9 @@ final class PeerSession {
 
   private static final long MAX_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
 
+  /** A round of few links is cheap, however long the network makes it, so it is repeated sooner. */
+  private static final long MAX_PAUSE_NANOS_PER_LINK = TimeUnit.MILLISECONDS.toNanos(2);
+
   private static final int MAX_DUE_LINK_COUNT = 128;
   private static final int AVERAGE_SAMPLE_COUNT = 8;
 
@@ -164,9 +167,11 @@ final class PeerSession {
     if (roundLinks.stream().anyMatch(PeerLink::needsCatchUp)) {
       startCatchUp.run();
     }
+    long pauseNanos =
+        Math.min(2 * averageDurationNanos, roundLinks.size() * MAX_PAUSE_NANOS_PER_LINK);
     long delayNanos =
         roundStartNanos
-            + Math.clamp(3 * averageDurationNanos, MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS)
+            + Math.clamp(averageDurationNanos + pauseNanos, MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS)
             - loop.getNanos();
     if (isContended && delayNanos > 0) {
       loop.schedule(WorkClass.QUERY, delayNanos, this::startRequestedRound);
