@@ -78,14 +78,27 @@ public final class ManagedIndex {
     auditReader = new AuditReader(resources, this);
     erasedAtNanos = resources.loop.getNanos();
     changedAtNanos = resources.loop.getNanos();
-    // The age of the purges in the files is unknown, so the first erasure is early.
+    // The age of the purges in existing files is unknown, so the first erasure is early.
     nextErasureNanos = resources.drawTime(0, resources.config.erasureDeadlineNanos() / 10);
     nextCommitNanos = resources.drawTime(0, resources.config.commitIntervalNanos());
   }
 
   /** Restores the last commit for the copies that have been added when its files are read. */
   public void open() {
-    handleOutcome(segments.open());
+    handleOutcome(
+        segments
+            .open()
+            .thenAccept(
+                isNew -> {
+                  if (isNew) {
+                    scheduleRegularErasure();
+                  }
+                }));
+  }
+
+  private void scheduleRegularErasure() {
+    long deadlineNanos = resources.config.erasureDeadlineNanos();
+    nextErasureNanos = resources.drawTime(deadlineNanos / 2, deadlineNanos / 6);
   }
 
   public FedCopy addCopy(ShardStore copy, boolean isFirstCopy, boolean isRebuild) {
@@ -139,8 +152,7 @@ public final class ManagedIndex {
     }
     IndexConfig config = resources.config;
     if (nowNanos - nextErasureNanos >= 0 || (lastErasure.isDone() && retainsTooManyKeys())) {
-      nextErasureNanos =
-          resources.drawTime(config.erasureDeadlineNanos() / 2, config.erasureDeadlineNanos() / 6);
+      scheduleRegularErasure();
       // Version 0.1.0 could remove a last leaf without a purge record, so a first pass trusts none.
       lastErasure = erasePurged(copies.stream().anyMatch(copy -> copy.feeder.awaitsFirstErasure()));
       handleOutcome(lastErasure);

@@ -15,7 +15,7 @@ final class MergePolicy {
 
   /**
    * Returns, by priority: the segments that need erasure, the smallest segments up to a run of
-   * {@code mergeFactor} of similar size, those that are mostly dead, or none.
+   * {@code mergeFactor} or more of similar size, those that are mostly dead, or none.
    */
   static List<Segment> selectInputs(List<Segment> segments, int mergeFactor) {
     List<Segment> sorted = new ArrayList<>(segments);
@@ -25,7 +25,11 @@ final class MergePolicy {
     for (int end = mergeFactor; inputs.isEmpty() && end <= mergeableCount; end++) {
       int smallestCount = Math.max(1, sorted.get(end - mergeFactor).liveCount);
       if (sorted.get(end - 1).liveCount <= smallestCount * MAX_SIZE_RATIO) {
-        List<Segment> candidates = limitInputs(sorted.subList(0, end));
+        List<Segment> candidates =
+            limitInputs(
+                sorted.subList(0, mergeableCount).stream()
+                    .takeWhile(segment -> segment.liveCount <= smallestCount * MAX_SIZE_RATIO)
+                    .toList());
         inputs = candidates.size() > 1 ? candidates : inputs;
       }
     }

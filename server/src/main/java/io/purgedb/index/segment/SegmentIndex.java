@@ -104,17 +104,22 @@ public final class SegmentIndex {
         mutationLock.submitTask(() -> CompletableFuture.completedFuture(null).thenRun(action)));
   }
 
-  /** Opens the files, and restores the members that have a valid commit. */
-  public CompletableFuture<Void> open() {
+  /**
+   * Opens the files, restores the members that have a valid commit, and returns whether the index
+   * is new.
+   */
+  public CompletableFuture<Boolean> open() {
     return files
         .openSnapshot()
         .thenCompose(
             snapshot -> {
               snapshot.segments().forEach(parts::assignSlot);
               snapshot.segments().forEach(parts::addSegment);
-              return new LivenessRestorer(resources, parts, snapshot.commits()).restoreMembers();
-            })
-        .thenRun(() -> opened.complete(null));
+              return new LivenessRestorer(resources, parts, snapshot.commits())
+                  .restoreMembers()
+                  .thenRun(() -> opened.complete(null))
+                  .thenApply(_ -> snapshot.commits().isEmpty() && snapshot.allPaths().isEmpty());
+            });
   }
 
   /** Completes after {@link #open} has succeeded, and never fails. */
@@ -262,6 +267,7 @@ public final class SegmentIndex {
 
   /** Applies {@code read} to each segment as of the call, on the event loop as far as possible. */
   public <T> CompletableFuture<List<T>> readSegments(SegmentRead<T> read) {
+    maintenance.countQuery();
     List<T> results = new ArrayList<>(parts.segments.size());
     try {
       for (Segment segment : parts.segments) {
@@ -294,7 +300,7 @@ public final class SegmentIndex {
 
   /** Keeps the members from reusing the ordinals of the live documents until {@code read} ends. */
   public <T> CompletableFuture<T> retainOrdinals(CompletableFuture<T> read) {
-    return files.trackRead(read);
+    return read.isDone() ? read : files.trackRead(read);
   }
 
   /** Adds the postings of every part to {@code audits}, on another thread. */

@@ -19,6 +19,9 @@ final class SegmentMaintenance {
   /** The number of document bytes that take as long to index as one location takes to update. */
   private static final int TRANSFER_COST_BYTES = 64;
 
+  /** From this many queries for each flush, further segments cost more than further merges. */
+  private static final int MIN_FREQUENT_QUERY_COUNT = 20_000;
+
   private final IndexResources resources;
   private final Analyzer analyzer;
   private final PartSet parts;
@@ -28,6 +31,9 @@ final class SegmentMaintenance {
 
   /** The first {@code frozenCount} buffers accept no more documents. */
   private int frozenCount;
+
+  /** Each flush halves it. */
+  private long recentQueryCount;
 
   private boolean isFlushing;
   private boolean isMerging;
@@ -55,12 +61,17 @@ final class SegmentMaintenance {
     this.failureListener = failureListener;
   }
 
+  void countQuery() {
+    recentQueryCount++;
+  }
+
   int getFrozenCount() {
     return frozenCount;
   }
 
   /** Queues the newest buffer for a flush. */
   void addFrozenBuffer() {
+    recentQueryCount /= 2;
     frozenCount++;
     resources.frozenBufferBytes += parts.buffers.getLast().getHeapSizeBytes();
     startWork();
@@ -140,7 +151,9 @@ final class SegmentMaintenance {
   }
 
   private List<Segment> selectMergeInputs() {
-    boolean isQueried = parts.members.values().stream().anyMatch(IndexMember::isQueried);
+    boolean isQueried =
+        recentQueryCount >= MIN_FREQUENT_QUERY_COUNT
+            || parts.members.values().stream().anyMatch(IndexMember::isQueried);
     return MergePolicy.selectInputs(
         parts.segments, resources.config.mergeFactor() * (isQueried ? 1 : 2));
   }
