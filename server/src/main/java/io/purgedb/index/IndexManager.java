@@ -12,6 +12,7 @@ import io.purgedb.index.feed.IndexCheckpoint;
 import io.purgedb.index.feed.IndexStatus;
 import io.purgedb.index.feed.ManagedIndex;
 import io.purgedb.index.feed.ManagedIndex.FedCopy;
+import io.purgedb.index.search.CatchUp;
 import io.purgedb.index.search.GroupSearch;
 import io.purgedb.index.search.IdPage;
 import io.purgedb.index.search.IdRange;
@@ -72,6 +73,7 @@ public final class IndexManager {
   private final Map<Path, ManagedIndex> indexesByPath = new LinkedHashMap<>();
   private final Map<ShardStore, List<FedCopy>> indexesByCopy = new LinkedHashMap<>();
   private @Nullable CopyLookup lastLookup;
+  private @Nullable CatchUp lastCatchUp;
 
   /** The indexes that are polled between two polls of all. */
   private List<ManagedIndex> activeIndexes = new ArrayList<>();
@@ -167,6 +169,7 @@ public final class IndexManager {
   private void removeCopy(FedCopy fed) {
     haveCopiesChanged = true;
     lastLookup = null;
+    lastCatchUp = null;
     ManagedIndex index = fed.index();
     indexesByCopy.getOrDefault(fed.member().copy, new ArrayList<>()).remove(fed);
     if (index.copies.equals(List.of(fed))) {
@@ -204,8 +207,17 @@ public final class IndexManager {
    */
   public CompletableFuture<List<@Nullable SearchResult>> search(
       List<ShardStore> copies, SearchRequest request) {
-    @Nullable SearchResult[] results = new SearchResult[copies.size()];
     List<@Nullable FedCopy> searched = findCopies(copies, request.indexId());
+    long nowNanos = resources.loop.getNanos();
+    if (lastCatchUp == null || !lastCatchUp.canShare(searched)) {
+      lastCatchUp = new CatchUp(searched, nowNanos);
+    }
+    return lastCatchUp.getResult().thenCompose(current -> searchGroups(current, request, nowNanos));
+  }
+
+  private CompletableFuture<List<@Nullable SearchResult>> searchGroups(
+      List<@Nullable FedCopy> searched, SearchRequest request, long requestNanos) {
+    @Nullable SearchResult[] results = new SearchResult[searched.size()];
     List<GroupSearch> groups = new ArrayList<>(2);
     for (int position = 0; position < results.length; position++) {
       FedCopy fed = searched.get(position);
@@ -221,7 +233,7 @@ public final class IndexManager {
       }
     }
     CompletableFuture<?>[] searches = new CompletableFuture<?>[groups.size()];
-    Arrays.setAll(searches, groupIndex -> groups.get(groupIndex).start(resources));
+    Arrays.setAll(searches, groupIndex -> groups.get(groupIndex).start(resources, requestNanos));
     return CompletableFuture.allOf(searches).thenApply(_ -> Arrays.asList(results));
   }
 

@@ -8,6 +8,7 @@ import io.purgedb.index.analysis.Query;
 import io.purgedb.index.search.SearchRequest;
 import io.purgedb.index.search.SearchResult;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Document;
 import io.purgedb.model.DocumentCodec;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Encoding;
@@ -17,6 +18,7 @@ import io.purgedb.shard.DocumentLoader.Target;
 import io.purgedb.shard.SearchHits.Hit;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.transport.Codec;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -188,55 +190,69 @@ public final class SearchEvaluator
 
     CompletableFuture<List<ShardHits>> loadHits(
         Evaluation evaluation, List<@Nullable SearchResult> results) {
-      List<ShardHits> countedShards = new ArrayList<>();
-      List<CompletableFuture<ShardHits>> loads = new ArrayList<>();
+      List<ShardHits> shardHits = new ArrayList<>();
+      List<Target> targets = new ArrayList<>();
+      List<HitLoad> loads = new ArrayList<>();
+      ArrayDeque<HitLoad> loadsByTarget = new ArrayDeque<>();
       for (int position = 0; position < results.size(); position++) {
         ShardStore copy = evaluation.getCopies().get(position);
         SearchResult result = results.get(position);
         if (result == null) {
           evaluation.declineCopy(copy);
         } else if (!result.keys().isEmpty()) {
-          loads.add(loadShardHits(evaluation.getLoader(), copy, result));
+          loads.add(new HitLoad(copy, result));
+          for (DocumentKey key : result.keys()) {
+            targets.add(new Target(copy, key));
+            loadsByTarget.add(loads.getLast());
+          }
         } else if (result.totalHitCount() > 0) {
-          countedShards.add(createShardHits(copy, result, List.of()));
+          shardHits.add(createShardHits(copy, result, List.of()));
         }
       }
-      return Futures.collectAll(loads)
-          .thenApply(
-              loadedShards -> {
-                countedShards.addAll(loadedShards);
-                return countedShards;
-              });
+      if (loads.isEmpty()) {
+        return CompletableFuture.completedFuture(shardHits);
+      }
+      return evaluation
+          .getLoader()
+          .visitDocuments(targets, null, document -> loadsByTarget.remove().visitDocument(document))
+          .thenCompose(
+              _ -> {
+                List<CompletableFuture<Void>> syncs = new ArrayList<>();
+                for (HitLoad load : loads) {
+                  shardHits.add(createShardHits(load.copy, load.result, load.hits));
+                  if (load.hasChanged) {
+                    syncs.add(load.copy.awaitSync());
+                  }
+                }
+                return Futures.awaitAll(syncs);
+              })
+          .thenApply(_ -> shardHits);
     }
 
-    /** Leaves out, and does not count, a document that has stopped matching since the search. */
-    private CompletableFuture<ShardHits> loadShardHits(
-        DocumentLoader loader, ShardStore copy, SearchResult result) {
-      List<Target> targets = new ArrayList<>(result.keys().size());
-      result.keys().forEach(key -> targets.add(new Target(copy, key)));
-      List<Hit> hits = new ArrayList<>(targets.size());
-      long[] maxSequence = {0};
-      return loader
-          .visitDocuments(
-              targets,
-              null,
-              document -> {
-                int ordinal = copy.findOrdinal(document.key());
-                long sequence = ordinal < 0 ? Long.MAX_VALUE : copy.getUpdateSequence(ordinal);
-                maxSequence[0] = Math.max(maxSequence[0], sequence);
-                if (DocumentLoader.isLive(document)
-                    && (sequence <= result.updateSequence()
-                        || IndexManager.matches(index, query, document))) {
-                  hits.add(new Hit(document.id(), document.leaves().getFirst().revision()));
-                }
-                return true;
-              })
-          .thenCompose(
-              _ ->
-                  maxSequence[0] > result.updateSequence()
-                      ? copy.awaitSync()
-                      : CompletableFuture.<Void>completedFuture(null))
-          .thenApply(_ -> createShardHits(copy, result, hits));
+    /** The hits of one shard that have been loaded. */
+    private final class HitLoad {
+      final ShardStore copy;
+      final SearchResult result;
+      final List<Hit> hits = new ArrayList<>();
+      boolean hasChanged;
+
+      HitLoad(ShardStore copy, SearchResult result) {
+        this.copy = copy;
+        this.result = result;
+      }
+
+      /** Leaves out, and does not count, a document that has stopped matching since the search. */
+      boolean visitDocument(Document document) {
+        int ordinal = copy.findOrdinal(document.key());
+        boolean isChanged =
+            ordinal < 0 || copy.getUpdateSequence(ordinal) > result.updateSequence();
+        hasChanged |= isChanged;
+        if (DocumentLoader.isLive(document)
+            && (!isChanged || IndexManager.matches(index, query, document))) {
+          hits.add(new Hit(document.id(), document.leaves().getFirst().revision()));
+        }
+        return true;
+      }
     }
 
     private ShardHits createShardHits(ShardStore copy, SearchResult result, List<Hit> hits) {

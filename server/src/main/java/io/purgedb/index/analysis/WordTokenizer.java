@@ -48,7 +48,8 @@ public final class WordTokenizer {
     for (int codePoint = 0; codePoint < CHARACTER_CLASSES.length; codePoint++) {
       int characterClass = classifyCharacter(codePoint);
       CHARACTER_CLASSES[codePoint] = characterClass;
-      FOLDED_CONTINUATIONS[codePoint >>> 6] |= characterClass == codePoint && codePoint != SHARP_S ? 1L << codePoint : 0;
+      FOLDED_CONTINUATIONS[codePoint >>> 6] |=
+          characterClass == codePoint && codePoint != SHARP_S ? 1L << codePoint : 0;
       if (characterClass != 0 && characterClass < 0x800) {
         byte[] folded = new byte[Integer.BYTES];
         FOLDED_CHARACTERS[codePoint] =

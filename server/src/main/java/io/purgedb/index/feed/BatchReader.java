@@ -56,7 +56,10 @@ final class BatchReader {
    * @param maxColdLoadCount the limit for documents that are not cached, whose size is unknown
    */
   CompletableFuture<Batch> readBatch(Position start, int maxColdLoadCount) {
-    isComplete = copy.scanChanges(start.updateSequence(), this::visitChange);
+    scannedSequence = start.updateSequence();
+    while (!isComplete && getRemainingCount() > 0) {
+      isComplete = scanGroup(getRemainingCount());
+    }
     Position position =
         isComplete
             ? new Position(copy.getUpdateSequence(), copy.getPurgeLog().getSequence())
@@ -99,21 +102,40 @@ final class BatchReader {
         : copy.awaitSync(copy.getKey(scannedOrdinal));
   }
 
-  private boolean visitChange(long updateSequence, int ordinal) {
-    if (reindexedOrdinals.size() + scannedCount++ / SCANS_PER_LOAD >= maxDocumentCount) {
-      return false;
-    }
-    scannedSequence = updateSequence;
-    scannedOrdinal = ordinal;
-    switch (consumer.classifyChange(ordinal, copy.getFlags(ordinal))) {
-      case REMOVE -> removedOrdinals.add(ordinal);
-      case REINDEX -> {
-        reindexedOrdinals.add(ordinal);
-        reindexedSequences.add(updateSequence);
+  private int getRemainingCount() {
+    return maxDocumentCount - reindexedOrdinals.size() - scannedCount / SCANS_PER_LOAD;
+  }
+
+  /**
+   * Classifies up to {@code maxCount} more changes, and returns whether they were the last. Listing
+   * and classifying are separate loops, so that more of their cache misses overlap.
+   */
+  private boolean scanGroup(int maxCount) {
+    int startIndex = reindexedOrdinals.size();
+    boolean isLast =
+        copy.scanChanges(
+            scannedSequence,
+            (sequence, ordinal) ->
+                reindexedOrdinals.size() < startIndex + maxCount
+                    && reindexedOrdinals.add(ordinal)
+                    && reindexedSequences.add(sequence));
+    int keptCount = startIndex;
+    for (int index = startIndex; index < reindexedOrdinals.size(); index++) {
+      scannedCount++;
+      scannedSequence = reindexedSequences.getLong(index);
+      scannedOrdinal = reindexedOrdinals.getInt(index);
+      switch (consumer.classifyChange(scannedOrdinal, copy.getFlags(scannedOrdinal))) {
+        case REMOVE -> removedOrdinals.add(scannedOrdinal);
+        case REINDEX -> {
+          reindexedOrdinals.set(keptCount, scannedOrdinal);
+          reindexedSequences.set(keptCount++, scannedSequence);
+        }
+        case SKIP -> {}
       }
-      case SKIP -> {}
     }
-    return true;
+    reindexedOrdinals.size(keptCount);
+    reindexedSequences.size(keptCount);
+    return isLast;
   }
 
   private Batch createBatch(Position position) {

@@ -372,7 +372,7 @@ public final class IndexFeeder {
   }
 
   /** Returns whether the index may be used, and has it rebuilt if the copy has voided it. */
-  boolean checkValidity() {
+  public boolean checkValidity() {
     if (checkIntegrity() && isOpen && !checkpoint.isLive()) {
       invalidationListener.accept("its purge checkpoint is expired or missing");
     }

@@ -119,7 +119,22 @@ public final class DocumentSet {
     return words != null ? Bitmaps.countRange(words, start, end) : findRank(end) - findRank(start);
   }
 
-  /** Returns the lowest members of that range, at most {@code maxCount}. */
+  /** Returns {@link #countRange} for each two consecutive {@code bounds}, which ascend from 0. */
+  public int[] countRanges(int[] bounds) {
+    int[] counts = new int[bounds.length - 1];
+    int rank = 0;
+    for (int range = 0; range < counts.length; range++) {
+      int startRank = rank;
+      while (rank < size && numbers[rank] < bounds[range + 1]) {
+        rank++;
+      }
+      counts[range] =
+          words == null ? rank - startRank : countRange(bounds[range], bounds[range + 1]);
+    }
+    return counts;
+  }
+
+  /** Returns the lowest members of a range, at most {@code maxCount}. */
   public int[] listRange(int start, int end, int maxCount) {
     int count = Math.min(maxCount, countRange(start, end));
     if (words == null) {

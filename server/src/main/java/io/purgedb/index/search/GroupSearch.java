@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Waits until some copies of one text index are current, and then searches them together. */
+/** Searches some current copies of one text index together. */
 public final class GroupSearch {
   private final ManagedIndex index;
   private final SearchRequest request;
@@ -24,9 +24,6 @@ public final class GroupSearch {
 
   /** By position in {@link #results}. A copy that cannot answer is replaced by null. */
   private final @Nullable FedCopy[] copies;
-
-  private final CompletableFuture<Void> current = new CompletableFuture<>();
-  private int pendingCount;
 
   public GroupSearch(ManagedIndex index, SearchRequest request, @Nullable SearchResult[] results) {
     this.index = index;
@@ -44,42 +41,11 @@ public final class GroupSearch {
   }
 
   /** Completes when the result of each copy that can answer is stored at its position. */
-  public CompletableFuture<Void> start(IndexResources resources) {
-    long nowNanos = resources.loop.getNanos();
-    pendingCount = 1;
-    for (int position = 0; position < copies.length; position++) {
-      FedCopy copy = copies[position];
-      if (copy != null) {
-        pendingCount++;
-        awaitCopy(copy, position, nowNanos);
-      }
-    }
-    countDown();
-    long deadlineNanos = nowNanos + PhraseVerifier.TIMEOUT_NANOS;
-    return current.thenCompose(
-        _ ->
-            bounds.isExact()
-                ? searchCopies(resources, deadlineNanos)
-                : resources.submitPhraseSearch(() -> searchCopies(resources, deadlineNanos)));
-  }
-
-  private void awaitCopy(FedCopy copy, int position, long nowNanos) {
-    copy.feeder()
-        .awaitCurrent(
-            true,
-            nowNanos,
-            refusal -> {
-              if (refusal != null) {
-                copies[position] = null;
-              }
-              countDown();
-            });
-  }
-
-  private void countDown() {
-    if (--pendingCount == 0) {
-      current.complete(null);
-    }
+  public CompletableFuture<Void> start(IndexResources resources, long requestNanos) {
+    long deadlineNanos = requestNanos + PhraseVerifier.TIMEOUT_NANOS;
+    return bounds.isExact()
+        ? searchCopies(resources, deadlineNanos)
+        : resources.submitPhraseSearch(() -> searchCopies(resources, deadlineNanos));
   }
 
   private CompletableFuture<TextSearch> searchPostings(EventLoop loop) {
@@ -150,7 +116,7 @@ public final class GroupSearch {
     List<IndexMember> members = new ArrayList<>(copies.length);
     for (int position = 0; position < copies.length; position++) {
       FedCopy copy = copies[position];
-      if (copy != null && copy.feeder().checkIntegrity()) {
+      if (copy != null && copy.feeder().checkValidity()) {
         members.add(copy.member());
       } else {
         copies[position] = null;

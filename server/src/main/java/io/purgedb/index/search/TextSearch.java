@@ -256,7 +256,7 @@ final class TextSearch {
     QueryEvaluator<IOException> evaluator =
         new QueryEvaluator<>(
             segment.documentCount,
-            number -> isSearched(segment.getShard(number)) && Bitmaps.isSet(liveBits, number),
+            number -> Bitmaps.isSet(liveBits, number),
             (term, relevant) -> segment.findDocuments(term, relevant, reader));
     DocumentSet matches = evaluator.evaluateQuery(bounds.lower()).retainLive(liveBits);
     return new SegmentHits(
@@ -297,10 +297,11 @@ final class TextSearch {
     List<SectionHits> results = new ArrayList<>();
     int[] starts = segment.sectionStarts;
     long segmentCount = 0;
-    for (int section = 0; section < segment.sectionShards.length; section++) {
+    int[] counts = matches.countRanges(starts);
+    for (int section = 0; section < counts.length; section++) {
       int shard = segment.sectionShards[section];
-      int count = isSearched(shard) ? matches.countRange(starts[section], starts[section + 1]) : 0;
-      if (count > 0) {
+      int count = counts[section];
+      if (count > 0 && isSearched(shard)) {
         segmentCount += count;
         int limit = getLimit(shard, segmentCount);
         int[] ordinals =

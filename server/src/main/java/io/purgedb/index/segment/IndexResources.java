@@ -6,7 +6,10 @@ import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.TaskLimiter;
 import io.purgedb.runtime.io.FileSystem;
 import io.purgedb.runtime.scheduler.WorkClass;
+import java.util.ArrayDeque;
+import java.util.EnumMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -36,6 +39,9 @@ public final class IndexResources {
 
   /** Limits the queries that read segments, each of which may copy the bitmaps of a whole index. */
   private final TaskLimiter queries = new TaskLimiter(8);
+
+  private final Map<WorkClass, ArrayDeque<CompletableFuture<Void>>> queuedStarts =
+      new EnumMap<>(WorkClass.class);
 
   final Set<SegmentIndex> openIndexes = new LinkedHashSet<>();
 
@@ -88,11 +94,26 @@ public final class IndexResources {
         : task.get();
   }
 
-  /** Returns a future that completes in a new task of {@code workClass}. */
+  /**
+   * Returns a future that completes in a later task of {@code workClass}. One task completes as
+   * many as fit its quantum, so that they find their code and the frequent words in the CPU cache.
+   */
   public CompletableFuture<Void> queueTask(WorkClass workClass) {
     CompletableFuture<Void> start = new CompletableFuture<>();
-    loop.execute(workClass, () -> start.complete(null));
+    ArrayDeque<CompletableFuture<Void>> starts =
+        queuedStarts.computeIfAbsent(workClass, _ -> new ArrayDeque<>());
+    starts.add(start);
+    loop.execute(workClass, () -> completeStarts(starts));
     return start;
+  }
+
+  private void completeStarts(ArrayDeque<CompletableFuture<Void>> starts) {
+    for (int count = starts.size(); count > 0; count--) {
+      starts.remove().complete(null);
+      if (loop.shouldYield()) {
+        return;
+      }
+    }
   }
 
   /** Returns the size of a new word table that leaves half of the budget for postings. */
