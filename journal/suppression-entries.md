@@ -57,6 +57,8 @@ The search is in memory: the key table has a flag for documents with several lea
 changed since the order's scan are loaded. What remains is a message of a dead coordinator that arrives
 after its receiver has passed the whole audit and this search.
 
+[Fence numbers](order-fences.md) have since replaced this search and the test after the write, and record when a revision was superseded.
+
 ## Cost
 
 An external revision needs one more quorum read, which tells whether it starts a branch. Only a branch

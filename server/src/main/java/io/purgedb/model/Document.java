@@ -78,6 +78,35 @@ public record Document(
     return null;
   }
 
+  /**
+   * Returns whether a leaf descends from {@code revision}, or a purge may have removed it. Needs
+   * full history.
+   */
+  public boolean holdsOrMayCover(byte[] documentId, Revision revision) {
+    return findDescendant(revision) != null
+        || revision.generation() < covers.getRootGeneration()
+        || covers.coversExactly(documentId, revision);
+  }
+
+  /**
+   * Returns a lower bound of the fence number of the first edit that superseded {@code ancestor},
+   * or that created the document if that is null. Needs full history.
+   */
+  public int computeSupersessionNumber(@Nullable Revision ancestor) {
+    // A purge may have removed the first child. It covers the ancestors that were not stemmed.
+    if ((ancestor == null || stemVersion > 0)
+        ? covers.getExactCount() > 0
+        : covers.coversExactly(id, ancestor)) {
+      return 0;
+    }
+    int generation = ancestor == null ? 0 : ancestor.generation();
+    return leaves.stream()
+        .filter(leaf -> ancestor == null || leaf.mayDescendFrom(ancestor))
+        .mapToInt(leaf -> leaf.fences().getNumber(generation + 1))
+        .min()
+        .orElse(0);
+  }
+
   /** Returns whether the id starts with {@code _local/}, which hides it from feeds and indexes. */
   public boolean isLocal() {
     return isLocalId(id);

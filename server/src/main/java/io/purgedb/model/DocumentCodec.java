@@ -18,6 +18,9 @@ import java.util.List;
  * forms of {@link Encoding}. Data files hold them, so a change needs a new format version.
  */
 public final class DocumentCodec {
+  /** Precedes a leaf's {@link FenceHistory} unless that is empty. No content starts with it. */
+  private static final int FENCE_HISTORY_TAG = 2;
+
   private DocumentCodec() {}
 
   public static void writeShard(ByteBuf buffer, ShardId shard) {
@@ -111,6 +114,9 @@ public final class DocumentCodec {
     writeVarLong(buffer, leaf.version());
     writeLongs(buffer, leaf.recentHashes());
     writeArchive(buffer, leaf.archive());
+    if (leaf.fences().runs().length > 0) {
+      leaf.fences().write(buffer.writeByte(FENCE_HISTORY_TAG));
+    }
     writeContent(buffer, leaf.content());
   }
 
@@ -121,6 +127,9 @@ public final class DocumentCodec {
         readVarLong(buffer),
         readLongs(buffer),
         readArchive(buffer),
+        buffer.getByte(buffer.readerIndex()) == FENCE_HISTORY_TAG
+            ? FenceHistory.read(buffer.skipBytes(1))
+            : FenceHistory.EMPTY,
         readContent(buffer));
   }
 

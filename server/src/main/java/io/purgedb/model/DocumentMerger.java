@@ -25,7 +25,10 @@ final class DocumentMerger {
         addUnlessStemmed(id, leaf, second, covers, candidates);
       } else {
         Leaf preferred = INSTANCE_ORDER.compare(leaf, twin) >= 0 ? leaf : twin;
-        candidates.add(preferred.withVersion(Math.max(leaf.version(), twin.version())));
+        candidates.add(
+            preferred
+                .withVersion(Math.max(leaf.version(), twin.version()))
+                .withFences(leaf.fences().merge(twin.fences())));
       }
     }
     for (Leaf leaf : second.leaves()) {

@@ -68,6 +68,7 @@ public final class EditCodec {
         writeVarLong(buffer, addLeaf.epoch());
         writeContent(buffer, addLeaf.content());
         writeVarLong(buffer, addLeaf.revsLimit());
+        writeVarLong(buffer, addLeaf.fenceNumber());
       }
       case Mutation.AddCovers addCovers ->
           writeCovers(buffer.writeByte(ADD_COVERS), addCovers.covers());
@@ -84,6 +85,7 @@ public final class EditCodec {
               readRevisions(buffer),
               readVarInt(buffer),
               readContent(buffer),
+              readVarInt(buffer),
               readVarInt(buffer));
       case ADD_COVERS -> new Mutation.AddCovers(id, readCovers(buffer));
       default -> throw new IllegalArgumentException("unknown mutation tag " + tag);

@@ -17,7 +17,18 @@ public record Leaf(
     long version,
     long[] recentHashes,
     Archive archive,
+    FenceHistory fences,
     Content content) {
+  /** Creates a leaf that precedes every selector order. */
+  public Leaf(
+      Revision revision,
+      int epoch,
+      long version,
+      long[] recentHashes,
+      Archive archive,
+      Content content) {
+    this(revision, epoch, version, recentHashes, archive, FenceHistory.EMPTY, content);
+  }
 
   public boolean isDeleted() {
     return content.isDeleted();
@@ -49,6 +60,15 @@ public record Leaf(
         && getAncestor(distance).equals(candidate);
   }
 
+  /**
+   * As {@link #contains}, and true if the history does not reach the generation of {@code
+   * candidate}.
+   */
+  boolean mayDescendFrom(Revision candidate) {
+    return contains(candidate)
+        || revision.generation() - getAncestorCount() > candidate.generation();
+  }
+
   /** Returns this revision and its known ancestors, newest first, at most {@code maxCount}. */
   public List<Revision> getPath(int maxCount) {
     int count = Math.min(maxCount, getAncestorCount() + 1);
@@ -63,15 +83,19 @@ public record Leaf(
   public long mixInto(long hash) {
     long result = Hashing.mix(revision.mixInto(hash), version);
     result = Hashing.mix(result, Covers.toPosition(epoch, getAncestorCount()));
-    return Hashing.mix(Hashing.mix(result, archive.id()), archive.version());
+    return fences.mixInto(Hashing.mix(Hashing.mix(result, archive.id()), archive.version()));
   }
 
   public Leaf withArchive(Archive newArchive) {
-    return new Leaf(revision, epoch, version, recentHashes, newArchive, content);
+    return new Leaf(revision, epoch, version, recentHashes, newArchive, fences, content);
+  }
+
+  public Leaf withFences(FenceHistory newFences) {
+    return new Leaf(revision, epoch, version, recentHashes, archive, newFences, content);
   }
 
   Leaf withVersion(long newVersion) {
-    return new Leaf(revision, epoch, newVersion, recentHashes, archive, content);
+    return new Leaf(revision, epoch, newVersion, recentHashes, archive, fences, content);
   }
 
   /** Returns (epoch, generation) as one number that orders lexicographically. */

@@ -3,6 +3,7 @@ package io.purgedb.model;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** An admitted change. Copies with equal state that apply it get equal results. */
 public sealed interface Mutation {
@@ -31,13 +32,23 @@ public sealed interface Mutation {
    * Adds a leaf and removes the leaves that are its ancestors.
    *
    * @param path the new revision, then its ancestors, down to the newest one that the tree holds
+   * @param fenceNumber see {@link FenceHistory}
    */
-  record AddLeaf(byte[] id, List<Revision> path, int epoch, Content content, int revsLimit)
+  record AddLeaf(
+      byte[] id, List<Revision> path, int epoch, Content content, int revsLimit, int fenceNumber)
       implements Mutation {
     /** The bounds of the number of edits between two changes of a leaf's archive. */
     private static final int MIN_ARCHIVE_INTERVAL = 4;
 
     private static final int MAX_ARCHIVE_INTERVAL = 32;
+
+    public AddLeaf(byte[] id, List<Revision> path, int epoch, Content content, int revsLimit) {
+      this(id, path, epoch, content, revsLimit, 0);
+    }
+
+    public AddLeaf withFenceNumber(int number) {
+      return new AddLeaf(id, path, epoch, content, revsLimit, number);
+    }
 
     @Override
     public boolean needsFullHistory(Document document) {
@@ -58,11 +69,12 @@ public sealed interface Mutation {
       Leaf base = document.findLeaf(oldest);
       long[] recentHashes;
       Archive archive = Archive.EMPTY;
+      Leaf relative = base != null || path.size() == 1 ? base : document.findDescendant(oldest);
       if (base != null) {
         recentHashes = concatenate(toAncestorHashes(path), base.recentHashes());
         archive = base.archive();
       } else {
-        recentHashes = toAncestorHashes(extendPath(document));
+        recentHashes = toAncestorHashes(extendPath(relative));
       }
       long version = document.version() + 1;
       long stemVersion = document.stemVersion();
@@ -79,13 +91,16 @@ public sealed interface Mutation {
       }
       List<Leaf> leaves = new ArrayList<>(document.leaves());
       leaves.removeIf(leaf -> leaf.revision().equals(oldest));
-      leaves.add(new Leaf(path.getFirst(), epoch, version, recentHashes, archive, content));
+      FenceHistory fences =
+          relative == null
+              ? FenceHistory.EMPTY.createBranch(1, fenceNumber)
+              : relative.fences().createBranch(oldest.generation() + 1, fenceNumber);
+      leaves.add(new Leaf(path.getFirst(), epoch, version, recentHashes, archive, fences, content));
       return Document.create(document.key(), id, leaves, document.covers(), version, stemVersion);
     }
 
-    /** Returns {@code path} with the ancestors that it shares with another branch. */
-    private List<Revision> extendPath(Document document) {
-      Leaf sibling = path.size() == 1 ? null : document.findDescendant(path.getLast());
+    /** Returns {@code path} with the ancestors that it shares with {@code sibling}. */
+    private List<Revision> extendPath(@Nullable Leaf sibling) {
       if (sibling == null) {
         return path;
       }

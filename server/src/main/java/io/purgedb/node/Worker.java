@@ -86,9 +86,7 @@ public final class Worker {
     replication =
         new Replication(
             loop, rpc, store, metadataService, workerIndex, workerCount, config.replication());
-    queryWorker =
-        new QueryWorker(
-            loop, rpc, store, replication.getBarrier(), replication, indexManager, metadataService);
+    queryWorker = new QueryWorker(loop, rpc, store, replication, indexManager, metadataService);
     parts = new WorkerParts(loop, rpc, store, replication, indexManager, metadataService);
     adminWorker = new AdminWorker(parts);
     erasureWorker = new ErasureWorker(parts);

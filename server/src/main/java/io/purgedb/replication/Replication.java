@@ -38,6 +38,7 @@ import io.purgedb.replication.sync.SyncProbe;
 import io.purgedb.replication.sync.SyncSource;
 import io.purgedb.replication.sync.SyncTarget;
 import io.purgedb.runtime.EventLoop;
+import io.purgedb.runtime.Futures;
 import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.storage.Store;
@@ -156,6 +157,28 @@ public final class Replication implements ChangeCursors {
 
   public Barrier getBarrier() {
     return barrier;
+  }
+
+  /**
+   * Makes {@code fenceNumber} durable on two copies of {@code shards}, and returns those for which
+   * that succeeded.
+   */
+  public CompletableFuture<List<ShardId>> raiseFences(List<ShardId> shards, int fenceNumber) {
+    List<ShardCopy> serving =
+        shards.stream()
+            .map(copies::findCopy)
+            .filter(Objects::nonNull)
+            .filter(ShardCopy::isServing)
+            .toList();
+    return Futures.awaitAll(
+            serving.stream().map(copy -> copy.fence.raiseNumber(fenceNumber)).toList())
+        .thenCompose(
+            _ ->
+                barrier.await(
+                    serving.stream()
+                        .filter(ShardCopy::isServing)
+                        .map(ShardCopy::getShard)
+                        .toList()));
   }
 
   /** Returns the placement of a shard of this worker, or throws a {@link DatabaseException}. */

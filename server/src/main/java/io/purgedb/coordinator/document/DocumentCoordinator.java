@@ -12,14 +12,19 @@ import io.purgedb.replication.Replication;
 import io.purgedb.replication.copy.QuorumContext;
 import io.purgedb.replication.copy.ReplicaSet;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** Runs each document request on the worker that owns its shard. */
 public final class DocumentCoordinator implements DocumentService, ChunkService {
   private final List<Replication> workers;
   private final WriteRouting routing;
+  private final Map<Long, AtomicInteger> fenceNumbersByDatabaseId = new ConcurrentHashMap<>();
 
   /** {@code workers} is ordered by worker index. */
   public DocumentCoordinator(List<Replication> workers, WriteRouting routing) {
@@ -38,6 +43,28 @@ public final class DocumentCoordinator implements DocumentService, ChunkService 
 
   @Override
   public CompletableFuture<EditResult> edit(DatabaseInfo database, Edit edit) {
+    return forwardEdit(
+        database, edit, createFence(database, () -> CompletableFuture.completedFuture(null)));
+  }
+
+  /**
+   * As {@link #edit}, unless {@code check} fails. It runs again whenever a selector order may have
+   * intervened.
+   */
+  public CompletableFuture<EditResult> editAfterCheck(
+      DatabaseInfo database, Edit edit, Supplier<CompletableFuture<Void>> check) {
+    EditFence fence = createFence(database, check);
+    return check.get().thenCompose(_ -> forwardEdit(database, edit, fence));
+  }
+
+  private EditFence createFence(DatabaseInfo database, Supplier<CompletableFuture<Void>> check) {
+    AtomicInteger latestNumber =
+        fenceNumbersByDatabaseId.computeIfAbsent(database.id(), _ -> new AtomicInteger());
+    return new EditFence(latestNumber.get(), latestNumber, check);
+  }
+
+  private CompletableFuture<EditResult> forwardEdit(
+      DatabaseInfo database, Edit edit, EditFence fence) {
     if (database.isPartitioned()
         && (edit instanceof Edit.Update || edit instanceof Edit.Replicate)
         && !Partition.isValidDocumentId(edit.id())) {
@@ -48,7 +75,7 @@ public final class DocumentCoordinator implements DocumentService, ChunkService 
     return runOnWorker(
         database.getShard(key),
         (worker, replicaSet) ->
-            new EditForwarding(worker.getContext(), replicaSet, routing, key, edit).start());
+            new EditForwarding(worker.getContext(), replicaSet, routing, key, edit, fence).start());
   }
 
   @Override

@@ -29,6 +29,7 @@ final class EditForwarding implements HedgeTimer.Operation {
   private final Edit edit;
   private final long startNanos;
   private final CompletableFuture<EditResult> result = new CompletableFuture<>();
+  private EditFence fence;
   private long removalDigest;
   private boolean mayBeStored;
 
@@ -49,13 +50,15 @@ final class EditForwarding implements HedgeTimer.Operation {
       ReplicaSet replicaSet,
       WriteRouting routing,
       DocumentKey key,
-      Edit edit) {
+      Edit edit,
+      EditFence fence) {
     this.context = context;
     this.replicaSet = replicaSet;
     this.responseTimes = context.getForwardingHop().responseTimes();
     this.routing = routing;
     this.key = key;
     this.edit = edit;
+    this.fence = fence;
     this.startNanos = context.loop().getNanos();
     this.lastResponsiveNanos = startNanos;
   }
@@ -106,7 +109,8 @@ final class EditForwarding implements HedgeTimer.Operation {
       }
     }
     EditProtocol.Request request =
-        new EditProtocol.Request(replicaSet.getShard(), key, edit, removalDigest, mayBeStored);
+        new EditProtocol.Request(
+            replicaSet.getShard(), key, edit, removalDigest, mayBeStored, fence.number());
     context.handleOutcome(
         context.rpc().call(nodeId, EditProtocol.EDIT, request, TIMEOUT_NANOS),
         response -> {
@@ -133,7 +137,34 @@ final class EditForwarding implements HedgeTimer.Operation {
           sendTo(targetIndex);
         }
       }
+      case EditProtocol.Fenced fenced -> {
+        if (attempt == attemptNumber && !result.isDone()) {
+          mayBeStored |= fenced.mayBeStored();
+          resendWithNumber(fenced.fenceNumber());
+        }
+      }
     }
+  }
+
+  private void resendWithNumber(int fenceNumber) {
+    if (context.loop().getNanos() - startNanos >= TIMEOUT_NANOS) {
+      result.completeExceptionally(
+          Refusals.createUnknownOutcome("The write timed out during an erasure order."));
+      return;
+    }
+    int copyIndex = targetIndex;
+    targetIndex = -1;
+    context.handleOutcome(
+        fence.renewNumber(fenceNumber).whenCompleteAsync((_, _) -> {}, context.loop()),
+        renewed -> {
+          fence = renewed;
+          if (!result.isDone()) {
+            sendTo(copyIndex);
+          }
+        },
+        error ->
+            result.completeExceptionally(
+                mayBeStored ? Refusals.createUnknownOutcome(error.getReason()) : error));
   }
 
   private void receiveError(int attempt, DatabaseException error) {

@@ -3,7 +3,8 @@ package io.purgedb.coordinator.erasure;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.coordinator.erasure.ErasureAuditor.Cohort;
-import io.purgedb.coordinator.suppression.LateBranchSearch;
+import io.purgedb.coordinator.suppression.LateLeafPurger;
+import io.purgedb.coordinator.suppression.ScanPosition;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -30,6 +32,10 @@ import org.jspecify.annotations.Nullable;
  * <p>A round sends one message to each worker, for all orders. Those that were saved since the last
  * round form a cohort. A later audit also covers an earlier order, so a cohort joins the next one
  * once their ages are similar, and the number of cohorts is logarithmic in the oldest age.
+ *
+ * <p>An order with a suppression entry first needs the {@link LateLeafPurger}, whose purges only a
+ * later cohort covers. While a copy is unavailable for that, a provisional cohort audits the
+ * others.
  */
 final class DatabaseAudit {
   private static final class SavedOrder {
@@ -41,12 +47,15 @@ final class DatabaseAudit {
 
     int storedObligationsHash;
     boolean isWriting;
-    final boolean hasSuppressionEntry;
+    final boolean includesSuperseded;
+    boolean needsSearch;
+    boolean hasCohort;
     @Nullable String error;
 
     SavedOrder(Receipt receipt) {
       id = receipt.id();
-      hasSuppressionEntry = Objects.equals(receipt.leavesOnly(), false);
+      includesSuperseded = receipt.kind() != Receipt.Kind.IDS;
+      needsSearch = Objects.equals(receipt.leavesOnly(), false) && receipt.error() == null;
       receipt.shards().forEach(shards::set);
     }
 
@@ -79,6 +88,9 @@ final class DatabaseAudit {
   /** Oldest first. */
   private final List<CohortState> cohorts = new ArrayList<>();
 
+  /** The orders of the running search, and those that wait for the next. */
+  private final Set<SavedOrder> searchQueue = new LinkedHashSet<>();
+
   private long cohortCount;
   private String lastWrittenId = "";
   private boolean isRunning;
@@ -95,8 +107,17 @@ final class DatabaseAudit {
   void addOrder(Receipt receipt) {
     SavedOrder order = new SavedOrder(receipt);
     ordersById.put(order.id, order);
+    if (order.needsSearch) {
+      requestSearch(order);
+    } else {
+      addToNextCohort(order);
+    }
+  }
+
+  private void addToNextCohort(SavedOrder order) {
+    order.hasCohort = true;
     newOrdersBySupersededFlag
-        .computeIfAbsent(receipt.kind() != Receipt.Kind.IDS, _ -> new ArrayList<>())
+        .computeIfAbsent(order.includesSuperseded, _ -> new ArrayList<>())
         .add(order);
     if (!isRunning) {
       isRunning = true;
@@ -181,8 +202,16 @@ final class DatabaseAudit {
     for (int index = 0; index < cohorts.size(); index++) {
       List<Obligation> owed = findings.obligationsByCohort().get(index);
       BitSet pendingShards = Obligation.collectShards(owed);
+      boolean areCopiesAvailable =
+          owed.stream()
+              .map(Obligation::task)
+              .noneMatch(
+                  task -> task == Obligation.Task.RESPOND || task == Obligation.Task.APPLY_PURGES);
       for (SavedOrder order : cohorts.get(index).orders) {
-        if (order.shards.intersects(pendingShards)) {
+        if (order.needsSearch && areCopiesAvailable) {
+          requestSearch(order);
+        }
+        if (order.needsSearch || order.shards.intersects(pendingShards)) {
           order.cohortObligations = owed;
         } else if (!order.isWriting) {
           cleanOrders.add(order);
@@ -192,8 +221,8 @@ final class DatabaseAudit {
     storeProgress();
     return cleanOrders.isEmpty()
         ? completedFuture(null)
-        : searchLateBranches(cleanOrders)
-            .thenCompose(_ -> audit.findChangedShards(round, findings))
+        : audit
+            .findChangedShards(round, findings)
             .thenAcceptAsync(
                 changedShards -> {
                   List<UnerasedDisk> disks = audit.listUnerasedDisks();
@@ -204,12 +233,45 @@ final class DatabaseAudit {
                 task -> loop.execute(WorkClass.QUERY, task));
   }
 
-  /** Sets the error of each element of {@code orders} that must fail instead of becoming erased. */
-  private CompletableFuture<?> searchLateBranches(List<SavedOrder> orders) {
-    Map<SavedOrder, LateBranchSearch.ScanPosition> positions = new LinkedHashMap<>();
+  private void requestSearch(SavedOrder order) {
+    if (searchQueue.add(order) && searchQueue.size() == 1) {
+      loop.execute(WorkClass.MAINTENANCE, this::runSearch);
+    }
+  }
+
+  private void runSearch() {
+    List<SavedOrder> orders = List.copyOf(searchQueue);
+    purgeLateLeaves(orders)
+        .whenCompleteAsync(
+            (_, failure) -> {
+              if (failure == null) {
+                orders.forEach(
+                    order -> {
+                      order.needsSearch = false;
+                      order.hasCohort = false;
+                    });
+                Stream.concat(
+                        cohorts.stream().map(CohortState::orders),
+                        newOrdersBySupersededFlag.values().stream())
+                    .forEach(members -> members.removeIf(order -> !order.hasCohort));
+              }
+              orders.stream().filter(order -> !order.hasCohort).forEach(this::addToNextCohort);
+              orders.forEach(searchQueue::remove);
+              if (!searchQueue.isEmpty()) {
+                loop.execute(WorkClass.MAINTENANCE, this::runSearch);
+              }
+            },
+            loop);
+  }
+
+  /**
+   * Also sets the error of each element of {@code orders} that must fail instead of becoming
+   * erased.
+   */
+  private CompletableFuture<?> purgeLateLeaves(List<SavedOrder> orders) {
+    Map<SavedOrder, ScanPosition> positions = new LinkedHashMap<>();
     return Futures.collectAll(
             orders.stream()
-                .filter(order -> order.hasSuppressionEntry)
                 .map(
                     order ->
                         writeLimiter
@@ -219,18 +281,18 @@ final class DatabaseAudit {
                 .toList())
         .thenCompose(
             _ ->
-                new LateBranchSearch(
+                new LateLeafPurger(
                         loop,
                         records.queries(),
-                        audit.metadata().getCurrent().getCurrentState(records.database()))
-                    .findEntryIds(
-                        List.copyOf(positions.values()), audit.metadata().listFencedNodeIds()))
+                        audit.metadata().getCurrent().getCurrentState(records.database()),
+                        List.copyOf(positions.values()))
+                    .purgeLeaves(audit.metadata().listFencedNodeIds()))
         .thenAcceptAsync(
-            entryIds ->
+            failedPositions ->
                 positions.forEach(
                     (order, position) ->
                         order.error =
-                            entryIds.contains(position.entryId()) ? LateBranchSearch.ERROR : null),
+                            failedPositions.contains(position) ? LateLeafPurger.ERROR : null),
             loop);
   }
 

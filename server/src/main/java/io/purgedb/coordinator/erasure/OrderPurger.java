@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.coordinator.changes.ChangeFeed;
 import io.purgedb.coordinator.document.DocumentService;
+import io.purgedb.coordinator.suppression.FenceRaiser;
 import io.purgedb.coordinator.suppression.SuppressionEntries;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
@@ -28,6 +29,7 @@ final class OrderPurger {
   record Resources(
       EventLoop loop,
       MatchCounter counter,
+      FenceRaiser fences,
       StepLimiter smallOrders,
       StepLimiter largeOrders,
       StepLimiter selectorSteps,
@@ -36,6 +38,7 @@ final class OrderPurger {
       this(
           loop,
           counter,
+          new FenceRaiser(loop),
           new StepLimiter(loop, 64),
           new StepLimiter(loop, 4),
           new StepLimiter(loop, 16),
@@ -165,15 +168,11 @@ final class OrderPurger {
         matches ->
             matches.matchCount() > Matches.MAX_TARGET_COUNT
                 ? scanSeparately(stored, selector)
-                : resources
-                    .selectorSteps()
-                    .submitStep(
-                        () ->
-                            purgeMatches(
-                                stored,
-                                matches.targets(),
-                                matches.endToken(),
-                                next -> completeScan(next, selector))));
+                : purgeMatches(
+                    stored,
+                    matches.targets(),
+                    matches.endToken(),
+                    next -> completeScan(next, selector, matches.endToken())));
   }
 
   /** Purges more matches than a shared scan returns, one batch at a time. */
@@ -191,7 +190,7 @@ final class OrderPurger {
   private CompletableFuture<Receipt> continueScan(
       OrderRecords.StoredOrder stored, ChangeFeed scan, Selector selector) {
     return scan.isFinished()
-        ? completeScan(stored, selector)
+        ? completeScan(stored, selector, new String(scan.formatToken(), UTF_8))
         : composeOrFailOrder(
             stored,
             finder.readMatches(scan, selector),
@@ -203,13 +202,27 @@ final class OrderPurger {
                     next -> continueScan(next, scan, selector)));
   }
 
+  /** The orders wait for a shared raise of the fences outside the limit on their steps. */
   private CompletableFuture<Receipt> completeScan(
-      OrderRecords.StoredOrder stored, Selector selector) {
-    CompletableFuture<?> entry =
-        stored.order().needsSuppressionEntry()
-            ? suppression.renewEntry(selector)
-            : completedFuture(null);
-    return entry.thenCompose(_ -> finishScan(stored, null));
+      OrderRecords.StoredOrder stored, Selector selector, String endToken) {
+    StepLimiter steps = resources.selectorSteps();
+    if (!stored.order().needsSuppressionEntry()) {
+      return steps.submitStep(() -> finishScan(stored, null));
+    }
+    return steps
+        .submitStep(() -> suppression.renewEntry(selector))
+        .thenCompose(
+            _ ->
+                resources
+                    .fences()
+                    .raiseFences(records.queries(), records.database(), selector, endToken))
+        .thenCompose(
+            position ->
+                steps.submitStep(
+                    () ->
+                        records
+                            .saveScanPosition(orderId, position)
+                            .thenCompose(_ -> finishScan(stored, null))));
   }
 
   static String formatLimitError(long matchLimit) {
@@ -256,10 +269,14 @@ final class OrderPurger {
       return finishScan(stored, formatLimitError(matchLimit));
     }
     Order next = stored.order().withNextBatch(targets, endToken, records.deriveDigestKey(orderId));
-    return records
-        .replaceOrder(stored, next)
-        .thenCompose(
-            replaced -> purgeBatch(next, 0).thenCompose(_ -> continuation.apply(replaced)));
+    return resources
+        .selectorSteps()
+        .submitStep(
+            () ->
+                records
+                    .replaceOrder(stored, next)
+                    .thenCompose(replaced -> purgeBatch(next, 0).thenApply(_ -> replaced)))
+        .thenCompose(continuation);
   }
 
   /** Purges the targets of {@code order} from index {@code start} on. */

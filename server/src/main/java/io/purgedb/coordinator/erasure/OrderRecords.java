@@ -7,8 +7,7 @@ import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.coordinator.proof.DigestKey;
 import io.purgedb.coordinator.query.QueryService;
-import io.purgedb.coordinator.suppression.LateBranchSearch;
-import io.purgedb.coordinator.suppression.SuppressionEntries;
+import io.purgedb.coordinator.suppression.ScanPosition;
 import io.purgedb.index.search.IdRange;
 import io.purgedb.model.Content;
 import io.purgedb.model.DatabaseException;
@@ -20,8 +19,6 @@ import io.purgedb.model.Leaf;
 import io.purgedb.model.RegistryRecords;
 import io.purgedb.model.Revision;
 import io.purgedb.runtime.Futures;
-import io.purgedb.selector.Selector;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -114,41 +111,28 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
 
   /** Fails with status 409 if another coordinator has replaced or purged {@code previous}. */
   CompletableFuture<StoredOrder> replaceOrder(StoredOrder previous, Order next) {
-    return saveScanPosition(previous.order(), next)
-        .thenCompose(
-            _ ->
-                documents.edit(
-                    database,
-                    new Edit.Update(
-                        createOrderId(next.receipt().id()),
-                        previous.revision(),
-                        createContent(next))))
+    return documents
+        .edit(
+            database,
+            new Edit.Update(
+                createOrderId(next.receipt().id()), previous.revision(), createContent(next)))
         .thenApply(result -> new StoredOrder(next, result.revisions().getFirst()));
   }
 
-  /** Before {@code next} drops the selector, stores in the marker what the final search needs. */
-  private CompletableFuture<?> saveScanPosition(Order previous, Order next) {
-    String selector = previous.selector();
-    if (selector == null || next.selector() != null || !previous.needsSuppressionEntry()) {
-      return completedFuture(null);
-    }
-    String entryId =
-        SuppressionEntries.computeEntryId(
-            database, Selector.parseExact(selector.getBytes(StandardCharsets.UTF_8)));
-    return createDocument(
-        createMarkerId(next.receipt().id()),
-        new LateBranchSearch.ScanPosition(entryId, previous.since()));
+  /** Call it before the order drops its selector. The first saved position stays. */
+  CompletableFuture<?> saveScanPosition(String orderId, ScanPosition position) {
+    return createDocument(createMarkerId(orderId), position);
   }
 
   /** Returns no position unless the order has a suppression entry and is still open. */
-  CompletableFuture<List<LateBranchSearch.ScanPosition>> readScanPositions(String orderId) {
+  CompletableFuture<List<ScanPosition>> readScanPositions(String orderId) {
     return documents
         .read(database, createMarkerId(orderId), false)
         .thenApply(
             marker ->
                 marker.leaves().stream()
                     .filter(leaf -> !parseBody(leaf, Map.class).isEmpty())
-                    .map(leaf -> parseBody(leaf, LateBranchSearch.ScanPosition.class))
+                    .map(leaf -> parseBody(leaf, ScanPosition.class))
                     .toList());
   }
 

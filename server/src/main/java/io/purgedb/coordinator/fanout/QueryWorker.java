@@ -4,15 +4,17 @@ import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.cluster.NodeInfo;
 import io.purgedb.index.IndexManager;
+import io.purgedb.replication.Replication;
 import io.purgedb.replication.sync.Barrier;
 import io.purgedb.replication.sync.ChangeCursors;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.shard.ChangesEvaluator;
-import io.purgedb.shard.ConflictScan;
+import io.purgedb.shard.FenceEvaluator;
 import io.purgedb.shard.FetchEvaluator;
 import io.purgedb.shard.FindEvaluator;
 import io.purgedb.shard.IdScanEvaluator;
 import io.purgedb.shard.IndexInfoEvaluator;
+import io.purgedb.shard.LateLeafScan;
 import io.purgedb.shard.PeerPositions;
 import io.purgedb.shard.PurgeLogEvaluator;
 import io.purgedb.shard.SearchEvaluator;
@@ -45,10 +47,11 @@ public final class QueryWorker {
       EventLoop loop,
       Rpc rpc,
       Store store,
-      Barrier barrier,
-      ChangeCursors cursors,
+      Replication replication,
       IndexManager indexes,
       MetadataService metadata) {
+    Barrier barrier = replication.getBarrier();
+    ChangeCursors cursors = replication;
     this.loop = loop;
     this.localNodeId = rpc.getLocalNodeId();
     this.router = new ShardRouter(loop, rpc, nodeId -> isInLocalZone(metadata, nodeId));
@@ -56,7 +59,9 @@ public final class QueryWorker {
     this.responder = new ShardResponder(loop, rpc, store, barrier, metadata);
     responder.register(PurgeLogEvaluator.METHOD, new PurgeLogEvaluator());
     responder.register(StateScan.METHOD, new StateScan());
-    responder.register(ConflictScan.METHOD, new ConflictScan(cursors));
+    responder.register(LateLeafScan.METHOD, new LateLeafScan(cursors));
+    responder.register(
+        FenceEvaluator.METHOD, new FenceEvaluator(replication), CompletableFuture::completedFuture);
     responder.register(FetchEvaluator.METHOD, new FetchEvaluator());
     PeerPositions peerPositions = new PeerPositions(loop, rpc, cursors);
     responder.register(PeerPositions.METHOD, peerPositions);

@@ -24,9 +24,10 @@ import io.purgedb.model.Partition;
 import io.purgedb.runtime.Futures;
 import io.purgedb.shard.Bookmark;
 import io.purgedb.shard.ChangeToken;
-import io.purgedb.shard.ConflictScan;
+import io.purgedb.shard.FenceEvaluator;
 import io.purgedb.shard.IndexInfo;
 import io.purgedb.shard.IndexInfoEvaluator;
+import io.purgedb.shard.LateLeafScan;
 import io.purgedb.shard.PurgeInfo;
 import io.purgedb.shard.PurgeLogEvaluator;
 import io.purgedb.shard.SearchHits;
@@ -213,18 +214,28 @@ public final class QueryService {
   }
 
   /** Returns a page for each of {@code shards}, from the copy that {@code parameters} names. */
-  public CompletableFuture<List<ConflictScan.Page>> readConflicts(
-      DatabaseInfo database, BitSet shards, ConflictScan.Parameters parameters) {
+  public CompletableFuture<List<LateLeafScan.Page>> readLateLeaves(
+      DatabaseInfo database, BitSet shards, LateLeafScan.Parameters parameters) {
     return fanOut
         .run(
             new ShardQuery<>(
                 database,
-                ConflictScan.METHOD,
+                LateLeafScan.METHOD,
                 shards,
                 _ -> parameters,
                 _ -> parameters.copyIndex()))
         .thenApply(
             answers -> answers.stream().flatMap(answer -> answer.result().stream()).toList());
+  }
+
+  /**
+   * Completes once two copies of every shard durably refuse writes with a lower {@code
+   * fenceNumber}.
+   */
+  public CompletableFuture<?> raiseFences(DatabaseInfo database, int fenceNumber) {
+    return fanOut.run(
+        new ShardQuery<>(
+            database, FenceEvaluator.METHOD, ShardQuery.getAllShards(database), _ -> fenceNumber));
   }
 
   /** Returns the next page of the stored states of one shard. */

@@ -12,7 +12,8 @@ import java.util.concurrent.TimeUnit;
 /**
  * Orders backups relative to erasure orders. A backup raises a counter before its first read, and
  * an order reads the counter after its last purge. So a backup that may hold content from before an
- * order has a number at or below the one that the order read, whatever the clocks say.
+ * order has a number at or below the one that the order read, whatever the clocks say. The order
+ * then raises the counter for its {@link FenceRaiser fence}.
  *
  * <p>The counter is the root epoch of a hidden id, which a purge raises. It therefore merges by
  * maximum, is part of the registry, and can be raised on a full disk.
@@ -21,6 +22,7 @@ public final class BackupNumbers {
   private static final byte[] COUNTER_ID = SuppressionRecords.createId("backup_number");
   private static final long ORIGIN_SECOND = Instant.parse("2025-01-01T00:00:00Z").getEpochSecond();
   private static final int MAX_CLOCK_NUMBER = 1 << 30;
+  private static final int MAX_DELAY_MILLIS = 1000;
 
   private BackupNumbers() {}
 
@@ -37,9 +39,26 @@ public final class BackupNumbers {
    * lost database, and nothing else orders that backup before the orders that follow the restore.
    */
   static CompletableFuture<Integer> computeNextNumber(SuppressionRecords records) {
-    long second = TimeUnit.MILLISECONDS.toSeconds(records.loop().getEpochMillis());
-    int clockNumber = Math.clamp(second - ORIGIN_SECOND, 0, MAX_CLOCK_NUMBER);
-    return readNumber(records).thenApply(previous -> Math.max(previous, clockNumber) + 1);
+    return readNumber(records).thenApply(previous -> computeSuccessor(records.loop(), previous));
+  }
+
+  /**
+   * Raises the counter above {@code previous}, about once a second at most. So the counter does not
+   * outrun the clock, and a write that one fence refused completes before the next. Call it on the
+   * loop.
+   */
+  static CompletableFuture<Integer> allocatePacedNumber(SuppressionRecords records, int previous) {
+    EventLoop loop = records.loop();
+    int number = computeSuccessor(loop, previous);
+    long delayMillis = TimeUnit.SECONDS.toMillis(ORIGIN_SECOND + previous) - loop.getEpochMillis();
+    return loop.delay(TimeUnit.MILLISECONDS.toNanos(Math.clamp(delayMillis, 0, MAX_DELAY_MILLIS)))
+        .thenCompose(_ -> records.documents().edit(records.database(), createCounterEdit(number)))
+        .thenApply(_ -> number);
+  }
+
+  private static int computeSuccessor(EventLoop loop, int previous) {
+    long second = TimeUnit.MILLISECONDS.toSeconds(loop.getEpochMillis());
+    return Math.max(previous, Math.clamp(second - ORIGIN_SECOND, 0, MAX_CLOCK_NUMBER)) + 1;
   }
 
   static CompletableFuture<Integer> readNumber(SuppressionRecords records) {

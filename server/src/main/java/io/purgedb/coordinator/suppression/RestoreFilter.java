@@ -56,9 +56,20 @@ public final class RestoreFilter {
         lastEpoch = Math.max(lastEpoch, leaf.epoch());
       }
       results.add(
-          isSuppressed ? applyEdit(state, new Edit.PurgeAll(state.id(), lastEpoch)) : state);
+          isSuppressed
+              ? applyEdit(state, new Edit.PurgeAll(state.id(), lastEpoch))
+              : clampFenceNumbers(state));
     }
     return results;
+  }
+
+  /**
+   * The restored counter may be as low as {@code backupNumber}, and later orders continue from it.
+   */
+  private Document clampFenceNumbers(Document state) {
+    List<Leaf> leaves = new ArrayList<>(state.leaves());
+    leaves.replaceAll(leaf -> leaf.withFences(leaf.fences().clampNumbers(backupNumber)));
+    return state.withLeaves(leaves);
   }
 
   private static List<Leaf> listTestedLeaves(Document state) {

@@ -3,7 +3,7 @@ package io.purgedb.coordinator.suppression;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.cluster.DatabaseInfo;
-import io.purgedb.coordinator.document.DocumentService;
+import io.purgedb.coordinator.document.DocumentCoordinator;
 import io.purgedb.coordinator.document.DocumentServiceDecorator;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
@@ -20,33 +20,33 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Refuses an external revision that starts a branch and matches a suppression entry. A new document
- * is tested only against the entries of a {@link HistoryGap}. An edit of a leaf passes, and so does
- * every other request.
+ * Refuses an external revision that matches a suppression entry and branches from a revision that
+ * was superseded before its order. A new document is tested only against the entries of a {@link
+ * HistoryGap}. An edit of a leaf passes, and so does every other request.
  */
 public final class SuppressionGuard extends DocumentServiceDecorator {
   private final EventLoop loop;
+  private final DocumentCoordinator coordinator;
 
   /** The gaps of a database are final before it serves. */
   private final Map<Long, List<HistoryGap>> gapsByDatabaseId = new ConcurrentHashMap<>();
 
-  public SuppressionGuard(EventLoop loop, DocumentService documents) {
-    super(documents);
+  public SuppressionGuard(EventLoop loop, DocumentCoordinator coordinator) {
+    super(coordinator);
+    this.coordinator = coordinator;
     this.loop = loop;
   }
 
   @Override
   public CompletableFuture<EditResult> edit(DatabaseInfo database, Edit edit) {
-    if (!(edit instanceof Edit.Replicate external) || !IncomingRevision.isSelectable(edit.id())) {
-      return documents.edit(database, edit);
-    }
-    return read(database, edit.id(), true)
-        .thenCompose(
-            document ->
-                needsTest(database, document, external)
-                    ? checkContent(database, document, edit)
-                        .thenCompose(_ -> saveBranch(database, document, external))
-                    : documents.edit(database, edit));
+    return edit instanceof Edit.Replicate && IncomingRevision.isSelectable(edit.id())
+        ? coordinator.editAfterCheck(
+            database,
+            edit,
+            () ->
+                read(database, edit.id(), true)
+                    .thenCompose(document -> checkContent(database, document, edit)))
+        : documents.edit(database, edit);
   }
 
   @Override
@@ -66,50 +66,52 @@ public final class SuppressionGuard extends DocumentServiceDecorator {
             });
   }
 
-  /**
-   * An order may save its entry and finish its scan between the test and the write. So the test is
-   * repeated afterwards, also after an unknown outcome, and a match is purged for that order.
-   */
-  private CompletableFuture<EditResult> saveBranch(
-      DatabaseInfo database, Document document, Edit.Replicate edit) {
-    CompletableFuture<EditResult> write = documents.edit(database, edit);
-    Edit purge = new Edit.Purge(edit.id(), List.of(edit.path().getFirst()));
-    return write
-        .handle((_, _) -> edit)
-        .thenCompose(_ -> isSuppressed(database, document, edit))
-        .thenCompose(isErased -> isErased ? documents.edit(database, purge) : write)
-        .thenCompose(_ -> write);
-  }
-
   private CompletableFuture<Boolean> isSuppressed(
       DatabaseInfo database, Document document, Edit.Replicate edit) {
     SuppressionRecords records = new SuppressionRecords(loop, documents, database);
     List<IncomingRevision> revisions = new ArrayList<>();
     revisions.add(new IncomingRevision(edit.id(), edit.path().getFirst(), edit.content()));
-    listSiblingLeaves(document, findBranchPoint(document, edit))
+    Revision branchPoint = findBranchPoint(document, edit);
+    listSiblingLeaves(document, branchPoint)
         .forEach(leaf -> revisions.add(new IncomingRevision(document, leaf)));
-    CompletableFuture<List<List<EntryMatcher.Match>>> lookup =
-        new EntryMatcher(records).findMatches(revisions);
-    return document.leaves().isEmpty()
-        ? lookup.thenCombine(
+    return new EntryMatcher(records)
+        .findMatches(revisions)
+        .thenCombine(
             loadGaps(records),
             (matches, gaps) ->
-                gaps.stream()
-                    .anyMatch(gap -> matches.getFirst().stream().anyMatch(gap::overlapsEntry)))
-        : lookup.thenApply(
-            matches -> isBranchSuppressed(matches.getFirst(), matches.subList(1, matches.size())));
+                matches.getFirst().stream()
+                    .anyMatch(
+                        entry ->
+                            isSuppressedBy(
+                                entry,
+                                gaps,
+                                document,
+                                branchPoint,
+                                matches.subList(1, matches.size()))));
   }
 
   /**
-   * A tree does not record when a revision was superseded, so the branch point counts as superseded
-   * before the order unless the tree proves otherwise. It does if all children of the branch point
-   * are leaves that match the entry, because the order would have purged those.
+   * The branch point counts as superseded before the order unless the tree proves otherwise. The
+   * fence numbers of its children do, unless a restore may have lost an earlier child. So does a
+   * match of each child as a leaf, because the order would have purged those.
    */
-  private static boolean isBranchSuppressed(
-      List<EntryMatcher.Match> matches, List<List<EntryMatcher.Match>> matchesBySibling) {
-    return !matches.isEmpty()
-        && (matchesBySibling.isEmpty()
-            || !matchesBySibling.stream().allMatch(each -> each.containsAll(matches)));
+  private static boolean isSuppressedBy(
+      EntryMatcher.Match entry,
+      List<HistoryGap> gaps,
+      Document document,
+      @Nullable Revision branchPoint,
+      List<List<EntryMatcher.Match>> matchesBySibling) {
+    boolean mayLackHistory = gaps.stream().anyMatch(gap -> gap.overlapsEntry(entry));
+    if (document.leaves().isEmpty()) {
+      return mayLackHistory;
+    }
+    boolean hasLaterChildren =
+        !mayLackHistory
+            && document.computeSupersessionNumber(branchPoint) > entry.lastBackupNumber();
+    boolean hasMatchingChildren =
+        !matchesBySibling.isEmpty()
+            && matchesBySibling.stream().allMatch(each -> each.contains(entry));
+    return !hasLaterChildren && !hasMatchingChildren;
   }
 
   private CompletableFuture<List<HistoryGap>> loadGaps(SuppressionRecords records) {

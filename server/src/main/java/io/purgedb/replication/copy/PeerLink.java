@@ -265,7 +265,8 @@ public final class PeerLink {
         updateCursor,
         purgeCursor,
         durablePurgeCursor,
-        registryCursor);
+        registryCursor,
+        copy.fence.getNumber());
   }
 
   /** Returns how far the peer is known to have come. All of that was durable on the peer. */

@@ -47,6 +47,7 @@ public final class ShardCopy {
   public final CopyReseed reseed = new CopyReseed(this);
   public final ChunkTable chunks;
   public final LossGuard lossGuard;
+  public final CopyFence fence;
   public final UnsyncedChanges unsyncedChanges;
 
   /** The synced state of each key whose only unsynced change is one edit. */
@@ -118,6 +119,7 @@ public final class ShardCopy {
     role = new CopyRole(this, copyIndex, nowNanos);
     unsyncedChanges = new UnsyncedChanges(store, this::recordChange);
     chunks = new ChunkTable(store, unsyncedChanges, nowNanos);
+    fence = new CopyFence(store);
     byte[] saved = store.getAttribute(ATTRIBUTE);
     // No peer can show that a sole copy vanished with the records that its store lost.
     lossGuard =

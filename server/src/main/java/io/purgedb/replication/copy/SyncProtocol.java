@@ -36,6 +36,8 @@ public final class SyncProtocol {
    * @param sourceIncarnation the latest that the target knows, to which the cursors belong
    * @param checkpoint the purge sequence through which the target has durably applied the log
    * @param registryCursor see {@link PeerLink#registryCursor}
+   * @param fenceNumber that of the target's {@link CopyFence}, which the source syncs before it
+   *     answers
    */
   public record Position(
       ShardId shard,
@@ -46,7 +48,8 @@ public final class SyncProtocol {
       long updateCursor,
       long purgeCursor,
       long checkpoint,
-      long registryCursor) {}
+      long registryCursor,
+      int fenceNumber) {}
 
   /**
    * Asks for at most {@code maxCount} purges after each position, and for changes in proportion.
@@ -96,7 +99,8 @@ public final class SyncProtocol {
       long[] changes,
       long cursor,
       long purgeCursor,
-      long pendingCount)
+      long pendingCount,
+      int fenceNumber)
       implements PullResult {}
 
   /**
@@ -184,6 +188,7 @@ public final class SyncProtocol {
     writeVarLong(buffer, position.sourceIncarnation());
     buffer.writeLong(position.updateCursor()).writeLong(position.purgeCursor());
     buffer.writeLong(position.checkpoint()).writeLong(position.registryCursor());
+    writeVarLong(buffer, position.fenceNumber());
   }
 
   private static Position readPosition(ByteBuf buffer) {
@@ -196,7 +201,8 @@ public final class SyncProtocol {
         buffer.readLong(),
         buffer.readLong(),
         buffer.readLong(),
-        buffer.readLong());
+        buffer.readLong(),
+        readVarInt(buffer));
   }
 
   private static void writeResponse(ByteBuf buffer, PullResponse response) {
@@ -235,6 +241,7 @@ public final class SyncProtocol {
         Encoding.writeLongs(buffer, page.changes());
         buffer.writeLong(page.cursor()).writeLong(page.purgeCursor());
         writeVarLong(buffer, page.pendingCount());
+        writeVarLong(buffer, page.fenceNumber());
       }
     }
   }
@@ -255,7 +262,8 @@ public final class SyncProtocol {
               Encoding.readLongs(buffer),
               buffer.readLong(),
               buffer.readLong(),
-              readVarLong(buffer));
+              readVarLong(buffer),
+              readVarInt(buffer));
       default -> throw new IllegalArgumentException("unknown pull result tag " + tag);
     };
   }

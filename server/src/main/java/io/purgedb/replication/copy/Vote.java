@@ -19,9 +19,15 @@ public record Vote(int copyIndex, int[] incarnations) {
    * has since taken a new incarnation, because the disk behind that response may be lost.
    */
   public boolean formsQuorumWith(Vote other) {
-    return copyIndex != other.copyIndex
-        && incarnations[other.copyIndex] <= other.getIncarnation()
-        && other.incarnations[copyIndex] <= getIncarnation();
+    return copyIndex != other.copyIndex && !voidsVote(other) && !other.voidsVote(this);
+  }
+
+  /**
+   * Returns whether this copy knows that the copy behind {@code other} has since taken a new
+   * incarnation.
+   */
+  public boolean voidsVote(Vote other) {
+    return incarnations[other.copyIndex] > other.getIncarnation();
   }
 
   /** Returns whether this vote forms a quorum alone or with one of {@code others}. */

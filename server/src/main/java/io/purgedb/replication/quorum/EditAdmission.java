@@ -56,7 +56,11 @@ public final class EditAdmission {
                           link.nodeId,
                           QuorumProtocol.MERGE,
                           new QuorumProtocol.MergeRequest(
-                              link.copy.getShard(), document, id, false),
+                              link.copy.getShard(),
+                              document,
+                              id,
+                              false,
+                              List.of(link.copy.getVote())),
                           QuorumProtocol.TIMEOUT_NANOS));
     }
   }
@@ -141,6 +145,9 @@ public final class EditAdmission {
   }
 
   private void propose(Document document, Verdict.Admitted admitted) {
+    if (respondIfFenced(admitted)) {
+      return;
+    }
     try {
       services.writer().checkCapacity(admitted.mutation());
     } catch (DatabaseException refusal) {
@@ -177,11 +184,23 @@ public final class EditAdmission {
         }
         if (Refusals.isDiskFull(cause)) {
           fail(cause);
-        } else {
+        } else if (!respondIfFenced(admitted)) {
           readQuorum(cause);
         }
       }
     }
+  }
+
+  /**
+   * Returns whether the edit may precede a selector order, so that only its coordinator can
+   * continue it.
+   */
+  private boolean respondIfFenced(Verdict.Admitted admitted) {
+    boolean isFenced = copy.fence.refusesMutation(admitted.mutation());
+    if (isFenced) {
+      response.complete(new EditProtocol.Fenced(copy.fence.getNumber(), mayBeStored));
+    }
+    return isFenced;
   }
 
   /** Once started, it is saved or fails with an unknown outcome, and is never evaluated again. */
@@ -199,7 +218,7 @@ public final class EditAdmission {
             context,
             replicaSet,
             new QuorumProtocol.MergeRequest(
-                request.shard(), entry, purge.id(), firstPhase.isUnanimous())),
+                request.shard(), entry, purge.id(), firstPhase.isUnanimous(), List.of())),
         _ -> succeed(result),
         this::fail);
   }
@@ -277,7 +296,11 @@ public final class EditAdmission {
   }
 
   private Verdict evaluate(Document document) {
-    return EditRules.evaluate(document, request.edit(), copy.revsLimit);
+    Verdict verdict = EditRules.evaluate(document, request.edit(), copy.revsLimit);
+    return request.fenceNumber() != 0
+            && verdict instanceof Verdict.Admitted(Mutation.AddLeaf write, EditResult result)
+        ? new Verdict.Admitted(write.withFenceNumber(request.fenceNumber()), result)
+        : verdict;
   }
 
   /** The other edits name their revisions or their epoch, so running them late is harmless. */

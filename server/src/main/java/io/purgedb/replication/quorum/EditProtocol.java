@@ -12,6 +12,7 @@ import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Edit;
 import io.purgedb.model.EditCodec;
 import io.purgedb.model.EditResult;
+import io.purgedb.model.Encoding;
 import io.purgedb.model.ShardId;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
@@ -25,9 +26,16 @@ public final class EditProtocol {
    * @param removalDigest the {@link io.purgedb.model.Document#computeAssumedDigest} that a create
    *     or a purge of all revisions assumes, so that it does nothing if it runs much later
    * @param mayBeStored whether an earlier attempt has an unknown outcome
+   * @param fenceNumber the latest {@link io.purgedb.model.FenceHistory fence number} that the
+   *     coordinator knows
    */
   public record Request(
-      ShardId shard, DocumentKey key, Edit edit, long removalDigest, boolean mayBeStored) {}
+      ShardId shard,
+      DocumentKey key,
+      Edit edit,
+      long removalDigest,
+      boolean mayBeStored,
+      int fenceNumber) {}
 
   /** The answer to a {@link Request} that was not refused. */
   public sealed interface Response {}
@@ -37,6 +45,15 @@ public final class EditProtocol {
 
   /** The assumption was wrong; the coordinator may send the edit again with this one. */
   public record Resend(long removalDigest) implements Response {}
+
+  /**
+   * The request's fence number is below {@code fenceNumber}, with which the coordinator may resend.
+   */
+  public record Fenced(int fenceNumber, boolean mayBeStored) implements Response {}
+
+  private static final int RESEND_TAG = 0;
+  private static final int SAVED_TAG = 1;
+  private static final int FENCED_TAG = 2;
 
   public static final Method<Request, Response> EDIT =
       new Method<Request, Response>(
@@ -53,6 +70,7 @@ public final class EditProtocol {
     writeKey(buffer, request.key());
     EditCodec.writeEdit(buffer, request.edit());
     buffer.writeLong(request.removalDigest()).writeBoolean(request.mayBeStored());
+    Encoding.writeVarLong(buffer, request.fenceNumber());
   }
 
   private static Request readRequest(ByteBuf buffer) {
@@ -61,22 +79,29 @@ public final class EditProtocol {
         readKey(buffer),
         EditCodec.readEdit(buffer),
         buffer.readLong(),
-        buffer.readBoolean());
+        buffer.readBoolean(),
+        Encoding.readVarInt(buffer));
   }
 
   private static void writeResponse(ByteBuf buffer, Response response) {
     switch (response) {
       case Saved(EditResult result) -> {
-        writeRevisions(buffer.writeBoolean(true), result.revisions());
+        writeRevisions(buffer.writeByte(SAVED_TAG), result.revisions());
         writeRevisions(buffer, result.remaining());
       }
-      case Resend(long removalDigest) -> buffer.writeBoolean(false).writeLong(removalDigest);
+      case Resend(long removalDigest) -> buffer.writeByte(RESEND_TAG).writeLong(removalDigest);
+      case Fenced(int fenceNumber, boolean mayBeStored) ->
+          buffer.writeByte(FENCED_TAG).writeInt(fenceNumber).writeBoolean(mayBeStored);
     }
   }
 
   private static Response readResponse(ByteBuf buffer) {
-    return buffer.readBoolean()
-        ? new Saved(new EditResult(readRevisions(buffer), readRevisions(buffer)))
-        : new Resend(buffer.readLong());
+    int tag = buffer.readByte();
+    return switch (tag) {
+      case SAVED_TAG -> new Saved(new EditResult(readRevisions(buffer), readRevisions(buffer)));
+      case RESEND_TAG -> new Resend(buffer.readLong());
+      case FENCED_TAG -> new Fenced(buffer.readInt(), buffer.readBoolean());
+      default -> throw new IllegalArgumentException("unknown edit response tag " + tag);
+    };
   }
 }

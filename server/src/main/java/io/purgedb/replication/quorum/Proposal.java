@@ -167,6 +167,9 @@ final class Proposal implements HedgeTimer.Operation {
             acknowledge(response.vote());
           } else {
             hasMismatch = true;
+            if (copy.isActive()) {
+              copy.fence.raiseNumber(response.fenceNumber());
+            }
             if (!response.isStale()) {
               stalePeers.add(link);
               repairStalePeers();
@@ -186,7 +189,10 @@ final class Proposal implements HedgeTimer.Operation {
 
   private void receiveMatch(StoreResponse response) {
     mayBeStored = true;
-    if (localVote.formsQuorumWith(response.vote())) {
+    // An erasure order finds a fenced write on the peer, unless that has since lost its disk.
+    boolean isVoid =
+        copy.fence.refusesMutation(mutation) && copy.getVote().voidsVote(response.vote());
+    if (localVote.formsQuorumWith(response.vote()) && !isVoid) {
       matchingCopies |= 1 << response.vote().copyIndex();
       if (isLocked) {
         applyLocally();

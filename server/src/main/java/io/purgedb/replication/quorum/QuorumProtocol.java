@@ -56,11 +56,17 @@ public final class QuorumProtocol {
    *
    * @param isUnanimousPurge whether it is the second phase of a purge whose first phase matched the
    *     state of every copy
+   * @param sources the copies from which the leaves of {@code document} were read
    */
-  record MergeRequest(ShardId shard, Document document, byte[] id, boolean isUnanimousPurge) {}
+  record MergeRequest(
+      ShardId shard, Document document, byte[] id, boolean isUnanimousPurge, List<Vote> sources) {}
 
-  /** An interim response means "applied", and a final one with {@code isStored} "synced". */
-  record StoreResponse(Vote vote, boolean isStale, boolean isStored) {}
+  /**
+   * An interim response means "applied", and a final one with {@code isStored} "synced".
+   *
+   * @param fenceNumber that of the copy; only a refusal transmits it
+   */
+  record StoreResponse(Vote vote, boolean isStale, boolean isStored, int fenceNumber) {}
 
   private static final List<Detail> DETAILS = List.of(Detail.values());
 
@@ -69,9 +75,17 @@ public final class QuorumProtocol {
           (buffer, response) -> {
             Vote.write(buffer, response.vote());
             buffer.writeBoolean(response.isStale()).writeBoolean(response.isStored());
+            if (!response.isStored()) {
+              Encoding.writeVarLong(buffer, response.fenceNumber());
+            }
           },
-          buffer ->
-              new StoreResponse(Vote.read(buffer), buffer.readBoolean(), buffer.readBoolean()));
+          buffer -> {
+            Vote vote = Vote.read(buffer);
+            boolean isStale = buffer.readBoolean();
+            boolean isStored = buffer.readBoolean();
+            return new StoreResponse(
+                vote, isStale, isStored, isStored ? 0 : Encoding.readVarInt(buffer));
+          });
 
   static final Method<ReadRequest, ReadResponse> READ =
       new Method<ReadRequest, ReadResponse>(
@@ -143,13 +157,15 @@ public final class QuorumProtocol {
                     writeKeyedDocument(buffer, request.document());
                     Encoding.writeBytes(buffer, request.id());
                     buffer.writeBoolean(request.isUnanimousPurge());
+                    Encoding.writeList(buffer, request.sources(), Vote::write);
                   },
                   buffer ->
                       new MergeRequest(
                           readShard(buffer),
                           readKeyedDocument(buffer),
                           Encoding.readBytes(buffer),
-                          buffer.readBoolean())),
+                          buffer.readBoolean(),
+                          Encoding.readList(buffer, Vote::read))),
               STORE_RESPONSE)
           .withRouting(WorkerRouting.toOwner(MergeRequest::shard));
 

@@ -105,6 +105,7 @@ public final class QuorumReplica {
               // A copy with its own proposal in flight refuses, so that only one of the two wins.
               if (!copy.isServing()
                   || locks.isLocked(request.key())
+                  || copy.fence.refusesMutation(mutation)
                   || document.computeDigest() != request.expectedDigest()) {
                 return CompletableFuture.completedFuture(createResponse(copy, false));
               }
@@ -151,6 +152,10 @@ public final class QuorumReplica {
 
   private CompletableFuture<StoreResponse> serveMergeRequest(MergeRequest request) {
     ShardCopy copy = getServingCopy(request.shard());
+    // A lost disk may have held an unsaved write that no erasure order can find.
+    if (request.sources().stream().anyMatch(copy.getVote()::voidsVote)) {
+      return CompletableFuture.completedFuture(createResponse(copy, false));
+    }
     Document incoming = request.document();
     CompletableFuture<Document> merge =
         request.isUnanimousPurge()
@@ -165,7 +170,7 @@ public final class QuorumReplica {
   }
 
   private static StoreResponse createResponse(ShardCopy copy, boolean isStored) {
-    return new StoreResponse(copy.getVote(), copy.isStale(), isStored);
+    return new StoreResponse(copy.getVote(), copy.isStale(), isStored, copy.fence.getNumber());
   }
 
   private static <R> CompletableFuture<R> respondAfterSync(

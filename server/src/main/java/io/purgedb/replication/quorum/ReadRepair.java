@@ -116,7 +116,9 @@ final class ReadRepair implements HedgeTimer.Operation {
         isMerged = true;
         Document merged = state.merge(Objects.requireNonNull(other.document()));
         storeMerged(
-            new MergeRequest(replicaSet.getShard(), merged, id, false), List.of(response, other));
+            new MergeRequest(
+                replicaSet.getShard(), merged, id, false, List.of(response.vote(), other.vote())),
+            List.of(response, other));
         return;
       }
     }

@@ -138,8 +138,10 @@ public final class SyncSource {
       // From here on, every vote of this copy voids the votes of the target's former disk.
       copy.observeIncarnation(link, position.incarnation());
     }
+    CompletableFuture<Void> fenceSync = copy.fence.raiseNumber(position.fenceNumber());
     // The page must include the changes with earlier votes, and all of an outgoing copy.
     return (isPeer ? copy.awaitStateSync() : copy.store.awaitSync())
+        .thenCompose(_ -> fenceSync)
         .thenCompose(_ -> readResult(link, position, request))
         .thenCompose(
             result -> {
@@ -248,7 +250,8 @@ public final class SyncSource {
         changes,
         scan.cursor(),
         purgeCursor,
-        pendingPurgeCount + scan.pendingCount());
+        pendingPurgeCount + scan.pendingCount(),
+        copy.fence.getNumber());
   }
 
   /** Reads a page of a reseed. The first one revives the checkpoint, before anything is read. */
@@ -281,7 +284,8 @@ public final class SyncSource {
                               NO_CHANGES,
                               scan.cursor(),
                               resumeSequence,
-                              scan.pendingCount()));
+                              scan.pendingCount(),
+                              link.copy.fence.getNumber()));
             });
   }
 

@@ -198,6 +198,7 @@ public final class SyncTarget {
           }
           if (isCurrent(link, resetCount, page.incarnation())) {
             link.confirmCheckpoint();
+            link.copy.fence.raiseNumber(page.fenceNumber());
             applyPage(link, resetCount, page);
           } else {
             finishLink(link);
@@ -311,6 +312,7 @@ public final class SyncTarget {
       }
       ShardCopy copy = link.copy;
       int fetchCount = Math.min(keys.size(), MAX_FETCH_COUNT);
+      int sourceIncarnation = link.incarnation;
       // Waiting for the previous batch bounds what catch-up adds to a commit.
       return (isCatchUp
               ? copy.store
@@ -327,7 +329,15 @@ public final class SyncTarget {
                           SyncProtocol.FETCH,
                           new FetchRequest(copy.getShard(), entries),
                           SyncProtocol.TIMEOUT_NANOS))
-          .thenCompose(documents -> storeDocuments(copy, documents))
+          .thenCompose(
+              documents -> {
+                // A lost disk may have held an unsaved write that no erasure order can find.
+                if (link.incarnation != sourceIncarnation) {
+                  throw Refusals.createCopyUnavailable(
+                      "The source took a new incarnation during a fetch.");
+                }
+                return storeDocuments(copy, documents);
+              })
           .thenCompose(stored -> fetchDocuments(link, keys.subList(stored.size(), keys.size())));
     }
 

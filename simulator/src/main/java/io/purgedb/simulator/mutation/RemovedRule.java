@@ -52,10 +52,8 @@ public enum RemovedRule {
       "DiskFaultTest#acknowledgementFromASinceLostDiskDoesNotCount",
       new Patch(
           "replication/copy/Vote",
-          "incarnations[other.copyIndex] <= other.getIncarnation()",
-          "true"),
-      new Patch(
-          "replication/copy/Vote", "other.incarnations[copyIndex] <= getIncarnation()", "true")),
+          "incarnations[other.copyIndex] > other.getIncarnation()",
+          "false")),
   REFUSAL_AFTER_TWO_LOSSES(
       "OperatorMistakeTest#twoUnmountedDirectoriesRefuseServiceUntilOneIsRemounted",
       new Patch("replication/copy/ShardCopy", "links.isEmpty() || hasLostPeer", "links.isEmpty()")),
@@ -117,19 +115,31 @@ public enum RemovedRule {
   SUPPRESSION_OF_BRANCHES(
       "SuppressionTest#editOfARevisionThatWasSupersededBeforeTheOrderIsRefused",
       new Patch(
-          "coordinator/suppression/SuppressionGuard", "return !matches.isEmpty()", "return false")),
-  SUPPRESSION_AFTER_WRITE(
-      "SuppressionTest#branchThatPassedItsTestBeforeTheOrderIsPurgedAfterItsWrite",
-      new Patch("coordinator/suppression/SuppressionGuard", "isErased ?", "false ?")),
+          "coordinator/suppression/SuppressionGuard", "return !hasLaterChildren", "return false")),
+  SUPPRESSION_AFTER_FENCE(
+      "LateWriteTest#stalledExternalRevisionIsTestedAgainAfterTheOrder",
+      new Patch(
+          "coordinator/document/EditFence",
+          "check.get()",
+          "CompletableFuture.completedFuture(null)")),
   SUPPRESSION_IN_RESTORE(
       "SuppressionTest#restorePurgesTheMatchesOfAnOlderBackup",
       new Patch(
           "coordinator/suppression/RestoreFilter",
           "backupNumber <= match.lastBackupNumber()",
           "false")),
-  LATE_BRANCH_SEARCH(
-      "SuppressionTest#orderIsNotErasedWhileAnUnsavedBranchFromBeforeItRemains",
-      new Patch("coordinator/suppression/LateBranchSearch", "tokens.isEmpty()", "true")),
+  LATE_LEAF_SEARCH(
+      "LateWriteTest#orderPurgesAnUnsavedConflictAndRetainsEverySavedWrite",
+      new Patch("coordinator/suppression/LateLeafPurger", "tokens.isEmpty()", "true")),
+  WRITE_FENCE(
+      "LateWriteTest#messageOfADeadCoordinatorIsRefusedAfterTheOrder",
+      new Patch("replication/copy/CopyFence", "write.fenceNumber() < number", "false")),
+  MERGE_SOURCE_VOTES(
+      "LateWriteTest#readRepairFromASinceLostDiskIsRefused",
+      new Patch("replication/quorum/QuorumReplica", "copy.getVote()::voidsVote", "_ -> false")),
+  SAVED_SCAN_ROWS(
+      "LateWriteTest#scanDoesNotPassAMatchThatOnlyItsCopyHolds",
+      new Patch("model/Document", "return findDescendant(revision) != null", "return true")),
   HISTORY_GAP(
       "SuppressionTest#documentWhoseTombstoneARestoreDiscardedStaysErased",
       new Patch("coordinator/suppression/HistoryGap", "!fields.isEmpty()", "false")),

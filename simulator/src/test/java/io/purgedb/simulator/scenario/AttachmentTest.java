@@ -254,7 +254,7 @@ class AttachmentTest {
     SimulatedCopy copy = Scenario.getCopy(second);
     EditProtocol.Request purge =
         new EditProtocol.Request(
-            copy.getShard(), collidingKey, new Edit.PurgeAll(new byte[] {'b'}), 0, false);
+            copy.getShard(), collidingKey, new Edit.PurgeAll(new byte[] {'b'}), 0, false, 0);
     scheduler.await(
         copy.worker()
             .getParts()

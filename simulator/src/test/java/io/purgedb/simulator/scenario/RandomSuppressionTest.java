@@ -1,25 +1,35 @@
 package io.purgedb.simulator.scenario;
 
 import static io.purgedb.simulator.scenario.SuppressionFixture.createContent;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.coordinator.erasure.Receipt;
 import io.purgedb.model.Content;
+import io.purgedb.model.Edit;
 import io.purgedb.model.Revision;
 import io.purgedb.simulator.cluster.ClusterConfig;
 import io.purgedb.simulator.cluster.FaultInjector;
 import io.purgedb.simulator.cluster.SimulatedCluster;
+import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.testing.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
-/** Selector orders, and devices that push edits of old revisions, under random faults. */
+/**
+ * Selector orders, delayed writes, and devices that push edits of old revisions, under random
+ * faults.
+ */
 class RandomSuppressionTest {
   private record Patient(
       String id, String body, Revision oldRevision, Revision leaf, boolean isErased) {}
 
   private final List<String> orderIds = new ArrayList<>();
+  private final List<String> abandonedIds = new ArrayList<>();
+  private final Map<String, Revision> laterRevisions = new TreeMap<>();
   private SuppressionFixture fixture;
   private boolean haveFaultsStopped;
 
@@ -49,6 +59,12 @@ class RandomSuppressionTest {
     assertThat(orderIds)
         .map(id -> fixture.waitForState(id, Receipt.State.ERASED).state())
         .allMatch(Receipt.State.ERASED::equals);
+    cluster.network.releaseHeldMessages();
+    scheduler.runFor(Duration.ofSeconds(2));
+    abandonedIds.forEach(fixture::readDocument);
+    laterRevisions.forEach(
+        (id, revision) ->
+            assertThat(fixture.readDocument(id).findLeaf(revision)).as(id).isNotNull());
   }
 
   private Patient createPatient(String id) {
@@ -59,9 +75,39 @@ class RandomSuppressionTest {
     Revision leaf = fixture.pushRevision(id, replacement, oldRevision);
     boolean isErased = fixture.random.nextInt(4) > 0;
     if (isErased) {
+      if (fixture.random.nextBoolean()) {
+        abandonWrite(id + "abandoned", body);
+      }
+      int previousSubmissionCount = fixture.submissionCount;
       orderIds.add(fixture.saveOrder(body));
+      if (fixture.submissionCount == previousSubmissionCount + 1) {
+        laterRevisions.put(id + "later", fixture.pushRevision(id + "later", createContent(body)));
+      }
     }
     return new Patient(id, body, oldRevision, leaf, isErased);
+  }
+
+  /** The messages of a matching branch or create arrive during the order, or at any later time. */
+  private void abandonWrite(String id, String body) {
+    String lateBody = body.replace("}", ",\"isLate\":true}");
+    Edit edit = new Edit.Update(id.getBytes(UTF_8), null, createContent(lateBody));
+    if (fixture.random.nextBoolean()) {
+      Revision parent = fixture.pushRevision(id, createContent(body));
+      fixture.pushRevision(id, Content.TOMBSTONE, parent);
+      edit = fixture.createExternalEdit(id, createContent(lateBody), parent);
+    }
+    SimulatedCluster cluster = fixture.cluster;
+    SimulatedNode node = cluster.nodes.get(fixture.random.nextInt(cluster.config.nodeCount()));
+    if (node.getQueries() == null) {
+      return;
+    }
+    fixture.abandonWrite(node, edit, lateBody);
+    abandonedIds.add(id);
+    if (fixture.random.nextBoolean()) {
+      cluster.scheduler.schedule(
+          fixture.random.nextLong(Duration.ofSeconds(1).toNanos() >> fixture.random.nextInt(5)),
+          cluster.network::releaseHeldMessages);
+    }
   }
 
   private void pushOldEdit(Patient patient) {

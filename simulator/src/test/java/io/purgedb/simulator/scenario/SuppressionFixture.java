@@ -21,8 +21,10 @@ import io.purgedb.simulator.cluster.SimulatedCluster;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -32,9 +34,17 @@ final class SuppressionFixture {
   final SimulatedCluster cluster;
   final RandomGenerator random;
 
+  /**
+   * Includes the submissions that got a 5xx status, each of which may run as another order at any
+   * time.
+   */
+  int submissionCount;
+
   private final ErasedContentDoesNotReturn checker = new ErasedContentDoesNotReturn();
   private final IdentityHashMap<QueryService, ErasureService> erasureServices =
       new IdentityHashMap<>();
+
+  private final Map<String, ErasedContentDoesNotReturn.Order> ordersById = new HashMap<>();
 
   SuppressionFixture(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -78,6 +88,24 @@ final class SuppressionFixture {
     return edit.path().getFirst();
   }
 
+  /**
+   * Sends {@code edit} through {@code node}, and holds each message with {@code body} until the
+   * write has ended.
+   */
+  void abandonWrite(SimulatedNode node, Edit edit, String body) {
+    cluster.network.holdMessagesContaining(body);
+    CompletableFuture<?> write =
+        node.call(() -> node.getDocuments().edit(cluster.getDatabase(), edit));
+    cluster.scheduler.runUntil(write::isDone);
+    cluster.network.holdMessagesUnless((_, _, _) -> true);
+
+    checker.recordAbandonedWrite(body);
+  }
+
+  void waitUntilErased(String orderId) {
+    assertThat(waitForState(orderId, Receipt.State.ERASED).state()).isEqualTo(Receipt.State.ERASED);
+  }
+
   Document readDocument(String id) {
     Document document =
         callAnyNode(
@@ -93,8 +121,12 @@ final class SuppressionFixture {
     ErasureService.Scope scope = new ErasureService.SelectorScope(selector);
     Receipt receipt =
         callAnyNode(
-            node ->
-                getErasures(node).submitOrder(cluster.getDatabase(), scope, "case 18", "admin"));
+            node -> {
+              submissionCount++;
+              return getErasures(node)
+                  .submitOrder(cluster.getDatabase(), scope, "case 18", "admin");
+            });
+    ordersById.put(receipt.id(), order);
     assertThat(waitForState(receipt.id(), Receipt.State.SAVED).error()).isNull();
     checker.recordSaved(order);
     return receipt.id();
@@ -105,6 +137,9 @@ final class SuppressionFixture {
       cluster.scheduler.runFor(Duration.ofMillis(100));
       Receipt receipt =
           callAnyNode(node -> getErasures(node).readReceipt(cluster.getDatabase(), orderId));
+      if (receipt.state() == Receipt.State.ERASED) {
+        checker.recordErased(ordersById.get(orderId));
+      }
       if (receipt.state().compareTo(minState) >= 0) {
         return receipt;
       }

@@ -8,21 +8,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.coordinator.backup.BackupService;
-import io.purgedb.coordinator.document.DocumentService;
-import io.purgedb.coordinator.document.DocumentServiceDecorator;
 import io.purgedb.coordinator.erasure.Receipt;
-import io.purgedb.coordinator.suppression.SuppressionGuard;
 import io.purgedb.model.Attachment;
 import io.purgedb.model.Content;
 import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
-import io.purgedb.model.EditResult;
-import io.purgedb.model.EditRules;
 import io.purgedb.model.HiddenIds;
-import io.purgedb.model.Leaf;
 import io.purgedb.model.RegistryRecords;
 import io.purgedb.model.Revision;
-import io.purgedb.model.Verdict;
 import io.purgedb.node.Worker;
 import io.purgedb.shard.StateScan;
 import io.purgedb.simulator.cluster.ClusterConfig;
@@ -86,57 +79,47 @@ class SuppressionTest {
   }
 
   @SeededTest
-  void branchThatPassedItsTestBeforeTheOrderIsPurgedAfterItsWrite(long seed) {
+  void editOfARevisionThatWasSupersededAfterTheOrderIsStored(long seed) {
     Revision old = startWithSupersededMatch(seed);
-    Revision leaf = fixture.readDocument(ID).getWinner().revision();
-    SimulatedNode node = cluster.nodes.getFirst();
-    CompletableFuture<Void> orderSaved = new CompletableFuture<>();
-    DocumentService delayed =
-        new DocumentServiceDecorator(node.getDocuments()) {
-          @Override
-          public CompletableFuture<EditResult> edit(DatabaseInfo database, Edit edit) {
-            return orderSaved.thenCompose(_ -> documents.edit(database, edit));
-          }
-        };
-    Edit edit = fixture.createExternalEdit(ID, MATCHING, old);
-    SuppressionGuard guard = new SuppressionGuard(node.getWorkers().getFirst().getLoop(), delayed);
-    CompletableFuture<EditResult> push = node.call(() -> guard.edit(cluster.getDatabase(), edit));
-    cluster.scheduler.runUntil(() -> orderSaved.getNumberOfDependents() > 0);
-
     fixture.saveOrder(SELECTOR);
-    node.execute(() -> orderSaved.complete(null));
-    cluster.scheduler.await(push);
+    Revision leaf = fixture.readDocument(ID).getWinner().revision();
+    Revision child = fixture.pushRevision(ID, CORRECTED, leaf);
+    fixture.saveOrder("{\"qzfield\":\"other\"}");
+    fixture.pushRevision(ID, CORRECTED, child);
+    fixture.pushRevision("new", CORRECTED);
 
-    assertThat(fixture.readDocument(ID).leaves()).map(Leaf::revision).containsExactly(leaf);
+    assertThat(fixture.pushRevision(ID, MATCHING, leaf)).isNotNull();
+    assertThat(fixture.pushRevision(ID, MATCHING, child)).isNotNull();
+    assertThat(fixture.pushRevision("new", MATCHING)).as("a second root").isNotNull();
+    assertThat(fixture.pushRevision(ID, MATCHING, old)).isNull();
   }
 
   @SeededTest
-  void orderIsNotErasedWhileAnUnsavedBranchFromBeforeItRemains(long seed) {
+  void repeatedOrderRefusesTheRevisionsThatWereSupersededSinceTheFirst(long seed) {
     startCluster(seed);
+    fixture.saveOrder(SELECTOR);
     Revision old = fixture.pushRevision(ID, MATCHING);
-    Document parent = fixture.readDocument(ID);
-    Verdict verdict = EditRules.evaluate(parent, fixture.createExternalEdit(ID, MATCHING, old), 4);
-    List<Document> unsaved = List.of(((Verdict.Admitted) verdict).mutation().applyTo(parent));
-    SimulatedNode holder = cluster.nodes.getLast();
-    cluster.network.isolate(holder.id);
-    CompletableFuture<?> write =
-        holder.call(() -> createBackups(holder).storeDocuments(cluster.getDatabase(), unsaved));
-    cluster.scheduler.runUntil(write::isCompletedExceptionally);
-    holder.crashProcess();
-    cluster.network.heal();
-    fixture.pushRevision(ID, Content.TOMBSTONE, old);
-    String orderId = fixture.saveOrder(SELECTOR);
-    String unrelatedId = fixture.saveOrder("{\"qzfield\":\"other\"}");
+    fixture.pushRevision(ID, CORRECTED, old);
+    fixture.saveOrder(SELECTOR);
 
-    holder.start();
+    assertThat(fixture.pushRevision(ID, MATCHING, old)).isNull();
+  }
 
-    Receipt receipt = fixture.waitForState(orderId, Receipt.State.ERASED);
-    assertThat(receipt.state()).isEqualTo(Receipt.State.FAILED);
-    assertThat(receipt.error()).contains("submit the order again");
-    assertThat(fixture.waitForState(unrelatedId, Receipt.State.ERASED).error()).isNull();
-    assertThat(fixture.waitForState(fixture.saveOrder(SELECTOR), Receipt.State.ERASED).error())
-        .isNull();
-    assertThat(fixture.readDocument(ID).leaves()).isEmpty();
+  @SeededTest
+  void laterChildAdmitsNoBranchOnceTheFirstChildIsStemmedOrPurged(long seed) {
+    Revision old = startWithSupersededMatch(seed);
+    fixture.saveOrder(SELECTOR);
+    Revision leaf = fixture.readDocument(ID).getWinner().revision();
+    fixture.pushRevision(ID, CORRECTED, old);
+    for (int editCount = 0; editCount < (seed % 4 < 2 ? 0 : 16); editCount++) {
+      leaf = fixture.pushRevision(ID, CORRECTED, leaf);
+    }
+    assertThat(fixture.pushRevision(ID, MATCHING, old)).isNull();
+
+    Edit purge = new Edit.Purge(ID.getBytes(UTF_8), List.of(leaf));
+    fixture.callAnyNode(node -> node.getDocuments().edit(cluster.getDatabase(), purge));
+
+    assertThat(fixture.pushRevision(ID, MATCHING, old)).isNull();
   }
 
   @SeededTest

@@ -3,6 +3,7 @@ package io.purgedb.shard;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.Encoding;
+import io.purgedb.model.Leaf;
 import io.purgedb.replication.sync.ChangeCursors;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.transport.Codec;
@@ -13,13 +14,14 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Returns the documents with several leaves that changed after a sequence of one particular copy.
- * No other copy answers in its place, because this one may be the only holder of a leaf.
+ * Returns the leaves below a fence number of the documents that changed after a sequence of one
+ * particular copy. No other copy answers in its place, because this one may be the only holder of a
+ * leaf.
  */
-public final class ConflictScan
-    implements ShardEvaluator<ConflictScan.Parameters, List<ConflictScan.Page>> {
+public final class LateLeafScan
+    implements ShardEvaluator<LateLeafScan.Parameters, List<LateLeafScan.Page>> {
   /** {@code startSequences} is by shard index, and exclusive. */
-  public record Parameters(int copyIndex, long[] startSequences) {}
+  public record Parameters(int copyIndex, int fenceNumber, long[] startSequences) {}
 
   /** The next page starts after {@code lastSequence}. */
   public record Page(int shard, boolean isComplete, long lastSequence, List<Document> documents) {}
@@ -30,8 +32,13 @@ public final class ConflictScan
               new Codec<>(
                   (buffer, parameters) ->
                       Encoding.writeLongs(
-                          buffer.writeByte(parameters.copyIndex()), parameters.startSequences()),
-                  buffer -> new Parameters(buffer.readByte(), Encoding.readLongs(buffer))),
+                          buffer
+                              .writeByte(parameters.copyIndex())
+                              .writeInt(parameters.fenceNumber()),
+                          parameters.startSequences()),
+                  buffer ->
+                      new Parameters(
+                          buffer.readByte(), buffer.readInt(), Encoding.readLongs(buffer))),
               Codec.createForList(
                   (buffer, page) -> {
                     buffer.writeInt(page.shard()).writeBoolean(page.isComplete());
@@ -47,13 +54,12 @@ public final class ConflictScan
                           StateScan.DOCUMENTS.reader().apply(buffer))))
           .withAffinity(ShardMethod.CopyAffinity.STRONG);
 
-  // Both bound the event loop time of one page.
-  private static final int MAX_CHANGE_COUNT = 8192;
-  private static final int MAX_DOCUMENT_COUNT = 16;
+  /** Bounds the event loop time of one page. */
+  private static final int MAX_CHANGE_COUNT = 2048;
 
   private final ChangeCursors cursors;
 
-  public ConflictScan(ChangeCursors cursors) {
+  public LateLeafScan(ChangeCursors cursors) {
     this.cursors = cursors;
   }
 
@@ -62,7 +68,7 @@ public final class ConflictScan
     return evaluation.<Page>mapCopies(
         copy ->
             evaluation.getCopyIndex(copy) == parameters.copyIndex()
-                ? new PageReader(copy)
+                ? new PageReader(copy, parameters.fenceNumber())
                     .readPage(
                         evaluation.getLoader(),
                         parameters.startSequences()[copy.getShard().index()])
@@ -72,15 +78,18 @@ public final class ConflictScan
 
   private final class PageReader {
     private final ShardStore copy;
+    private final int fenceNumber;
     private final List<DocumentLoader.Target> targets = new ArrayList<>();
     private final LongArrayList targetSequences = new LongArrayList();
     private final List<Document> documents = new ArrayList<>();
     private long lastSequence;
     private int changeCount;
+    private int visitedCount;
     private long sizeBytes;
 
-    PageReader(ShardStore copy) {
+    PageReader(ShardStore copy, int fenceNumber) {
       this.copy = copy;
+      this.fenceNumber = fenceNumber;
     }
 
     CompletableFuture<@Nullable Page> readPage(DocumentLoader loader, long requestedSequence) {
@@ -90,29 +99,34 @@ public final class ConflictScan
               startSequence > copy.getUpdateSequence() ? 0 : startSequence, this::visitChange);
       int shard = copy.getShard().index();
       return loader
-          .visitHistories(targets, document -> addDocument(document) < loader.getMaxResponseBytes())
+          .visitDocuments(
+              targets, null, document -> addDocument(document) < loader.getMaxResponseBytes())
           .thenApply(
               _ ->
-                  documents.size() < targets.size()
-                      ? new Page(
-                          shard, false, targetSequences.getLong(documents.size() - 1), documents)
+                  visitedCount < targets.size()
+                      ? new Page(shard, false, targetSequences.getLong(visitedCount - 1), documents)
                       : new Page(shard, reachesHead, lastSequence, documents));
     }
 
     private boolean visitChange(long sequence, int ordinal) {
       lastSequence = sequence;
-      if ((copy.getFlags(ordinal) & (ShardStore.HAS_SEVERAL_LEAVES | ShardStore.IS_LOCAL))
-          == ShardStore.HAS_SEVERAL_LEAVES) {
+      if ((copy.getFlags(ordinal) & (ShardStore.HAS_LEAVES | ShardStore.IS_LOCAL))
+          == ShardStore.HAS_LEAVES) {
         targets.add(new DocumentLoader.Target(copy, copy.getKey(ordinal)));
         targetSequences.add(sequence);
       }
-      return ++changeCount < MAX_CHANGE_COUNT && targets.size() < MAX_DOCUMENT_COUNT;
+      return ++changeCount < MAX_CHANGE_COUNT;
     }
 
     /** Returns the size of the documents so far. */
     private long addDocument(Document document) {
-      documents.add(document);
-      sizeBytes += document.getContentSizeBytes();
+      visitedCount++;
+      List<Leaf> leaves = new ArrayList<>(document.leaves());
+      leaves.removeIf(leaf -> leaf.fences().getLatestNumber() >= fenceNumber);
+      if (!leaves.isEmpty()) {
+        documents.add(document.withLeaves(leaves));
+        sizeBytes += documents.getLast().getContentSizeBytes();
+      }
       return sizeBytes;
     }
   }

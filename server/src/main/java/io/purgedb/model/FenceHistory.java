@@ -1,0 +1,91 @@
+package io.purgedb.model;
+
+import static io.purgedb.model.Encoding.readVarInt;
+import static io.purgedb.model.Encoding.writeVarLong;
+
+import io.netty.buffer.ByteBuf;
+import java.util.Arrays;
+
+/**
+ * The fence numbers of the edits that stored a leaf and its ancestors. A fence number is a logical
+ * timestamp that each selector order raises, so it tells whether an edit preceded an order.
+ *
+ * @param runs two words for each run of generations with one number, newest first: the number, and
+ *     the run's first generation. Earlier generations have the number 0
+ */
+public record FenceHistory(int[] runs) {
+  public static final FenceHistory EMPTY = new FenceHistory(new int[0]);
+
+  /** A dropped run counts as preceding every order. */
+  static final int MAX_RUN_COUNT = 16;
+
+  /** Returns the number of the leaf itself. */
+  public int getLatestNumber() {
+    return runs.length == 0 ? 0 : runs[0];
+  }
+
+  int getNumber(int generation) {
+    int offset = findRunOffset(generation);
+    return offset == runs.length ? 0 : runs[offset];
+  }
+
+  /**
+   * Returns the history of a branch whose revisions from {@code generation} on have {@code number}.
+   */
+  FenceHistory createBranch(int generation, int number) {
+    int offset = findRunOffset(generation - 1);
+    if (getNumber(generation - 1) == number) {
+      return offset == 0 ? this : new FenceHistory(Arrays.copyOfRange(runs, offset, runs.length));
+    }
+    int[] extended = new int[Math.min(runs.length - offset + 2, 2 * MAX_RUN_COUNT)];
+    extended[0] = number;
+    extended[1] = generation;
+    System.arraycopy(runs, offset, extended, 2, extended.length - 2);
+    return new FenceHistory(extended);
+  }
+
+  /** Selects the later of two histories of one revision, which two edits have stored. */
+  FenceHistory merge(FenceHistory other) {
+    return Arrays.compare(runs, other.runs) >= 0 ? this : other;
+  }
+
+  /** Returns this history with no number above {@code maxNumber}. */
+  public FenceHistory clampNumbers(int maxNumber) {
+    int[] clamped = runs.clone();
+    for (int offset = 0; offset < clamped.length; offset += 2) {
+      clamped[offset] = Math.min(clamped[offset], maxNumber);
+    }
+    return new FenceHistory(clamped);
+  }
+
+  /** Data files hold digests, so an empty history leaves {@code hash} unchanged. */
+  long mixInto(long hash) {
+    long result = hash;
+    for (int offset = 0; offset < runs.length; offset += 2) {
+      result = Hashing.mix(result, (long) runs[offset] << Integer.SIZE | runs[offset + 1]);
+    }
+    return result;
+  }
+
+  void write(ByteBuf buffer) {
+    buffer.writeByte(runs.length / 2);
+    for (int word : runs) {
+      writeVarLong(buffer, word);
+    }
+  }
+
+  static FenceHistory read(ByteBuf buffer) {
+    int[] runs = new int[2 * buffer.readUnsignedByte()];
+    Arrays.setAll(runs, _ -> readVarInt(buffer));
+    return new FenceHistory(runs);
+  }
+
+  /** Returns the offset of the run that has {@code generation}, or the length of {@code runs}. */
+  private int findRunOffset(int generation) {
+    int offset = 0;
+    while (offset < runs.length && runs[offset + 1] > generation) {
+      offset += 2;
+    }
+    return offset;
+  }
+}

@@ -1,0 +1,49 @@
+package io.purgedb.replication.copy;
+
+import io.purgedb.model.Document;
+import io.purgedb.model.Mutation;
+import io.purgedb.storage.ShardStore;
+import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The lowest {@link io.purgedb.model.FenceHistory fence number} with which a copy proposes or
+ * accepts a write. It only grows. Each anti-entropy round carries it both ways, so a copy that has
+ * passed a barrier or a recovery has every number that was durable on two copies.
+ */
+public final class CopyFence {
+  private static final String ATTRIBUTE = "fence";
+
+  private final ShardStore store;
+  private int number;
+  private int syncedNumber;
+
+  CopyFence(ShardStore store) {
+    this.store = store;
+    byte[] saved = store.getAttribute(ATTRIBUTE);
+    number = saved == null ? 0 : ByteBuffer.wrap(saved).getInt();
+    syncedNumber = number;
+  }
+
+  public int getNumber() {
+    return number;
+  }
+
+  /** Selector orders do not test local documents, so their writes pass with any number. */
+  public boolean refusesMutation(Mutation mutation) {
+    return mutation instanceof Mutation.AddLeaf write
+        && write.fenceNumber() < number
+        && !Document.isLocalId(write.id());
+  }
+
+  /** Completes once a number of at least {@code minNumber} is durable. The copy must be active. */
+  public CompletableFuture<Void> raiseNumber(int minNumber) {
+    if (minNumber > number) {
+      number = minNumber;
+      store.setAttribute(ATTRIBUTE, ByteBuffer.allocate(Integer.BYTES).putInt(number).array());
+    }
+    return minNumber <= syncedNumber
+        ? CompletableFuture.completedFuture(null)
+        : store.awaitSync().thenRun(() -> syncedNumber = Math.max(syncedNumber, minNumber));
+  }
+}

@@ -1,0 +1,244 @@
+package io.purgedb.simulator.scenario;
+
+import static io.purgedb.simulator.scenario.SuppressionFixture.createContent;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.purgedb.coordinator.suppression.SuppressionGuard;
+import io.purgedb.model.Content;
+import io.purgedb.model.Edit;
+import io.purgedb.model.Leaf;
+import io.purgedb.model.Revision;
+import io.purgedb.simulator.cluster.ClusterConfig;
+import io.purgedb.simulator.cluster.SimulatedCluster;
+import io.purgedb.simulator.cluster.SimulatedNode;
+import io.purgedb.testing.Scheduler;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** A write from before a selector order does not outlast it, and a write after it is retained. */
+class LateWriteTest {
+  private static final String ID = "visit";
+  private static final String SELECTOR = "{\"qzfield\":\"qzvalue\"}";
+  private static final String LATE_BODY = "{\"qzfield\":\"qzvalue\",\"qzlate\":1}";
+  private static final Content MATCHING = createContent(SELECTOR);
+  private static final Content LATE = createContent(LATE_BODY);
+  private static final Content CORRECTED = createContent("{}");
+  private static final Edit LATE_CREATE = new Edit.Update(ID.getBytes(UTF_8), null, LATE);
+  private static final int PROPOSE_METHOD_ID = 1;
+  private static final int MERGE_METHOD_ID = 2;
+
+  private SuppressionFixture fixture;
+  private SimulatedCluster cluster;
+  private Scheduler scheduler;
+
+  /** The nodes with a copy, by copy index. */
+  private List<SimulatedNode> holders;
+
+  /** The node without a copy. */
+  private SimulatedNode coordinator;
+
+  @SeededTest
+  void messageOfADeadCoordinatorIsRefusedAfterTheOrder(long seed) {
+    startCluster(seed);
+    // A holder sends proposals, and the other node forwards the edit.
+    SimulatedNode sender = seed % 2 == 0 ? coordinator : holders.getFirst();
+    fixture.abandonWrite(sender, LATE_CREATE, LATE_BODY);
+    restartNode(sender);
+    fixture.waitUntilErased(fixture.saveOrder(SELECTOR));
+    if (seed % 4 < 2) {
+      holders.forEach(SimulatedNode::crashProcess);
+      holders.getLast().eraseDisk();
+      holders.forEach(SimulatedNode::start);
+      scheduler.runFor(Duration.ofSeconds(10));
+    }
+
+    releaseMessages();
+
+    assertLeaves();
+  }
+
+  @SeededTest
+  void delayedProposalOnACopyThatMissedTheFenceIsPurged(long seed) {
+    startCluster(seed);
+    SimulatedNode lagging = holders.getLast();
+    fixture.abandonWrite(holders.getFirst(), LATE_CREATE, LATE_BODY);
+    cluster.network.setFilter(
+        (sourceId, targetId, _) -> sourceId != lagging.id && targetId != lagging.id);
+    String orderId = fixture.saveOrder(SELECTOR);
+    releaseMessages();
+    assertThat(lagging.disk.containsText(LATE_BODY)).isTrue();
+
+    cluster.network.setFilter((_, _, _) -> true);
+    fixture.waitUntilErased(orderId);
+
+    assertLeaves();
+  }
+
+  @SeededTest
+  void orderPurgesAnUnsavedConflictAndRetainsEverySavedWrite(long seed) {
+    startCluster(seed);
+    Revision old = fixture.pushRevision(ID, MATCHING);
+    storeOnLastHolderOnly(new Edit.Update(ID.getBytes(UTF_8), old, LATE));
+    Revision corrected = fixture.pushRevision(ID, CORRECTED, old);
+    String orderId = fixture.saveOrder(SELECTOR);
+    Revision laterMatch = fixture.pushRevision("later", MATCHING);
+    Revision laterConflict = fixture.pushRevision("later", CORRECTED);
+
+    holders.getLast().start();
+    fixture.waitUntilErased(orderId);
+
+    assertLeaves(corrected);
+    assertThat(fixture.readDocument("later").leaves())
+        .map(Leaf::revision)
+        .containsExactlyInAnyOrder(laterMatch, laterConflict);
+    assertThat(fixture.pushRevision(ID, CORRECTED, corrected)).isNotNull();
+  }
+
+  @SeededTest
+  void scanDoesNotPassAMatchThatOnlyItsCopyHolds(long seed) {
+    startCluster(seed);
+    // The node of the first copy runs the scans.
+    holders = holders.reversed();
+    storeOnLastHolderOnly(LATE_CREATE);
+    cluster.network.setFilter((_, _, message) -> !containsLateBody(message));
+    holders.getLast().start();
+    scheduler.runFor(Duration.ofSeconds(1));
+    scheduler.schedule(
+        Duration.ofSeconds(8).toNanos(), () -> cluster.network.setFilter((_, _, _) -> true));
+
+    fixture.waitUntilErased(fixture.saveOrder(SELECTOR));
+
+    assertLeaves();
+  }
+
+  @SeededTest
+  void readRepairFromASinceLostDiskIsRefused(long seed) {
+    startCluster(seed);
+    storeOnLastHolderOnly(LATE_CREATE);
+    SimulatedNode holder = holders.getLast();
+    cluster.network.setFilter(
+        (_, _, message) ->
+            !containsLateBody(message) || Scenario.getMethodId(message) == MERGE_METHOD_ID);
+    cluster.network.holdMessagesContaining(LATE_BODY);
+    cluster.network.isolate(holders.getFirst().id);
+    holder.start();
+    scheduler.runFor(Duration.ofSeconds(1));
+    holder.call(() -> holder.getDocuments().read(cluster.getDatabase(), ID.getBytes(UTF_8), true));
+    scheduler.runUntil(cluster.network::hasHeldMessages);
+    holder.crashProcess();
+    holder.eraseDisk();
+    cluster.network.heal();
+    holder.start();
+    fixture.waitUntilErased(fixture.saveOrder(SELECTOR));
+
+    releaseMessages();
+
+    assertLeaves();
+  }
+
+  @SeededTest
+  void stalledExternalRevisionIsTestedAgainAfterTheOrder(long seed) {
+    startCluster(seed);
+    Revision old = fixture.pushRevision(ID, MATCHING);
+    // The first test finds either a branch without an entry, or an edit of a leaf.
+    Revision corrected = seed % 2 == 0 ? fixture.pushRevision(ID, CORRECTED, old) : null;
+    Edit edit = fixture.createExternalEdit(ID, LATE, old);
+    SuppressionGuard guard =
+        new SuppressionGuard(
+            coordinator.getWorkers().getFirst().getLoop(), fixture.createCoordinator(coordinator));
+    cluster.network.holdMessagesContaining(LATE_BODY);
+    CompletableFuture<?> push = coordinator.call(() -> guard.edit(cluster.getDatabase(), edit));
+    scheduler.runUntil(cluster.network::hasHeldMessages);
+    corrected = corrected != null ? corrected : fixture.pushRevision(ID, CORRECTED, old);
+    fixture.saveOrder(SELECTOR);
+    assertThat(push).isNotDone();
+
+    releaseMessages();
+
+    assertThat(push).isCompletedExceptionally();
+    assertThat(push.exceptionNow()).hasMessageContaining("matches an erasure order");
+    assertLeaves(corrected);
+  }
+
+  @SeededTest
+  void writesDuringOrdersOfOtherContentSucceed(long seed) {
+    startCluster(seed);
+    List<CompletableFuture<?>> writes = new ArrayList<>();
+    for (int index = 0; index < 150; index++) {
+      SimulatedNode node = cluster.nodes.get(index % cluster.nodes.size());
+      Edit edit = new Edit.Update(("other" + index).getBytes(UTF_8), null, CORRECTED);
+      scheduler.schedule(
+          Duration.ofMillis(10L * index).toNanos(),
+          () -> writes.add(node.call(() -> node.getDocuments().edit(cluster.getDatabase(), edit))));
+    }
+
+    fixture.saveOrder(SELECTOR);
+    fixture.waitUntilErased(fixture.saveOrder(SELECTOR));
+    scheduler.runFor(Duration.ofSeconds(2));
+
+    assertThat(writes).hasSize(150).allSatisfy(write -> assertThat(write).isCompleted());
+    for (int index = 0; index < writes.size(); index++) {
+      assertThat(fixture.readDocument("other" + index).leaves()).hasSize(1);
+    }
+  }
+
+  private void startCluster(long seed) {
+    scheduler = new Scheduler(seed);
+    ClusterConfig base = ClusterConfig.createSingleShard(scheduler.createRandom());
+    cluster =
+        new SimulatedCluster(
+            scheduler,
+            new ClusterConfig(4, 1, 1, base.revsLimit(), base.routing(), base.worker()),
+            null);
+    scheduler.runUntil(() -> cluster.findDivergence() == null);
+    fixture = new SuppressionFixture(cluster);
+    holders =
+        cluster.getDatabase().placement().getFirst().stream().map(cluster.nodes::get).toList();
+    coordinator =
+        cluster.nodes.stream().filter(node -> !holders.contains(node)).findAny().orElseThrow();
+  }
+
+  /** Leaves {@code edit} on the disk of the last holder, which is then down. */
+  private void storeOnLastHolderOnly(Edit edit) {
+    scheduler.runUntil(() -> cluster.findDivergence() == null);
+    SimulatedNode proposer = holders.getFirst();
+    SimulatedNode holder = holders.getLast();
+    cluster.network.setFilter(
+        (sourceId, targetId, message) ->
+            sourceId != holder.id
+                && (targetId == holder.id || Scenario.getMethodId(message) != PROPOSE_METHOD_ID));
+    proposer.call(() -> proposer.getDocuments().edit(cluster.getDatabase(), edit));
+    scheduler.runFor(Duration.ofMillis(100));
+    holder.crashProcess();
+    restartNode(proposer);
+    cluster.network.setFilter((_, _, _) -> true);
+    assertThat(cluster.nodes)
+        .filteredOn(node -> node.disk.containsText(LATE_BODY))
+        .containsExactly(holder);
+  }
+
+  private void restartNode(SimulatedNode node) {
+    node.crashProcess();
+    node.start();
+    scheduler.runFor(Duration.ofSeconds(1));
+  }
+
+  private void releaseMessages() {
+    assertThat(cluster.network.hasHeldMessages()).isTrue();
+    cluster.network.releaseHeldMessages();
+    scheduler.runFor(Duration.ofSeconds(2));
+  }
+
+  private static boolean containsLateBody(byte[] message) {
+    return new String(message, ISO_8859_1).contains(LATE_BODY);
+  }
+
+  private void assertLeaves(Revision... expected) {
+    assertThat(cluster.nodes).noneMatch(node -> node.disk.containsText(LATE_BODY));
+    assertThat(fixture.readDocument(ID).leaves()).map(Leaf::revision).containsExactly(expected);
+  }
+}
