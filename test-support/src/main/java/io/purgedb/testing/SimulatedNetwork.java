@@ -57,6 +57,7 @@ public final class SimulatedNetwork {
   private final List<Runnable> heldDeliveries = new ArrayList<>();
   private MessageFilter holdFilter = (_, _, _) -> true;
   private MessageFilter filter = (_, _, _) -> true;
+  private long latencyNanos;
   private long maxReorderDelayNanos;
   private double lossRate;
   private double duplicationRate;
@@ -75,6 +76,11 @@ public final class SimulatedNetwork {
     workerCounts.merge(nodeId, workerIndex + 1, Math::max);
     loop.getProcess().addCrashListener(() -> reportCrash(endpoint.address));
     return endpoint;
+  }
+
+  /** Delays every later message by {@code latency}, without reordering. */
+  public void setLatency(Duration latency) {
+    latencyNanos = latency.toNanos();
   }
 
   public void setLossRate(double lossRate) {
@@ -226,7 +232,7 @@ public final class SimulatedNetwork {
       }
       long nowNanos = scheduler.getNanos();
       long arrivalNanos =
-          lastArrivalNanosByTarget.merge(targetNodeId, nowNanos + drawDelayNanos(), Math::max);
+          lastArrivalNanosByTarget.merge(targetNodeId, nowNanos + latencyNanos + drawDelayNanos(), Math::max);
       if (random.nextDouble() < reorderRate) {
         arrivalNanos += random.nextLong(1 + (maxReorderDelayNanos >> random.nextInt(8)));
       }

@@ -76,7 +76,7 @@ final class EditForwarding implements HedgeTimer.Operation {
   @Override
   public void onHedgeDelay() {
     long nowNanos = context.loop().getNanos();
-    if (targetIndex < 0 || replicaSet.isResponsive(targetIndex)) {
+    if (targetIndex < 0 || replicaSet.isUsable(targetIndex)) {
       lastResponsiveNanos = nowNanos;
     } else if (nowNanos - lastResponsiveNanos >= BYPASS_DELAY_NANOS) {
       mayBeStored = true;

@@ -1,5 +1,10 @@
 package io.purgedb.replication.copy;
 
+import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
+import io.purgedb.model.ShardId;
+import io.purgedb.runtime.SingleFlight;
+
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.scheduler.WorkClass;
@@ -16,6 +21,9 @@ public final class QuorumContext {
   /** The observed latency of one type of call in one work class. */
   public record Hop(HedgeTimer timer, ResponseTimes responseTimes) {}
 
+  /** A restored database has the document keys of the one that it replaces, in other shards. */
+  public record RepairKey(ShardId shard, DocumentKey key) {}
+
   /** With these hedge delays, a read that is hedged on either hop can still finish within 50 ms. */
   private static final long TARGET_QUORUM_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(14);
 
@@ -29,6 +37,8 @@ public final class QuorumContext {
   private final RetryPolicy retryPolicy;
   private final Map<WorkClass, Hop> quorumHops;
   private final Map<WorkClass, Hop> forwardingHops;
+  private final Map<WorkClass, SingleFlight<RepairKey, Document>> repairsByClass =
+      new EnumMap<>(WorkClass.class);
 
   public QuorumContext(EventLoop loop, Rpc rpc, RetryPolicy retryPolicy) {
     this.loop = loop;
@@ -75,6 +85,11 @@ public final class QuorumContext {
   /** Returns the hop of calls for which a copy asks its peers, for the current work class. */
   public Hop getForwardingHop() {
     return Objects.requireNonNull(forwardingHops.get(loop.getWorkClass()));
+  }
+
+  /** Returns the read repairs of the current work class. */
+  public SingleFlight<RepairKey, Document> getRepairs() {
+    return repairsByClass.computeIfAbsent(loop.getWorkClass(), _ -> new SingleFlight<>());
   }
 
   /**

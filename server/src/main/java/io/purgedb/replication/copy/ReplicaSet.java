@@ -119,12 +119,17 @@ public final class ReplicaSet {
     return rpc.isResponsive(nodeIds[copyIndex]);
   }
 
-  public boolean hasReachableQuorum() {
-    return isMajority(rpc::isReachable);
+  /**
+   * Returns whether a request should wait for the copy. That includes a briefly silent copy without
+   * which there is no quorum, because a retry would only add to its load.
+   */
+  public boolean isUsable(int copyIndex) {
+    return isResponsive(copyIndex)
+        || (rpc.isReachable(nodeIds[copyIndex]) && !isMajority(rpc::isResponsive));
   }
 
-  public boolean hasResponsiveQuorum() {
-    return isMajority(rpc::isResponsive);
+  public boolean hasReachableQuorum() {
+    return isMajority(rpc::isReachable);
   }
 
   public boolean isMajorityDown() {

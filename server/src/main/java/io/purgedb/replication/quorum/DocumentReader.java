@@ -32,7 +32,7 @@ public final class DocumentReader {
       long nowNanos = context.loop().getNanos();
       int[] order =
           replicaSet.getLocalFirstOrder(context.getForwardingHop().responseTimes(), nowNanos);
-      if (replicaSet.isResponsive(order[0])) {
+      if (replicaSet.isUsable(order[0])) {
         return new ForwardedRead(context, replicaSet, request, order, nowNanos).start();
       }
     }

@@ -87,7 +87,7 @@ final class ForwardedRead implements HedgeTimer.Operation {
   @Override
   public void onHedgeDelay() {
     boolean hasOtherQuorum = replicaSet.isResponsive(order[1]) && replicaSet.isResponsive(order[2]);
-    if (!replicaSet.isResponsive(order[0]) || (hasOtherQuorum && hop.timer().tryAcquireHedge())) {
+    if (!replicaSet.isUsable(order[0]) || (hasOtherQuorum && hop.timer().tryAcquireHedge())) {
       readDirectly();
     } else {
       hop.timer().watch(this, context.loop().getNanos());

@@ -1,5 +1,8 @@
 package io.purgedb.replication.quorum;
 
+import io.purgedb.runtime.SingleFlight;
+import io.purgedb.replication.copy.QuorumContext.RepairKey;
+
 import io.purgedb.model.Document;
 import io.purgedb.replication.copy.HedgeTimer;
 import io.purgedb.replication.copy.QuorumContext;
@@ -30,6 +33,8 @@ final class QuorumRead implements HedgeTimer.Operation {
   private final Request request;
   private final Detail detail;
   private final long startNanos;
+  private final SingleFlight<RepairKey, Document> repairs;
+  private final long repairSequence;
   private final int[] order;
   private final CompletableFuture<Document> result = new CompletableFuture<>();
 
@@ -53,6 +58,8 @@ final class QuorumRead implements HedgeTimer.Operation {
     this.request = request;
     this.detail = request.needsFullHistory() ? Detail.FULL_HISTORY : Detail.LEAVES;
     this.startNanos = startNanos;
+    this.repairs = context.getRepairs();
+    this.repairSequence = repairs.getSequence();
     this.order = order;
     this.responses = new ReadResponse[order.length + 2];
   }
@@ -187,12 +194,11 @@ final class QuorumRead implements HedgeTimer.Operation {
   private boolean isAwaitingResponsiveCopy() {
     boolean isAwaiting = false;
     for (int rank = 0; rank < requestCount; rank++) {
-      isAwaiting |= responses[rank] == null && replicaSet.isResponsive(order[rank]);
+      isAwaiting |= responses[rank] == null && replicaSet.isUsable(order[rank]);
     }
     boolean isAwaitingSync =
         isSecondRoundStarted
-            && replicaSet.isResponsive(order[0])
-            && replicaSet.isResponsive(order[1]);
+            && replicaSet.isUsable(order[0]) && replicaSet.isUsable(order[1]);
     return (isAwaitingSync && requestCount < order.length)
         || ((isAwaiting || isAwaitingSync)
             && context.loop().getNanos() - startNanos < MAX_BUSY_WAIT_NANOS);
@@ -206,8 +212,18 @@ final class QuorumRead implements HedgeTimer.Operation {
     return count;
   }
 
+  /** A repair transfers full histories, so the reads of a hot document share one. */
   private void startRepair() {
     isRepairing = true;
-    new ReadRepair(context, replicaSet, request.key(), request.id(), startNanos, result).start();
+    context.handleOutcome(
+        repairs
+            .joinOperation(
+                new RepairKey(request.shard(), request.key()),
+                repairSequence,
+                repaired ->
+                    new ReadRepair(context, replicaSet, request.key(), request.id(), startNanos, repaired)
+                        .start()),
+        result::complete,
+        result::completeExceptionally);
   }
 }

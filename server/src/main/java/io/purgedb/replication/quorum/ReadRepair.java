@@ -78,7 +78,7 @@ final class ReadRepair implements HedgeTimer.Operation {
   }
 
   void start() {
-    if (!replicaSet.hasResponsiveQuorum()) {
+    if (!replicaSet.hasReachableQuorum()) {
       // One copy's state completes nothing, and the requests of all coordinators would overload it.
       recordUnresponsiveCopy();
       retryIfStalled();
@@ -151,13 +151,13 @@ final class ReadRepair implements HedgeTimer.Operation {
     holders.add(vote);
   }
 
-  /** Returns the responsive copies that are not yet holders of the merged state. */
+  /** Returns the usable copies that are not yet holders of the merged state. */
   private List<Integer> listTargets() {
     recordUnresponsiveCopy();
     List<Integer> targets = new ArrayList<>();
     for (int copyIndex = 0; copyIndex < pendingCounts.length; copyIndex++) {
       int candidate = copyIndex;
-      if (replicaSet.isResponsive(copyIndex)
+      if (replicaSet.isUsable(copyIndex)
           && holders.stream().noneMatch(holder -> holder.copyIndex() == candidate)) {
         targets.add(copyIndex);
       }
@@ -201,7 +201,7 @@ final class ReadRepair implements HedgeTimer.Operation {
 
   private void retryIfStalled() {
     for (int copyIndex = 0; copyIndex < pendingCounts.length; copyIndex++) {
-      if (pendingCounts[copyIndex] > 0 && replicaSet.isResponsive(copyIndex)) {
+      if (pendingCounts[copyIndex] > 0 && replicaSet.isUsable(copyIndex)) {
         return;
       }
     }
