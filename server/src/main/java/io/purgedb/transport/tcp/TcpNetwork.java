@@ -106,11 +106,11 @@ final class TcpNetwork implements Network {
   }
 
   private @Nullable Outbox findOutbox(int nodeId, WorkClass workClass) {
-    Lane lane = transport.selectLane(channelIndex, workClass);
-    long key = (long) nodeId * TcpTransport.LANE_COUNT + lane.index;
+    int laneIndex = transport.selectLaneIndex(channelIndex, workClass);
+    long key = (long) nodeId * TcpTransport.LANE_COUNT + laneIndex;
     Outbox outbox = outboxesByNodeAndLane.get(key);
     if (outbox == null) {
-      Peer peer = lane.findPeer(nodeId);
+      Peer peer = transport.getLane(laneIndex).findPeer(nodeId);
       if (peer != null) {
         outbox = new Outbox(peer);
         outboxesByNodeAndLane.put(key, outbox);

@@ -1,5 +1,7 @@
 package io.purgedb.transport.tcp;
 
+import java.util.concurrent.ConcurrentHashMap;
+
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -25,10 +27,17 @@ import org.jspecify.annotations.Nullable;
 public final class TcpTransport {
 
   static final int METADATA_CHANNEL = 255;
-  static final int LANE_COUNT = 3;
   private static final int METADATA_LANE = 0;
   private static final int REQUEST_LANE = 1;
   private static final int BACKGROUND_LANE = 2;
+  private static final int FIRST_WORKER_LANE = 3;
+  static final int LANE_COUNT = FIRST_WORKER_LANE + METADATA_CHANNEL;
+
+  /**
+   * Up to this cluster size, one worker has enough messages for each peer to batch them, so it uses
+   * its own connections and saves two thread handoffs. See journal/transport.md.
+   */
+  static final int MAX_UNSHARED_NODE_COUNT = 4;
 
   private final int nodeId;
   private final String secret;
@@ -39,9 +48,10 @@ public final class TcpTransport {
   private final TcpNetwork metadataNetwork;
   private final List<TcpNetwork> networks = new ArrayList<>();
 
-  private final List<Lane> lanes;
+  private final Map<Integer, Lane> lanesByIndex = new ConcurrentHashMap<>();
 
   private volatile Map<Integer, InetSocketAddress> addresses = Map.of();
+  private volatile boolean isRequestLaneShared;
 
   public TcpTransport(
       int nodeId,
@@ -59,11 +69,9 @@ public final class TcpTransport {
       networks.add(new TcpNetwork(this, networks.size(), loop));
     }
     metadataNetwork = new TcpNetwork(this, METADATA_CHANNEL, metadataLoop);
-    lanes =
-        List.of(
-            new Lane(this, METADATA_LANE, metadataLoop),
-            new Lane(this, REQUEST_LANE, requestLoop),
-            new Lane(this, BACKGROUND_LANE, backgroundLoop));
+    lanesByIndex.put(METADATA_LANE, new Lane(this, METADATA_LANE, metadataLoop));
+    lanesByIndex.put(REQUEST_LANE, new Lane(this, REQUEST_LANE, requestLoop));
+    lanesByIndex.put(BACKGROUND_LANE, new Lane(this, BACKGROUND_LANE, backgroundLoop));
   }
 
   public Network getWorkerNetwork(int workerIndex) {
@@ -84,6 +92,7 @@ public final class TcpTransport {
    */
   public void setAddresses(Map<Integer, InetSocketAddress> addresses) {
     this.addresses = Map.copyOf(addresses);
+    isRequestLaneShared = addresses.size() > MAX_UNSHARED_NODE_COUNT;
   }
 
   /**
@@ -142,8 +151,10 @@ public final class TcpTransport {
     return tls;
   }
 
+  /** A worker's lane is created on first use, which may be by a peer with more workers. */
   Lane getLane(int laneIndex) {
-    return lanes.get(laneIndex);
+    return lanesByIndex.computeIfAbsent(
+        laneIndex, _ -> new Lane(this, laneIndex, getNetwork(laneIndex - FIRST_WORKER_LANE).loop));
   }
 
   /** Returns the channels that send on {@code lane}. */
@@ -151,16 +162,18 @@ public final class TcpTransport {
     return lane.index == METADATA_LANE ? List.of(metadataNetwork) : networks;
   }
 
-  Lane selectLane(int channelIndex, WorkClass workClass) {
+  int selectLaneIndex(int channelIndex, WorkClass workClass) {
     if (channelIndex == METADATA_CHANNEL) {
-      return lanes.get(METADATA_LANE);
+      return METADATA_LANE;
     }
-    boolean isBackground = workClass == WorkClass.CATCH_UP || workClass == WorkClass.MAINTENANCE;
-    return lanes.get(isBackground ? BACKGROUND_LANE : REQUEST_LANE);
+    if (workClass == WorkClass.CATCH_UP || workClass == WorkClass.MAINTENANCE) {
+      return BACKGROUND_LANE;
+    }
+    return isRequestLaneShared ? REQUEST_LANE : FIRST_WORKER_LANE + channelIndex;
   }
 
   long countSocketWrites() {
-    return lanes.stream().mapToLong(Lane::countSocketWrites).sum();
+    return lanesByIndex.values().stream().mapToLong(Lane::countSocketWrites).sum();
   }
 
   /** Returns the receiver of the frames of a remote channel. */
