@@ -11,6 +11,9 @@ import java.util.function.Consumer;
  * worker's event loop.
  */
 public interface Network {
+  /** Any number of smaller messages may overtake a message of at least this size. */
+  int LARGE_MESSAGE_BYTES = 256 << 10;
+
   /** Receives the events of a {@link Network}. Callbacks never run inside {@link #send}. */
   interface Listener {
     /** Handles one message. {@code message} is valid only during the call. */

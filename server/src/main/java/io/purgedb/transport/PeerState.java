@@ -16,7 +16,7 @@ final class PeerState {
 
   final int nodeId;
 
-  /** By calling worker and by work class, because the classes use different connections. */
+  /** By calling worker, work class and size, because these select different connections. */
   private final Int2ObjectMap<long[]> latestCallIdsBySender = new Int2ObjectOpenHashMap<>();
 
   /** Whether a message was sent since the last one was received. */
@@ -44,8 +44,8 @@ final class PeerState {
    * Returns false for a request that was served before, and for some that were overtaken by
    * hundreds of later ones. A refusal is only definite if no duplicate of the request can run.
    */
-  boolean admitRequest(WorkClass workClass, long callId) {
-    int senderKey = (Rpc.getCallerIndex(callId) << Byte.SIZE) | workClass.getIndex();
+  boolean admitRequest(WorkClass workClass, long callId, boolean isLarge) {
+    int senderKey = (Rpc.getCallerIndex(callId) << Byte.SIZE) | (workClass.getIndex() << 1) | (isLarge ? 1 : 0);
     long[] latestCallIds =
         latestCallIdsBySender.computeIfAbsent(senderKey, _ -> new long[REPLAY_SLOT_COUNT]);
     int slot = (int) callId & (REPLAY_SLOT_COUNT - 1);

@@ -217,6 +217,7 @@ public final class Rpc implements Network.Listener {
       return;
     }
     FailureDetector.recordMessage(peer);
+    boolean isLarge = message.readableBytes() >= Network.LARGE_MESSAGE_BYTES;
     int kind = message.markReaderIndex().readByte();
     long callId = message.readLong();
     if (kind != REQUEST && kind != PING && getCallerIndex(callId) != workerIndex) {
@@ -227,7 +228,7 @@ public final class Rpc implements Network.Listener {
       case REQUEST -> {
         int methodId = message.readUnsignedByte();
         WorkClass workClass = WorkClass.fromIndex(message.readByte());
-        if (peer.admitRequest(workClass, callId)) {
+        if (peer.admitRequest(workClass, callId, isLarge)) {
           serve(
               getRegistration(methodId),
               new IncomingCall(peer, callId, methodId, workClass),

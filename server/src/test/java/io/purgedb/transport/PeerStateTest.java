@@ -13,24 +13,24 @@ class PeerStateTest {
   @Test
   void refusesADuplicateAfterAMillionLaterCalls() {
     for (int index = 0; index < 1_000_000; index++) {
-      assertThat(peer.admitRequest(WorkClass.READ, CALL_ID + index)).isTrue();
+      assertThat(peer.admitRequest(WorkClass.READ, CALL_ID + index, false)).isTrue();
     }
-    assertThat(peer.admitRequest(WorkClass.READ, CALL_ID)).isFalse();
+    assertThat(peer.admitRequest(WorkClass.READ, CALL_ID, false)).isFalse();
   }
 
   @Test
   void admitsAProcessWhoseCallIdsStartABillionLower() {
-    peer.admitRequest(WorkClass.READ, CALL_ID);
-    assertThat(peer.admitRequest(WorkClass.READ, CALL_ID - (1L << 30))).isTrue();
+    peer.admitRequest(WorkClass.READ, CALL_ID, false);
+    assertThat(peer.admitRequest(WorkClass.READ, CALL_ID - (1L << 30), false)).isTrue();
   }
 
   @Test
   void admitsARequestThatOtherWorkClassesOvertook() {
     PeerState state = new PeerState(1);
     for (long callId = 2; callId < 1000; callId++) {
-      state.admitRequest(WorkClass.READ, callId);
+      state.admitRequest(WorkClass.READ, callId, false);
     }
-    assertThat(state.admitRequest(WorkClass.CATCH_UP, 1)).isTrue();
-    assertThat(state.admitRequest(WorkClass.CATCH_UP, 1)).isFalse();
+    assertThat(state.admitRequest(WorkClass.CATCH_UP, 1, false)).isTrue();
+    assertThat(state.admitRequest(WorkClass.CATCH_UP, 1, false)).isFalse();
   }
 }

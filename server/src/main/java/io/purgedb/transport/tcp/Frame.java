@@ -60,6 +60,15 @@ final class Frame {
     }
   }
 
+  /**
+   * Turns {@code frame} into one that has only its last message, which starts at {@code
+   * lengthIndex}, without copying it. The result takes ownership of {@code frame}.
+   */
+  static ByteBuf sliceLastMessage(ByteBuf frame, int lengthIndex) {
+    frame.setByte(lengthIndex - 1, frame.getByte(HEADER_BYTES));
+    return frame.readerIndex(lengthIndex - 1 - HEADER_BYTES).slice();
+  }
+
   /** Writes the header of {@code frame}, and returns {@code frame}. */
   static ByteBuf finish(ByteBuf frame) {
     int length = frame.writerIndex() - HEADER_BYTES;

@@ -56,7 +56,7 @@ final class TcpNetwork implements Network {
 
   @Override
   public boolean send(int targetNodeId, WorkClass workClass, Consumer<ByteBuf> encoder) {
-    Outbox outbox = findOutbox(targetNodeId, workClass);
+    Outbox outbox = findOutbox(targetNodeId, workClass, false);
     if (outbox == null || !outbox.peer.acceptsMessages()) {
       return false;
     }
@@ -69,11 +69,27 @@ final class TcpNetwork implements Network {
       }
       openOutboxes.add(outbox);
     }
+    int lengthIndex = frame.writerIndex();
     boolean isAppended = Frame.appendMessage(frame, encoder);
+    if (isAppended && frame.getInt(lengthIndex) >= LARGE_MESSAGE_BYTES) {
+      outbox.frame = frame.copy(0, lengthIndex);
+      outbox.submitFrame();
+      return sendLargeFrame(targetNodeId, workClass, Frame.sliceLastMessage(frame, lengthIndex));
+    }
     if (Frame.isFull(frame)) {
       outbox.submitFrame();
     }
     return isAppended;
+  }
+
+  private boolean sendLargeFrame(int targetNodeId, WorkClass workClass, ByteBuf frame) {
+    Outbox outbox = findOutbox(targetNodeId, workClass, true);
+    if (outbox == null || !outbox.peer.acceptsMessages()) {
+      frame.release();
+      return false;
+    }
+    outbox.peer.sendFrame(Frame.finish(frame));
+    return true;
   }
 
   @Override
@@ -105,12 +121,12 @@ final class TcpNetwork implements Network {
     }
   }
 
-  private @Nullable Outbox findOutbox(int nodeId, WorkClass workClass) {
-    int laneIndex = transport.selectLaneIndex(channelIndex, workClass);
+  private @Nullable Outbox findOutbox(int nodeId, WorkClass workClass, boolean isLarge) {
+    int laneIndex = transport.selectLaneIndex(channelIndex, workClass, isLarge);
     long key = (long) nodeId * TcpTransport.LANE_COUNT + laneIndex;
     Outbox outbox = outboxesByNodeAndLane.get(key);
     if (outbox == null) {
-      Peer peer = transport.getLane(laneIndex).findPeer(nodeId);
+      Peer peer = transport.findPeer(laneIndex, nodeId);
       if (peer != null) {
         outbox = new Outbox(peer);
         outboxesByNodeAndLane.put(key, outbox);

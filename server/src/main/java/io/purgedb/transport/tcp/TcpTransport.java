@@ -157,16 +157,27 @@ public final class TcpTransport {
         laneIndex, _ -> new Lane(this, laneIndex, getNetwork(laneIndex - FIRST_WORKER_LANE).loop));
   }
 
+  /** A node without an address gets the workers' replies on any lane that its workers opened. */
+  @Nullable Peer findPeer(int laneIndex, int peerNodeId) {
+    Peer peer = getLane(laneIndex).findPeer(peerNodeId);
+    for (Lane lane : lanesByIndex.values()) {
+      if (peer == null && laneIndex != METADATA_LANE && lane.index != METADATA_LANE) {
+        peer = lane.findPeer(peerNodeId);
+      }
+    }
+    return peer;
+  }
+
   /** Returns the channels that send on {@code lane}. */
   List<TcpNetwork> listNetworks(Lane lane) {
     return lane.index == METADATA_LANE ? List.of(metadataNetwork) : networks;
   }
 
-  int selectLaneIndex(int channelIndex, WorkClass workClass) {
+  int selectLaneIndex(int channelIndex, WorkClass workClass, boolean isLarge) {
     if (channelIndex == METADATA_CHANNEL) {
       return METADATA_LANE;
     }
-    if (workClass == WorkClass.CATCH_UP || workClass == WorkClass.MAINTENANCE) {
+    if (isLarge || workClass == WorkClass.CATCH_UP || workClass == WorkClass.MAINTENANCE) {
       return BACKGROUND_LANE;
     }
     return isRequestLaneShared ? REQUEST_LANE : FIRST_WORKER_LANE + channelIndex;

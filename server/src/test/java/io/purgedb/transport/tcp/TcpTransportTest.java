@@ -1,5 +1,11 @@
 package io.purgedb.transport.tcp;
 
+import java.util.HashMap;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -29,7 +35,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 class TcpTransportTest {
+  @Parameter boolean isLargeCluster;
+
   private WorkClass workClass = WorkClass.READ;
 
   private static final String SECRET = "0123456789abcdef0123456789abcdef";
@@ -49,7 +59,7 @@ class TcpTransportTest {
 
     TestNode(int nodeId, String secret, int workerCount, int port) throws IOException {
       this.nodeId = nodeId;
-      for (int index = 0; index < workerCount + 2; index++) {
+      for (int index = 0; index < workerCount + 3; index++) {
         loops.add(new EpollEventLoop("test", haltCauses::add));
       }
       transport =
@@ -59,7 +69,7 @@ class TcpTransportTest {
               null,
               loops.subList(0, workerCount),
               loops.get(workerCount),
-              loops.getLast(),
+              loops.get(workerCount + 1),
               loops.getLast());
       nodes.add(this);
       for (int index = 0; index <= workerCount; index++) {
@@ -93,13 +103,17 @@ class TcpTransportTest {
     }
 
     Network getNetwork(int channelIndex) {
-      return channelIndex == loops.size() - 2
+      return channelIndex == loops.size() - 3
           ? transport.getMetadataNetwork()
           : transport.getWorkerNetwork(channelIndex);
     }
 
     void addPeer(TestNode peer) {
-      transport.setAddresses(Map.of(peer.nodeId, peer.address));
+      Map<Integer, InetSocketAddress> addresses = new HashMap<>(Map.of(peer.nodeId, peer.address));
+      while (isLargeCluster && addresses.size() <= TcpTransport.MAX_UNSHARED_NODE_COUNT) {
+        addresses.put(100 + addresses.size(), address);
+      }
+      transport.setAddresses(addresses);
     }
 
     boolean send(int channelIndex, int targetNodeId, byte[] bytes) {
@@ -285,17 +299,32 @@ class TcpTransportTest {
   }
 
   @Test
-  void boundsTheQueueToAPausedNodeAndThenReconnects() throws Exception {
+  void smallMessagesOvertakeALargeOne() throws Exception {
+    TestNode server = startNode(0);
+    TestNode client = startClientOf(server);
+    CompletableFuture<Void> resumption = client.pauseLoop(client.loops.size() - 1);
+    List<byte[]> sent = List.of(new byte[] {1}, new byte[Network.LARGE_MESSAGE_BYTES], new byte[] {2});
+    client.loops.getFirst().execute(() -> sent.forEach(bytes -> client.getNetwork(0).send(0, workClass, buffer -> buffer.writeBytes(bytes))));
+
+    assertThat(server.messages.take().bytes()).isEqualTo(sent.get(0));
+    assertThat(server.messages.take().bytes()).isEqualTo(sent.get(2));
+    resumption.complete(null);
+    assertThat(server.messages.take().bytes()).isEqualTo(sent.get(1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {Network.LARGE_MESSAGE_BYTES / 2, 1 << 20})
+  void boundsTheQueueToAPausedNodeAndThenReconnects(int sizeBytes) throws Exception {
     TestNode server = startNode(0);
     TestNode client = startClientOf(server);
     CompletableFuture<Void> resumption = server.pauseLoop(0);
-    byte[] bytes = new byte[1 << 20];
+    byte[] bytes = new byte[sizeBytes];
     int acceptedCount =
         client.callOnLoop(
             0,
             () -> {
               int count = 0;
-              while (count < 200
+              while (count < (200 << 20) / sizeBytes
                   && client
                       .transport
                       .getNetwork(0)
