@@ -37,11 +37,15 @@ final class ServerHandshake extends Handshake {
     socket
         .deregister()
         .addListener(
-            _ ->
-                lane.loop
-                    .getNettyLoop()
-                    .register(socket)
-                    .addListener(_ -> attachSocket(lane, socket, remote, localProof)));
+            _ -> {
+              // A stopping node closes the loops of its lanes before the accepting loop.
+              if (lane.loop.getNettyLoop().isShuttingDown()) {
+                socket.close();
+              } else {
+                lane.loop.getNettyLoop().register(socket)
+                    .addListener(_ -> attachSocket(lane, socket, remote, localProof));
+              }
+            });
   }
 
   @Override
