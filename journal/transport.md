@@ -75,3 +75,21 @@ Defects on the way:
 | The receiving worker relays | Chosen. Equal counts run none of it, and a method without a `WorkerRouting` is refused, never misdelivered |
 
 A change version belongs to one worker, so between such nodes anti-entropy polls idle shards too.
+
+## Workers' own connections in small clusters, again
+
+The closed loop had not been compared above, and its profile charged 8% to the network thread. Separate runs on this machine differ by more than that, so one
+build switched four changes on and off every 3 s, in all combinations, on a running cluster: 3 nodes of 2 workers on 10 cores, 300,000 documents on tmpfs,
+1,024 connections, 65 s of warm-up and 96 s measured. Each value is the mean of the seconds with that setting; a difference has a standard error of 3.6 us.
+
+| Change | CPU us per request, off and on | Read p99 of the median second, ms | Decision |
+|---|--:|--:|---|
+| Each worker uses its own connections | 119, 107 | 34, 28 | Adopted for up to four nodes |
+| HTTP responses bypass Netty's pipeline and write queue | 113, 114 | 31, 33 | Dropped |
+| 3 ms of tasks between two polls, instead of 1 ms | 117, 110 | 28, 34 | Not adopted, for its read latency |
+| A busy loop polls every 1.5 ms, instead of 0.5 ms | 114, 113 | 32, 32 | Dropped |
+
+A first run on the disk is void: other load stalled its syncs for up to 11 s. Sixty nodes keep the shared connection, because by count the workers' own
+connections to the two peers of a replica set would raise the packets from 2.7 to about 3.8 per request.
+
+Receiving a frame of 8 MB took its thread 10 to 20 ms, ahead of the reads behind it. Messages of 256 KiB or more now use the background connection.

@@ -49,15 +49,15 @@ public final class SingleFlight<K, V> {
 
   private void startOperation(K key, Operation<V> operation) {
     entriesByKey.put(key, new Entry<>(++sequence, operation, null));
-            operation
-            .result()
-            .whenComplete(
-                (_, _) -> {
-                  Operation<V> next = entriesByKey.remove(key).next();
-                  if (next != null) {
-                    startOperation(key, next);
-                  }
-                });
+    operation
+        .result()
+        .whenComplete(
+            (_, _) -> {
+              Operation<V> next = entriesByKey.remove(key).next();
+              if (next != null) {
+                startOperation(key, next);
+              }
+            });
     try {
       operation.action().accept(operation.result());
     } catch (RuntimeException defect) {

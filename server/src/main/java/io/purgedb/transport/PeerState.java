@@ -45,7 +45,8 @@ final class PeerState {
    * hundreds of later ones. A refusal is only definite if no duplicate of the request can run.
    */
   boolean admitRequest(WorkClass workClass, long callId, boolean isLarge) {
-    int senderKey = (Rpc.getCallerIndex(callId) << Byte.SIZE) | (workClass.getIndex() << 1) | (isLarge ? 1 : 0);
+    int senderKey =
+        (Rpc.getCallerIndex(callId) << Byte.SIZE) | (workClass.getIndex() << 1) | (isLarge ? 1 : 0);
     long[] latestCallIds =
         latestCallIdsBySender.computeIfAbsent(senderKey, _ -> new long[REPLAY_SLOT_COUNT]);
     int slot = (int) callId & (REPLAY_SLOT_COUNT - 1);

@@ -232,7 +232,8 @@ public final class SimulatedNetwork {
       }
       long nowNanos = scheduler.getNanos();
       long arrivalNanos =
-          lastArrivalNanosByTarget.merge(targetNodeId, nowNanos + latencyNanos + drawDelayNanos(), Math::max);
+          lastArrivalNanosByTarget.merge(
+              targetNodeId, nowNanos + latencyNanos + drawDelayNanos(), Math::max);
       if (random.nextDouble() < reorderRate) {
         arrivalNanos += random.nextLong(1 + (maxReorderDelayNanos >> random.nextInt(8)));
       }

@@ -1,12 +1,11 @@
 package io.purgedb.replication.copy;
 
+import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.ShardId;
-import io.purgedb.runtime.SingleFlight;
-
-import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
+import io.purgedb.runtime.SingleFlight;
 import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.transport.Rpc;
 import java.util.EnumMap;

@@ -1,17 +1,16 @@
 package io.purgedb.replication.quorum;
 
-import io.purgedb.runtime.SingleFlight;
-import io.purgedb.replication.copy.QuorumContext.RepairKey;
-
 import io.purgedb.model.Document;
 import io.purgedb.replication.copy.HedgeTimer;
 import io.purgedb.replication.copy.QuorumContext;
 import io.purgedb.replication.copy.QuorumContext.Hop;
+import io.purgedb.replication.copy.QuorumContext.RepairKey;
 import io.purgedb.replication.copy.ReplicaSet;
 import io.purgedb.replication.quorum.ForwardedRead.Request;
 import io.purgedb.replication.quorum.QuorumProtocol.Detail;
 import io.purgedb.replication.quorum.QuorumProtocol.ReadRequest;
 import io.purgedb.replication.quorum.QuorumProtocol.ReadResponse;
+import io.purgedb.runtime.SingleFlight;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -197,8 +196,7 @@ final class QuorumRead implements HedgeTimer.Operation {
       isAwaiting |= responses[rank] == null && replicaSet.isUsable(order[rank]);
     }
     boolean isAwaitingSync =
-        isSecondRoundStarted
-            && replicaSet.isUsable(order[0]) && replicaSet.isUsable(order[1]);
+        isSecondRoundStarted && replicaSet.isUsable(order[0]) && replicaSet.isUsable(order[1]);
     return (isAwaitingSync && requestCount < order.length)
         || ((isAwaiting || isAwaitingSync)
             && context.loop().getNanos() - startNanos < MAX_BUSY_WAIT_NANOS);
@@ -216,13 +214,13 @@ final class QuorumRead implements HedgeTimer.Operation {
   private void startRepair() {
     isRepairing = true;
     context.handleOutcome(
-        repairs
-            .joinOperation(
-                new RepairKey(request.shard(), request.key()),
-                repairSequence,
-                repaired ->
-                    new ReadRepair(context, replicaSet, request.key(), request.id(), startNanos, repaired)
-                        .start()),
+        repairs.joinOperation(
+            new RepairKey(request.shard(), request.key()),
+            repairSequence,
+            repaired ->
+                new ReadRepair(
+                        context, replicaSet, request.key(), request.id(), startNanos, repaired)
+                    .start()),
         result::complete,
         result::completeExceptionally);
   }

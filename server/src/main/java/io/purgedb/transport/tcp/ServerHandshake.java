@@ -42,7 +42,9 @@ final class ServerHandshake extends Handshake {
               if (lane.loop.getNettyLoop().isShuttingDown()) {
                 socket.close();
               } else {
-                lane.loop.getNettyLoop().register(socket)
+                lane.loop
+                    .getNettyLoop()
+                    .register(socket)
                     .addListener(_ -> attachSocket(lane, socket, remote, localProof));
               }
             });

@@ -1,11 +1,5 @@
 package io.purgedb.transport.tcp;
 
-import java.util.HashMap;
-import org.junit.jupiter.params.Parameter;
-import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -22,6 +16,7 @@ import java.net.Socket;
 import java.net.SocketException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -33,6 +28,10 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 @ParameterizedClass
@@ -303,8 +302,18 @@ class TcpTransportTest {
     TestNode server = startNode(0);
     TestNode client = startClientOf(server);
     CompletableFuture<Void> resumption = client.pauseLoop(client.loops.size() - 1);
-    List<byte[]> sent = List.of(new byte[] {1}, new byte[Network.LARGE_MESSAGE_BYTES], new byte[] {2});
-    client.loops.getFirst().execute(() -> sent.forEach(bytes -> client.getNetwork(0).send(0, workClass, buffer -> buffer.writeBytes(bytes))));
+    List<byte[]> sent =
+        List.of(new byte[] {1}, new byte[Network.LARGE_MESSAGE_BYTES], new byte[] {2});
+    client
+        .loops
+        .getFirst()
+        .execute(
+            () ->
+                sent.forEach(
+                    bytes ->
+                        client
+                            .getNetwork(0)
+                            .send(0, workClass, buffer -> buffer.writeBytes(bytes))));
 
     assertThat(server.messages.take().bytes()).isEqualTo(sent.get(0));
     assertThat(server.messages.take().bytes()).isEqualTo(sent.get(2));

@@ -1,11 +1,10 @@
 package io.purgedb.simulator.scenario;
 
-import io.purgedb.simulator.cluster.SimulatedNode;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.coordinator.document.WriteRouting;
 import io.purgedb.simulator.cluster.ClusterConfig;
+import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.simulator.history.KnownRevision;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,7 +26,12 @@ class RepairStormTest {
             seed,
             random ->
                 new ClusterConfig(
-                    4, 1, 1, HISTORY_LENGTH, WriteRouting.LOCAL_COPY, ClusterConfig.createSingleShard(random).worker()));
+                    4,
+                    1,
+                    1,
+                    HISTORY_LENGTH,
+                    WriteRouting.LOCAL_COPY,
+                    ClusterConfig.createSingleShard(random).worker()));
     KnownRevision revision = null;
     for (int generation = 0; generation < HISTORY_LENGTH; generation++) {
       revision = scenario.saveUpdate(scenario.first, revision);
@@ -51,7 +55,9 @@ class RepairStormTest {
       }
       for (SimulatedNode node : scenario.simulation.cluster.nodes) {
         if (node != scenario.third) {
-          reads.add(scenario.client.readDocument(node, scenario.simulation.history.getDocument(Scenario.ID), false));
+          reads.add(
+              scenario.client.readDocument(
+                  node, scenario.simulation.history.getDocument(Scenario.ID), false));
         }
       }
       scenario.scheduler.runFor(Duration.ofMillis(1));
@@ -64,7 +70,9 @@ class RepairStormTest {
   private void updateRepeatedly(KnownRevision parent) {
     scenario
         .client
-        .sendEdit(parent.revision.generation() % 2 == 0 ? scenario.first : scenario.second, scenario.createUpdate(Scenario.ID, parent))
+        .sendEdit(
+            parent.revision.generation() % 2 == 0 ? scenario.first : scenario.second,
+            scenario.createUpdate(Scenario.ID, parent))
         .thenAccept(request -> updateRepeatedly(request.revision));
   }
 }
