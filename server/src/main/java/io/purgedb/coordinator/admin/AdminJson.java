@@ -3,7 +3,10 @@ package io.purgedb.coordinator.admin;
 import io.purgedb.model.Encoding;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
+import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.cfg.EnumFeature;
@@ -19,9 +22,12 @@ public final class AdminJson {
           .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
           .build();
 
+  private record Sample(List<Long> values, Map<String, TimeUnit> unitsByName) {}
+
   static {
     // The first conversion loads hundreds of classes, which must precede the node's first request.
-    MAPPER.readValue(MAPPER.writeValueAsBytes(true), Boolean.class);
+    MAPPER.readValue(
+        MAPPER.writeValueAsBytes(new Sample(List.of(0L), Map.of("", TimeUnit.DAYS))), Sample.class);
   }
 
   private AdminJson() {}

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.purgedb.runtime.scheduler.WorkClass;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 
 /** The records from {@code position} that are not yet synced, and those who wait for them. */
 final class Batch {
@@ -19,8 +20,8 @@ final class Batch {
     return position + buffer.writerIndex();
   }
 
-  void reset(long newPosition) {
-    buffer = Log.clearBuffer(buffer);
+  void reset(long newPosition, UnaryOperator<ByteBuf> clearBuffer) {
+    buffer = clearBuffer.apply(buffer);
     position = newPosition;
     recordCount = 0;
   }

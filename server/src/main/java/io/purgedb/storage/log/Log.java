@@ -55,6 +55,7 @@ public final class Log {
   private long appendedRecordCount;
   private long syncedPosition;
   private long sealedPosition;
+  private long lastLargeRecordNanos;
   private boolean isCommitPending;
   private boolean isAwaitingSpace;
   private boolean isSealRequested;
@@ -145,6 +146,9 @@ public final class Log {
   /** Appends a record and returns its position. It ends at {@link #getEndPosition}. */
   public long append(RecordType type, long previousPosition, ByteBuf metadata, ByteBuf payload) {
     long position = getEndPosition();
+    if (payload.readableBytes() > MAX_RETAINED_BUFFER_BYTES / 4) {
+      lastLargeRecordNanos = loop.getNanos();
+    }
     ByteBuf buffer = openBatch.buffer;
     if (buffer.writableBytes() < payload.readableBytes()) {
       // Without the margin, the header and the commit record would cause a second copy.
@@ -373,7 +377,7 @@ public final class Log {
     append(RecordType.COMMIT, LogRecord.NO_POSITION, metadata, Unpooled.EMPTY_BUFFER);
     Batch batch = openBatch;
     openBatch = closedBatch;
-    openBatch.reset(batch.getEndPosition());
+    openBatch.reset(batch.getEndPosition(), this::clearBuffer);
     closedBatch = batch;
     isSealRequested = false;
     isAwaitingSpace = true;
@@ -452,11 +456,21 @@ public final class Log {
           if (!isCommitPending && closedBatch.recordCount > 1) {
             isSealRequested = true;
             scheduleCommit();
+          } else if (!isCommitPending) {
+            payloadBuffer = clearBuffer(payloadBuffer);
+            closedBatch.reset(syncedPosition, this::clearBuffer);
+            openBatch.reset(syncedPosition, this::clearBuffer);
           }
         });
   }
 
-  static ByteBuf clearBuffer(ByteBuf buffer) {
-    return buffer.capacity() > MAX_RETAINED_BUFFER_BYTES ? createBuffer() : buffer.clear();
+  /**
+   * Large buffers are kept while large records arrive, because their allocation stalls the loop.
+   */
+  private ByteBuf clearBuffer(ByteBuf buffer) {
+    return buffer.capacity() > MAX_RETAINED_BUFFER_BYTES
+            && loop.getNanos() - lastLargeRecordNanos >= config.maintenancePeriodNanos()
+        ? createBuffer()
+        : buffer.clear();
   }
 }
