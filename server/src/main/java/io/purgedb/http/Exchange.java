@@ -8,6 +8,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.runtime.scheduler.ConcurrencyLimit;
 import io.purgedb.runtime.scheduler.WorkClass;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -44,6 +45,11 @@ final class Exchange {
   private @Nullable BodyReceiver receiver;
   private @Nullable ResponseStreamer streamer;
   private long contentLength;
+
+  /** Counts the request from the end of its body to the start of its response, or to its feed. */
+  private @Nullable ConcurrencyLimit limit;
+
+  private long limitStartNanos;
 
   /** The status of the response until the observer has been told of it, and otherwise 0. */
   private int unreportedStatus;
@@ -117,7 +123,8 @@ final class Exchange {
     }
     if (isRequestComplete && currentReceiver instanceof BufferedBody body) {
       receiver = null;
-      if (RouteClasses.loadsBatches(Objects.requireNonNull(route))) {
+      enterLimit(Objects.requireNonNull(route));
+      if (RouteClasses.loadsBatches(route)) {
         awaitMemory(
             Objects.requireNonNull(resources)
                 .reserveFirstBatch(route, Objects.requireNonNull(request)),
@@ -125,6 +132,21 @@ final class Exchange {
       } else {
         startHandler(body);
       }
+    }
+  }
+
+  private void enterLimit(Route route) {
+    if (route.isSheddable()) {
+      limit = connection.shedder.getLimit(route.workClass());
+      limitStartNanos = System.nanoTime();
+      limit.startRequest(limitStartNanos);
+    }
+  }
+
+  private void leaveLimit() {
+    if (limit != null) {
+      limit.finishRequest(limitStartNanos);
+      limit = null;
     }
   }
 
@@ -137,7 +159,7 @@ final class Exchange {
             runHandler(body);
           });
     } else {
-      connection.startRequest(getWorkClass(), () -> runHandler(body));
+      connection.startRequest(Objects.requireNonNull(route), () -> runHandler(body));
     }
   }
 
@@ -170,15 +192,19 @@ final class Exchange {
   }
 
   private void checkMemoryWait(long deadlineNanos) {
-    try {
-      server.checkOverload(Objects.requireNonNull(route));
-      if (System.nanoTime() - deadlineNanos >= 0) {
-        throw Objects.requireNonNull(resources).createMemoryError();
-      }
-    } catch (DatabaseException refusal) {
+    long nowNanos = System.nanoTime();
+    boolean isShed =
+        Objects.requireNonNull(route).isSheddable()
+            && connection.shedder.isShedding(route.workClass(), nowNanos);
+    if (isShed || nowNanos - deadlineNanos >= 0) {
       Objects.requireNonNull(memoryTimer).cancel(false);
-      respondWithFailure(refusal);
+      respondWithFailure(
+          isShed ? createOverloadError() : Objects.requireNonNull(resources).createMemoryError());
     }
+  }
+
+  private static DatabaseException createOverloadError() {
+    return DatabaseException.createUnavailable("The node is overloaded. Nothing was stored.");
   }
 
   private void runStep(Runnable step) {
@@ -207,7 +233,11 @@ final class Exchange {
 
   void respond(Response response) {
     unreportedStatus = response.status;
-    if (response.source != null && response.source.isFeed()) {
+    if (response.status == 503 && limit != null) {
+      limit.cancelRequest();
+      limit = null;
+    } else if (response.source != null && response.source.isFeed()) {
+      leaveLimit();
       reportResponse();
     }
     if (request != null) {
@@ -263,6 +293,7 @@ final class Exchange {
 
   /** {@code buffer} holds memory until the socket has accepted it. */
   private void writeBytes(ByteBuf buffer, Runnable onWritten) {
+    leaveLimit();
     int sizeBytes = buffer.readableBytes();
     connection.write(
         buffer,
@@ -334,10 +365,10 @@ final class Exchange {
       return;
     }
     route = admitted;
-    try {
-      server.checkOverload(admitted);
-    } catch (DatabaseException refusal) {
-      connection.queueRefusal(() -> respondWithFailure(refusal));
+    if (admitted.isSheddable()
+        && !connection.shedder.admitRequest(admitted.workClass(), System.nanoTime())) {
+      connection.recordShedRequest();
+      respondWithFailure(createOverloadError());
       return;
     }
     runStep(() -> reserveBody(admitted, Objects.requireNonNull(request)));
@@ -385,7 +416,7 @@ final class Exchange {
     }
     if (maxStreamedBytes > 0) {
       isHandlerRunning = true;
-      connection.startRequest(getWorkClass(), () -> runHandler(null));
+      connection.startRequest(route, () -> runHandler(null));
     }
   }
 
@@ -452,6 +483,7 @@ final class Exchange {
   }
 
   private void releaseResources() {
+    leaveLimit();
     if (memoryTimer != null) {
       memoryTimer.cancel(false);
     }

@@ -19,6 +19,7 @@ import io.purgedb.runtime.linux.EpollEventLoop;
 import io.purgedb.runtime.scheduler.WorkClass;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -39,11 +40,18 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private static final long LINGER_SECONDS = 5;
   private static final int MIN_PROGRESSIVE_WRITE_BYTES = 64 << 10;
 
+  final LoadShedder shedder;
+
   private final HttpServer server;
   private final SocketChannel channel;
-  private final EpollEventLoop loop;
+  private final EpollEventLoop workerLoop;
+  private final EpollEventLoop overflowLoop;
   private final Queue<Object> inbound = new ArrayDeque<>(4);
 
+  /** Changes to {@link #targetLoop} between two exchanges. */
+  private volatile EpollEventLoop loop;
+
+  private EpollEventLoop targetLoop;
   private @Nullable Client client;
   private @Nullable Exchange exchange;
   private @Nullable Future<?> idleTimer;
@@ -51,16 +59,22 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private int pendingWriteCount;
   private long progressCount;
   private boolean isProcessing;
+  private boolean isMoving;
   private boolean isClosing;
+  private boolean hasShedSinceIdleCheck;
 
-  HttpConnection(HttpServer server, SocketChannel channel, EpollEventLoop loop) {
-    this.loop = loop;
+  HttpConnection(HttpServer server, SocketChannel channel, EpollEventLoop workerLoop, EpollEventLoop overflowLoop, LoadShedder shedder) {
+    this.shedder = shedder;
+    this.workerLoop = workerLoop;
+    this.overflowLoop = overflowLoop;
+    loop = workerLoop;
+    targetLoop = workerLoop;
     this.server = server;
     this.channel = channel;
   }
 
   EventLoop getLoop() {
-    return channel.eventLoop();
+    return loop.getNettyLoop();
   }
 
   /** Takes a request slot of {@code workClass}, or throws status 503. */
@@ -95,18 +109,22 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   /** Queues {@code task} on the connection's loop. Thread-safe. */
   void execute(WorkClass workClass, Runnable task) {
-    loop.execute(workClass, () -> runOrClose(task));
+    loop.execute(workClass, () -> runOnLoop(workClass, task));
   }
 
-  /** Queues {@code task} with the weight of reads, and not behind the work that is shed. */
-  void queueRefusal(Runnable task) {
-    loop.executeRequest(WorkClass.CONTROL, () -> runOrClose(task));
+  /** Selects the overflow loop, until a period of the idle check passes without another call. */
+  void recordShedRequest() {
+    hasShedSinceIdleCheck = true;
+    targetLoop = overflowLoop;
   }
 
-  /** Runs or queues the first step of a request. */
-  void startRequest(WorkClass workClass, Runnable task) {
+  /** Runs or queues the first step of a request. One that is never shed passes the waiting ones. */
+  void startRequest(Route route, Runnable task) {
+    WorkClass workClass = route.workClass();
     if (workClass.runsOnArrival()) {
       runOnLoop(workClass, task);
+    } else if (!route.isSheddable()) {
+      execute(workClass, task);
     } else {
       loop.executeRequest(workClass, () -> runOrClose(task));
     }
@@ -114,6 +132,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
+    startIdleTimer();
+  }
+
+  private void startIdleTimer() {
     long periodNanos = server.limits.idleTimeout().toNanos() / IDLE_CHECKS_PER_TIMEOUT;
     idleTimer =
         getLoop()
@@ -158,7 +180,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   /** Passes on the queued messages that the current exchange accepts. */
   void processInbound() {
-    if (isProcessing) {
+    if (isProcessing || isMoving) {
       return;
     }
     isProcessing = true;
@@ -176,6 +198,32 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
     if (channel.config().isAutoRead() != inbound.isEmpty()) {
       channel.config().setAutoRead(inbound.isEmpty());
+    }
+    if (targetLoop != loop && exchange == null && !isClosing && !server.isStopping) {
+      moveToTargetLoop();
+    }
+  }
+
+  /** Messages that are decoded before the channel leaves its loop wait in {@link #inbound}. */
+  private void moveToTargetLoop() {
+    isMoving = true;
+    Objects.requireNonNull(idleTimer).cancel(false);
+    channel
+        .deregister()
+        .addListener(
+            _ -> {
+              if (channel.isOpen()) {
+                loop = targetLoop;
+                getLoop().register(channel).addListener(_ -> runOrClose(this::finishMove));
+              }
+            });
+  }
+
+  private void finishMove() {
+    isMoving = false;
+    if (channel.isOpen()) {
+      startIdleTimer();
+      processInbound();
     }
   }
 
@@ -277,6 +325,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void checkIdleTimeout() {
+    targetLoop = hasShedSinceIdleCheck ? overflowLoop : workerLoop;
+    hasShedSinceIdleCheck = false;
     if (!isWaitingForClient()) {
       recordProgress();
     } else if (++idleCheckCount > IDLE_CHECKS_PER_TIMEOUT) {

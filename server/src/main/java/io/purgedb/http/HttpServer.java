@@ -16,7 +16,6 @@ import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.linux.EpollEventLoop;
 import io.purgedb.runtime.scheduler.WorkClass;
 import java.io.IOException;
@@ -28,10 +27,15 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
-/** Accepts HTTP connections and assigns them to the workers' event loops in rotation. */
+/**
+ * Accepts HTTP connections and assigns them to the workers' event loops in rotation. Each of these
+ * has an overflow loop, which serves its connections while their requests are shed. So the system
+ * calls of refusals take no time from admitted work. See journal/admission.md.
+ */
 public final class HttpServer implements AutoCloseable {
   /** The request line can hold a change token, which grows with the number of shards. */
   private static final int MAX_REQUEST_LINE_BYTES = 64 << 10;
@@ -41,12 +45,6 @@ public final class HttpServer implements AutoCloseable {
 
   /** Large enough that a typical write request takes one system call. */
   private static final int MIN_READ_BYTES = 4 << 10;
-
-  /** Fewer requests of a class in flight are slowed by an overload, but none is refused. */
-  private static final int MIN_SHED_REQUEST_COUNT = 64;
-
-  /** Under a standing queue, further requests in flight only add delay. */
-  private static final int MAX_CONGESTED_REQUEST_COUNT = 1024;
 
   private static final long DRAIN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final long DRAIN_POLL_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -63,6 +61,11 @@ public final class HttpServer implements AutoCloseable {
   final ExecutorService backgroundExecutor;
 
   private final List<EpollEventLoop> loops;
+  private final List<EpollEventLoop> overflowLoops;
+
+  /** By the index of the loop. */
+  private final List<LoadShedder> shedders;
+
   private final @Nullable SslContext tls;
   private final Set<Channel> connections = ConcurrentHashMap.newKeySet();
   private final ChannelFuture binding;
@@ -80,10 +83,12 @@ public final class HttpServer implements AutoCloseable {
   private HttpServer(
       InetSocketAddress address,
       List<EpollEventLoop> loops,
+      List<EpollEventLoop> overflowLoops,
       Authorizer authorizer,
       @Nullable SslContext tls,
       HttpLimits limits) {
     this.loops = loops;
+    this.overflowLoops = overflowLoops;
     this.tls = tls;
     this.authorizer = authorizer;
     this.limits = limits;
@@ -95,6 +100,9 @@ public final class HttpServer implements AutoCloseable {
                     new RequestSlots(
                         limits.maxInFlightRequestCount(), each.getLabel() + " requests in flight"))
             .toList();
+    List<AtomicInteger> inFlightCounts =
+        Arrays.stream(WorkClass.values()).map(_ -> new AtomicInteger()).toList();
+    shedders = loops.stream().map(loop -> new LoadShedder(inFlightCounts, loop.getNanos())).toList();
     backgroundExecutor =
         Executors.newFixedThreadPool(loops.size(), new DefaultThreadFactory("http-body", true));
     binding =
@@ -114,17 +122,19 @@ public final class HttpServer implements AutoCloseable {
             .bind(address);
   }
 
-  /** Binds {@code address}. Blocks, so call it outside {@code loops}, which must use epoll. */
+  /** Binds {@code address}, and takes ownership of {@code overflowLoops}, one for each of {@code loops}. Blocks, so call it outside the loops. */
   public static HttpServer start(
       InetSocketAddress address,
       List<EpollEventLoop> loops,
+      List<EpollEventLoop> overflowLoops,
       Authorizer authorizer,
       @Nullable SslContext tls,
       HttpLimits limits)
       throws IOException {
-    HttpServer server = new HttpServer(address, loops, authorizer, tls, limits);
+    HttpServer server = new HttpServer(address, loops, overflowLoops, authorizer, tls, limits);
     if (!server.binding.awaitUninterruptibly().isSuccess()) {
       server.acceptor.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+      overflowLoops.forEach(EpollEventLoop::close);
       Throwable cause = server.binding.cause();
       throw new IOException(
           "cannot listen for HTTP on %s:%d: %s"
@@ -161,37 +171,8 @@ public final class HttpServer implements AutoCloseable {
     for (Channel connection : connections) {
       connection.close().awaitUninterruptibly();
     }
+    overflowLoops.forEach(EpollEventLoop::close);
     backgroundExecutor.shutdown();
-  }
-
-  /**
-   * Throws status 503 if a loop, any of which the request may need, sheds the class of {@code
-   * route}.
-   */
-  void checkOverload(Route route) {
-    WorkClass workClass = route.workClass();
-    for (EpollEventLoop loop : loops) {
-      if (workClass != WorkClass.CONTROL
-          && loop.getTaskScheduler().isCongested(workClass)
-          && route.isSheddable()
-          && (countCompetingRequests(workClass) >= MAX_CONGESTED_REQUEST_COUNT
-              || (loop.isOverloaded(workClass)
-                  && requestSlots.get(workClass.getIndex()).getUsedCount()
-                      >= MIN_SHED_REQUEST_COUNT))) {
-        throw DatabaseException.createUnavailable("The node is overloaded. Nothing was stored.");
-      }
-    }
-  }
-
-  /**
-   * Counts the requests from the writes down to {@code workClass}, so that queries are shed first.
-   */
-  private long countCompetingRequests(WorkClass workClass) {
-    long requestCount = 0;
-    for (int index = WorkClass.WRITE.getIndex(); index <= workClass.getIndex(); index++) {
-      requestCount += requestSlots.get(index).getUsedCount();
-    }
-    return requestCount;
   }
 
   private void registerConnection(SocketChannel socket) {
@@ -213,7 +194,7 @@ public final class HttpServer implements AutoCloseable {
             .setMaxChunkSize(MAX_READ_BYTES);
     socket
         .pipeline()
-        .addLast(new HttpRequestDecoder(decoderConfig), new HttpConnection(this, socket, loop));
+        .addLast(new HttpRequestDecoder(decoderConfig), new HttpConnection(this, socket, loop, overflowLoops.get(nextLoopIndex), shedders.get(nextLoopIndex)));
     if (tls != null) {
       socket.pipeline().addFirst(tls.newHandler(socket.alloc()));
     }

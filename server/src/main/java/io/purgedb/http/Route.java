@@ -45,6 +45,6 @@ public record Route(
   }
 
   boolean isSheddable() {
-    return !RouteClasses.PURGE_PATTERNS.contains(pattern);
+    return workClass != WorkClass.CONTROL && !RouteClasses.PURGE_PATTERNS.contains(pattern);
   }
 }

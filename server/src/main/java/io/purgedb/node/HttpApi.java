@@ -50,6 +50,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Wires the coordinators and the HTTP routes on top of a node's workers. */
@@ -110,16 +111,19 @@ final class HttpApi {
     new SecurityRoutes(metadata, documents, authenticator).addTo(routes);
     StatusPageRoutes.addTo(routes);
     AuditLog.attachTo(routes);
+    List<EpollEventLoop> overflowLoops =
+        loops.stream().map(loop -> new EpollEventLoop("http-overflow", loop::halt, loop.getMemoryBudget())).toList();
     new MetricsRoute(
             admin,
             machineMetrics,
             erasures,
-            loops,
+            Stream.concat(loops.stream(), overflowLoops.stream()).toList(),
             workers.stream().map(worker -> worker.getParts().rpc()).toList())
         .addTo(routes);
     return HttpServer.start(
         address,
         loops,
+        overflowLoops,
         new Authorizer(
             routes, authenticator, metadata, Set.copyOf(config.security().corsOrigins())),
         tls,

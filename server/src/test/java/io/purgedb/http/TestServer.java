@@ -44,6 +44,7 @@ public final class TestServer implements AutoCloseable {
         HttpServer.start(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             List.of(loop),
+            List.of(new EpollEventLoop("http-overflow", Throwable::printStackTrace, memoryBudget)),
             new Authorizer(routes, authenticator, metadata, Set.of()),
             null,
             limits);

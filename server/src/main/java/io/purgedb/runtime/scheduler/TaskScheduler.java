@@ -10,11 +10,11 @@ import org.jspecify.annotations.Nullable;
  * the least measured time, divided by its weight, runs next. A queue saves at most one quantum
  * while it is empty. See journal/cpu-scheduler.md.
  *
- * <p>Each class has one FIFO queue for started work and one, with a lower weight, for new requests.
- * An overload therefore delays a request once, before it holds a lock or has an effect.
+ * <p>Each class has one FIFO queue, which holds only a few new requests at a time. The others wait
+ * outside it, so requests start no faster than the started work finishes. An overload therefore
+ * delays a request once, before it holds a lock or has an effect.
  *
- * <p>Only {@link #isCongested}, {@link #isOverloaded} and {@link #getStatistics} may be called from
- * other threads.
+ * <p>Only {@link #isOverloaded} and {@link #getStatistics} may be called from other threads.
  */
 public final class TaskScheduler {
   /** A task that has run for this long should continue in a new task. */
@@ -25,45 +25,82 @@ public final class TaskScheduler {
 
   private static final long CONGESTION_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-  private static final int REQUEST_WEIGHT_DIVISOR = 4;
+  /** The new requests that start in one pass over a short queue. */
+  static final int REQUESTS_PER_PASS = 16;
+
+  /**
+   * A queue that other loops fill still starts one request for this many tasks. That is several
+   * times the tasks of a request, so these requests cannot keep the queue long.
+   */
+  static final int MAX_TASKS_PER_REQUEST = 32;
+
   private static final int STRIDE_SCALE = 192;
   private static final long MIN_TASK_NANOS = 100;
 
   /** Bounds what a class loses when the process is paused during one of its tasks. */
   private static final long MAX_CHARGED_NANOS = 10 * QUANTUM_NANOS;
 
-  private record Task(Runnable action, long queuedNanos) {}
+  private record Task(Runnable action, long queuedNanos, boolean isRequest) {}
 
   private static final class TaskQueue {
     final ArrayDeque<Task> tasks = new ArrayDeque<>();
+    final ArrayDeque<Task> waitingRequests = new ArrayDeque<>();
     final WorkClass workClass;
     final long stride;
 
     /** May overflow, so only differences are compared. */
     long virtualTime;
 
+    /** The new requests in {@link #tasks}. */
+    int requestCount;
+
     long lastPunctualNanos;
     long taskCount;
     long queueDelayNanos;
     long runNanos;
 
-    TaskQueue(WorkClass workClass, int weightDivisor) {
+    TaskQueue(WorkClass workClass) {
       this.workClass = workClass;
-      stride = (long) STRIDE_SCALE * weightDivisor / workClass.weight;
+      stride = STRIDE_SCALE / workClass.weight;
+    }
+
+    void admitWaitingRequests() {
+      while (!waitingRequests.isEmpty()
+          && requestCount < Math.max(REQUESTS_PER_PASS, tasks.size() / MAX_TASKS_PER_REQUEST)) {
+        requestCount++;
+        tasks.add(waitingRequests.remove());
+      }
+    }
+
+    Task removeTask() {
+      Task task = tasks.remove();
+      if (task.isRequest()) {
+        requestCount--;
+        admitWaitingRequests();
+      }
+      return task;
+    }
+
+    long getDelayNanos(long nowNanos) {
+      return Math.max(getAge(tasks.peek(), nowNanos), getAge(waitingRequests.peek(), nowNanos));
+    }
+
+    private static long getAge(@Nullable Task task, long nowNanos) {
+      return task == null ? 0 : nowNanos - task.queuedNanos();
     }
   }
 
   private final LongSupplier clock;
 
-  /** For each class, the queue of started work and then that of new requests. */
-  private final TaskQueue[] queues = new TaskQueue[2 * WorkClass.values().length];
+  /** By the index of the work class. */
+  private final TaskQueue[] queues = new TaskQueue[WorkClass.values().length];
 
   private int nonEmptyQueueBits;
   private long virtualTime;
   private @Nullable TaskQueue chargedQueue;
   private long chargeStartNanos;
   private long nextOverloadCheckNanos;
-  private volatile int congestedClassBits;
+  private boolean hasStandingQueue;
   private volatile int overloadedClassBits;
 
   /** {@code clock} returns monotonic nanoseconds. */
@@ -71,21 +108,18 @@ public final class TaskScheduler {
     this.clock = clock;
     nextOverloadCheckNanos = clock.getAsLong();
     for (WorkClass workClass : WorkClass.values()) {
-      queues[2 * workClass.getIndex()] = new TaskQueue(workClass, 1);
-      // The queued control requests are refusals. Delaying them saves no work.
-      int weightDivisor = workClass == WorkClass.CONTROL ? 1 : REQUEST_WEIGHT_DIVISOR;
-      queues[2 * workClass.getIndex() + 1] = new TaskQueue(workClass, weightDivisor);
+      queues[workClass.getIndex()] = new TaskQueue(workClass);
     }
   }
 
   /** Queues a step of started work. */
   public void addTask(WorkClass workClass, Runnable task) {
-    addToQueue(2 * workClass.getIndex(), task);
+    addToQueue(workClass.getIndex(), task, false);
   }
 
   /** Queues the first step of a request. */
   public void addRequest(WorkClass workClass, Runnable task) {
-    addToQueue(2 * workClass.getIndex() + 1, task);
+    addToQueue(workClass.getIndex(), task, true);
   }
 
   public boolean hasTasks() {
@@ -110,7 +144,7 @@ public final class TaskScheduler {
       chargedQueue = null;
       previousClass.makeCurrent();
     }
-    if (hasTasks() ? chargeStartNanos - nextOverloadCheckNanos >= 0 : congestedClassBits != 0) {
+    if (hasTasks() ? chargeStartNanos - nextOverloadCheckNanos >= 0 : hasStandingQueue) {
       updateOverload(chargeStartNanos);
     }
   }
@@ -119,7 +153,7 @@ public final class TaskScheduler {
   public void runAs(WorkClass workClass, Runnable task) {
     TaskQueue previousQueue = chargedQueue;
     WorkClass previousClass = workClass.makeCurrent();
-    switchChargedQueue(queues[2 * workClass.getIndex()]);
+    switchChargedQueue(queues[workClass.getIndex()]);
     try {
       task.run();
     } finally {
@@ -133,11 +167,6 @@ public final class TaskScheduler {
     return clock.getAsLong() - chargeStartNanos >= QUANTUM_NANOS;
   }
 
-  /** Returns whether {@code workClass} or a higher class has a standing queue. */
-  public boolean isCongested(WorkClass workClass) {
-    return (congestedClassBits & 1 << workClass.getIndex()) != 0;
-  }
-
   /** Returns whether new requests of {@code workClass} should be refused. */
   public boolean isOverloaded(WorkClass workClass) {
     return (overloadedClassBits & 1 << workClass.getIndex()) != 0;
@@ -145,15 +174,11 @@ public final class TaskScheduler {
 
   /** On another thread, the result may lack the latest tasks. */
   public WorkStatistics getStatistics(WorkClass workClass) {
-    TaskQueue started = queues[2 * workClass.getIndex()];
-    TaskQueue requests = queues[2 * workClass.getIndex() + 1];
-    return new WorkStatistics(
-        started.taskCount + requests.taskCount,
-        started.queueDelayNanos + requests.queueDelayNanos,
-        started.runNanos + requests.runNanos);
+    TaskQueue queue = queues[workClass.getIndex()];
+    return new WorkStatistics(queue.taskCount, queue.queueDelayNanos, queue.runNanos);
   }
 
-  private void addToQueue(int queueIndex, Runnable action) {
+  private void addToQueue(int queueIndex, Runnable action, boolean isRequest) {
     TaskQueue queue = queues[queueIndex];
     long nowNanos = chargedQueue != null ? chargeStartNanos : clock.getAsLong();
     if (queue.tasks.isEmpty() && queue != chargedQueue) {
@@ -167,7 +192,8 @@ public final class TaskScheduler {
       queue.lastPunctualNanos = nowNanos;
     }
     nonEmptyQueueBits |= 1 << queueIndex;
-    queue.tasks.add(new Task(action, nowNanos));
+    (isRequest ? queue.waitingRequests : queue.tasks).add(new Task(action, nowNanos, isRequest));
+    queue.admitWaitingRequests();
   }
 
   private void runNextTask() {
@@ -179,7 +205,7 @@ public final class TaskScheduler {
       }
     }
     TaskQueue queue = queues[queueIndex];
-    Task task = queue.tasks.remove();
+    Task task = queue.removeTask();
     if (queue.tasks.isEmpty()) {
       nonEmptyQueueBits &= ~(1 << queueIndex);
     }
@@ -213,24 +239,21 @@ public final class TaskScheduler {
   private void updateOverload(long nowNanos) {
     boolean wasStalled = nowNanos - nextOverloadCheckNanos >= STANDING_INTERVAL_NANOS;
     nextOverloadCheckNanos = nowNanos + QUANTUM_NANOS;
-    int congestedBits = 0;
+    boolean hadStandingQueue = hasStandingQueue;
+    hasStandingQueue = false;
     int classBits = 0;
     for (TaskQueue queue : queues) {
-      Task oldest = queue.tasks.peek();
-      long delayNanos = oldest == null ? 0 : nowNanos - oldest.queuedNanos();
+      long delayNanos = queue.getDelayNanos(nowNanos);
       long maxDelayNanos = queue.workClass.maxQueueDelayNanos;
-      if (delayNanos <= CONGESTION_DELAY_NANOS || (wasStalled && congestedClassBits == 0)) {
+      if (delayNanos <= CONGESTION_DELAY_NANOS || (wasStalled && !hadStandingQueue)) {
         queue.lastPunctualNanos = nowNanos;
       } else if (nowNanos - queue.lastPunctualNanos >= STANDING_INTERVAL_NANOS) {
-        congestedBits |= -1 << queue.workClass.getIndex();
+        hasStandingQueue = true;
         if (delayNanos > maxDelayNanos / 2) {
           classBits |= (delayNanos > maxDelayNanos ? -1 : -2) << queue.workClass.getIndex();
         }
       }
     }
-    if (classBits != overloadedClassBits || congestedBits != congestedClassBits) {
-      congestedClassBits = congestedBits;
-      overloadedClassBits = classBits;
-    }
+    overloadedClassBits = classBits;
   }
 }

@@ -69,14 +69,28 @@ class TaskSchedulerTest {
   }
 
   @Test
-  void reportsAShortStandingQueueAsCongestionOnly() {
-    addRequests(WRITE, 400);
-    runFor(150);
-    assertThat(Stream.of(READ, WRITE, QUERY).filter(scheduler::isCongested))
-        .containsExactly(WRITE, QUERY);
-    assertThat(listOverloadedClasses()).isEmpty();
-    runFor(100);
-    assertThat(scheduler.isCongested(WRITE)).isFalse();
+  void finishesStartedRequestsAheadOfABacklogOfNewOnes() {
+    List<Long> durations = new ArrayList<>();
+    for (int index = 0; index < 2000; index++) {
+      scheduler.addRequest(WRITE, () -> addSteps(5, nowNanos, durations));
+    }
+    runFor(1000);
+
+    assertThat(durations).hasSize(2000).allMatch(nanos -> nanos < 10 * MILLISECOND);
+  }
+
+  @Test
+  void startsNewRequestsBesideALongQueueOfStartedWork() {
+    for (int index = 0; index < 3200; index++) {
+      repeatTask(WRITE, 10_000);
+    }
+    List<Long> startTimes = new ArrayList<>();
+    for (int index = 0; index < 500; index++) {
+      scheduler.addRequest(WRITE, () -> startTimes.add(nowNanos));
+    }
+    runFor(200);
+
+    assertThat(startTimes).hasSize(500);
   }
 
   @Test
@@ -119,6 +133,20 @@ class TaskSchedulerTest {
     for (int index = 0; index < count; index++) {
       scheduler.addRequest(workClass, () -> nowNanos += QUANTUM_NANOS);
     }
+  }
+
+  /** Queues {@code stepCount} steps of 20 us in sequence, and then records their duration. */
+  private void addSteps(int stepCount, long startNanos, List<Long> durations) {
+    if (stepCount == 0) {
+      durations.add(nowNanos - startNanos);
+      return;
+    }
+    scheduler.addTask(
+        WRITE,
+        () -> {
+          nowNanos += 20_000;
+          addSteps(stepCount - 1, startNanos, durations);
+        });
   }
 
   private void repeatTask(WorkClass workClass, long costNanos) {

@@ -1,0 +1,75 @@
+package io.purgedb.http;
+
+import static io.netty.handler.codec.http.HttpMethod.GET;
+import static io.purgedb.http.TestConnection.formatHead;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.purgedb.cluster.InMemoryMetadataService;
+import io.purgedb.http.TestConnection.Reply;
+import io.purgedb.runtime.scheduler.WorkClass;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(120)
+final class HttpOverloadTest {
+  private static final HttpLimits LIMITS =
+      new HttpLimits(16_384, 8_192, Duration.ofSeconds(10), Duration.ofSeconds(16));
+
+  private final CompletableFuture<Void> peerResponse = new CompletableFuture<>();
+  private final AtomicInteger refusalCount = new AtomicInteger();
+
+  @Test
+  void shedsWritesThatWaitForAPeerAndServesTheirConnectionsOnTheOverflowLoop() throws Exception {
+    try (TestServer server = startServer()) {
+      List<TestConnection> clients = new ArrayList<>();
+      while (refusalCount.get() < 10) {
+        clients.add(server.connect());
+        clients.getLast().writeText(formatHead("GET", "/write") + formatHead("GET", "/thread"));
+        Thread.sleep(5);
+      }
+      peerResponse.complete(null);
+
+      List<TestConnection> refusedClients = new ArrayList<>();
+      for (TestConnection client : clients) {
+        Reply reply = client.readReply();
+        String threadName = client.readReply().getString("name");
+        if (reply.status() == 201) {
+          assertThat(threadName).startsWith("http-test");
+        } else {
+          assertThat(reply.getError()).isEqualTo("503 service_unavailable");
+          assertThat(reply.headers()).containsKey("Retry-After");
+          assertThat(threadName).startsWith("http-overflow");
+          refusedClients.add(client);
+        }
+      }
+      assertThat(refusedClients).hasSizeGreaterThanOrEqualTo(10);
+      TestConnection client = refusedClients.getLast();
+      while (!client.sendRequest("GET", "/thread").getString("name").startsWith("http-test")) {
+        Thread.sleep(50);
+      }
+      assertThat(client.sendRequest("GET", "/write").status()).isEqualTo(201);
+    }
+  }
+
+  private TestServer startServer() throws IOException {
+    RouteTable routes = new RouteTable();
+    Handler write = _ -> peerResponse.thenApply(_ -> Response.createOk(201));
+    routes.add(new Route(GET, "/write", Access.PUBLIC, 0, false, write, WorkClass.WRITE));
+    routes.add(GET, "/thread", Access.PUBLIC, _ -> completedFuture(describeThread()));
+    return new TestServer(routes, new InMemoryMetadataService(1), LIMITS);
+  }
+
+  /** While the writes wait, only a request that is pipelined behind a refusal gets here. */
+  private Response describeThread() {
+    refusalCount.incrementAndGet();
+    return Response.serializeJson(200, Map.of("name", Thread.currentThread().getName()));
+  }
+}
