@@ -63,7 +63,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private boolean isClosing;
   private boolean hasShedSinceIdleCheck;
 
-  HttpConnection(HttpServer server, SocketChannel channel, EpollEventLoop workerLoop, EpollEventLoop overflowLoop, LoadShedder shedder) {
+  HttpConnection(
+      HttpServer server,
+      SocketChannel channel,
+      EpollEventLoop workerLoop,
+      EpollEventLoop overflowLoop,
+      LoadShedder shedder) {
     this.shedder = shedder;
     this.workerLoop = workerLoop;
     this.overflowLoop = overflowLoop;

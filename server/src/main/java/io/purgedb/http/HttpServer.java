@@ -9,6 +9,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
@@ -42,6 +43,12 @@ public final class HttpServer implements AutoCloseable {
 
   private static final int MAX_HEADER_BYTES = 32 << 10;
   private static final int MAX_READ_BYTES = 64 << 10;
+
+  /**
+   * Without this limit, one write copies several MiB into the kernel, outside the memory budget,
+   * for each client that does not read.
+   */
+  private static final long MAX_UNSENT_SOCKET_BYTES = 128 << 10;
 
   /** Large enough that a typical write request takes one system call. */
   private static final int MIN_READ_BYTES = 4 << 10;
@@ -102,7 +109,8 @@ public final class HttpServer implements AutoCloseable {
             .toList();
     List<AtomicInteger> inFlightCounts =
         Arrays.stream(WorkClass.values()).map(_ -> new AtomicInteger()).toList();
-    shedders = loops.stream().map(loop -> new LoadShedder(inFlightCounts, loop.getNanos())).toList();
+    shedders =
+        loops.stream().map(loop -> new LoadShedder(inFlightCounts, loop.getNanos())).toList();
     backgroundExecutor =
         Executors.newFixedThreadPool(loops.size(), new DefaultThreadFactory("http-body", true));
     binding =
@@ -122,7 +130,10 @@ public final class HttpServer implements AutoCloseable {
             .bind(address);
   }
 
-  /** Binds {@code address}, and takes ownership of {@code overflowLoops}, one for each of {@code loops}. Blocks, so call it outside the loops. */
+  /**
+   * Binds {@code address}, and takes ownership of {@code overflowLoops}, one for each of {@code
+   * loops}. Blocks, so call it outside the loops.
+   */
   public static HttpServer start(
       InetSocketAddress address,
       List<EpollEventLoop> loops,
@@ -185,6 +196,7 @@ public final class HttpServer implements AutoCloseable {
         .setKeepAlive(true)
         .setRecvByteBufAllocator(
             new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES));
+    socket.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_SOCKET_BYTES);
     nextLoopIndex = (nextLoopIndex + 1) % loops.size();
     EpollEventLoop loop = loops.get(nextLoopIndex);
     HttpDecoderConfig decoderConfig =
@@ -194,7 +206,10 @@ public final class HttpServer implements AutoCloseable {
             .setMaxChunkSize(MAX_READ_BYTES);
     socket
         .pipeline()
-        .addLast(new HttpRequestDecoder(decoderConfig), new HttpConnection(this, socket, loop, overflowLoops.get(nextLoopIndex), shedders.get(nextLoopIndex)));
+        .addLast(
+            new HttpRequestDecoder(decoderConfig),
+            new HttpConnection(
+                this, socket, loop, overflowLoops.get(nextLoopIndex), shedders.get(nextLoopIndex)));
     if (tls != null) {
       socket.pipeline().addFirst(tls.newHandler(socket.alloc()));
     }

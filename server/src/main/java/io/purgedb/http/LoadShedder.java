@@ -5,7 +5,9 @@ import io.purgedb.runtime.scheduler.WorkClass;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/** Selects the requests that a worker's connections refuse, lowest work class first. Thread-safe. */
+/**
+ * Selects the requests that a worker's connections refuse, lowest work class first. Thread-safe.
+ */
 final class LoadShedder {
   /** The requests of a class that a node still runs at a time while a higher class is shed. */
   static final int RESERVED_REQUEST_COUNT = 8;

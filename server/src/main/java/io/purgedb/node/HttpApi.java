@@ -112,7 +112,9 @@ final class HttpApi {
     StatusPageRoutes.addTo(routes);
     AuditLog.attachTo(routes);
     List<EpollEventLoop> overflowLoops =
-        loops.stream().map(loop -> new EpollEventLoop("http-overflow", loop::halt, loop.getMemoryBudget())).toList();
+        loops.stream()
+            .map(loop -> new EpollEventLoop("http-overflow", loop::halt, loop.getMemoryBudget()))
+            .toList();
     new MetricsRoute(
             admin,
             machineMetrics,

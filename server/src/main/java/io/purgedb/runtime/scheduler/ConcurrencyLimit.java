@@ -10,7 +10,8 @@ import java.util.concurrent.atomic.AtomicInteger;
  * <p>The standing delay is the age of the newest request that has finished. It includes every wait
  * that all requests share, on any node, and ignores requests that are slower than later ones.
  *
- * <p>Thread-safe. To avoid contention each worker has its own instance, and those of one resource share the count.
+ * <p>Thread-safe. To avoid contention each worker has its own instance, and those of one resource
+ * share the count.
  */
 public final class ConcurrencyLimit {
   /** The limit without delay. Fewer requests are a closed loop or a burst, and only queue. */
@@ -58,7 +59,8 @@ public final class ConcurrencyLimit {
       firstExcessNanos = nowNanos;
     }
     lastExcessNanos = nowNanos;
-    intervalNanos = Math.max(TaskScheduler.STANDING_INTERVAL_NANOS, delayNanos / INTERVALS_PER_DELAY);
+    intervalNanos =
+        Math.max(TaskScheduler.STANDING_INTERVAL_NANOS, delayNanos / INTERVALS_PER_DELAY);
     return !isShedding(nowNanos) || nowNanos - lastStartNanos >= intervalNanos;
   }
 
