@@ -2,6 +2,7 @@ package io.purgedb.system.harness;
 
 import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
+import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -9,6 +10,7 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -19,6 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 
 /**
  * A TCP proxy for each ordered pair of nodes, each on its own loopback address.
@@ -29,6 +32,11 @@ import java.util.concurrent.Executors;
 public final class ProxyNetwork implements AutoCloseable {
   private static final int BUFFER_BYTES = 64 * 1024;
   private static final int BLOCKED_POLL_MILLIS = 50;
+
+  /**
+   * The first 12 bytes of a connection between nodes end with the id of the node that opened it.
+   */
+  private static final int HANDSHAKE_PREFIX_BYTES = 12;
 
   private record Link(int senderIndex, int receiverIndex) {}
 
@@ -49,6 +57,18 @@ public final class ProxyNetwork implements AutoCloseable {
       startProxy(new Link(nodeIndex, peerIndex));
       startProxy(new Link(peerIndex, nodeIndex));
     }
+  }
+
+  /**
+   * Starts a proxy to {@code targetIndex} for all nodes, and returns its address. Running nodes
+   * learn only one address of an added node, so this proxy reads the source from the handshake.
+   */
+  InetSocketAddress startSharedProxy(int targetIndex) {
+    InetSocketAddress address =
+        new InetSocketAddress(
+            "127.2.0." + (targetIndex + 1), listenAddresses.get(targetIndex).getPort());
+    startProxy(address, source -> relaySharedConnection(source, targetIndex));
+    return address;
   }
 
   /** Returns the address at which node {@code sourceIndex} reaches node {@code targetIndex}. */
@@ -107,23 +127,29 @@ public final class ProxyNetwork implements AutoCloseable {
   }
 
   private void startProxy(Link link) {
+    startProxy(
+        getAddress(link.senderIndex(), link.receiverIndex()),
+        source -> relayConnection(source, link, new byte[0]));
+  }
+
+  private void startProxy(InetSocketAddress address, Consumer<Socket> relay) {
     try {
       ServerSocket server = new ServerSocket();
       openSockets.add(server);
-      server.bind(getAddress(link.senderIndex(), link.receiverIndex()));
-      Thread.startVirtualThread(() -> acceptConnections(server, link));
+      server.bind(address);
+      Thread.startVirtualThread(() -> acceptConnections(server, relay));
     } catch (IOException exception) {
       close();
       throw new UncheckedIOException(exception);
     }
   }
 
-  private void acceptConnections(ServerSocket server, Link link) {
+  private void acceptConnections(ServerSocket server, Consumer<Socket> relay) {
     try {
       while (true) {
         Socket source = server.accept();
         openSockets.add(source);
-        Thread.ofPlatform().daemon().start(() -> relayConnection(source, link));
+        Thread.ofPlatform().daemon().start(() -> relay.accept(source));
       }
     } catch (IOException exception) {
       if (!server.isClosed()) {
@@ -132,7 +158,20 @@ public final class ProxyNetwork implements AutoCloseable {
     }
   }
 
-  private void relayConnection(Socket source, Link link) {
+  private void relaySharedConnection(Socket source, int targetIndex) {
+    byte[] prefix = new byte[HANDSHAKE_PREFIX_BYTES];
+    try {
+      new DataInputStream(source.getInputStream()).readFully(prefix);
+    } catch (IOException _) {
+      closeSocket(source);
+      return;
+    }
+    int sourceIndex = ByteBuffer.wrap(prefix).getInt(prefix.length - Integer.BYTES);
+    relayConnection(source, new Link(sourceIndex, targetIndex), prefix);
+  }
+
+  /** {@code prefix} holds the bytes that were already read from {@code source}. */
+  private void relayConnection(Socket source, Link link, byte[] prefix) {
     Link reverseLink =
         new Link(/* senderIndex= */ link.receiverIndex(), /* receiverIndex= */ link.senderIndex());
     Socket target = new Socket();
@@ -140,6 +179,7 @@ public final class ProxyNetwork implements AutoCloseable {
     try {
       byte[] earlyBytes = readWhileBlocked(source, link);
       target.connect(listenAddresses.get(link.receiverIndex()));
+      target.getOutputStream().write(prefix);
       target.getOutputStream().write(earlyBytes);
     } catch (EOFException _) {
       // A connection attempt that ended while its link was blocked never reaches the target.

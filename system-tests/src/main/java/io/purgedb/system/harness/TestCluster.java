@@ -99,7 +99,7 @@ public final class TestCluster implements AutoCloseable {
 
   /**
    * Starts a spare node, and returns its element for {@code POST /_cluster/nodes}. The nodes at
-   * {@code memberIndexes} use the proxies to it from their next start.
+   * {@code memberIndexes} get a {@code node.yaml} that lists it.
    */
   public JsonNode startSpareNode(List<Integer> memberIndexes) {
     int nodeIndex = nodes.size();
@@ -112,7 +112,7 @@ public final class TestCluster implements AutoCloseable {
             Stream.concat(memberIndexes.stream(), Stream.of(nodeIndex)).toList(),
             getNetwork());
     node.startProcess();
-    return ClusterOptions.describeNode(nodeIndex, getListenAddress(nodeIndex));
+    return ClusterOptions.describeNode(nodeIndex, getNetwork().startSharedProxy(nodeIndex));
   }
 
   private InetSocketAddress getListenAddress(int nodeIndex) {

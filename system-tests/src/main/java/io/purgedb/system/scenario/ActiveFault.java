@@ -246,12 +246,6 @@ final class ActiveFault {
    * The declaration must be refused while a third node reaches the node, and fence it otherwise.
    */
   void declareRunningNodeLost() {
-    if (!holdsEveryShard) {
-      // Until its next start, the node bypasses the proxies to the nodes that were added later.
-      node.killProcess();
-      node.startProcess();
-      node.waitUntilUp();
-    }
     cluster.getNetwork().blockBothWays(nodeIndex, peerIndex);
     Supplier<Reply> declaration =
         () -> peer.sendRequest("POST", "/_cluster/declare_lost?node=" + nodeIndex, Map.of());
