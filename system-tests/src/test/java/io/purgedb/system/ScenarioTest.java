@@ -31,7 +31,7 @@ class ScenarioTest {
       })
   void scenarioPasses(String arguments) {
     assertThat(ScenarioCommand.runCommand((arguments + " --heap-megabytes=1024").split(" ", -1)))
-        .as("exit status of bin/scenario %s; its output has the cause after FAILED", arguments)
+        .as("exit status of bin/scenario %s", arguments)
         .isZero();
   }
 }

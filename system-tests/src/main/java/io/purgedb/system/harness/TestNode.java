@@ -88,7 +88,12 @@ public final class TestNode {
     List<String> command = new ArrayList<>(List.of(arguments));
     command.add("--url=" + getUrl());
     Process child = Launcher.startCommand(outputFile, command);
-    Polling.waitUntil("the exit of " + command, child::isAlive, isAlive -> !isAlive);
+    try {
+      Polling.waitUntil("the exit of " + command, child::isAlive, isAlive -> !isAlive);
+    } catch (AssertionError timeout) {
+      child.destroyForcibly();
+      throw new AssertionError(command + " did not exit, and printed:\n" + Launcher.readFile(outputFile), timeout);
+    }
     String output = Launcher.readFile(outputFile);
     assertThat(child.exitValue())
         .as("%s printed:%n%s", command, output)

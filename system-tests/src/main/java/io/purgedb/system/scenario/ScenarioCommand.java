@@ -29,18 +29,18 @@ public final class ScenarioCommand {
   private ScenarioCommand() {}
 
   public static void main(String[] arguments) {
-    System.exit(runCommand(arguments));
-  }
-
-  /** Returns the exit status. */
-  public static int runCommand(String... arguments) {
     try {
-      int status = new CommandLine(new ScenarioCommand()).execute(arguments);
-      System.out.flush();
-      return status;
+      System.exit(new CommandLine(new ScenarioCommand()).execute(arguments));
     } catch (AssertionError failure) {
       System.err.println("FAILED: " + failure.getMessage());
-      return 1;
+      System.exit(1);
     }
+  }
+
+  /** Returns the exit status, and throws an {@link AssertionError} if the scenario fails. */
+  public static int runCommand(String... arguments) {
+    return new CommandLine(new ScenarioCommand())
+        .setExecutionExceptionHandler((failure, _, _) -> { throw new AssertionError(failure); })
+        .execute(arguments);
   }
 }
