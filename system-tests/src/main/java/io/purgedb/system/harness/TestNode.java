@@ -92,7 +92,8 @@ public final class TestNode {
       Polling.waitUntil("the exit of " + command, child::isAlive, isAlive -> !isAlive);
     } catch (AssertionError timeout) {
       child.destroyForcibly();
-      throw new AssertionError(command + " did not exit, and printed:\n" + Launcher.readFile(outputFile), timeout);
+      throw new AssertionError(
+          command + " did not exit, and printed:\n" + Launcher.readFile(outputFile), timeout);
     }
     String output = Launcher.readFile(outputFile);
     assertThat(child.exitValue())

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 import java.util.random.RandomGenerator;
 import javax.crypto.SecretKeyFactory;
 import javax.crypto.spec.PBEKeySpec;
@@ -46,6 +47,7 @@ final class AccessClient {
   private final List<String> userNames = new ArrayList<>();
   private final List<String> scratchDatabasePaths = new ArrayList<>();
   private final List<Grant> grants = new CopyOnWriteArrayList<>();
+  private final Semaphore databaseCreationPermit = new Semaphore(1);
   private @Nullable Runnable pendingRevocation;
   private volatile boolean deletesDatabases;
 
@@ -65,6 +67,12 @@ final class AccessClient {
     deletesDatabases = true;
   }
 
+  /** Waits for a running creation, and starts none until the returned action runs. */
+  Runnable suspendDatabaseCreations() {
+    databaseCreationPermit.acquireUninterruptibly();
+    return databaseCreationPermit::release;
+  }
+
   /** Alternates between a grant to a new user and its revocation. */
   void runOperation() {
     Runnable revocation = pendingRevocation;
@@ -75,8 +83,14 @@ final class AccessClient {
     }
     String user = role + "-" + userNames.size();
     userNames.add(user);
-    if (deletesDatabases && userNames.size() % USERS_PER_SCRATCH_DATABASE == 0) {
-      grantScratchDatabase(user);
+    if (deletesDatabases
+        && userNames.size() % USERS_PER_SCRATCH_DATABASE == 0
+        && databaseCreationPermit.tryAcquire()) {
+      try {
+        grantScratchDatabase(user);
+      } finally {
+        databaseCreationPermit.release();
+      }
     } else if (userNames.size() % 4 == 2) {
       grantByRole(user);
     } else {

@@ -147,6 +147,11 @@ public final class Recorder {
     }
   }
 
+  /** Keeps the clients from creating databases until the returned action runs. */
+  public Runnable suspendDatabaseCreations() {
+    return accessClient.suspendDatabaseCreations();
+  }
+
   /** Records that {@code state} holds from now until the returned action runs. */
   public Runnable startState(TestNode node, NodeState state) {
     long startMicros = file.getElapsedMicros();

@@ -164,6 +164,8 @@ final class ActiveFault {
 
   /** The node and the peer are the only quorum, and then both start on empty mount points. */
   void unmountTwoDirectories(ShardMap shardMap) {
+    // Two copies of a new database would exist only on the mount points, which are discarded.
+    Runnable resumeCreations = recorder.suspendDatabaseCreations();
     cluster.getNetwork().isolateNodes(List.of(nodeIndex, peerIndex));
     waitRandomly();
     node.killProcess();
@@ -182,6 +184,7 @@ final class ActiveFault {
       endActions.add(
           () -> recorder.recordChange(Kind.DISK_ROLLBACK, layout.node(), layout::remountData));
     }
+    endActions.add(resumeCreations);
   }
 
   void swapDirectories() {

@@ -40,7 +40,10 @@ public final class ScenarioCommand {
   /** Returns the exit status, and throws an {@link AssertionError} if the scenario fails. */
   public static int runCommand(String... arguments) {
     return new CommandLine(new ScenarioCommand())
-        .setExecutionExceptionHandler((failure, _, _) -> { throw new AssertionError(failure); })
+        .setExecutionExceptionHandler(
+            (failure, _, _) -> {
+              throw new AssertionError(failure);
+            })
         .execute(arguments);
   }
 }
