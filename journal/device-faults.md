@@ -2,7 +2,7 @@
 
 The simulated disk had atomic sectors, and a failed sync left its sectors dirty, so that the next sync wrote them.
 Linux marks them clean instead. The tests therefore could not see the first two problems. The simulated disk now
-does both, and tearing is a random fault. Neither fix was tried on a real failing device.
+does both, and tearing is a random fault.
 
 ## A failed sync
 
@@ -35,6 +35,38 @@ commit, at most 2 MB/s for a worker under load. A node with 1,400 commits and ab
 Damage to the very last batch still looks like a torn write. So an idle or closing log appends an empty batch, and a start
 records the replayed end in the manifest. A torn overwrite of the eraser can still damage neighboring records. Checksums
 detect that, and the copy refetches them.
+
+## On a real device
+
+`DeviceFaultTest` runs a node on ext4 on a loop device. Its image is a sparse file in a tmpfs: punching out the zero blocks and
+shrinking the tmpfs makes the kernel fail the next commit. A preloaded library would fake the error code, but not the page cache's behavior.
+
+| Removed fix | Result without it |
+|---|---|
+| The commit's own file description | A commit succeeds after the eraser's sync has consumed the error |
+| Dropping cached pages at the start | The retry gets 409, and after a reboot the node reports lost saved changes |
+| Padding | Documents that were saved before the torn commit answer 404 |
+
+All three pass with the fixes. They need root, so `bin/test` has a portable check of the first: `O_APPEND` on the eraser's description must not affect a commit.
+
+## Replaced directories
+
+A node that came back on another directory without `declare-lost` left a disk that no receipt named.
+
+| Option | Verdict |
+|---|---|
+| Register a directory id in the metadata | A commit for each first start, and a node without a Raft majority stores documents before it can register |
+| Each worker records evidence in its own log | Chosen. The audit reports it, and a cluster property keeps it after the node has left |
+
+| Evidence | Finds |
+|---|---|
+| The marker's or a peer's proof of lost state | An empty or older directory |
+| The inode number and creation time of the identity file differ from those in the log | A current copy, which loses nothing |
+| They differ from those in a marker | The mount point that a node used while its disk was unmounted |
+
+The property is committed only once the node's copies serve. Otherwise three older directories would advance the metadata, and the latest ones would then count as rolled back.
+A block-level clone of a current disk is undetectable, like any snapshot: a node that starts on it reads the same bytes as on the original. So is a mount
+point whose copies never recovered, after a reboot. A log whose end was destroyed in place looks like an older directory, so its node is named too.
 
 ## Replaced files
 

@@ -12,6 +12,7 @@ import io.purgedb.testing.SimulatedFileSystem;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -285,12 +286,18 @@ final class RaftMetadataServiceTest {
     SimulatedMetadataGroup group = startGroup(nodeCount);
     group.createDatabase(0, "patients");
     assertThat(group.disks[0].findFilesContaining("patients")).hasSize(2);
+    AtomicInteger unerasedFileCount = new AtomicInteger();
+    List.of(group.disks)
+        .forEach(
+            disk ->
+                disk.setUnerasedReleaseListener("patients", unerasedFileCount::incrementAndGet));
 
     group.submit(0, new MetadataCommand.DeleteDatabase("patients"));
     group.scheduler.runFor(Duration.ofSeconds(3));
 
     assertThat(group.disks)
         .allSatisfy(disk -> assertThat(disk.findFilesContaining("patients")).isEmpty());
+    assertThat(unerasedFileCount).hasValue(0);
   }
 
   @Test

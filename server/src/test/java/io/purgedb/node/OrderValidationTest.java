@@ -184,13 +184,17 @@ final class OrderValidationTest {
     System.setErr(new PrintStream(log, true, UTF_8));
     try {
       runOrder("'reference':'r','ids':['qzpatient']");
-      cluster.send(0, ADMIN, "DELETE", "/db" + databaseCount, "").expectStatus(200);
+      cluster
+          .send(0, ADMIN, "DELETE", "/db" + databaseCount + "?erase_registry=true", "")
+          .expectStatus(200);
     } finally {
       System.setErr(standardError);
     }
     String members = ",'user':'admin','database':'db" + databaseCount + "'";
     assertThat(log.toString(UTF_8).replace('"', '\''))
-        .contains("'erasure_order'" + members, "'delete_database'" + members + ",'status':200")
+        .contains(
+            "'erasure_order'" + members,
+            "'delete_database'" + members + ",'erase_registry':'true','status':200")
         .doesNotContain("qzpatient");
   }
 

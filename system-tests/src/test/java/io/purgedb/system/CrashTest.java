@@ -1,9 +1,13 @@
 package io.purgedb.system;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.purgedb.system.harness.NodeLayout;
 import io.purgedb.system.harness.TestDocument;
 import io.purgedb.system.harness.TestNode;
 import io.purgedb.system.harness.ThreeNodeTestBase;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -51,6 +55,37 @@ class CrashTest extends ThreeNodeTestBase {
     cluster.getNodes().forEach(TestNode::startProcess);
 
     database.assertContent(cluster.getNodes());
+  }
+
+  @Test
+  void savedDatabaseSurvivesTheReturnOfANodeToItsFormerDirectory() {
+    TestNode laggingNode = cluster.getNode(0);
+    TestNode movedNode = cluster.getNode(1);
+    TestNode holder = cluster.getNode(2);
+    movedNode.killProcess();
+    new NodeLayout(movedNode).moveToSecondPath();
+    cluster.restoreNodes();
+    laggingNode.killProcess();
+    holder.sendUntilDefinite("PUT", "/first?q=1", null);
+    holder.putDocument("/first/saved", Map.of());
+    movedNode.killProcess();
+    holder.killProcess();
+
+    new NodeLayout(movedNode).returnToFirstPath();
+    List.of(laggingNode, movedNode).forEach(TestNode::startProcess);
+    List.of(laggingNode, movedNode).forEach(TestNode::waitUntilListening);
+    assertThat(laggingNode.sendRequest("PUT", "/second?q=1", null).isDefinite()).isFalse();
+
+    cluster.restoreNodes();
+    laggingNode.sendUntilDefinite("PUT", "/second?q=1", null);
+    for (TestNode node : cluster.getNodes()) {
+      node.sendUntilDefinite("GET", "/first/saved", null).expectStatus(200);
+      assertThat(
+              node.sendUntilDefinite("GET", "/second/_all_docs", null)
+                  .expectStatus(200)
+                  .required("rows"))
+          .isEmpty();
+    }
   }
 
   private void saveWritesAndPurges(TestNode node) {

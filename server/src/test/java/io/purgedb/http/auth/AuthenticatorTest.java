@@ -15,14 +15,20 @@ import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
 import io.purgedb.model.Revision;
+import java.lang.reflect.Field;
 import java.net.InetAddress;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -79,6 +85,23 @@ final class AuthenticatorTest {
     assertThat(startLogin(ADDRESS, "admin:pä:ss")).isCompleted();
     assertThat(hashTasks).isEmpty();
     assertThat(startLogin(OTHER_ADDRESS, "admin:pä:ss")).isNotDone();
+  }
+
+  @Test
+  void cachesNeitherThePasswordNorItsHeader() throws IllegalAccessException {
+    String pair = "admin:pä:ss";
+    Client client = new Client(ADDRESS);
+    startLogin(client, "", pair);
+    runHashTasks();
+    assertThat(startLogin(ADDRESS, pair)).isCompleted();
+
+    String text =
+        collectReachableText(
+            List.of(authenticator, client), Collections.newSetFromMap(new IdentityHashMap<>()));
+
+    assertThat(text)
+        .contains("admin")
+        .doesNotContain("pä:ss", Base64.getEncoder().encodeToString(pair.getBytes(UTF_8)));
   }
 
   @Test
@@ -328,6 +351,35 @@ final class AuthenticatorTest {
   private CompletableFuture<Caller> startLogin(Client client, String forwardedFor, String pair) {
     return authenticator.authenticateBasic(
         client, forwardedFor, "basic " + Base64.getEncoder().encodeToString(pair.getBytes(UTF_8)));
+  }
+
+  /** Concatenates the strings and bytes that {@code value} references through this package. */
+  private static String collectReachableText(Object value, Set<Object> visited)
+      throws IllegalAccessException {
+    if (value == null || !visited.add(value)) {
+      return "";
+    }
+    StringBuilder text = new StringBuilder();
+    List<Object> children = new ArrayList<>();
+    switch (value) {
+      case String string -> text.append(string);
+      case char[] characters -> text.append(characters);
+      case byte[] bytes -> text.append(new String(bytes, UTF_8));
+      case Collection<?> elements -> children.addAll(elements);
+      case Map<?, ?> map -> children.addAll(List.of(map.keySet(), map.values()));
+      default -> {
+        if (value.getClass().getPackageName().equals(Authenticator.class.getPackageName())) {
+          for (Field field : value.getClass().getDeclaredFields()) {
+            field.setAccessible(true);
+            children.add(field.get(value));
+          }
+        }
+      }
+    }
+    for (Object child : children) {
+      text.append(collectReachableText(child, visited));
+    }
+    return text.toString();
   }
 
   private int getLoginStatus(String pair) {

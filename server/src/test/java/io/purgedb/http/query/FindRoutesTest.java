@@ -136,6 +136,14 @@ class FindRoutesTest {
   }
 
   @Test
+  void idIsNotBelowAnEmptyObject() {
+    cluster.write("a", "{}");
+
+    assertThat(getIds(findDocuments("{'selector':{'_id':{'$gt':null}}}"))).containsExactly("a");
+    assertThat(getIds(findDocuments("{'selector':{'_id':{'$lt':{}}}}"))).isEmpty();
+  }
+
+  @Test
   void indexLookupLoadsOnlyMatchesAndFullScanWarns() {
     cluster.write(QueryCluster.createIds("other", 300), "{\"patient\":1}");
     cluster.write(List.of("a", "b", "c"), "{\"patient\":2}");

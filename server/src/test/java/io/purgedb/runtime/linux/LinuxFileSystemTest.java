@@ -1,11 +1,15 @@
 package io.purgedb.runtime.linux;
 
+import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.runtime.FileSystemContract;
 import io.purgedb.runtime.io.FileHandle;
 import io.purgedb.runtime.scheduler.DiskScheduler;
 import java.io.IOException;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.invoke.MethodHandle;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +19,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class LinuxFileSystemTest extends FileSystemContract {
+  private static final int F_SETFL = 4;
+  private static final int O_APPEND = 0x400;
+
   LinuxFileSystemTest() {
     super(new LinuxFileSystem());
   }
@@ -24,6 +31,29 @@ class LinuxFileSystemTest extends FileSystemContract {
     fileSystem.open(directory.resolve("file")).close();
     assertThat(Files.getPosixFilePermissions(directory.resolve("file")))
         .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+  }
+
+  /** The status flags belong to the open file description, as does the last reported error. */
+  @Test
+  @SuppressWarnings("restricted")
+  void durableWriteSharesNoOpenFileDescriptionWithSync() throws Throwable {
+    Linker linker = Linker.nativeLinker();
+    MethodHandle fcntl =
+        linker.downcallHandle(
+            linker.defaultLookup().findOrThrow("fcntl"),
+            FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT),
+            Linker.Option.firstVariadicArg(2));
+    Path renamed = directory.resolve("renamed");
+    try (LinuxFileHandle file = (LinuxFileHandle) fileSystem.open(directory.resolve("file"))) {
+      fileSystem.rename(directory.resolve("file"), renamed);
+      assertThat((int) fcntl.invoke(file.getOpenDescriptor(), F_SETFL, O_APPEND)).isZero();
+
+      file.write(ByteBuffer.wrap(new byte[] {1}), 0);
+      file.write(ByteBuffer.wrap(new byte[] {2}), 0);
+      file.writeDurably(ByteBuffer.allocateDirect(1).put(0, (byte) 3), 0);
+    }
+
+    assertThat(Files.readAllBytes(renamed)).containsExactly(3, 2);
   }
 
   @Test

@@ -112,6 +112,28 @@ class OperatorMistakeTest {
   }
 
   @SeededTest
+  void formerDirectoryIsNeitherConvergedNorPartOfAQuorumForAStopUntilItRecovers(long seed) {
+    scenario = new Scenario(seed);
+    KnownRevision revision = scenario.saveUpdate(scenario.second, null);
+    scenario.runForSeconds(1);
+    SimulatedFileSystem.Snapshot formerDirectory = scenario.second.disk.createSnapshot();
+    scenario.saveEdit(scenario.second, createPurge(revision));
+    scenario.runForSeconds(1);
+    scenario.network.block(scenario.second.id, scenario.third.id);
+
+    restartNodes(node -> node.mountOtherDirectory(formerDirectory), scenario.second);
+    scenario.runForSeconds(5);
+
+    assertThat(requestStatus().isConverged()).isFalse();
+    assertThat(checkStopSafety(scenario.third).isSafe()).isFalse();
+    scenario.assertConvergesTo();
+    scenario.runForSeconds(10);
+    assertThat(Scenario.hasMarker(scenario.second, revision)).isFalse();
+    assertThat(requestStatus().isConverged()).isTrue();
+    assertThat(checkStopSafety(scenario.third).isSafe()).isTrue();
+  }
+
+  @SeededTest
   void acceptLossNamesTheShardsAndNeedsAnAnswerFromEveryCopy(long seed) {
     scenario = new Scenario(seed);
     KnownRevision revision = scenario.saveUpdate(scenario.first, null);

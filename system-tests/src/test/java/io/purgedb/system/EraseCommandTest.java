@@ -1,0 +1,91 @@
+package io.purgedb.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.purgedb.system.harness.Launcher;
+import io.purgedb.system.harness.TestCluster;
+import io.purgedb.system.harness.TestNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** How {@code erase} treats files from a spreadsheet, and arguments in another locale. */
+class EraseCommandTest {
+  private static TestCluster cluster;
+  private static TestNode node;
+
+  @TempDir private Path directory;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path clusterDirectory) {
+    cluster = TestCluster.startCluster(clusterDirectory, 1);
+    node = cluster.getNode(0);
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void namesUnknownIdsAndErasesNothingUnlessTheyAreAllowed() throws IOException {
+    createDatabase("lists");
+    String file = writeIdFile("\uFEFFid\r\n\"p1\"\r\np2 \r\n");
+
+    assertThat(node.runCommand(1, "erase", "lists", file, "--reference=r"))
+        .contains("line 1: \"id\" matches no document", "1 of 3 ids are unknown");
+    assertThat(listValues("/lists/_all_docs", "id")).containsExactly("p1", "p2", "p3");
+
+    node.runCommand(0, "erase", "lists", file, "--reference=r", "--allow-unknown", "--until-saved");
+    assertThat(listValues("/lists/_all_docs", "id")).containsExactly("p3");
+  }
+
+  @Test
+  void referenceIsUnchangedOrRefusedInThePosixLocale() throws IOException {
+    createDatabase("locale");
+    Path logFile = directory.resolve("erase.log");
+    // The shell creates the bytes, so that they do not depend on the locale of this process.
+    String script =
+        "LC_ALL=C \"$0/bin/purgedb\" erase locale \"$1\" --url=\"$2\" --until-saved"
+            + " --reference=$'Az. 3 \\xc3\\x96'";
+    List<String> command =
+        List.of(
+            "bash",
+            "-c",
+            script,
+            System.getProperty("purgedb.home"),
+            writeIdFile("p1"),
+            node.getUrl());
+
+    int exitCode = Launcher.startProgram(logFile, command).onExit().join().exitValue();
+
+    List<String> references = listValues("/locale/_erasures", "reference");
+    if (exitCode == 0) {
+      assertThat(references).containsExactly("Az. 3 Ö");
+    } else {
+      assertThat(Launcher.readFile(logFile)).contains("not valid in the locale's encoding");
+      assertThat(references).isEmpty();
+    }
+  }
+
+  private String writeIdFile(String content) throws IOException {
+    return Files.writeString(directory.resolve("ids.csv"), content).toString();
+  }
+
+  private static void createDatabase(String name) {
+    node.sendUntilDefinite("PUT", "/" + name + "?q=1", null);
+    List.of("p1", "p2", "p3").forEach(id -> node.putDocument("/" + name + "/" + id, Map.of()));
+  }
+
+  private static List<String> listValues(String path, String memberName) {
+    return node.sendUntilDefinite("GET", path, null)
+        .expectStatus(200)
+        .findValuesAsString(memberName);
+  }
+}
