@@ -13,7 +13,9 @@ import io.purgedb.transport.Rpc;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
@@ -47,6 +49,10 @@ public final class ShardRouter {
   private final Rpc rpc;
   private final IntPredicate isInLocalZone;
   private final List<Call<?, ?>> watchedCalls = new ArrayList<>();
+
+  /** By node id, for one hedge delay after each answer that took longer than that. */
+  private final Map<Integer, Long> backlogEndNanos = new HashMap<>();
+
   private boolean isCheckScheduled;
 
   public ShardRouter(EventLoop loop, Rpc rpc, IntPredicate isInLocalZone) {
@@ -220,6 +226,13 @@ public final class ShardRouter {
           attempt.slowNodes.recordTimelyAnswer(nodeId);
         }
       }
+      long nowNanos = loop.getNanos();
+      long hedgeDelayNanos = query.method().hedgeDelayNanos();
+      if (response != null
+          && !response.answers().isEmpty()
+          && nowNanos - startNanos >= hedgeDelayNanos) {
+        backlogEndNanos.put(nodeId, nowNanos + hedgeDelayNanos);
+      }
       if (!isPending()) {
         return;
       }
@@ -261,7 +274,7 @@ public final class ShardRouter {
     void checkProgress(long nowNanos) {
       boolean isResponsive = rpc.isResponsive(nodeId);
       lastResponsiveNanos = isResponsive ? nowNanos : lastResponsiveNanos;
-      if (!hasFallback && (!isResponsive || tryAcquireHedge(nowNanos - startNanos))) {
+      if (!hasFallback && (!isResponsive || tryAcquireHedge(nowNanos))) {
         loop.runAs(attempt.workClass, this::startHedge);
       } else if (nowNanos - lastResponsiveNanos >= SILENCE_TIMEOUT_NANOS
           || nowNanos - startNanos >= CALL_TIMEOUT_NANOS) {
@@ -270,11 +283,18 @@ public final class ShardRouter {
       }
     }
 
-    private boolean tryAcquireHedge(long ageNanos) {
-      return ageNanos >= query.method().hedgeDelayNanos()
-          || attempt.isSlow(nodeId)
-          || (attempt.affinity == CopyAffinity.NONE
-              && ageNanos >= attempt.lateDelayNanos
+    /** A backlog gets only budgeted hedges: if all copies had one, the others would triple it. */
+    private boolean tryAcquireHedge(long nowNanos) {
+      long ageNanos = nowNanos - startNanos;
+      boolean isOverdue = ageNanos >= query.method().hedgeDelayNanos();
+      if (attempt.isSlow(nodeId)) {
+        return true;
+      }
+      if (attempt.affinity != CopyAffinity.NONE) {
+        return isOverdue;
+      }
+      return (isOverdue && nowNanos - backlogEndNanos.getOrDefault(nodeId, nowNanos) >= 0)
+          || ((isOverdue || ageNanos >= attempt.lateDelayNanos)
               && attempt.slowNodes.tryAcquireHedge());
     }
 

@@ -17,13 +17,13 @@ import java.util.List;
 /** Writes a {@link Segment} file from terms in ascending order. Blocks. */
 final class SegmentWriter {
   private static final int WRITE_SIZE_BYTES = 128 << 10;
-private static final int HASH_GROUP_SIZE = 256;
+  private static final int HASH_GROUP_SIZE = 256;
 
   private final FileHandle file;
   private final int blockSizeBytes;
   private final int suffixLength;
   private final long[] bloomWords;
-private final long[] stemHashes = new long[HASH_GROUP_SIZE];
+  private final long[] stemHashes = new long[HASH_GROUP_SIZE];
   private final ByteBuilder output = new ByteBuilder(4096);
   private final ByteBuilder block = new ByteBuilder(1024);
   private final ByteBuilder encodedPostings = new ByteBuilder(1024);
@@ -51,8 +51,11 @@ private final long[] stemHashes = new long[HASH_GROUP_SIZE];
         Bytes.countCommonPrefix(
             previousTerm.bytes, 0, term, offset, Math.min(previousTerm.size, length));
     if (bloomWords.length > 0 && sharedLength < length - suffixLength) {
-      stemHashes[stemCount++ % HASH_GROUP_SIZE] = Bytes.computeHash(term, offset, length - suffixLength, 0);
-if (stemCount % HASH_GROUP_SIZE == 0) { addStemHashes(HASH_GROUP_SIZE); }
+      stemHashes[stemCount++ % HASH_GROUP_SIZE] =
+          Bytes.computeHash(term, offset, length - suffixLength, 0);
+      if (stemCount % HASH_GROUP_SIZE == 0) {
+        addStemHashes(HASH_GROUP_SIZE);
+      }
     }
     previousTerm.size = 0;
     previousTerm.appendPadded(term, offset, length);
@@ -80,9 +83,13 @@ if (stemCount % HASH_GROUP_SIZE == 0) { addStemHashes(HASH_GROUP_SIZE); }
   }
 
   /** The cache misses of a group of hashes overlap. */
-private void addStemHashes(int count) { for (int index = 0; index < count; index++) { BloomFilter.addFingerprint(bloomWords, stemHashes[index]); } }
+  private void addStemHashes(int count) {
+    for (int index = 0; index < count; index++) {
+      BloomFilter.addFingerprint(bloomWords, stemHashes[index]);
+    }
+  }
 
-private void appendPostings(PostingList postings) throws IOException {
+  private void appendPostings(PostingList postings) throws IOException {
     postings.encodeTo(encodedPostings, pageEntries);
     boolean isExternal = pageEntries.size > 0 || encodedPostings.size > blockSizeBytes / 2;
     block.appendVarLong(2L * encodedPostings.size + (isExternal ? 1 : 0));
@@ -108,7 +115,7 @@ private void appendPostings(PostingList postings) throws IOException {
     firstTermIndexes.add(termCount);
     separatorOffsets.add(separators.size);
     addStemHashes(stemCount % HASH_GROUP_SIZE);
-ByteBuilder metadata = new ByteBuilder(4096);
+    ByteBuilder metadata = new ByteBuilder(4096);
     metadata.appendLong(writeRegion(keys));
     metadata.appendInt(stemCount);
     metadata.appendInt(sections.size());

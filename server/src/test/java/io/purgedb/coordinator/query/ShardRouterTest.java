@@ -161,6 +161,25 @@ class ShardRouterTest {
   }
 
   @Test
+  void backlogOnEveryCopyIsNotMultipliedByHedges() {
+    routeAll(_ -> ShardQuery.ANY_COPY);
+    int callsPerQuery = calledNodeIds.size();
+    responder =
+        (nodeId, shards) ->
+            routerLoop
+                .delay(Duration.ofSeconds(2).toNanos())
+                .thenCompose(_ -> answerRequest(nodeId, shards));
+    for (int count = 0; count < 400; count++) {
+      if (count == 200) {
+        calledNodeIds.clear();
+      }
+      startQuery(_ -> ShardQuery.ANY_COPY);
+      scheduler.runFor(Duration.ofMillis(20));
+    }
+    assertThat(calledNodeIds.size() / 200.0 / callsPerQuery).isBetween(0.9, 1.1);
+  }
+
+  @Test
   void lateAnswerIsNotCountedBesideItsHedge() {
     responder =
         (nodeId, shards) -> {
