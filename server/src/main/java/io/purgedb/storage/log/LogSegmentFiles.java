@@ -38,6 +38,9 @@ public final class LogSegmentFiles {
    */
   private static final int SURPLUS_SEGMENT_COUNT = 4;
 
+/** A smaller segment is replaced, which costs two passes of zeros. */
+private static final int MAX_REUSE_RATIO = 8;
+
   /** Blocking work on the segments. */
   @FunctionalInterface
   public interface Task<T extends @Nullable Object> {
@@ -328,7 +331,7 @@ public final class LogSegmentFiles {
     CompletableFuture<Void> step;
     if (retired != null) {
       boolean isReusable =
-          (retired.capacityBytes() <= capacityBytes && retired.capacityBytes() >= capacityBytes / 2)
+          (retired.capacityBytes() <= capacityBytes && retired.capacityBytes() >= capacityBytes / MAX_REUSE_RATIO)
               ? surplusBytes < SURPLUS_SEGMENT_COUNT * capacityBytes
               : surplusBytes < 0 && isDiskFull;
       // A task with an earlier view does not know that the segment is retired.
