@@ -92,7 +92,11 @@ public final class SimulatedEventLoop implements EventLoop {
     CompletableFuture<T> future = new CompletableFuture<>();
     schedule(
         process.drawOffloadDelayNanos(),
-        () -> schedule(process.drawOffloadDelayNanos(), runOffloadedTask(task, future)));
+        () -> {
+          long delayNanos = process.drawOffloadDelayNanos();
+          Runnable completion = runOffloadedTask(task, future);
+          schedule(delayNanos + process.chargeWrites(), completion);
+        });
     return future;
   }
 

@@ -52,6 +52,7 @@ final class SimulatedFileHandle implements FileHandle {
       lengthBytes = Math.clamp(file.getSize() + disk.getFreeBytes(path) - offset, 0, lengthBytes);
     }
     file.write(source, Math.toIntExact(offset), (int) lengthBytes);
+    disk.writtenBytes += lengthBytes;
     if (source.hasRemaining()) {
       throw new DiskFullException(path);
     }

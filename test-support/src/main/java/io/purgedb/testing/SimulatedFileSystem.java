@@ -66,6 +66,7 @@ public final class SimulatedFileSystem implements FileSystem {
   double cacheMissRate = 0.2;
   long blockingReadCount;
   private long operationCount;
+  long writtenBytes;
   private long crashOperationNumber = -1;
   private long errorOperationNumber = -1;
   private @Nullable Runnable onCrash;
@@ -143,6 +144,10 @@ public final class SimulatedFileSystem implements FileSystem {
   /** Returns the number of creates, writes, truncations, syncs, renames and deletes so far. */
   public long getOperationCount() {
     return operationCount;
+  }
+
+  public long getWrittenBytes() {
+    return writtenBytes;
   }
 
   public long getBlockingReadCount() {

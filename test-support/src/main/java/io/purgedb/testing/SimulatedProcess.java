@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** Event loops that pause and crash together and share a clock. A restart is a new process. */
 public final class SimulatedProcess {
@@ -26,6 +27,10 @@ public final class SimulatedProcess {
   private long monotonicOffsetNanos;
   private long wallClockOffsetMillis = START_EPOCH_MILLIS;
   private long maxOffloadDelayNanos = Duration.ofMillis(2).toNanos();
+  private LongSupplier writtenBytes = () -> 0;
+  private long maxBytesPerSecond = Long.MAX_VALUE;
+  private long chargedBytes;
+  private long diskIdleNanos;
   private boolean isPaused;
   private boolean isCrashed;
 
@@ -83,6 +88,13 @@ public final class SimulatedProcess {
     maxOffloadDelayNanos = delay.toNanos();
   }
 
+  /** Delays each offloaded task that raises {@code counter} until a disk has written its bytes. */
+  public void limitWriteRate(LongSupplier counter, long bytesPerSecond) {
+    writtenBytes = counter;
+    chargedBytes = counter.getAsLong();
+    maxBytesPerSecond = bytesPerSecond;
+  }
+
   /** Receives the cause when the process halts. The default handler fails the run. */
   public void setHaltHandler(Consumer<Throwable> handler) {
     haltHandler = handler;
@@ -110,6 +122,19 @@ public final class SimulatedProcess {
   /** Returns a delay that is usually short and occasionally near the upper bound. */
   long drawOffloadDelayNanos() {
     return random.nextLong(1 + (maxOffloadDelayNanos >> random.nextInt(6)));
+  }
+
+  /** Returns how long the disk takes for the bytes that were written since the last call. */
+  long chargeWrites() {
+    long sizeBytes = writtenBytes.getAsLong() - chargedBytes;
+    if (sizeBytes == 0) {
+      return 0;
+    }
+    chargedBytes += sizeBytes;
+    diskIdleNanos =
+        Math.max(diskIdleNanos, scheduler.getNanos())
+            + Duration.ofSeconds(sizeBytes).toNanos() / maxBytesPerSecond;
+    return diskIdleNanos - scheduler.getNanos();
   }
 
   void schedule(long delayNanos, Runnable task) {

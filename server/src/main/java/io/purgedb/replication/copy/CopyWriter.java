@@ -55,6 +55,10 @@ public final class CopyWriter {
     checkBacklog();
   }
 
+  public boolean isOverloaded() {
+    return store.isOverloaded();
+  }
+
   public void checkBacklog() {
     if (store.isOverloaded()) {
       throw Refusals.createCopyUnavailable("The disk of node " + localNodeId + " is overloaded.");

@@ -157,6 +157,9 @@ public final class QuorumReplica {
       return CompletableFuture.completedFuture(createResponse(copy, false));
     }
     Document incoming = request.document();
+    if (!incoming.leaves().isEmpty()) {
+      writer.checkBacklog();
+    }
     CompletableFuture<Document> merge =
         request.isUnanimousPurge()
             ? writer.mergeUnanimousPurge(copy, incoming, request.id())

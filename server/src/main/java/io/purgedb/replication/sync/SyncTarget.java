@@ -273,6 +273,11 @@ public final class SyncTarget {
         Page page,
         int appliedPurgeCount,
         List<DocumentKey> missingKeys) {
+      if (!missingKeys.isEmpty() && writer.isOverloaded()) {
+        delayRetry(link);
+        deferToCatchUp(link, page);
+        return;
+      }
       if (!isCatchUp && missingKeys.size() > getMaxRegularFetchCount()) {
         deferToCatchUp(link, page);
         return;

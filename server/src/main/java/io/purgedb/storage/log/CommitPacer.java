@@ -28,6 +28,7 @@ final class CommitPacer {
   private static final int FLUSH_DELAY_DIVISOR = 4;
 
   private static final long MAX_GROWN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long OVERDUE_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final int AVERAGE_SAMPLE_COUNT = 8;
 
   private final EventLoop loop;
@@ -42,6 +43,7 @@ final class CommitPacer {
   CommitPacer(EventLoop loop, long minIntervalNanos) {
     this.loop = loop;
     this.minIntervalNanos = minIntervalNanos;
+    lastStartNanos = loop.getNanos();
   }
 
   /** Sets the time of the next commit, and returns the delay until then. */
@@ -66,6 +68,11 @@ final class CommitPacer {
   /** Returns the time until which the flush of the planned commit may wait for other logs. */
   long getFlushNanos() {
     return flushNanos;
+  }
+
+  /** Returns whether the planned commit, if it is unfinished, shows a slow or stalled disk. */
+  boolean isCommitOverdue() {
+    return loop.getNanos() - lastStartNanos > OVERDUE_NANOS;
   }
 
   /**

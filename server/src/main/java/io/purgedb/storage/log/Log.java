@@ -31,6 +31,9 @@ public final class Log {
   /** Leaves offload threads for commits, which must not queue behind disk reads. */
   private static final int MAX_RUNNING_READ_COUNT = 32;
 
+  /** A slow disk would need many seconds for the full backlog, and erasure waits for commits. */
+  private static final int SLOW_DISK_BACKLOG_DIVISOR = 32;
+
   /**
    * Reads of a changing document wait for its commit, so the steps of a commit do not queue behind
    * writes. They still run at the expense of writes.
@@ -128,6 +131,8 @@ public final class Log {
 
   public boolean isOverloaded() {
     return getEndPosition() - syncedPosition > config.maxUnsyncedBytes()
+        || (openBatch.buffer.writerIndex() > config.maxUnsyncedBytes() / SLOW_DISK_BACKLOG_DIVISOR
+            && pacer.isCommitOverdue())
         || files.isReserveExhausted(getEndPosition());
   }
 

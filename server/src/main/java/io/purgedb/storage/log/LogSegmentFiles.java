@@ -38,8 +38,8 @@ public final class LogSegmentFiles {
    */
   private static final int SURPLUS_SEGMENT_COUNT = 4;
 
-/** A smaller segment is replaced, which costs two passes of zeros. */
-private static final int MAX_REUSE_RATIO = 8;
+  /** A smaller segment is replaced, which costs two passes of zeros. */
+  private static final int MAX_REUSE_RATIO = 8;
 
   /** Blocking work on the segments. */
   @FunctionalInterface
@@ -331,7 +331,8 @@ private static final int MAX_REUSE_RATIO = 8;
     CompletableFuture<Void> step;
     if (retired != null) {
       boolean isReusable =
-          (retired.capacityBytes() <= capacityBytes && retired.capacityBytes() >= capacityBytes / MAX_REUSE_RATIO)
+          (retired.capacityBytes() <= capacityBytes
+                  && retired.capacityBytes() >= capacityBytes / MAX_REUSE_RATIO)
               ? surplusBytes < SURPLUS_SEGMENT_COUNT * capacityBytes
               : surplusBytes < 0 && isDiskFull;
       // A task with an earlier view does not know that the segment is retired.
