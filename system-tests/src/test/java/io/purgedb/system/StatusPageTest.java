@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.logging.Level;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -112,6 +113,29 @@ class StatusPageTest extends ThreeNodeTestBase {
     assertThat(browser.executeScript("return receipts.scrollWidth - receipts.clientWidth"))
         .isEqualTo(0L);
     node.sendUntilDefinite("DELETE", "/" + name, null);
+  }
+
+  /** A real order fails only after a count of over 5 s, so the page gets a fixed receipt. */
+  @Test
+  void showsTheReasonOfAFailedOrderInTheLastOfManyDatabases() {
+    List<String> paths = IntStream.range(10, 22).mapToObj(index -> "/ward" + index).toList();
+    paths.forEach(path -> node.sendUntilDefinite("PUT", path + "?q=1", null));
+    browser.executeScript(
+        """
+        const fetchFromNode = window.fetch;
+        const receipt = {id: '1', reference: 'case 9', state: 'failed', error: 'Too many matches.', owed: [],
+          created_at: '2027-01-01T00:00:00Z', erased_at: null, matched_count: 0, target_count: 0};
+        window.fetch = async (url, options) => url.includes('/ward21/_erasures?state=failed')
+          ? Response.json({erasures: [receipt]}) : fetchFromNode(url, options);
+        """);
+
+    waitForText("#shards", "ward21 1 shard 3 serving");
+    waitForText("#receipts", "failed ward21 case 9");
+    waitForText("#receipts", "Too many matches.");
+    assertThat(browser.executeScript("return shards.scrollHeight > shards.clientHeight"))
+        .as("the map scrolls instead of displacing the other sections")
+        .isEqualTo(true);
+    paths.forEach(path -> node.sendUntilDefinite("DELETE", path + "?erase_registry=true", null));
   }
 
   @Test
