@@ -1,14 +1,8 @@
 package io.purgedb.simulator.scenario;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.coordinator.attachment.AttachmentDownload;
-import io.purgedb.coordinator.attachment.AttachmentUpload;
-import io.purgedb.coordinator.document.ChunkService;
-import io.purgedb.coordinator.document.DocumentCoordinator;
-import io.purgedb.coordinator.document.WriteRouting;
 import io.purgedb.model.Attachment;
 import io.purgedb.model.Chunks;
 import io.purgedb.model.Content;
@@ -18,40 +12,21 @@ import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Edit;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.Revision;
-import io.purgedb.node.Worker;
-import io.purgedb.replication.copy.ChunkTable;
 import io.purgedb.replication.quorum.EditProtocol;
 import io.purgedb.simulator.cluster.ClusterConfig;
 import io.purgedb.simulator.cluster.FaultInjector;
-import io.purgedb.simulator.cluster.SimulatedCluster;
 import io.purgedb.simulator.cluster.SimulatedCopy;
 import io.purgedb.simulator.cluster.SimulatedNode;
-import io.purgedb.testing.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import java.util.function.Supplier;
-import java.util.random.RandomGenerator;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Attachments stay while a leaf uses them, and leave every disk with their last leaf. */
-class AttachmentTest {
-  private static final byte[] ID = {'a'};
-  private static final Duration ERASURE_DEADLINE = Duration.ofSeconds(10);
-
-  private final List<String> names = new ArrayList<>();
-  private Scheduler scheduler;
-  private SimulatedCluster cluster;
-  private RandomGenerator random;
-  private SimulatedNode first;
-  private SimulatedNode second;
-  private SimulatedNode third;
+class AttachmentTest extends AttachmentTestBase {
   private int remainingRequestCount = 150;
 
   @SeededTest
@@ -280,21 +255,6 @@ class AttachmentTest {
                         cluster.getDatabase(), Document.createAbsent(key), chunkId, bytes)));
   }
 
-  private static ChunkService getChunks(SimulatedNode node) {
-    return new DocumentCoordinator(
-        node.getWorkers().stream().map(Worker::getReplication).toList(), WriteRouting.LOCAL_COPY);
-  }
-
-  private void startCluster(long seed, Function<RandomGenerator, ClusterConfig> configFactory) {
-    scheduler = new Scheduler(seed);
-    random = scheduler.createRandom();
-    cluster = new SimulatedCluster(scheduler, configFactory.apply(scheduler.createRandom()), null);
-    first = cluster.nodes.get(0);
-    second = cluster.nodes.get(1);
-    third = cluster.nodes.get(2);
-    awaitEqualCopies();
-  }
-
   private void sendRandomRequests(CompletableFuture<Void> completion) {
     if (remainingRequestCount-- <= 0) {
       completion.complete(null);
@@ -350,132 +310,5 @@ class AttachmentTest {
           default -> new Edit.Update(ID, leaf == null ? null : leaf.revision(), content);
         };
     return node.getAttachments().edit(cluster.getDatabase(), edit).thenAccept(_ -> {});
-  }
-
-  private void assertEveryCopyHasItsAttachments() {
-    awaitEqualCopies();
-    Document owner = readOwner(first);
-    List<SimulatedCopy> copies =
-        cluster.getCopies().stream()
-            .filter(copy -> copy.getShard().equals(cluster.getDatabase().getShard(owner.key())))
-            .toList();
-    // After damage, a copy fetches its chunks in the background.
-    scheduler.runUntil(
-        () -> copies.stream().noneMatch(copy -> ChunkTable.lacksChunk(copy.store(), owner)));
-    for (Leaf leaf : owner.leaves()) {
-      for (Attachment attachment : Attachment.decodeAll(leaf.content())) {
-        for (SimulatedCopy copy : copies) {
-          awaitSuccess(
-              copy.node(),
-              () ->
-                  checkDownload(
-                      startDownload(copy.node(), owner, leaf, attachment),
-                      createBytes(attachment.name()),
-                      0));
-        }
-      }
-    }
-  }
-
-  private void assertErased(List<SimulatedNode> nodes, List<String> erasedNames) {
-    scheduler.runFor(ERASURE_DEADLINE);
-    for (SimulatedNode node : nodes) {
-      assertThat(erasedNames).as("attachments on %s", node).noneMatch(name -> hasBytes(node, name));
-    }
-  }
-
-  private static CompletableFuture<Void> checkDownload(
-      AttachmentDownload download, byte[] expected, int offset) {
-    return download
-        .readBatch()
-        .thenCompose(
-            bytes -> {
-              int endOffset = bytes.length == 0 ? expected.length : offset + bytes.length;
-              assertThat(bytes).isEqualTo(Arrays.copyOfRange(expected, offset, endOffset));
-              return bytes.length == 0
-                  ? completedFuture(null)
-                  : checkDownload(download, expected, endOffset);
-            });
-  }
-
-  private AttachmentDownload startDownload(
-      SimulatedNode node, Document owner, Leaf leaf, Attachment attachment) {
-    return node.getAttachments()
-        .startDownload(cluster.getDatabase(), owner, leaf, attachment, 0, attachment.length());
-  }
-
-  private CompletableFuture<Attachment> storeChunk(
-      SimulatedNode node, Document owner, String name) {
-    return node.call(
-        () -> {
-          AttachmentUpload upload =
-              node.getAttachments().startUpload(cluster.getDatabase(), owner, createData(name));
-          return upload.appendChunk(createBytes(name)).thenCompose(_ -> upload.finishUpload());
-        });
-  }
-
-  private Revision saveEdit(SimulatedNode node, Edit edit) {
-    return awaitSuccess(node, () -> node.getAttachments().edit(cluster.getDatabase(), edit))
-        .revisions()
-        .stream()
-        .findFirst()
-        .orElse(null);
-  }
-
-  private Document readOwner(SimulatedNode node) {
-    return awaitSuccess(node, () -> node.getAttachments().read(cluster.getDatabase(), ID, true));
-  }
-
-  /** Repeats {@code request} after status 503, which a peer's restart or its damage causes. */
-  private <T> T awaitSuccess(SimulatedNode node, Supplier<CompletableFuture<T>> request) {
-    CompletableFuture<T> result = node.call(request);
-    for (int attemptCount = 1; getStatus(result) == 503 && attemptCount < 20; attemptCount++) {
-      scheduler.runFor(Duration.ofSeconds(1));
-      result = node.call(request);
-    }
-    return scheduler.await(result);
-  }
-
-  private int getStatus(CompletableFuture<?> request) {
-    return scheduler.await(
-        request.handle(
-            (_, failure) ->
-                failure == null
-                    ? 200
-                    : DatabaseException.unwrap(failure) instanceof DatabaseException error
-                        ? error.getStatus()
-                        : 500));
-  }
-
-  private void awaitEqualCopies() {
-    scheduler.runUntil(() -> cluster.findDivergence() == null);
-  }
-
-  private long getDigest(SimulatedNode node) {
-    return Scenario.getCopy(node).store().getDigest(cluster.getDatabase().computeKey(ID));
-  }
-
-  private static boolean hasBytes(SimulatedNode node, String name) {
-    return !node.disk.findFilesContaining("<" + name + ":").isEmpty();
-  }
-
-  private static Content createContent(Attachment... attachments) {
-    return new Content(false, Content.TOMBSTONE.body(), Attachment.encodeAll(List.of(attachments)));
-  }
-
-  private static Attachment createData(String name) {
-    return new Attachment(name, "a/b", 0, "", false, -1, new Attachment.Inline(createBytes(name)));
-  }
-
-  private static Attachment createStub(String name) {
-    return new Attachment(name, "a/b", 0, "", false, -1, new Attachment.Stub());
-  }
-
-  /** Every chunk differs from the others, and holds the marker that {@link #hasBytes} finds. */
-  private static byte[] createBytes(String name) {
-    return IntStream.range(0, 64)
-        .mapToObj(index -> "<" + name + ":" + index + ">")
-        .collect(Collectors.joining())
-        .getBytes(UTF_8);
   }
 }
