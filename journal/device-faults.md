@@ -84,4 +84,5 @@ listed itself in its receipt. Unknown types are not flagged, because every conta
 
 The test machine runs no systemd. An unprivileged node ran the main workload under a seccomp filter built from the unit's
 `SystemCallFilter`, and `strace` showed no call outside it. That run preceded the use of `sync_file_range`, which the filter
-includes, and did not reach `mincore`. The unit's other restrictions were not tried.
+includes, and did not reach `mincore`. A later `strace` of a TLS node under the main workload, a compaction, an order and an upload
+showed 101 distinct calls, including those two, and all are in the filter. The unit's other restrictions were not tried.
