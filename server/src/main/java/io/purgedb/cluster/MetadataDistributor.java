@@ -3,6 +3,7 @@ package io.purgedb.cluster;
 import io.purgedb.cluster.raft.Codecs;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
+import io.purgedb.runtime.SingleFlight;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
 import io.purgedb.transport.Rpc;
@@ -75,7 +76,7 @@ final class MetadataDistributor {
   private final Rpc rpc;
   private final MetadataCache cache;
   private final LostDisks lostDisks;
-  private final SingleFlight<Set<Integer>> broadcasts = new SingleFlight<>(this::pushToAllNodes);
+  private final SingleFlight<String, Set<Integer>> broadcasts = new SingleFlight<>();
   private final Map<Integer, Long> publishedVersionsByNodeId = new TreeMap<>();
   private long pollCount;
   private long nonVoterPollCount;
@@ -110,7 +111,7 @@ final class MetadataDistributor {
 
   /** Pushes this node's current state, and returns the nodes that confirmed it. Never fails. */
   CompletableFuture<Set<Integer>> broadcastState() {
-    return broadcasts.requestRun();
+    return broadcasts.joinNextOperation("state", this::pushToAllNodes);
   }
 
   /** Gives the voters the newest state that any member has cached. Never fails. */

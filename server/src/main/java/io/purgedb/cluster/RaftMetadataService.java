@@ -7,6 +7,7 @@ import io.purgedb.cluster.raft.VoterHost;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Encoding;
 import io.purgedb.runtime.EventLoop;
+import io.purgedb.runtime.SingleFlight;
 import io.purgedb.runtime.io.FileSystem;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
@@ -75,8 +76,7 @@ public final class RaftMetadataService implements MetadataService {
 
   private final VoterHost voterHost;
   private final VoterReplacement voterReplacement;
-  private final SingleFlight<Optional<ClusterMetadata>> readAttempts =
-      new SingleFlight<>(this::attemptRead);
+  private final SingleFlight<String, Optional<ClusterMetadata>> readAttempts = new SingleFlight<>();
   private final Semaphore readPermits = new Semaphore(MAX_PENDING_READ_COUNT);
   private final Semaphore commandPermits = new Semaphore(MAX_PENDING_COMMAND_COUNT);
   private final CompletableFuture<Void> firstPolls = new CompletableFuture<>();
@@ -293,7 +293,7 @@ public final class RaftMetadataService implements MetadataService {
 
   private CompletableFuture<ClusterMetadata> readFromLeader() {
     return leader
-        .retryUntilTimeout(readAttempts::requestRun)
+        .retryUntilTimeout(() -> readAttempts.joinNextOperation("state", this::attemptRead))
         .thenCompose(state -> cache.advanceTo(state.orElseGet(this::getCurrent)))
         .thenApply(
             state -> {

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,24 @@ public final class SingleFlight<K, V> {
       entriesByKey.put(key, new Entry<>(entry.sequence(), entry.running(), operation));
     }
     return operation.result();
+  }
+
+  /** Returns the result of an operation for {@code key} that starts no earlier than this call. */
+  public CompletableFuture<V> joinNextOperation(K key, Supplier<CompletableFuture<V>> action) {
+    return joinOperation(
+        key,
+        sequence,
+        result ->
+            action
+                .get()
+                .whenComplete(
+                    (value, failure) -> {
+                      if (failure == null) {
+                        result.complete(value);
+                      } else {
+                        result.completeExceptionally(failure);
+                      }
+                    }));
   }
 
   private void startOperation(K key, Operation<V> operation) {
