@@ -12,8 +12,6 @@ import io.purgedb.runtime.scheduler.ConcurrencyLimit;
 import io.purgedb.runtime.scheduler.WorkClass;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,8 +28,6 @@ final class Exchange {
 
   private static final int MAX_UNMONITORED_BODY_BYTES = 4 << 10;
 
-  private static final long MEMORY_CHECK_PERIOD_MILLIS = 200;
-
   private final HttpServer server;
   private final HttpConnection connection;
   private final HttpRequest head;
@@ -39,7 +35,7 @@ final class Exchange {
 
   private @Nullable RequestResources resources;
   private @Nullable StalledClientMonitor stallMonitor;
-  private @Nullable Future<?> memoryTimer;
+  private @Nullable MemoryWait memoryWait;
   private @Nullable Route route;
   private @Nullable Request request;
   private @Nullable BodyReceiver receiver;
@@ -172,39 +168,14 @@ final class Exchange {
       runStep(nextStep);
       return;
     }
-    long deadlineNanos = System.nanoTime() + server.limits.memoryTimeout().toNanos();
-    Future<?> timer =
-        connection
-            .getLoop()
-            .scheduleWithFixedDelay(
-                () -> checkMemoryWait(deadlineNanos),
-                MEMORY_CHECK_PERIOD_MILLIS,
-                MEMORY_CHECK_PERIOD_MILLIS,
-                TimeUnit.MILLISECONDS);
-    memoryTimer = timer;
-    grant.thenRun(
-        () -> {
-          if (!timer.isDone()) {
-            timer.cancel(false);
-            runStep(nextStep);
-          }
-        });
-  }
-
-  private void checkMemoryWait(long deadlineNanos) {
-    long nowNanos = System.nanoTime();
-    boolean isShed =
-        Objects.requireNonNull(route).isSheddable()
-            && connection.shedder.isShedding(route.workClass(), nowNanos);
-    if (isShed || nowNanos - deadlineNanos >= 0) {
-      Objects.requireNonNull(memoryTimer).cancel(false);
-      respondWithFailure(
-          isShed ? createOverloadError() : Objects.requireNonNull(resources).createMemoryError());
-    }
-  }
-
-  private static DatabaseException createOverloadError() {
-    return DatabaseException.createUnavailable("The node is overloaded. Nothing was stored.");
+    memoryWait =
+        new MemoryWait(
+            connection,
+            Objects.requireNonNull(route),
+            Objects.requireNonNull(resources),
+            server.limits.memoryTimeout(),
+            this::respondWithFailure);
+    memoryWait.runAfterGrant(grant, () -> runStep(nextStep));
   }
 
   private void runStep(Runnable step) {
@@ -368,7 +339,7 @@ final class Exchange {
     if (admitted.isSheddable()
         && !connection.shedder.admitRequest(admitted.workClass(), System.nanoTime())) {
       connection.recordShedRequest();
-      respondWithFailure(createOverloadError());
+      respondWithFailure(Failures.createOverloadError());
       return;
     }
     runStep(() -> reserveBody(admitted, Objects.requireNonNull(request)));
@@ -484,8 +455,8 @@ final class Exchange {
 
   private void releaseResources() {
     leaveLimit();
-    if (memoryTimer != null) {
-      memoryTimer.cancel(false);
+    if (memoryWait != null) {
+      memoryWait.cancelTimer();
     }
     if (stallMonitor != null) {
       stallMonitor.cancelTimer();

@@ -51,4 +51,8 @@ public final class Failures {
         status == 400 ? "bad_request" : "too_large",
         "Invalid HTTP request: " + cause.getMessage());
   }
+
+  static DatabaseException createOverloadError() {
+    return DatabaseException.createUnavailable("The node is overloaded. Nothing was stored.");
+  }
 }

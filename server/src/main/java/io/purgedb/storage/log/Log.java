@@ -11,7 +11,6 @@ import io.purgedb.runtime.TaskLimiter;
 import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.storage.StoreConfig;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -24,8 +23,6 @@ import org.jspecify.annotations.Nullable;
  * boundary, so a torn write of the next one cannot damage it.
  */
 public final class Log {
-  private static final int MAX_CACHED_READ_BYTES = 128 << 10;
-  private static final int SCAN_WINDOW_BYTES = 64 << 10;
   private static final int MAX_RETAINED_BUFFER_BYTES = 4 << 20;
 
   /** Leaves offload threads for commits, which must not queue behind disk reads. */
@@ -46,8 +43,7 @@ public final class Log {
   private final StoreConfig config;
 
   private final TaskLimiter readLimiter = new TaskLimiter(MAX_RUNNING_READ_COUNT);
-  private final byte[] readBuffer = new byte[MAX_CACHED_READ_BYTES];
-  private final byte[] scanBuffer = new byte[SCAN_WINDOW_BYTES];
+  private final CachedLogReader cachedReader;
   private final CommitPacer pacer;
   private final CommitWriter commitWriter;
   private ByteBuf metadataBuffer = createBuffer();
@@ -78,6 +74,7 @@ public final class Log {
     this.marker = marker;
     this.config = config;
     pacer = new CommitPacer(loop, config.commitIntervalNanos());
+    cachedReader = new CachedLogReader(files);
     commitWriter = new CommitWriter(loop, files);
     try {
       files.finishRecovery(endPosition);
@@ -216,13 +213,7 @@ public final class Log {
           position,
           files.getSalt());
     }
-    if (sizeBytes > MAX_CACHED_READ_BYTES || !tryReadCached(position, readBuffer, sizeBytes)) {
-      return null;
-    }
-    LogRecord record =
-        RecordFormat.parseIntact(readBuffer, 0, sizeBytes, position, files.getSalt());
-    // Only a blocking read tells damage from an I/O error.
-    return record.type() == RecordType.GAP ? null : record;
+    return cachedReader.tryRead(position, sizeBytes);
   }
 
   /**
@@ -232,28 +223,7 @@ public final class Log {
    * @param toPosition a synced position at or before which all returned records end
    */
   public List<LogRecord> scanCached(long position, long toPosition, int maxCount) {
-    int length = (int) Math.min(scanBuffer.length, toPosition - position);
-    if (!tryReadCached(position, scanBuffer, length)) {
-      return List.of();
-    }
-    List<LogRecord> records = new ArrayList<>();
-    int offset = 0;
-    while (offset < length && records.size() < maxCount) {
-      LogRecord record =
-          RecordFormat.parseUnverified(scanBuffer, offset, length - offset, position + offset);
-      if (record == null
-          || record.endPosition() > position + length
-          || !RecordFormat.hasValidHeader(record, files.getSalt())) {
-        break;
-      }
-      records.add(record);
-      offset += record.getSizeBytes();
-    }
-    return records;
-  }
-
-  private boolean tryReadCached(long position, byte[] target, int length) {
-    return !files.isClosed() && files.getView().tryReadCached(position, target, length);
+    return cachedReader.scanRecords(position, toPosition, maxCount);
   }
 
   /**
