@@ -17,6 +17,7 @@ import io.purgedb.model.HiddenIds;
 import io.purgedb.model.RegistryRecords;
 import io.purgedb.model.Revision;
 import io.purgedb.node.Worker;
+import io.purgedb.shard.LateLeafScan;
 import io.purgedb.shard.StateScan;
 import io.purgedb.simulator.cluster.ClusterConfig;
 import io.purgedb.simulator.cluster.SimulatedCluster;
@@ -175,6 +176,24 @@ class SuppressionTest {
       assertThat(fixture.pushRevision(value, createContent("{\"qzfield\":\"" + value + "\"}")))
           .isNotNull();
     }
+  }
+
+  @SeededTest
+  void restoredOrderFailsInsteadOfPurgingALaterWrite(long seed) {
+    startCluster(seed);
+    cluster.network.setFilter(
+        (_, _, message) -> Scenario.getMethodId(message) != LateLeafScan.METHOD.method().id());
+    String orderId = fixture.saveOrder(SELECTOR);
+    int backupNumber = callBackups(backups -> backups.allocateBackupNumber(cluster.getDatabase()));
+    replaceDatabase(backupNumber, scanStates(StateScan.Scope.ALL));
+    Revision later = fixture.pushRevision(ID, MATCHING);
+
+    cluster.network.setFilter((_, _, _) -> true);
+    fixture.callAnyNode(
+        node -> fixture.getErasures(node).resumeOrder(cluster.getDatabase(), orderId));
+
+    assertThat(fixture.waitForState(orderId, Receipt.State.ERASED).error()).contains("restored");
+    assertThat(fixture.readDocument(ID).findLeaf(later)).isNotNull();
   }
 
   @SeededTest
