@@ -56,3 +56,21 @@ In one run at 300/s, a node was killed after 12 s. All 7,217 stored orders were 
 
 Bounding the reads of an order in bytes was assumed to suffice. With 256 documents of 4 MiB and 1 GB of heap the dry runs passed,
 and the order's 256 concurrent purges then ended two nodes. A target now records a large size, and a group of purges has at most 8 MiB.
+
+## CPU for each order
+
+`bin/scenario limits --cases '(id|selector)-orders' --documents 300000 --case-seconds 20`, with three nodes and the client on 10 cores of a busy machine.
+Each row is one run. The last two also have [fence numbers](order-fences.md) and the other changes of half an hour.
+
+| Build | Selector orders: duration | Probe p99 (control) | Samples in the signature | Orders by id | Probe p99 (control) |
+|---|---|---|---|---|---|
+| The JDK's Ed25519, profiled | 39.8 s | 356 ms (7.8) | 52% | Missed 2 s within the first 5.5 s | 207 ms (7.6) |
+| Bouncy Castle's, profiled | 29.3 s | 49.7 ms (4.4) | 10% | Missed within 4.4 s | 100 ms (7.3) |
+| The same, not profiled | 28.5 s | 51.7 ms (4.4) | | Missed within 4.1 s | 138 ms (9.1) |
+
+Each poll of a receipt signs it, and that was the largest cost. The library yields the same key and signatures, and adds 8 MB to the jar. A cache would not help
+a client that reads each receipt once, and unsigned `running` receipts would change the API.
+
+The case by id ends at its first slow order, so these runs show only its first seconds, directly after the load, when no order has run in the process before. The signature fell from 8% to 1% of the
+samples there. The rest is flat: index merges 21%, index batches 10%, the target digest 5%, and JSON of the records 6%. Class loading is an eighth of the first worker's first second.
+Not tried: purging while the receipt is created, and updating it without a read, which would remove two of the sequential steps before `saved`.

@@ -11,7 +11,6 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.KeyPairGenerator;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -27,7 +26,7 @@ final class VerifyReceiptCommandTest {
 
   @BeforeEach
   void signReceipt() throws Exception {
-    signer = new ReceiptSigner(KeyPairGenerator.getInstance("Ed25519").generateKeyPair());
+    signer = new ReceiptSigner("cluster secret");
     command.publicKeyFile =
         writeFile("key", "{\"public_key\":\"" + signer.formatPublicKey() + "\"}");
     DigestKey key = DigestKey.deriveForOrder(new byte[16], "order");

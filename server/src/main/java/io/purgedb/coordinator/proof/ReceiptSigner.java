@@ -4,38 +4,60 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
-import java.security.KeyPair;
 import java.security.Signature;
 import java.security.spec.X509EncodedKeySpec;
 import java.util.Base64;
+import java.util.HexFormat;
 import java.util.List;
+import org.bouncycastle.crypto.params.Ed25519PrivateKeyParameters;
+import org.bouncycastle.crypto.signers.Ed25519Signer;
+import org.bouncycastle.util.Arrays;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Signs exported receipts with Ed25519. The signature covers the canonical JSON of every member but
  * itself and the digest key, which a holder removes so that a third party cannot test guessed ids.
  */
-public record ReceiptSigner(KeyPair keys) {
+public final class ReceiptSigner {
   public static final String ALGORITHM = "Ed25519";
   public static final String SIGNATURE_MEMBER = "signature";
   public static final String DIGEST_KEY_MEMBER = "digest_key";
 
-  /** Returns the 32 bytes of the private key of the cluster that has {@code clusterSecret}. */
-  public static byte[] deriveSeed(String clusterSecret) {
-    return Hkdf.deriveKey(clusterSecret.getBytes(UTF_8), "receipt-signing".getBytes(UTF_8), 32);
+  /** The X.509 SubjectPublicKeyInfo of an Ed25519 key is this header and the key; see RFC 8410. */
+  private static final byte[] PUBLIC_KEY_HEADER =
+      HexFormat.of().parseHex("302a300506032b6570032100");
+
+  /** Bouncy Castle signs, because the JDK takes many times as long. */
+  private final Ed25519PrivateKeyParameters privateKey;
+
+  private final String publicKey;
+
+  public ReceiptSigner(String clusterSecret) {
+    privateKey =
+        new Ed25519PrivateKeyParameters(
+            Hkdf.deriveKey(
+                clusterSecret.getBytes(UTF_8),
+                "receipt-signing".getBytes(UTF_8),
+                Ed25519PrivateKeyParameters.KEY_SIZE));
+    publicKey =
+        Base64.getEncoder()
+            .encodeToString(
+                Arrays.concatenate(PUBLIC_KEY_HEADER, privateKey.generatePublicKey().getEncoded()));
   }
 
   /** Returns the X.509 SubjectPublicKeyInfo in Base64. */
   public String formatPublicKey() {
-    return Base64.getEncoder().encodeToString(keys.getPublic().getEncoded());
+    return publicKey;
   }
 
-  /** Adds the signature to {@code receipt}. It takes about a millisecond. */
-  public ObjectNode signReceipt(ObjectNode receipt) throws GeneralSecurityException {
-    Signature signature = Signature.getInstance(ALGORITHM);
-    signature.initSign(keys.getPrivate());
-    signature.update(serializeSignedMembers(receipt));
-    return receipt.put(SIGNATURE_MEMBER, Base64.getEncoder().encodeToString(signature.sign()));
+  /** Adds the signature to {@code receipt}. */
+  public ObjectNode signReceipt(ObjectNode receipt) {
+    byte[] message = serializeSignedMembers(receipt);
+    Ed25519Signer signer = new Ed25519Signer();
+    signer.init(true, privateKey);
+    signer.update(message, 0, message.length);
+    return receipt.put(
+        SIGNATURE_MEMBER, Base64.getEncoder().encodeToString(signer.generateSignature()));
   }
 
   /** Returns false also if {@code publicKey} or the signature is malformed. */
