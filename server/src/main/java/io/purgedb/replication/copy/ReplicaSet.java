@@ -1,5 +1,7 @@
 package io.purgedb.replication.copy;
 
+import java.util.Comparator;
+
 import io.purgedb.cluster.NodeInfo;
 import io.purgedb.model.ShardId;
 import io.purgedb.transport.Rpc;
@@ -49,11 +51,12 @@ public final class ReplicaSet {
         localCopy != null
             ? localCopy.getCopyIndex()
             : findNearestCopy(nodeIds, nodesById, rpc.getLocalNodeId());
+    int step = localCopy != null ? 1 : selectStep(nodeIds, firstIndex, nodesById, rpc.getLocalNodeId());
     localFirstOrder = new int[copyCount];
     placementOrder = new int[copyCount];
     avoidedUntilNanos = new long[copyCount];
     for (int index = 0; index < copyCount; index++) {
-      localFirstOrder[index] = (firstIndex + index) % copyCount;
+      localFirstOrder[index] = Math.floorMod(firstIndex + step * index, copyCount);
       placementOrder[index] = (shard.index() + index) % copyCount;
       avoidedUntilNanos[index] = nowNanos;
     }
@@ -78,6 +81,21 @@ public final class ReplicaSet {
     }
     Collections.sort(candidates);
     return nodeIds.indexOf(candidates.get(localNodeId % candidates.size()));
+  }
+
+  /**
+   * Returns the direction from {@code firstIndex} to the second copy. Of two replica sets, the nodes
+   * of one choose the next zone and those of the other the previous one. So pairs of nodes choose
+   * each other, and their requests share packets with their responses.
+   */
+  private static int selectStep(
+      List<Integer> nodeIds, int firstIndex, Map<Integer, NodeInfo> nodesById, int localNodeId) {
+    List<Integer> idsByZone = new ArrayList<>(nodeIds);
+    idsByZone.sort(
+        Comparator.comparing(nodeId -> nodesById.containsKey(nodeId) ? nodesById.get(nodeId).zone() : ""));
+    int firstId = nodeIds.get(firstIndex);
+    int zoneIndex = idsByZone.indexOf(firstId) + (localNodeId < firstId ? 1 : -1);
+    return nodeIds.indexOf(idsByZone.get(Math.floorMod(zoneIndex, nodeIds.size()))) - firstIndex;
   }
 
   public boolean hasLocalCopy() {
