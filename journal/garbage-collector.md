@@ -46,3 +46,6 @@ machine (1 worker per node, 150,000 documents, 85 s of warm-up, 35 s measured), 
 
 Safepoints of 100 to 850 ms remained while a heap grew: the thread that they waited for was in `fallocate`, committing heap memory.
 So a node no longer returns memory to the system, which it would have to commit again under load.
+
+A later profile had a collection every 1.3 s, which took 4% with the entry barriers of compiled code. The headroom was therefore doubled to 512 MB per worker,
+on the evidence of the first row above; it was not measured again by itself.

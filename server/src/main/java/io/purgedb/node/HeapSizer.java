@@ -17,8 +17,8 @@ import javax.management.openmbean.CompositeData;
 public final class HeapSizer {
   private static final String OPTION_NAME = "SoftMaxHeapSize";
 
-  /** About a second of a busy worker's allocations. */
-  static final long HEADROOM_BYTES_PER_WORKER = 256 << 20;
+  /** A few seconds of a busy worker's allocations. */
+  static final long HEADROOM_BYTES_PER_WORKER = 512 << 20;
 
   private final HotSpotDiagnosticMXBean vm =
       ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);

@@ -10,7 +10,7 @@ class HeapSizerTest {
   @Test
   void smallHeapGetsHeadroomForEachWorker() {
     assertThat(HeapSizer.computeLimitBytes(300 * MEGABYTE, 4, 8192 * MEGABYTE))
-        .isEqualTo(1324 * MEGABYTE);
+        .isEqualTo(2348 * MEGABYTE);
   }
 
   @Test

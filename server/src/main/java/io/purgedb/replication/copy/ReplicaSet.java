@@ -1,13 +1,12 @@
 package io.purgedb.replication.copy;
 
-import java.util.Comparator;
-
 import io.purgedb.cluster.NodeInfo;
 import io.purgedb.model.ShardId;
 import io.purgedb.transport.Rpc;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -51,7 +50,8 @@ public final class ReplicaSet {
         localCopy != null
             ? localCopy.getCopyIndex()
             : findNearestCopy(nodeIds, nodesById, rpc.getLocalNodeId());
-    int step = localCopy != null ? 1 : selectStep(nodeIds, firstIndex, nodesById, rpc.getLocalNodeId());
+    int step =
+        localCopy != null ? 1 : selectStep(nodeIds, firstIndex, nodesById, rpc.getLocalNodeId());
     localFirstOrder = new int[copyCount];
     placementOrder = new int[copyCount];
     avoidedUntilNanos = new long[copyCount];
@@ -84,15 +84,16 @@ public final class ReplicaSet {
   }
 
   /**
-   * Returns the direction from {@code firstIndex} to the second copy. Of two replica sets, the nodes
-   * of one choose the next zone and those of the other the previous one. So pairs of nodes choose
-   * each other, and their requests share packets with their responses.
+   * Returns the direction from {@code firstIndex} to the second copy. Of two replica sets, the
+   * nodes of one choose the next zone and those of the other the previous one. So pairs of nodes
+   * choose each other, and their requests share packets with their responses.
    */
   private static int selectStep(
       List<Integer> nodeIds, int firstIndex, Map<Integer, NodeInfo> nodesById, int localNodeId) {
     List<Integer> idsByZone = new ArrayList<>(nodeIds);
     idsByZone.sort(
-        Comparator.comparing(nodeId -> nodesById.containsKey(nodeId) ? nodesById.get(nodeId).zone() : ""));
+        Comparator.comparing(
+            nodeId -> nodesById.containsKey(nodeId) ? nodesById.get(nodeId).zone() : ""));
     int firstId = nodeIds.get(firstIndex);
     int zoneIndex = idsByZone.indexOf(firstId) + (localNodeId < firstId ? 1 : -1);
     return nodeIds.indexOf(idsByZone.get(Math.floorMod(zoneIndex, nodeIds.size()))) - firstIndex;
