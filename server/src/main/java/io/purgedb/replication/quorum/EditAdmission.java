@@ -65,7 +65,12 @@ public final class EditAdmission {
     }
   }
 
+  private record CachedVerdict(long documentDigest, Verdict verdict) {}
+
   private record Attempt(Verdict.Admitted verdict, Proposal proposal) {}
+
+  /** The revision of a larger update is hashed on another thread. */
+  private static final int MAX_INLINE_CONTENT_BYTES = 512 << 10;
 
   private final Services services;
   private final QuorumContext context;
@@ -76,6 +81,7 @@ public final class EditAdmission {
   private final CompletableFuture<EditProtocol.Response> response = new CompletableFuture<>();
   private boolean mayBeStored;
   private @Nullable Reservation reservation;
+  private @Nullable CachedVerdict cachedVerdict;
 
   /** The failed proposals whose mutation a copy may have stored, oldest first. */
   private final List<Attempt> unresolvedAttempts = new ArrayList<>(0);
@@ -134,6 +140,10 @@ public final class EditAdmission {
       fail(
           Refusals.createCopyUnavailable(
               "The copy of shard " + request.shard() + " left service."));
+    } else if (cachedVerdict == null
+        && request.edit() instanceof Edit.Update update
+        && update.getContentSizeBytes() > MAX_INLINE_CONTENT_BYTES) {
+      offloadEvaluation(document);
     } else if (!isAssumptionValid(document)
         || !(evaluate(document) instanceof Verdict.Admitted admitted)) {
       readQuorum(null);
@@ -142,6 +152,19 @@ public final class EditAdmission {
     } else {
       propose(document, admitted);
     }
+  }
+
+  /** The state may change meanwhile, so the edit then starts again. */
+  private void offloadEvaluation(Document document) {
+    long digest = document.computeDigest();
+    int revsLimit = copy.revsLimit;
+    context.handleOutcome(
+        context.loop().offload(() -> EditRules.evaluate(document, request.edit(), revsLimit)),
+        verdict -> {
+          cachedVerdict = new CachedVerdict(digest, verdict);
+          loadAndEvaluate(false);
+        },
+        this::fail);
   }
 
   private void propose(Document document, Verdict.Admitted admitted) {
@@ -296,7 +319,10 @@ public final class EditAdmission {
   }
 
   private Verdict evaluate(Document document) {
-    Verdict verdict = EditRules.evaluate(document, request.edit(), copy.revsLimit);
+    Verdict verdict =
+        cachedVerdict != null && cachedVerdict.documentDigest() == document.computeDigest()
+            ? cachedVerdict.verdict()
+            : EditRules.evaluate(document, request.edit(), copy.revsLimit);
     return request.fenceNumber() != 0
             && verdict instanceof Verdict.Admitted(Mutation.AddLeaf write, EditResult result)
         ? new Verdict.Admitted(write.withFenceNumber(request.fenceNumber()), result)
