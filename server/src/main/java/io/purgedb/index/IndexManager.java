@@ -37,6 +37,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -72,6 +73,7 @@ public final class IndexManager {
   private final DirectoryEraser eraser;
   private final Map<Path, ManagedIndex> indexesByPath = new LinkedHashMap<>();
   private final Map<ShardStore, List<FedCopy>> indexesByCopy = new LinkedHashMap<>();
+  private Map<ShardStore, List<IndexDefinition>> definitionsByCopy = Map.of();
   private @Nullable CopyLookup lastLookup;
   private @Nullable CatchUp lastCatchUp;
 
@@ -106,7 +108,10 @@ public final class IndexManager {
         List.copyOf(Objects.requireNonNull(indexesByCopy.remove(copy))).forEach(this::removeCopy);
       }
     }
+    Map<ShardStore, List<IndexDefinition>> previousDefinitions = definitionsByCopy;
+    definitionsByCopy = new HashMap<>(copies);
     copies.entrySet().stream()
+        .filter(entry -> !entry.getValue().equals(previousDefinitions.get(entry.getKey())))
         .sorted(Comparator.comparing(entry -> entry.getKey().getShard()))
         .forEach(
             entry ->

@@ -45,6 +45,9 @@ public final class Worker {
         new Config(StoreConfig.DEFAULT, ReplicationConfig.DEFAULT, IndexConfig.DEFAULT);
   }
 
+  /** What the consumer checkpoints of a copy depend on. */
+  private record ConsumerInput(long integrityId, Map<String, String> databaseProperties) {}
+
   /** Why a node that has yet to be added, has been removed or was declared lost is unavailable. */
   public static final String NOT_A_MEMBER = "The node is not a member of the cluster.";
 
@@ -60,6 +63,7 @@ public final class Worker {
   private final AdminWorker adminWorker;
   private final WorkerParts parts;
   private final ErasureWorker erasureWorker;
+  private Map<ShardStore, ConsumerInput> consumerInputs = Map.of();
 
   /** Opens the worker's files in {@code directory} and starts it. Blocks; call it on the loop. */
   public Worker(
@@ -91,11 +95,7 @@ public final class Worker {
     adminWorker = new AdminWorker(parts);
     erasureWorker = new ErasureWorker(parts);
     new FeedSource(parts).registerMethods();
-    replication.start(
-        metadata -> {
-          ConsumerCheckpoints.applyMetadata(store, metadata);
-          updateIndexes(metadata);
-        });
+    replication.start(this::updateCopies);
   }
 
   public EventLoop getLoop() {
@@ -152,22 +152,30 @@ public final class Worker {
     return indexManager.close().thenCompose(_ -> store.close());
   }
 
-  private void updateIndexes(ClusterMetadata metadata) {
+  /** Updates the consumers and indexes of the copies that {@code metadata} changes. */
+  private void updateCopies(ClusterMetadata metadata) {
     Map<Long, DatabaseInfo> databasesById = new HashMap<>();
     for (DatabaseInfo database : metadata.databases().values()) {
       databasesById.put(database.id(), database);
     }
     Map<ShardStore, List<IndexDefinition>> copies = new LinkedHashMap<>();
     Set<ShardStore> firstCopies = new HashSet<>();
+    Map<ShardStore, ConsumerInput> nextInputs = HashMap.newHashMap(consumerInputs.size());
     for (ShardStore copy : store.getShards()) {
       DatabaseInfo database = databasesById.get(copy.getShard().databaseId());
       if (database != null) {
+        ConsumerInput input = new ConsumerInput(copy.getIntegrityId(), database.properties());
+        nextInputs.put(copy, input);
+        if (!input.equals(consumerInputs.get(copy))) {
+          ConsumerCheckpoints.updateCopy(copy, database);
+        }
         copies.put(copy, database.indexes());
         if (database.hasFirstCopyOn(copy.getShard().index(), rpc.getLocalNodeId())) {
           firstCopies.add(copy);
         }
       }
     }
+    consumerInputs = nextInputs;
     indexManager.setCopies(copies, firstCopies::contains);
   }
 }

@@ -135,7 +135,8 @@ public final class Replication implements ChangeCursors {
   public void start(Consumer<ClusterMetadata> listener) {
     copiesListener = listener;
     applyMetadata(metadataService.getCurrent());
-    metadataService.addListener(metadata -> context.loop().execute(() -> applyMetadata(metadata)));
+    metadataService.addListener(
+        _ -> context.loop().execute(() -> applyMetadata(metadataService.getCurrent())));
     readHorizon();
   }
 

@@ -1,14 +1,11 @@
 package io.purgedb.coordinator.feed;
 
-import io.purgedb.cluster.ClusterMetadata;
+import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.storage.PurgeCheckpoint;
 import io.purgedb.storage.PurgeLog;
 import io.purgedb.storage.ShardStore;
-import io.purgedb.storage.Store;
 import java.nio.ByteBuffer;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -30,22 +27,8 @@ public final class ConsumerCheckpoints {
    * Creates and removes checkpoints. Call it on the store's loop, once its copies match {@code
    * metadata}.
    */
-  public static void applyMetadata(Store store, ClusterMetadata metadata) {
-    Map<Long, List<Registration>> registrationsByDatabase = new HashMap<>();
-    metadata
-        .databases()
-        .values()
-        .forEach(
-            database -> registrationsByDatabase.put(database.id(), Registration.listAll(database)));
-    for (ShardStore copy : store.getShards()) {
-      List<Registration> registrations = registrationsByDatabase.get(copy.getShard().databaseId());
-      if (registrations != null) {
-        updateCopy(copy, registrations);
-      }
-    }
-  }
-
-  private static void updateCopy(ShardStore copy, List<Registration> registrations) {
+  public static void updateCopy(ShardStore copy, DatabaseInfo database) {
+    List<Registration> registrations = Registration.listAll(database);
     PurgeLog log = copy.getPurgeLog();
     List<String> names = registrations.stream().map(Registration::formatCheckpointName).toList();
     for (PurgeCheckpoint checkpoint : log.getCheckpoints()) {
