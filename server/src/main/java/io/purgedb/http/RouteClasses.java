@@ -14,8 +14,13 @@ final class RouteClasses {
   /** Legal obligations, which an overloaded node still accepts. */
   static final Set<String> PURGE_PATTERNS = Set.of("/{db}/_purge", "/{db}/_erasures");
 
+  private static final Set<String> BULK_PATTERNS =
+      Set.of("/{db}/_bulk_docs", "/{db}/_bulk_get", "/{db}/_revs_diff", "/{db}/_changes");
+
   private static final int DOCUMENT_EXPANSION_FACTOR = 2;
-  private static final int TREE_EXPANSION_FACTOR = 12;
+
+  /** The three bytes of an empty object in an array take about 90 as a node. */
+  private static final int TREE_EXPANSION_FACTOR = 32;
 
   private RouteClasses() {}
 
@@ -29,7 +34,8 @@ final class RouteClasses {
 
   /** Returns whether the handler loads rows whose size the request body does not bound. */
   static boolean loadsBatches(Route route) {
-    return route.workClass() == WorkClass.QUERY && !route.pattern().endsWith("/_bulk_docs");
+    return (route.workClass() == WorkClass.QUERY || route.workClass() == WorkClass.BULK)
+        && !route.pattern().endsWith("/_bulk_docs");
   }
 
   static WorkClass classifyRoute(HttpMethod method, String pattern) {
@@ -42,6 +48,9 @@ final class RouteClasses {
     }
     if (DOCUMENT_PATTERN.matcher(pattern).matches()) {
       return isRead ? WorkClass.READ : WorkClass.WRITE;
+    }
+    if (BULK_PATTERNS.contains(pattern)) {
+      return WorkClass.BULK;
     }
     return !isRead && (pattern.equals("/{db}") || PURGE_PATTERNS.contains(pattern))
         ? WorkClass.WRITE

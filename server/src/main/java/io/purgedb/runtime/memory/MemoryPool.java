@@ -30,25 +30,28 @@ public enum MemoryPool {
       case REQUEST ->
           switch (workClass) {
             case CONTROL -> 1;
-            case READ, WRITE -> 8;
-            case QUERY -> 12;
+            case READ, WRITE, QUERY, BULK -> 8;
             case CATCH_UP, MAINTENANCE -> 0;
           };
       case RESULT ->
           switch (workClass) {
             case CONTROL, WRITE -> 1;
-            case READ, QUERY -> 8;
+            case READ -> 8;
+            case QUERY -> 6;
+            case BULK -> 4;
             case CATCH_UP, MAINTENANCE -> 0;
           };
-      case FEED -> workClass == WorkClass.QUERY ? 4 : 0;
+      case FEED -> workClass == WorkClass.BULK ? 4 : 0;
       case BATCH ->
           switch (workClass) {
-            case READ, WRITE, QUERY, MAINTENANCE -> 4;
+            case READ, WRITE, MAINTENANCE -> 4;
+            case QUERY, BULK -> 2;
             case CONTROL, CATCH_UP -> 1;
           };
       case LOAD ->
           switch (workClass) {
-            case READ, WRITE, QUERY -> 3;
+            case READ, WRITE -> 3;
+            case QUERY, BULK -> 2;
             case CONTROL, CATCH_UP, MAINTENANCE -> 1;
           };
     };

@@ -15,8 +15,10 @@ public enum WorkClass {
   READ(64, 1000),
   /** Writes of one document, and purges. */
   WRITE(16, 1000),
-  /** Queries and bulk requests. */
+  /** Searches and other queries. */
   QUERY(12, 1500),
+  /** The requests of replication: bulk reads and writes, and change feeds. */
+  BULK(8, 1500),
   /** Catch-up, reseed and moves. */
   CATCH_UP(2, Long.MAX_VALUE),
   /** Compaction, erasure, and indexing that no query waits for. */
