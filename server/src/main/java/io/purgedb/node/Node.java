@@ -238,7 +238,11 @@ public final class Node implements AutoCloseable {
                       directory.getWorkerDirectory(workerIndex),
                       workerIndex,
                       loops.size(),
-                      config.tuning().worker())));
+                      config
+                          .tuning()
+                          .worker()
+                          .withHeapBytes(
+                              Runtime.getRuntime().maxMemory() / config.cluster().workerCount()))));
     }
     waitForResult(CompletableFuture.allOf(futures.toArray(CompletableFuture[]::new)));
     List<Worker> workers = futures.stream().map(CompletableFuture::join).toList();

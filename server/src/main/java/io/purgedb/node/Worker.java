@@ -43,6 +43,10 @@ public final class Worker {
   public record Config(StoreConfig store, ReplicationConfig replication, IndexConfig index) {
     public static final Config DEFAULT =
         new Config(StoreConfig.DEFAULT, ReplicationConfig.DEFAULT, IndexConfig.DEFAULT);
+
+    Config withHeapBytes(long workerHeapBytes) {
+      return new Config(store, replication, index.withHeapBytes(workerHeapBytes));
+    }
   }
 
   /** What the consumer checkpoints of a copy depend on. */

@@ -69,7 +69,7 @@ public record IndexConfig(
    * it.
    */
   public IndexConfig withErasureDeadlineNanos(long deadlineNanos) {
-    return withTimes(deadlineNanos, deadlineNanos / 10, commitIntervalNanos);
+    return withLimits(deadlineNanos, deadlineNanos / 10, commitIntervalNanos, bufferBudgetBytes);
   }
 
   /**
@@ -77,17 +77,30 @@ public record IndexConfig(
    * several times within {@code silenceNanos}.
    */
   public IndexConfig withMaxSilenceNanos(long silenceNanos) {
-    return withTimes(
-        erasureDeadlineNanos, silenceNanos / 10, Math.min(commitIntervalNanos, silenceNanos / 10));
+    return withLimits(
+        erasureDeadlineNanos,
+        silenceNanos / 10,
+        Math.min(commitIntervalNanos, silenceNanos / 10),
+        bufferBudgetBytes);
   }
 
-  private IndexConfig withTimes(long deadlineNanos, long maxIntervalNanos, long commitNanos) {
+  /** Returns these limits with buffers of at most an eighth of {@code workerHeapBytes}. */
+  public IndexConfig withHeapBytes(long workerHeapBytes) {
+    return withLimits(
+        erasureDeadlineNanos,
+        Long.MAX_VALUE,
+        commitIntervalNanos,
+        Math.min(bufferBudgetBytes, workerHeapBytes / 8));
+  }
+
+  private IndexConfig withLimits(
+      long deadlineNanos, long maxIntervalNanos, long commitNanos, long budgetBytes) {
     return new IndexConfig(
         deadlineNanos,
         Math.min(pollIntervalNanos, maxIntervalNanos),
         commitNanos,
         Math.min(batchIntervalNanos, maxIntervalNanos),
-        bufferBudgetBytes,
+        budgetBytes,
         maxBufferDocumentCount,
         maxBatchDocumentCount,
         maxInlineBytes,
