@@ -32,7 +32,7 @@ public final class ConcurrencyLimit {
 
   /**
    * An excess is refused only after it has lasted this long, since the queue behind one stall
-   * drains. One request in each interval is still admitted, and measures the delay.
+   * drains. It is bounded, because shedding ends only one interval after the last excess.
    */
   private long intervalNanos;
 
@@ -59,9 +59,10 @@ public final class ConcurrencyLimit {
       firstExcessNanos = nowNanos;
     }
     lastExcessNanos = nowNanos;
-    intervalNanos =
+    long probeIntervalNanos =
         Math.max(TaskScheduler.STANDING_INTERVAL_NANOS, delayNanos / INTERVALS_PER_DELAY);
-    return !isShedding(nowNanos) || nowNanos - lastStartNanos >= intervalNanos;
+    intervalNanos = Math.min(probeIntervalNanos, MAX_DELAY_NANOS / INTERVALS_PER_DELAY);
+    return !isShedding(nowNanos) || nowNanos - lastStartNanos >= probeIntervalNanos;
   }
 
   /** Returns whether requests have exceeded the limit for an interval, and still do. */

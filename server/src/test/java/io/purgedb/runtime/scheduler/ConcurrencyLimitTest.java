@@ -84,6 +84,25 @@ class ConcurrencyLimitTest {
     assertThat(refusalCount).isZero();
   }
 
+  @Test
+  void stopsSheddingSoonAfterALongOutage() {
+    IntSupplier cancelExpiredRequests =
+        () -> {
+          while (!startTimes.isEmpty() && nowNanos - startTimes.element() > 2 * MAX_DELAY_NANOS) {
+            startTimes.remove();
+            limit.cancelRequest();
+          }
+          return 0;
+        };
+    runServer(600_000, createRate(1000), cancelExpiredRequests);
+    assertThat(limit.isShedding(nowNanos)).isTrue();
+    assertThat(startTimes).hasSizeLessThan(2 * MIN_COUNT);
+
+    runServer(1000, createRate(1000), createRate(2000));
+
+    assertThat(limit.isShedding(nowNanos)).isFalse();
+  }
+
   /** Returns the number of events in the current millisecond. */
   private IntSupplier createRate(long eventsPerSecond) {
     return () -> {
