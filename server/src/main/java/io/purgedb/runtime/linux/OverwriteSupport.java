@@ -37,8 +37,10 @@ final class OverwriteSupport {
 
   private OverwriteSupport() {}
 
+  /** Returns false also if the journal mode is unknown. {@code file} may be a descriptor's link. */
   static boolean isExt4WithoutDataJournal(Path file) throws IOException {
-    return Files.getFileStore(file).type().equals("ext4") && findLimitation(file) == null;
+    List<String> options = readExt4Options(formatDeviceNumber(file));
+    return !options.isEmpty() && findLimitation("ext4", options, Libc.getInodeFlags(file)) == null;
   }
 
   /**
@@ -89,27 +91,34 @@ final class OverwriteSupport {
     return null;
   }
 
+  private static String formatDeviceNumber(Path path) throws IOException {
+    long device = (Long) Files.getAttribute(path, "unix:dev");
+    return ((device >>> 8) & 0xFFF) + ":" + ((device & 0xFF) | ((device >>> 12) & 0xFFFFFF00L));
+  }
+
   private static List<String> readMountOptions(Path directory) throws IOException {
-    long device = (Long) Files.getAttribute(directory, "unix:dev");
-    String deviceNumber =
-        ((device >>> 8) & 0xFFF) + ":" + ((device & 0xFF) | ((device >>> 12) & 0xFFFFFF00L));
-    List<String> options = new ArrayList<>();
+    String deviceNumber = formatDeviceNumber(directory);
+    List<String> options = new ArrayList<>(readExt4Options(deviceNumber));
     for (String line : Files.readAllLines(Path.of("/proc/self/mountinfo"), ISO_8859_1)) {
       List<String> fields = List.of(line.split(" ", -1));
       if (fields.get(2).equals(deviceNumber)) {
         options.addAll(List.of(fields.getLast().split(",", -1)));
       }
     }
-    // The mount table omits the defaults in an ext4 superblock, which tune2fs sets.
-    Path deviceLink = Path.of("/sys/dev/block", deviceNumber);
-    if (Files.exists(deviceLink)) {
-      Path optionsFile =
-          Path.of(
-              "/proc/fs/ext4", String.valueOf(deviceLink.toRealPath().getFileName()), "options");
-      if (Files.isReadable(optionsFile)) {
-        options.addAll(Files.readAllLines(optionsFile));
-      }
-    }
     return options;
+  }
+
+  /**
+   * Includes the defaults in the superblock, which tune2fs sets and the mount table omits. Returns
+   * none for another file system, or if {@code /sys} or {@code /proc/fs} is hidden.
+   */
+  private static List<String> readExt4Options(String deviceNumber) throws IOException {
+    Path deviceLink = Path.of("/sys/dev/block", deviceNumber);
+    if (!Files.exists(deviceLink)) {
+      return List.of();
+    }
+    Path optionsFile =
+        Path.of("/proc/fs/ext4", String.valueOf(deviceLink.toRealPath().getFileName()), "options");
+    return Files.isReadable(optionsFile) ? Files.readAllLines(optionsFile) : List.of();
   }
 }

@@ -39,4 +39,16 @@ class DurableWriterTest {
       }
     }
   }
+
+  @Test
+  void opensAFileWhosePathNoLongerExists(@TempDir Path directory) throws IOException {
+    Path path = directory.resolve("unlinked");
+    try (LinuxFileHandle file = new LinuxFileHandle(path, new DiskScheduler(System::nanoTime))) {
+      Files.delete(path);
+
+      file.writeDurably(ByteBuffer.allocateDirect(4096), 0);
+
+      assertThat(file.getSize()).isEqualTo(4096);
+    }
+  }
 }
