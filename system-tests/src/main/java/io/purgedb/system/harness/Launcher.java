@@ -17,6 +17,11 @@ public final class Launcher {
   public static final String USER = "admin";
   public static final String PASSWORD = UUID.randomUUID().toString();
 
+  /** The checkout under test. */
+  public static final Path CURRENT_CHECKOUT = Path.of(System.getProperty("purgedb.home", "."));
+
+  private static volatile Path checkout = CURRENT_CHECKOUT;
+
   static {
     // An interrupted test run must not leave nodes running.
     Runtime.getRuntime()
@@ -28,10 +33,15 @@ public final class Launcher {
 
   private Launcher() {}
 
+  /** Selects the checkout whose {@code bin/purgedb} starts all later nodes and commands. */
+  public static void selectCheckout(Path directory) {
+    checkout = directory;
+  }
+
   /** Starts a command, and appends its standard output and error to {@code logFile}. */
   public static Process startCommand(Path logFile, List<String> arguments) {
     List<String> command = new ArrayList<>();
-    command.add(Path.of(System.getProperty("purgedb.home"), "bin", "purgedb").toString());
+    command.add(checkout.resolve("bin", "purgedb").toString());
     command.addAll(arguments);
     return startProgram(logFile, command);
   }

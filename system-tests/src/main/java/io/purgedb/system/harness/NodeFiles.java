@@ -1,7 +1,9 @@
 package io.purgedb.system.harness;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.sun.security.auth.module.UnixSystem;
 import io.purgedb.node.NodeConfigFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -15,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
 
 /** The files of one node. The methods that modify them require that its process is stopped. */
 public final class NodeFiles {
@@ -27,6 +30,18 @@ public final class NodeFiles {
   /** Has the effect of a reboot, which clears shared memory. */
   public void deleteMarkers() {
     listMarkers().reversed().forEach(NodeFiles::deleteTree);
+  }
+
+  /**
+   * Deletes the markers of releases before 0.3.0, which are named by the path of a subdirectory of
+   * the data directory. Later releases ignore them.
+   */
+  public void deleteLegacyMarkers() {
+    Path userDirectory = Path.of("/dev/shm", "purgedb-" + new UnixSystem().getUid());
+    for (Path path : listTree(directory.resolve("data"))) {
+      UUID name = UUID.nameUUIDFromBytes(path.toString().getBytes(UTF_8));
+      deleteTree(userDirectory.resolve(name.toString()));
+    }
   }
 
   /** Has the effect of a replaced disk. The markers stay. */

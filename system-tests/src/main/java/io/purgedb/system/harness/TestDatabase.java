@@ -116,6 +116,11 @@ public final class TestDatabase {
     sendPurge(node, body);
   }
 
+  /** Removes from the model the documents that an erasure order has purged. */
+  public void recordErasure(List<TestDocument> documents) {
+    documents.forEach(document -> liveById.remove(document.id()));
+  }
+
   private void sendPurge(TestNode node, Map<String, Object> body) {
     node.sendUntilDefinite("POST", getPath("_purge"), body).expectStatus(201);
     liveById.keySet().removeAll(body.keySet());

@@ -52,10 +52,14 @@ abstract class ClusterScenario implements Callable<Integer> {
     return true;
   }
 
+  /** Runs before the first node starts. */
+  void prepareStart() {}
+
   abstract void runScenario(TestCluster cluster);
 
   @Override
   public final Integer call() throws IOException {
+    prepareStart();
     Path directory =
         Files.createTempDirectory(
             Files.createDirectories(parentDirectory.toAbsolutePath()), "purgedb-scenario-");

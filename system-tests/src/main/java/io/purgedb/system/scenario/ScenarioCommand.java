@@ -22,6 +22,7 @@ import picocli.CommandLine.ScopeType;
       LimitsScenario.class,
       HotDocumentScenario.class,
       TopologyScenario.class,
+      UpgradeScenario.class,
       RecordCommand.class,
       CheckCommand.class
     })
