@@ -7,34 +7,65 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
-/** The promises that a client history can contradict. */
+/**
+ * The promises that a client history can contradict. Each constant's comment describes a violation.
+ * A request without a verdict may take effect at any later time. An erasure order counts as a purge
+ * with {@code "*"} that ends at its first receipt with the state {@code saved}.
+ */
 public enum Promise {
+  /** A response with a purged revision, its ancestor, its body under a new revision or, after {@code "*"}, a descendant. */
   PURGED_REVISION_NEVER_RETURNS,
+  /** Such an edit that is acknowledged or later seen. */
   EDIT_OF_PURGED_REVISION_IS_REFUSED,
+  /** A removed revision that is sent again and does not get {@code forbidden}. */
   REPLAY_OF_PURGED_REVISION_IS_REFUSED,
+  /** A response without a saved revision or a descendant, which no purge or deletion explains. */
   SAVED_WRITE_IS_REFLECTED,
+  /** An ancestor of a saved revision as a leaf. */
   SUPERSEDED_REVISION_NEVER_RETURNS,
+  /** A read that goes back behind an earlier read. */
   READS_ARE_MONOTONIC,
+  /** The body of a write that got 4xx, or 503 with {@code Nothing was stored.}. */
   REFUSED_WRITE_IS_NOT_STORED,
+  /** A body or search hit that was not written for that id, parent and revision. */
   CONTENT_MATCHES_WRITE,
+  /** A saved update of a superseded revision, or a refused update of a leaf. */
   VERDICT_USES_CURRENT_STATE,
+  /** A race without a 5xx in which the number of 201s is not one. */
   ONE_CONCURRENT_UPDATE_IS_SAVED,
+  /** A download with wrong bytes, or 404 while its revision is a leaf. */
   ATTACHMENT_STAYS_WITH_LEAF,
+  /** A client at the head of the feed that has not seen a saved write. */
   CHANGE_FEED_SKIPS_NOTHING,
+  /** A batch without {@code has_more}, before the delivery of a purge that was saved since the registration. */
   PURGE_FEED_SKIPS_NOTHING,
+  /** A receipt whose state goes back, or is not {@code erased} 2 minutes after the load. */
   ERASURE_ORDER_COMPLETES,
+  /** A body in a node's files after its receipt said {@code erased}, or any superseded body after a selector order, unless an old disk restored it. {@code faults} searches them during each fault and at the end. */
   ERASED_BODY_IS_IN_NO_FILE,
+  /** A 200 for a user after the revocation of its right was acknowledged. */
   REVOKED_USER_IS_REFUSED,
+  /** A status below 500 for a document request, from a node that was removed or declared lost and still has its disk. */
   FENCED_NODE_GIVES_NO_VERDICT,
+  /** After {@code remaining: []}, any revision that shares a root with a named one. */
   PURGED_TREE_NEVER_RETURNS,
+  /** After a selector order is {@code erased}, a stored replicated revision that matches it, and whose parent was superseded before the order. */
   ERASED_CONTENT_IS_SUPPRESSED,
+  /** A verdict on a document while two of its copies are on empty mount points. */
   TWO_LOST_COPIES_REFUSE_SERVICE,
+  /** A verdict on a document, from a node on another node's directory. */
   FOREIGN_DIRECTORY_GIVES_NO_VERDICT,
+  /** {@code is_converged} while a node is stopped, cut off, unrecovered or on a wrong directory. */
   STATUS_MATCHES_STATE,
+  /** 200 from {@code /_up} of a node that is unrecovered or on a wrong directory. */
   HEALTH_MATCHES_STATE,
+  /** {@code is_safe} for a second node while one is stopped, cut off, unrecovered or on a wrong directory. */
   SAFE_TO_STOP_MATCHES_STATE,
+  /** An order that is submitted and {@code erased} while one node is in no quorum. */
   RECEIPT_MATCHES_STATE,
+  /** A 500 or another undocumented status; rows out of range, order or count. */
   RESPONSES_FOLLOW_API,
+  /** Final reads, listings, searches or counts that differ between nodes. */
   NODES_CONVERGE;
 
   /** Returns a description of each violation of this promise. */

@@ -34,23 +34,33 @@ final class ClusterFaultInjector {
     ISOLATE_THEN_KILL_PEER,
     EXPIRE_PEER,
     EXPIRE_INDEXES,
+    /** SIGKILL, and deletion of the markers. */
     REBOOT,
     REBOOT_ALL,
+    /** Updates and purges reach one node, which is killed. The others purge the parents of the updates, and save siblings of the purged revisions. */
     UNSAVED_CHANGES,
     /** The other nodes hedge their requests to the node, and then get two replies. */
     SLOW_NODE,
     /** Messages of the node and its peer arrive after the calls that sent them have timed out. */
     EXPIRED_DEADLINES,
+    /** Expensive requests go to a node that is paused half of the time. */
     OVERLOAD,
+    /** A node of the only quorum returns on an empty disk, and reaches only the lagging peer. */
     WIPE,
+    /** Like {@link #WIPE}, with an earlier copy of the disk. */
     ROLL_BACK,
+    /** The declared node starts on its old directory, and must exit once it reaches a peer. */
     DECLARE_LOST,
+    /** The node runs, so the declaration must get 409 until the node is isolated. */
     WRONG_DECLARE_LOST,
+    /** The node serves from a copy at another path, and then returns to the first path. */
     FORMER_DIRECTORY,
     SWAPPED_DIRECTORIES,
     COPIED_DIRECTORY,
+    /** The node recovers into an empty mount point, over which its disk is then mounted. */
     UNMOUNTED_DIRECTORY,
     TWO_UNMOUNTED_DIRECTORIES,
+    /** {@code cluster.nodes} lacks one peer or all. */
     STALE_CONFIGURATION;
 
     /** Holds for the constants from {@link #WIPE} on. */
