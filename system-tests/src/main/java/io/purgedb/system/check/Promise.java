@@ -13,7 +13,10 @@ import java.util.stream.Stream;
  * with {@code "*"} that ends at its first receipt with the state {@code saved}.
  */
 public enum Promise {
-  /** A response with a purged revision, its ancestor, its body under a new revision or, after {@code "*"}, a descendant. */
+  /**
+   * A response with a purged revision, its ancestor, its body under a new revision or, after {@code
+   * "*"}, a descendant.
+   */
   PURGED_REVISION_NEVER_RETURNS,
   /** Such an edit that is acknowledged or later seen. */
   EDIT_OF_PURGED_REVISION_IS_REFUSED,
@@ -37,19 +40,32 @@ public enum Promise {
   ATTACHMENT_STAYS_WITH_LEAF,
   /** A client at the head of the feed that has not seen a saved write. */
   CHANGE_FEED_SKIPS_NOTHING,
-  /** A batch without {@code has_more}, before the delivery of a purge that was saved since the registration. */
+  /**
+   * A batch without {@code has_more}, before the delivery of a purge that was saved since the
+   * registration.
+   */
   PURGE_FEED_SKIPS_NOTHING,
   /** A receipt whose state goes back, or is not {@code erased} 2 minutes after the load. */
   ERASURE_ORDER_COMPLETES,
-  /** A body in a node's files after its receipt said {@code erased}, or any superseded body after a selector order, unless an old disk restored it. {@code faults} searches them during each fault and at the end. */
+  /**
+   * A body in a node's files after its receipt said {@code erased}, or any superseded body after a
+   * selector order, unless an old disk restored it. {@code faults} searches them during each fault
+   * and at the end.
+   */
   ERASED_BODY_IS_IN_NO_FILE,
   /** A 200 for a user after the revocation of its right was acknowledged. */
   REVOKED_USER_IS_REFUSED,
-  /** A status below 500 for a document request, from a node that was removed or declared lost and still has its disk. */
+  /**
+   * A status below 500 for a document request, from a node that was removed or declared lost and
+   * still has its disk.
+   */
   FENCED_NODE_GIVES_NO_VERDICT,
   /** After {@code remaining: []}, any revision that shares a root with a named one. */
   PURGED_TREE_NEVER_RETURNS,
-  /** After a selector order is {@code erased}, a stored replicated revision that matches it, and whose parent was superseded before the order. */
+  /**
+   * After a selector order is {@code erased}, a stored replicated revision that matches it, and
+   * whose parent was superseded before the order.
+   */
   ERASED_CONTENT_IS_SUPPRESSED,
   /** A verdict on a document while two of its copies are on empty mount points. */
   TWO_LOST_COPIES_REFUSE_SERVICE,
@@ -59,7 +75,10 @@ public enum Promise {
   STATUS_MATCHES_STATE,
   /** 200 from {@code /_up} of a node that is unrecovered or on a wrong directory. */
   HEALTH_MATCHES_STATE,
-  /** {@code is_safe} for a second node while one is stopped, cut off, unrecovered or on a wrong directory. */
+  /**
+   * {@code is_safe} for a second node while one is stopped, cut off, unrecovered or on a wrong
+   * directory.
+   */
   SAFE_TO_STOP_MATCHES_STATE,
   /** An order that is submitted and {@code erased} while one node is in no quorum. */
   RECEIPT_MATCHES_STATE,

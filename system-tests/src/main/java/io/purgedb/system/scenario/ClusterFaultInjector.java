@@ -37,7 +37,10 @@ final class ClusterFaultInjector {
     /** SIGKILL, and deletion of the markers. */
     REBOOT,
     REBOOT_ALL,
-    /** Updates and purges reach one node, which is killed. The others purge the parents of the updates, and save siblings of the purged revisions. */
+    /**
+     * Updates and purges reach one node, which is killed. The others purge the parents of the
+     * updates, and save siblings of the purged revisions.
+     */
     UNSAVED_CHANGES,
     /** The other nodes hedge their requests to the node, and then get two replies. */
     SLOW_NODE,

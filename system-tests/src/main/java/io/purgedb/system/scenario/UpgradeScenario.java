@@ -82,7 +82,8 @@ final class UpgradeScenario extends ClusterScenario {
     List<String> receiptPaths =
         List.of(
             saveOrder(node, database, byIds, "ids", listIds(byIds.leaves())),
-            saveOrder(node, database, bySelector, "selector", Map.of("notes", Map.of("$in", terms))));
+            saveOrder(
+                node, database, bySelector, "selector", Map.of("notes", Map.of("$in", terms))));
     node.runCommand(0, "export-registry", database.getName(), registryFile);
     node.stopProcess();
     cluster.getNode(1).killProcess();
@@ -126,7 +127,8 @@ final class UpgradeScenario extends ClusterScenario {
     purgeGroup(node, database, afterUpgrade);
     assertDatabase(cluster, database);
     waitUntilIdsErased(cluster, database);
-    printProgress("Deleted the database, and restored it with the earlier release's registry export");
+    printProgress(
+        "Deleted the database, and restored it with the earlier release's registry export");
   }
 
   private static DocumentGroup createGroup(TestNode node, TestDatabase database, String idPrefix) {
