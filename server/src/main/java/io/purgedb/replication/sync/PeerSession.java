@@ -23,12 +23,19 @@ import org.jspecify.annotations.Nullable;
  */
 final class PeerSession {
   /**
-   * Under concurrent barriers, rounds start three average durations apart, within these bounds.
-   * Each round costs two messages, and a batch of every index that it changes.
+   * Under concurrent barriers, rounds start at an interval within these bounds. Each round costs
+   * two messages, and a batch of every index that it changes.
    */
-  private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+  private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   private static final long MAX_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+
+  /**
+   * A longer round has waited for busy loops, so a multiple of the excess passes before the next.
+   */
+  private static final long UNLOADED_DURATION_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+
+  private static final int PAUSE_FACTOR = 3;
 
   /** A round of few links is cheap, however long the network makes it, so it is repeated sooner. */
   private static final long MAX_PAUSE_NANOS_PER_LINK = TimeUnit.MILLISECONDS.toNanos(2);
@@ -168,7 +175,10 @@ final class PeerSession {
       startCatchUp.run();
     }
     long pauseNanos =
-        Math.min(2 * averageDurationNanos, roundLinks.size() * MAX_PAUSE_NANOS_PER_LINK);
+        Math.clamp(
+            PAUSE_FACTOR * (averageDurationNanos - UNLOADED_DURATION_NANOS),
+            0,
+            roundLinks.size() * MAX_PAUSE_NANOS_PER_LINK);
     long delayNanos =
         roundStartNanos
             + Math.clamp(averageDurationNanos + pauseNanos, MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS)
