@@ -34,7 +34,7 @@ public final class Json {
   }
 
   /** Applies the syntax rules and limits of {@link #parse}, without building a tree. */
-  public static void validate(byte[] bytes) {
+  public static void validateText(byte[] bytes) {
     int start = scanText(bytes);
     try (JsonParser parser = MAPPER.createParser(bytes, start, bytes.length - start)) {
       parser.nextToken();

@@ -24,10 +24,6 @@ final class RequestSlots {
     }
   }
 
-  int getUsedCount() {
-    return usedCount.get();
-  }
-
   void releaseSlot() {
     usedCount.decrementAndGet();
   }

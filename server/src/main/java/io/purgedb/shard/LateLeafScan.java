@@ -110,8 +110,7 @@ public final class LateLeafScan
 
     private boolean visitChange(long sequence, int ordinal) {
       lastSequence = sequence;
-      if ((copy.getFlags(ordinal) & (ShardStore.HAS_LEAVES | ShardStore.IS_LOCAL))
-          == ShardStore.HAS_LEAVES) {
+      if (!ChangeScan.isHidden(copy, ordinal)) {
         targets.add(new DocumentLoader.Target(copy, copy.getKey(ordinal)));
         targetSequences.add(sequence);
       }

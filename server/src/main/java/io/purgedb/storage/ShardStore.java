@@ -34,9 +34,6 @@ public interface ShardStore {
   /** Flag: the document has purge covers. */
   int HAS_COVERS = 8;
 
-  /** Flag: the document has more than one leaf. Records of formats 1 and 2 lack it. */
-  int HAS_SEVERAL_LEAVES = 16;
-
   /** The result of {@link #getDigest(DocumentKey)} if only {@link #load} can find the state. */
   long UNKNOWN_DIGEST = -1;
 

@@ -35,7 +35,7 @@ final class KeyList extends AbstractList<byte[]> implements RandomAccess {
     }
     byte[] json = text.getBytes(StandardCharsets.UTF_8);
     try {
-      Json.validate(json);
+      Json.validateText(json);
     } catch (DatabaseException _) {
       throw Parameters.createError("keys", "a JSON value");
     }

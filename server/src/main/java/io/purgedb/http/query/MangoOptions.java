@@ -38,7 +38,7 @@ record MangoOptions(JsonNode object) {
       return null;
     }
     if (!fields.isArray() || !fields.valueStream().allMatch(JsonNode::isString)) {
-      throw MangoOptions.createError("invalid_fields", "fields", "an array of field paths");
+      throw createError("invalid_fields", "fields", "an array of field paths");
     }
     return fields.isEmpty()
         ? null

@@ -30,7 +30,7 @@ final class QueryParameters {
     }
     request.requireJsonContentType();
     byte[] body = request.getBody();
-    Json.validate(body);
+    Json.validateText(body);
     JsonScanner scanner = new JsonScanner(body);
     if (scanner.peekByte() != '{') {
       throw DatabaseException.createBadRequest("Request body must be a JSON object");

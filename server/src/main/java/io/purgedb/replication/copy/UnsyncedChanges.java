@@ -50,7 +50,6 @@ public final class UnsyncedChanges {
   }
 
   public SyncedState getSyncedState() {
-
     Change first = changes.peek();
     if (first == null) {
       return new SyncedState(

@@ -83,7 +83,6 @@ final class CommitQueue {
   }
 
   private void commitGroups() {
-
     do {
       List<Entry> group = new ArrayList<>();
       try {
@@ -103,7 +102,6 @@ final class CommitQueue {
       startedCount = group.size();
       startWriteBacks(group);
       awaitFlushTime();
-
     } finally {
       takeArrivals(group, /* closesGroup= */ true);
     }

@@ -57,7 +57,6 @@ final class LogSegmentBuilder {
         endBytes -= (FileHeader.SIZE_BYTES + endBytes) % LogSegment.ZEROS_PER_WRITE_BYTES;
       }
       segment.writeZeros(basePosition + filledBytes, basePosition + endBytes);
-
       filledBytes = endBytes;
       if (filledBytes < capacityBytes) {
         return null;

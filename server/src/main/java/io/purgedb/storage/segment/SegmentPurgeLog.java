@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The purge log and checkpoints of a {@link SegmentShard}. */
 final class SegmentPurgeLog extends ErasablePurgeLog {
-
   private final SegmentStore store;
   private final SegmentShard shard;
 

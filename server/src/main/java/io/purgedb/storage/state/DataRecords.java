@@ -304,7 +304,6 @@ public final class DataRecords {
     return (winner == null ? 0 : ShardStore.HAS_LEAVES)
         | (winner != null && winner.isDeleted() ? ShardStore.IS_DELETED : 0)
         | (document.isLocal() ? ShardStore.IS_LOCAL : 0)
-        | (document.leaves().size() > 1 ? ShardStore.HAS_SEVERAL_LEAVES : 0)
         | (document.covers().isEmpty() ? 0 : ShardStore.HAS_COVERS);
   }
 
