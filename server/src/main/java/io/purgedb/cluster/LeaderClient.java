@@ -40,8 +40,7 @@ final class LeaderClient {
             ? rpc.call(voterId, method, request, ATTEMPT_TIMEOUT_NANOS).copy()
             : CompletableFuture.failedFuture(createNoMajorityError());
     if (voterId == rpc.getLocalNodeId()) {
-      loop.schedule(
-          ATTEMPT_TIMEOUT_NANOS, () -> call.completeExceptionally(createNoMajorityError()));
+      scheduleTimeout(call, ATTEMPT_TIMEOUT_NANOS);
     }
     return call.whenComplete(
         (_, failure) -> {
@@ -54,9 +53,16 @@ final class LeaderClient {
   /** Repeats {@code attempt} until it succeeds, or fails with status 503 after the timeout. */
   <R> CompletableFuture<R> retryUntilTimeout(Supplier<CompletableFuture<R>> attempt) {
     CompletableFuture<R> result = new CompletableFuture<>();
-    loop.schedule(TOTAL_TIMEOUT_NANOS, () -> result.completeExceptionally(createNoMajorityError()));
+    scheduleTimeout(result, TOTAL_TIMEOUT_NANOS);
     runAttempt(attempt, result);
     return result;
+  }
+
+  /** The timer drops a completed {@code future}, whose result is a whole copy of the metadata. */
+  private void scheduleTimeout(CompletableFuture<?> future, long timeoutNanos) {
+    CompletableFuture<Void> timeout = loop.delay(timeoutNanos);
+    timeout.thenRun(() -> future.completeExceptionally(createNoMajorityError()));
+    future.thenRun(() -> timeout.cancel(false));
   }
 
   private <R> void runAttempt(Supplier<CompletableFuture<R>> attempt, CompletableFuture<R> result) {

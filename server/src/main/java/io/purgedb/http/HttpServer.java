@@ -73,6 +73,8 @@ public final class HttpServer implements AutoCloseable {
   /** By the index of the loop. */
   private final List<LoadShedder> shedders;
 
+  private final List<ReadStartQueue> readStartQueues;
+
   private final @Nullable SslContext tls;
   private final Set<Channel> connections = ConcurrentHashMap.newKeySet();
   private final ChannelFuture binding;
@@ -95,6 +97,7 @@ public final class HttpServer implements AutoCloseable {
       @Nullable SslContext tls,
       HttpLimits limits) {
     this.loops = loops;
+    this.readStartQueues = loops.stream().map(ReadStartQueue::new).toList();
     this.overflowLoops = overflowLoops;
     this.tls = tls;
     this.authorizer = authorizer;
@@ -194,6 +197,7 @@ public final class HttpServer implements AutoCloseable {
     socket
         .config()
         .setKeepAlive(true)
+        .setAutoRead(false)
         .setRecvByteBufAllocator(
             new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES));
     socket.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_SOCKET_BYTES);
@@ -213,7 +217,8 @@ public final class HttpServer implements AutoCloseable {
     if (tls != null) {
       socket.pipeline().addFirst(tls.newHandler(socket.alloc()));
     }
-    loop.getNettyLoop().register(socket);
+    ReadStartQueue readStartQueue = readStartQueues.get(nextLoopIndex);
+    loop.getNettyLoop().register(socket).addListener(_ -> readStartQueue.addChannel(socket));
     connections.add(socket);
     socket.closeFuture().addListener(_ -> connections.remove(socket));
   }
