@@ -1,6 +1,6 @@
 'use strict';
 
-// Prints the latency of the replication endpoints. Run it with `bin/conformance benchmark`.
+// Prints the latency of single requests. Run it with `bin/conformance benchmark`.
 
 const assert = require('node:assert/strict');
 const { test } = require('node:test');
@@ -50,6 +50,10 @@ async function measureRequests(database) {
     ['_changes, selector, 10 rows', 3, 'POST', '/_changes?filter=_selector&limit=10', { selector: { group: 7 } }],
     ['_changes, selector, all documents', 1, 'POST', '/_changes?filter=_selector', { selector: { group: 7 } }],
   ];
+  await printMedians(database, requests);
+}
+
+async function printMedians(database, requests) {
   for (const [name, runCount, ...request] of requests) {
     await printMedian(name, runCount, async () => {
       const response = await database.openRequest(...request);
@@ -72,6 +76,42 @@ async function measureWakeup(database, feedCount) {
   console.log(`a write reaches ${feedCount} idle feeds: ${(performance.now() - start).toFixed(0)} ms`);
 }
 
+/** Returns about `sizeBytes` of words with Zipfian frequencies. */
+function createText(sizeBytes) {
+  return Array.from({ length: sizeBytes / 8 }, () => `word${Math.floor(100000 ** Math.random())}`).join(' ');
+}
+
+async function measureIndexedDatabase(database, documentCount) {
+  const texts = Array.from({ length: 10007 }, () => createText(1500));
+  let nextIndex = 0;
+  const createDocument = () => ({ _id: `patient${++nextIndex}`, code: `code${nextIndex}`, type: 'patient', notes: texts[nextIndex % texts.length] });
+  const saveBatch = (length) => database.fetchJson('POST', '/_bulk_docs', { docs: Array.from({ length }, createDocument) });
+  await printMedian('_bulk_docs of 1000, before the index', documentCount / 2000, () => saveBatch(1000));
+  const searchPath = '/_design/search/_nouveau/text?limit=10&q=';
+  const start = performance.now();
+  await database.fetchJson('PUT', '/_design/search', { nouveau: { text: { fields: ['*'] } } });
+  let response;
+  do {
+    response = await database.sendRequest('GET', `${searchPath}code7`);
+  } while (response.status === 503);
+  assert.equal(response.json.hits.length, 1);
+  console.log(`index build: ${(performance.now() - start).toFixed(0)} ms`);
+  await printMedian('_bulk_docs of 100, indexed', 30, () => saveBatch(100));
+  await printMedians(database, [
+    ['search, one match', 300, 'GET', `${searchPath}code7`],
+    ['search, all match', 300, 'GET', `${searchPath}patient`],
+    ['_all_docs, 100 rows', 100, 'GET', '/_all_docs?limit=100'],
+    ['_all_docs, all rows', 1, 'GET', '/_all_docs'],
+    ['_changes, 100 rows', 100, 'GET', '/_changes?limit=100'],
+    ['_changes, all rows', 1, 'GET', '/_changes'],
+  ]);
+  for (const sizeBytes of [1500, 100000, 1000000]) {
+    const body = { notes: createText(sizeBytes) };
+    await printMedian(`PUT of ${sizeBytes} B`, 30, () => database.fetchJson('PUT', `/sized${++nextIndex}`, body));
+    await printMedians(database, [[`GET of ${sizeBytes} B`, 100, 'GET', `/sized${nextIndex}`]]);
+  }
+}
+
 test('benchmark: PurgeDB', async (context) => {
   const database = await createDatabase(context, process.env.COUCH_URL);
   await measureRequests(database);
@@ -82,3 +122,9 @@ test('benchmark: PurgeDB', async (context) => {
 test('benchmark: CouchDB, one copy', { skip: !process.env.REFERENCE_COUCHDB_URL }, async (context) => {
   await measureRequests(await createDatabase(context, process.env.REFERENCE_COUCHDB_URL));
 });
+
+for (const documentCount of [50000, 500000]) {
+  test(`benchmark: ${documentCount} indexed documents`, async (context) => {
+    await measureIndexedDatabase(await createDatabase(context, process.env.COUCH_URL), documentCount);
+  });
+}
