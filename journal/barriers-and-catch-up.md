@@ -30,6 +30,18 @@ peer and sets the hedge delay.
 
 The two changes were not measured apart. Because of the CPU, the multiple is now three; that was not measured at this load.
 
+Later the pause was switched within one run of 8 s steps at 24,700 requests/s, 40% of the capacity. Two of the six steps had a stalled disk and are left out.
+
+| Rounds start | Median search | CPU per request |
+|---|--:|--:|
+| Three durations apart, at least 4 ms | 12.2 ms | 183 us |
+| 1.5 durations apart, at least 2 ms | 9.4 ms | 177 us |
+| Without a pause | 8.9 and 8.7 ms | 174 and 171 us |
+
+So the pause saves no measurable CPU at this load. It is now three times what a round takes beyond 3 ms, which keeps it on saturated loops. With that rule
+three steps at 27,000 requests/s had medians of 9.6, 8.6 and 8.8 ms, against 11.8 ms in a run before it. A long network delay looks like load, so the pause is also
+at most 2 ms for each shard of the round. By calculation that takes 10 ms off a search on 60 nodes, and adds 0.15 messages per request there; it was not measured.
+
 Each response also carries the source's sync delay. A node fails `/_up` while its own has been over 100 ms, and 8 times
 that of every peer, for 2 s. An absolute limit would remove all nodes at once when a shared disk is slow.
 

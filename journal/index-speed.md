@@ -148,6 +148,45 @@ the copies' write path would have slowed single writes too.
 - Tasks of 64 documents took 1 to 2 ms about 20 times a second per node, and 2 to 5 ms about once in
   two seconds. They now have 32; this was not measured again.
 
+## Third pass
+
+The goal was again to halve the share. **It is missed: the profile shows a gain of about 0.7 of 12.3 points, outside flushes and merges.**
+
+Three nodes with two workers each on ten cores, 1M documents, closed loop, one node profiled for 46 s, one run per side. The host was busy.
+Shares are of that node's CPU without the compiler. The second build also has changes outside the indexes.
+
+| Part | Before | After | After, us per indexed document |
+|---|--:|--:|--:|
+| Flushes and merges | 5.6% | 5.9% | 3.8 for a flush, 3.7 for each merge (microbenchmark) |
+| Inserting | 3.5% | 3.0% | 5.9 |
+| Tokenizing | 1.5% | 1.5% | 2.9 |
+| Scanning and loading changes | 1.5% | 1.5% | 2.9 |
+| Feeders and waits | 1.8% | 1.5% | |
+| Searching and loading hits | 1.8% | 1.9% | |
+| Routing, barrier waiters and the change feed | 2.2% | 2.1% | |
+
+In both windows every text index merged what the load had left. From the last column, the long-run share of the first row is about 4%.
+
+| Change | Gain by itself |
+|---|---|
+| A slot holds the field hash instead of a number, so the insertion loops have no call; one probe is prefetched instead of three | Microbenchmark, two pairs: 7.8 and 5.9 to 3.7 and 4.7 us. Words of 17 to 20 bytes now take one more miss, 0.25% |
+| The tokenizer finds the separators of 64 bytes at once, and keeps folded two-byte letters on its fast path | Microbenchmark: 3.8 and 3.3 to 2.5 us. The profile does not show it |
+| The searches of one barrier share their wait for the index; queued batches run in a row | Together 0.3% |
+| Stems enter the Bloom filter in groups | 3 to 5% of a flush or merge, after the table above |
+| A new index skips the early erasure pass, which is for purges of unknown age | Saves one rewrite in its first six minutes, and nothing later. Not measured |
+| A merge takes all waiting segments of similar size | Not measured |
+| One scan loads the hits of all shards; changes are listed before they are classified | None in the profile |
+
+Failures and wrong guesses:
+
+- **Deferral coalesces less than assumed.** A node indexes 86% of the written documents, and a copy without searches about two thirds.
+  A document has one write in flight, which flattens the key distribution. Deferring 60 s would save an estimated 1.8% of all CPU, at the known cost to failovers.
+- Sorting postings by their leading bits in two passes, with an insertion pass for ties, gained nothing. Decoding bitmaps four bits at a time was 4% slower.
+- Independent random reads cost about 10 ns each with or without huge pages, so a native word table was not built.
+
+The profile is flat: no method has over 1%. The remaining designs each save about 1% of all CPU by estimate: concatenating merges,
+buffers of 170,000 documents, and unsearchable buffers of term numbers for the copies without searches. [Searches on large indexes](search-at-scale.md) gained more.
+
 ## Not done
 
 - **Searching pending documents directly**, so that first copies could coalesce updates too. Each
@@ -157,7 +196,6 @@ the copies' write path would have slowed single writes too.
   documents and multiply the key ranges that a search visits.
 - **Postings keyed by a 64-bit hash.** A collision would be a wrong hit, and prefixes would need a
   second, erasable dictionary. With large buffers the dictionary is a small part of the cost.
-- **Skip lists.** The candidates of a conjunction grow with the database as its posting lists do.
 - **A shared id index.** It costs little under writes, but `_all_docs` would scan once per worker.
 
 ## Kept from the first engine
