@@ -123,12 +123,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     targetLoop = overflowLoop;
   }
 
-  /** Runs or queues the first step of a request. One that is never shed passes the waiting ones. */
+  /** Runs or queues the first step of a request. A write waits on its shard's worker instead. */
   void startRequest(Route route, Runnable task) {
     WorkClass workClass = route.workClass();
     if (workClass.runsOnArrival()) {
       runOnLoop(workClass, task);
-    } else if (!route.isSheddable()) {
+    } else if (workClass == WorkClass.WRITE) {
       execute(workClass, task);
     } else {
       loop.executeRequest(workClass, () -> runOrClose(task));

@@ -1,5 +1,6 @@
 package io.purgedb.transport;
 
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,14 +16,18 @@ public record Method<Q, R>(
     int id,
     Codec<Q> requestCodec,
     Codec<R> responseCodec,
-    boolean isSheddable,
+    Predicate<Q> isSheddable,
     @Nullable WorkerRouting<Q, R> routing) {
   public Method(int id, Codec<Q> requestCodec, Codec<R> responseCodec) {
-    this(id, requestCodec, responseCodec, false, null);
+    this(id, requestCodec, responseCodec, _ -> false, null);
   }
 
   public Method<Q, R> asSheddable() {
-    return new Method<>(id, requestCodec, responseCodec, true, routing);
+    return asSheddableIf(_ -> true);
+  }
+
+  public Method<Q, R> asSheddableIf(Predicate<Q> condition) {
+    return new Method<>(id, requestCodec, responseCodec, condition, routing);
   }
 
   public Method<Q, R> withRouting(WorkerRouting<Q, R> newRouting) {

@@ -293,7 +293,7 @@ public final class Rpc implements Network.Listener {
                 relay.createHandler(
                     local.method(), getCallerIndex(call.callId()), callerWorkerCount));
     Q request = registration.method().requestCodec().reader().apply(message);
-    if (!registration.method().isSheddable() || workClass.runsOnArrival()) {
+    if (!registration.method().isSheddable().test(request) || workClass.runsOnArrival()) {
       dispatchTask(workClass, () -> runHandler(registration, call, request));
     } else if (loop.isOverloaded(workClass)) {
       shedRequest(call);

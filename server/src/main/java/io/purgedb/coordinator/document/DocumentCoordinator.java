@@ -6,11 +6,13 @@ import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
+import io.purgedb.model.HiddenIds;
 import io.purgedb.model.Partition;
 import io.purgedb.model.ShardId;
 import io.purgedb.replication.Replication;
 import io.purgedb.replication.copy.QuorumContext;
 import io.purgedb.replication.copy.ReplicaSet;
+import io.purgedb.replication.quorum.EditProtocol;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +25,7 @@ import java.util.function.Supplier;
 /** Runs each document request on the worker that owns its shard. */
 public final class DocumentCoordinator implements DocumentService, ChunkService {
   private final List<Replication> workers;
+  private final List<ReplicaSetLimits> limitsByWorkerIndex;
   private final WriteRouting routing;
   private final Map<Long, AtomicInteger> fenceNumbersByDatabaseId = new ConcurrentHashMap<>();
 
@@ -30,14 +33,20 @@ public final class DocumentCoordinator implements DocumentService, ChunkService 
   public DocumentCoordinator(List<Replication> workers, WriteRouting routing) {
     this.workers = List.copyOf(workers);
     this.routing = routing;
+    ConcurrentHashMap<Long, AtomicInteger> inFlightCounts = new ConcurrentHashMap<>();
+    limitsByWorkerIndex =
+        workers.stream()
+            .map(worker -> new ReplicaSetLimits(worker.getContext().loop(), inFlightCounts))
+            .toList();
   }
 
   @Override
   public CompletableFuture<Document> read(
       DatabaseInfo database, byte[] id, boolean needsFullHistory) {
     DocumentKey key = database.computeKey(id);
-    return runOnWorker(
+    return runRequest(
         database.getShard(key),
+        !HiddenIds.isHidden(id),
         (worker, replicaSet) -> worker.read(replicaSet, key, id, needsFullHistory));
   }
 
@@ -72,10 +81,25 @@ public final class DocumentCoordinator implements DocumentService, ChunkService 
           new DatabaseException(400, "illegal_docid", "Doc id must be of form partition:id"));
     }
     DocumentKey key = database.computeKey(edit.id());
-    return runOnWorker(
+    return runRequest(
         database.getShard(key),
+        EditProtocol.isSheddable(edit),
         (worker, replicaSet) ->
             new EditForwarding(worker.getContext(), replicaSet, routing, key, edit, fence).start());
+  }
+
+  private <T> CompletableFuture<T> runRequest(
+      ShardId shard,
+      boolean isSheddable,
+      BiFunction<Replication, ReplicaSet, CompletableFuture<T>> operation) {
+    if (!isSheddable) {
+      return runOnWorker(shard, operation);
+    }
+    ReplicaSetLimits limits = limitsByWorkerIndex.get(shard.getWorkerIndex(workers.size()));
+    return runOnWorker(
+        shard,
+        (worker, replicaSet) ->
+            limits.runRequest(replicaSet, () -> operation.apply(worker, replicaSet)));
   }
 
   @Override

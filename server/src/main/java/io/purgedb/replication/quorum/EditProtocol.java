@@ -13,6 +13,7 @@ import io.purgedb.model.Edit;
 import io.purgedb.model.EditCodec;
 import io.purgedb.model.EditResult;
 import io.purgedb.model.Encoding;
+import io.purgedb.model.HiddenIds;
 import io.purgedb.model.ShardId;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
@@ -60,10 +61,16 @@ public final class EditProtocol {
               3,
               new Codec<>(EditProtocol::writeRequest, EditProtocol::readRequest),
               new Codec<>(EditProtocol::writeResponse, EditProtocol::readResponse))
-          .asSheddable()
+          .asSheddableIf(request -> isSheddable(request.edit()))
           .withRouting(WorkerRouting.toOwner(Request::shard));
 
   private EditProtocol() {}
+
+  /** Returns false for purges, and for internal records such as those of erasure orders. */
+  public static boolean isSheddable(Edit edit) {
+    return (edit instanceof Edit.Update || edit instanceof Edit.Replicate)
+        && !HiddenIds.isHidden(edit.id());
+  }
 
   private static void writeRequest(ByteBuf buffer, Request request) {
     writeShard(buffer, request.shard());
