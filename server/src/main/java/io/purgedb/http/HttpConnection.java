@@ -44,36 +44,35 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private final HttpServer server;
   private final SocketChannel channel;
-  private final EpollEventLoop workerLoop;
-  private final EpollEventLoop overflowLoop;
+  private final HttpLoops loops;
   private final Queue<Object> inbound = new ArrayDeque<>(4);
 
   /** Changes to {@link #targetLoop} between two exchanges. */
   private volatile EpollEventLoop loop;
 
   private EpollEventLoop targetLoop;
+
+  /** The loop that the requests since the last idle check required, and so the next target. */
+  private EpollEventLoop requiredLoop;
+
   private @Nullable Client client;
   private @Nullable Exchange exchange;
   private @Nullable Future<?> idleTimer;
+  private int seenRefusalCount;
   private int idleCheckCount;
   private int pendingWriteCount;
   private long progressCount;
   private boolean isProcessing;
   private boolean isMoving;
   private boolean isClosing;
-  private boolean hasShedSinceIdleCheck;
 
-  HttpConnection(
-      HttpServer server,
-      SocketChannel channel,
-      EpollEventLoop workerLoop,
-      EpollEventLoop overflowLoop,
-      LoadShedder shedder) {
+  HttpConnection(HttpServer server, SocketChannel channel, HttpLoops loops, LoadShedder shedder) {
     this.shedder = shedder;
-    this.workerLoop = workerLoop;
-    this.overflowLoop = overflowLoop;
-    loop = workerLoop;
-    targetLoop = workerLoop;
+    this.loops = loops;
+    seenRefusalCount = shedder.refusalCount.get();
+    loop = loops.worker();
+    targetLoop = loop;
+    requiredLoop = loop;
     this.server = server;
     this.channel = channel;
   }
@@ -117,10 +116,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     loop.execute(workClass, () -> runOnLoop(workClass, task));
   }
 
-  /** Selects the overflow loop, until a period of the idle check passes without another call. */
   void recordShedRequest() {
-    hasShedSinceIdleCheck = true;
-    targetLoop = overflowLoop;
+    shedder.refusalCount.incrementAndGet();
+    requireLoop(loops.refusal());
+  }
+
+  /** Selects {@code other} until a period of the idle check passes without another call. */
+  private void requireLoop(EpollEventLoop other) {
+    requiredLoop = requiredLoop == loops.refusal() ? requiredLoop : other;
+    targetLoop = targetLoop == loops.refusal() ? targetLoop : other;
   }
 
   /** Runs or queues the first step of a request. A write waits on its shard's worker instead. */
@@ -200,6 +204,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (exchange != null && exchange.isComplete()) {
       // An idle connection must not retain the bodies of its last request.
       exchange = null;
+      if (shedder.refusalCount.get() != seenRefusalCount) {
+        seenRefusalCount = shedder.refusalCount.get();
+        requireLoop(loops.overflow());
+      }
     }
     if (channel.config().isAutoRead() != inbound.isEmpty()) {
       channel.config().setAutoRead(inbound.isEmpty());
@@ -330,8 +338,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void checkIdleTimeout() {
-    targetLoop = hasShedSinceIdleCheck ? overflowLoop : workerLoop;
-    hasShedSinceIdleCheck = false;
+    targetLoop = requiredLoop;
+    requiredLoop = loops.worker();
     if (!isWaitingForClient()) {
       recordProgress();
     } else if (++idleCheckCount > IDLE_CHECKS_PER_TIMEOUT) {

@@ -32,11 +32,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Accepts HTTP connections and assigns them to the workers' event loops in rotation. Each of these
- * has an overflow loop, which serves its connections while their requests are shed. So the system
- * calls of refusals take no time from admitted work. See journal/admission.md.
- */
+/** Accepts HTTP connections and assigns them to the workers' {@link HttpLoops} in rotation. */
 public final class HttpServer implements AutoCloseable {
   /** The request line can hold a change token, which grows with the number of shards. */
   private static final int MAX_REQUEST_LINE_BYTES = 64 << 10;
@@ -67,10 +63,9 @@ public final class HttpServer implements AutoCloseable {
   /** Runs the handlers of large bodies. The memory budget bounds its queue. */
   final ExecutorService backgroundExecutor;
 
-  private final List<EpollEventLoop> loops;
-  private final List<EpollEventLoop> overflowLoops;
+  private final List<HttpLoops> loops;
 
-  /** By the index of the loop. */
+  /** By the index of the worker. */
   private final List<LoadShedder> shedders;
 
   private final List<ReadStartQueue> readStartQueues;
@@ -91,14 +86,12 @@ public final class HttpServer implements AutoCloseable {
 
   private HttpServer(
       InetSocketAddress address,
-      List<EpollEventLoop> loops,
-      List<EpollEventLoop> overflowLoops,
+      List<HttpLoops> loops,
       Authorizer authorizer,
       @Nullable SslContext tls,
       HttpLimits limits) {
     this.loops = loops;
-    this.readStartQueues = loops.stream().map(ReadStartQueue::new).toList();
-    this.overflowLoops = overflowLoops;
+    this.readStartQueues = loops.stream().map(HttpLoops::worker).map(ReadStartQueue::new).toList();
     this.tls = tls;
     this.authorizer = authorizer;
     this.limits = limits;
@@ -112,8 +105,7 @@ public final class HttpServer implements AutoCloseable {
             .toList();
     List<AtomicInteger> inFlightCounts =
         Arrays.stream(WorkClass.values()).map(_ -> new AtomicInteger()).toList();
-    shedders =
-        loops.stream().map(loop -> new LoadShedder(inFlightCounts, loop.getNanos())).toList();
+    shedders = loops.stream().map(_ -> new LoadShedder(inFlightCounts, System.nanoTime())).toList();
     backgroundExecutor =
         Executors.newFixedThreadPool(loops.size(), new DefaultThreadFactory("http-body", true));
     binding =
@@ -133,22 +125,18 @@ public final class HttpServer implements AutoCloseable {
             .bind(address);
   }
 
-  /**
-   * Binds {@code address}, and takes ownership of {@code overflowLoops}, one for each of {@code
-   * loops}. Blocks, so call it outside the loops.
-   */
+  /** Binds {@code address}. Blocks, so call it outside {@code loops}. */
   public static HttpServer start(
       InetSocketAddress address,
-      List<EpollEventLoop> loops,
-      List<EpollEventLoop> overflowLoops,
+      List<HttpLoops> loops,
       Authorizer authorizer,
       @Nullable SslContext tls,
       HttpLimits limits)
       throws IOException {
-    HttpServer server = new HttpServer(address, loops, overflowLoops, authorizer, tls, limits);
+    HttpServer server = new HttpServer(address, loops, authorizer, tls, limits);
     if (!server.binding.awaitUninterruptibly().isSuccess()) {
       server.acceptor.shutdownGracefully(0, 0, TimeUnit.SECONDS);
-      overflowLoops.forEach(EpollEventLoop::close);
+      loops.forEach(HttpLoops::closeOwnLoops);
       Throwable cause = server.binding.cause();
       throw new IOException(
           "cannot listen for HTTP on %s:%d: %s"
@@ -185,7 +173,7 @@ public final class HttpServer implements AutoCloseable {
     for (Channel connection : connections) {
       connection.close().awaitUninterruptibly();
     }
-    overflowLoops.forEach(EpollEventLoop::close);
+    loops.forEach(HttpLoops::closeOwnLoops);
     backgroundExecutor.shutdown();
   }
 
@@ -202,7 +190,7 @@ public final class HttpServer implements AutoCloseable {
             new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES));
     socket.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_SOCKET_BYTES);
     nextLoopIndex = (nextLoopIndex + 1) % loops.size();
-    EpollEventLoop loop = loops.get(nextLoopIndex);
+    EpollEventLoop loop = loops.get(nextLoopIndex).worker();
     HttpDecoderConfig decoderConfig =
         new HttpDecoderConfig()
             .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
@@ -213,7 +201,7 @@ public final class HttpServer implements AutoCloseable {
         .addLast(
             new HttpRequestDecoder(decoderConfig),
             new HttpConnection(
-                this, socket, loop, overflowLoops.get(nextLoopIndex), shedders.get(nextLoopIndex)));
+                this, socket, loops.get(nextLoopIndex), shedders.get(nextLoopIndex)));
     if (tls != null) {
       socket.pipeline().addFirst(tls.newHandler(socket.alloc()));
     }

@@ -12,6 +12,9 @@ final class LoadShedder {
   /** The requests of a class that a node still runs at a time while a higher class is shed. */
   static final int RESERVED_REQUEST_COUNT = 8;
 
+  /** Changes with each refusal. */
+  final AtomicInteger refusalCount = new AtomicInteger();
+
   /** By the index of the work class. */
   private final List<ConcurrencyLimit> limits;
 

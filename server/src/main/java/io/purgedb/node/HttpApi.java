@@ -16,6 +16,7 @@ import io.purgedb.http.AuditLog;
 import io.purgedb.http.Authorizer;
 import io.purgedb.http.DatabaseRoutes;
 import io.purgedb.http.HttpLimits;
+import io.purgedb.http.HttpLoops;
 import io.purgedb.http.HttpServer;
 import io.purgedb.http.RouteTable;
 import io.purgedb.http.ServerRoutes;
@@ -50,7 +51,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Wires the coordinators and the HTTP routes on top of a node's workers. */
@@ -111,21 +111,19 @@ final class HttpApi {
     new SecurityRoutes(metadata, documents, authenticator).addTo(routes);
     StatusPageRoutes.addTo(routes);
     AuditLog.attachTo(routes);
-    List<EpollEventLoop> overflowLoops =
-        loops.stream()
-            .map(loop -> new EpollEventLoop("http-overflow", loop::halt, loop.getMemoryBudget()))
-            .toList();
+    boolean hasSpareCores = Runtime.getRuntime().availableProcessors() >= 2 * loops.size();
+    List<HttpLoops> httpLoops =
+        loops.stream().map(loop -> HttpLoops.create(loop, hasSpareCores)).toList();
     new MetricsRoute(
             admin,
             machineMetrics,
             erasures,
-            Stream.concat(loops.stream(), overflowLoops.stream()).toList(),
+            httpLoops.stream().flatMap(HttpLoops::streamLoops).toList(),
             workers.stream().map(worker -> worker.getParts().rpc()).toList())
         .addTo(routes);
     return HttpServer.start(
         address,
-        loops,
-        overflowLoops,
+        httpLoops,
         new Authorizer(
             routes, authenticator, metadata, Set.copyOf(config.security().corsOrigins())),
         tls,

@@ -27,14 +27,16 @@ final class HttpOverloadTest {
   private final AtomicInteger refusalCount = new AtomicInteger();
 
   @Test
-  void shedsWritesThatWaitForAPeerAndServesTheirConnectionsOnTheOverflowLoop() throws Exception {
+  void shedsWritesThatWaitForAPeerAndMovesConnectionsOffTheWorker() throws Exception {
     try (TestServer server = startServer()) {
       List<TestConnection> clients = new ArrayList<>();
       while (refusalCount.get() < 10) {
-        clients.add(server.connect());
-        clients.getLast().writeText(formatHead("GET", "/write") + formatHead("GET", "/thread"));
-        Thread.sleep(5);
+        clients.add(sendWrite(server));
       }
+      TestConnection reader = server.connect();
+      do {
+        clients.add(sendWrite(server));
+      } while (!readThreadName(reader).startsWith("http-overflow"));
       peerResponse.complete(null);
 
       List<TestConnection> refusedClients = new ArrayList<>();
@@ -42,21 +44,32 @@ final class HttpOverloadTest {
         Reply reply = client.readReply();
         String threadName = client.readReply().getString("name");
         if (reply.status() == 201) {
-          assertThat(threadName).startsWith("http-test");
+          assertThat(threadName).doesNotStartWith("http-refusal");
         } else {
           assertThat(reply.getError()).isEqualTo("503 service_unavailable");
           assertThat(reply.headers()).containsKey("Retry-After");
-          assertThat(threadName).startsWith("http-overflow");
+          assertThat(threadName).startsWith("http-refusal");
           refusedClients.add(client);
         }
       }
       assertThat(refusedClients).hasSizeGreaterThanOrEqualTo(10);
       TestConnection client = refusedClients.getLast();
-      while (!client.sendRequest("GET", "/thread").getString("name").startsWith("http-test")) {
+      while (!readThreadName(client).startsWith("http-test")) {
         Thread.sleep(50);
       }
       assertThat(client.sendRequest("GET", "/write").status()).isEqualTo(201);
     }
+  }
+
+  private static TestConnection sendWrite(TestServer server) throws Exception {
+    TestConnection client = server.connect();
+    client.writeText(formatHead("GET", "/write") + formatHead("GET", "/thread"));
+    Thread.sleep(5);
+    return client;
+  }
+
+  private static String readThreadName(TestConnection client) throws IOException {
+    return client.sendRequest("GET", "/thread").getString("name");
   }
 
   private TestServer startServer() throws IOException {

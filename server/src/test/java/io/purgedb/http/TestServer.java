@@ -43,8 +43,7 @@ public final class TestServer implements AutoCloseable {
     server =
         HttpServer.start(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-            List.of(loop),
-            List.of(new EpollEventLoop("http-overflow", Throwable::printStackTrace, memoryBudget)),
+            List.of(HttpLoops.create(loop, true)),
             new Authorizer(routes, authenticator, metadata, Set.of()),
             null,
             limits);
