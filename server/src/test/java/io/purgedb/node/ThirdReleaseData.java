@@ -71,15 +71,19 @@ final class ThirdReleaseData {
     suppressed.storeLeaf("matched", "a", ",'patient':'p1'", 201);
     suppressed.storeLeaf("superseded", "a", ",'patient':'p1'", 201);
     suppressed.storeLeaf("superseded", "ba", 201);
+    suppressed.storeLeaf("fenced", "a", 201);
     suppressed.submitOrder("{'selector':%s,'reference':'case 20'}".formatted(SELECTOR), "erased");
+    // Only the fence history of this leaf shows that its parent was superseded after the order.
+    suppressed.storeLeaf("fenced", "ba", 201);
   }
 
   private void checkSuppressionEntry() throws Exception {
     assertThat(suppressed.readResource("_all_docs").findValuesAsString("id"))
-        .containsExactly("superseded");
+        .containsExactly("fenced", "superseded");
     suppressed.verifyCopies(1);
     suppressed.storeLeaf("superseded", "ca", ",'patient':'p1'", 403);
     suppressed.storeLeaf("superseded", "da", ",'patient':'p2'", 201);
+    suppressed.storeLeaf("fenced", "ca", ",'patient':'p1'", 201);
   }
 
   private void checkReceipt() throws Exception {
