@@ -1,5 +1,6 @@
 package io.purgedb.replication.quorum;
 
+import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.replication.copy.LocalCopies;
@@ -9,12 +10,16 @@ import io.purgedb.replication.copy.ShardCopy;
 import io.purgedb.replication.quorum.ForwardedRead.Request;
 import io.purgedb.replication.quorum.ForwardedRead.Response;
 import io.purgedb.runtime.memory.MemoryPool;
+import io.purgedb.runtime.memory.MemoryShare;
+import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.storage.ShardStore;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /** Starts the document reads of one worker, and serves those that other nodes forward to it. */
 public final class DocumentReader {
+  /** A longer queue would make the node shed all point reads, the small ones too. */
+  private static final int MAX_WAITING_LARGE_READ_COUNT = 256;
+
   private final QuorumContext context;
   private final LocalCopies copies;
 
@@ -36,7 +41,20 @@ public final class DocumentReader {
         return new ForwardedRead(context, replicaSet, request, order, nowNanos).start();
       }
     }
-    return readQuorum(copies.findCopy(request.shard()), replicaSet, request);
+    ShardCopy copy = copies.findCopy(request.shard());
+    long sizeBytes = copy == null ? 0 : copy.store.getRecordSizeBytes(key);
+    if (sizeBytes >= ShardStore.LARGE_RECORD_BYTES && isLargeReadQueueFull()) {
+      return CompletableFuture.failedFuture(
+          DatabaseException.createUnavailable(
+              MAX_WAITING_LARGE_READ_COUNT + " reads of large documents are waiting for memory."));
+    }
+    return readQuorum(sizeBytes, replicaSet, request);
+  }
+
+  private boolean isLargeReadQueueFull() {
+    MemoryShare share = context.loop().getMemoryBudget().getShare(MemoryPool.BATCH, WorkClass.READ);
+    return context.loop().getWorkClass() == WorkClass.READ
+        && share.getStatistics().waitingCount() >= MAX_WAITING_LARGE_READ_COUNT;
   }
 
   private CompletableFuture<Response> serveForwardedRead(Request request) {
@@ -45,7 +63,7 @@ public final class DocumentReader {
     if (replicaSet == null) {
       throw copies.createRefusal(request.shard());
     }
-    return readQuorum(copy, replicaSet, request)
+    return readQuorum(copy.store.getRecordSizeBytes(request.key()), replicaSet, request)
         .thenApply(document -> new Response(copy.isStale(), document));
   }
 
@@ -53,8 +71,7 @@ public final class DocumentReader {
    * A read retains a response of each copy until two agree, so a large one first waits for memory.
    */
   private CompletableFuture<Document> readQuorum(
-      @Nullable ShardCopy copy, ReplicaSet replicaSet, Request request) {
-    long sizeBytes = copy == null ? 0 : copy.store.getRecordSizeBytes(request.key());
+      long sizeBytes, ReplicaSet replicaSet, Request request) {
     return sizeBytes < ShardStore.LARGE_RECORD_BYTES
         ? QuorumRead.start(context, replicaSet, request)
         : context

@@ -23,13 +23,15 @@ public final class MemoryBudget {
   /** Once {@code hasHeapHeadroom} has returned false, a call of {@link #grantWaiters} is due. */
   public MemoryBudget(long maxHeapBytes, BooleanSupplier hasHeapHeadroom) {
     for (MemoryPool pool : MemoryPool.values()) {
+      // Every query reserves a batch of results. If its rows are large, their loads wait instead.
+      BooleanSupplier mayAllocate = pool == MemoryPool.RESULT ? () -> true : hasHeapHeadroom;
       sharesByPool.put(
           pool,
           Arrays.stream(WorkClass.values())
               .map(
                   each ->
                       new MemoryShare(
-                          each, maxHeapBytes / 100 * pool.getHeapPercent(each), hasHeapHeadroom))
+                          each, maxHeapBytes / 100 * pool.getHeapPercent(each), mayAllocate))
               .toList());
     }
   }
