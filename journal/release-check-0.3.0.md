@@ -107,3 +107,20 @@ On three real machines at `b93ab3e`, with three single and two all-node power lo
 - **`verify` left copies unverified on 60 nodes,** because its concurrent steps exceeded one node's memory for queries. The command now retries a 503.
 - **The next two runs of `faults --moves` both failed** with `is_converged` while node 7 was paused. Its log shows that it had been removed 30 s earlier, so the status was right.
   The recorder now keeps the status's members, and the check skips an added node that is not among them.
+
+## Upgrades
+
+The first upgrade checks used a script that was never checked in. `bin/scenario upgrade` replaces it. Under the earlier release, one of three nodes misses updates, creates, purges, an order by ids
+and one by selector. One of the others then gets SIGTERM and one SIGKILL. Under 0.3.0 the lagging node starts first and must answer 503. The scenario then requires the same content
+through every node, 403 for each purged revision and its parent, an earlier change token that skips nothing, both receipts at `erased`, and no purged id in any file. It restores the earlier
+release's backup twice: over the upgraded database, and with that release's registry export after `erase_registry=true`.
+
+The databases hold about 60 documents, so registry files and merged index segments are left to `FormatCompatibilityTest`.
+
+| Server code | From 0.1.0 (`f8cd546`) | From 0.2.0 (`2367378`) |
+|---|---|---|
+| `9a513f1`, before the scenario had conflicts, attachments and settings | Passed | Passed |
+| `7799b57` | Passed | Passed |
+
+`data-directories/0.3.0.zip` was written again at `7799b57`, because leaves had gained a fence history and index segments a new version. No release had written the former archive.
+The sample has no posting list that is long enough for pages.
