@@ -13,6 +13,7 @@ import io.purgedb.replication.Replication;
 import io.purgedb.replication.copy.QuorumContext;
 import io.purgedb.replication.copy.ReplicaSet;
 import io.purgedb.replication.quorum.EditProtocol;
+import io.purgedb.runtime.scheduler.WorkClass;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -44,9 +45,11 @@ public final class DocumentCoordinator implements DocumentService, ChunkService 
   public CompletableFuture<Document> read(
       DatabaseInfo database, byte[] id, boolean needsFullHistory) {
     DocumentKey key = database.computeKey(id);
+    // A read in another class may be a step of an erasure order.
+    boolean isSheddable = WorkClass.getCurrent() == WorkClass.READ && !HiddenIds.isHidden(id);
     return runRequest(
         database.getShard(key),
-        !HiddenIds.isHidden(id),
+        isSheddable,
         (worker, replicaSet) -> worker.read(replicaSet, key, id, needsFullHistory));
   }
 

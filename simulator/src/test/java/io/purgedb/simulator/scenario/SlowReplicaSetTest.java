@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.document.WriteRouting;
+import io.purgedb.coordinator.erasure.ErasureService;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
 import io.purgedb.model.HiddenIds;
+import io.purgedb.node.Worker;
 import io.purgedb.runtime.scheduler.ConcurrencyLimit;
 import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.simulator.cluster.ClusterConfig;
@@ -21,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -51,13 +54,19 @@ class SlowReplicaSetTest {
         .forEach(id -> cluster.nodes.get(id).getProcess().setMaxOffloadDelay(Duration.ofHours(1)));
     List<CompletableFuture<EditResult>> slowWrites = new ArrayList<>();
     List<CompletableFuture<EditResult>> otherWrites = new ArrayList<>();
-    List<CompletableFuture<EditResult>> obligations = new ArrayList<>();
+    List<CompletableFuture<?>> obligations = new ArrayList<>();
+    ErasureService erasures =
+        new ErasureService(
+            node.getWorkers().stream().map(Worker::getErasureWorker).toList(),
+            node.getDocuments(),
+            node.getQueries());
     for (int millis = 0; millis < 1500; millis++) {
       slowWrites.add(sendCreate(createId(name -> name.getBytes(UTF_8), true)));
       if (millis % 50 == 0) {
         otherWrites.add(sendCreate(createId(name -> name.getBytes(UTF_8), false)));
         obligations.add(sendEdit(new Edit.PurgeAll(createId(name -> name.getBytes(UTF_8), true))));
         obligations.add(sendCreate(createId(HiddenIds::createId, true)));
+        obligations.add(sendOrder(erasures, createId(name -> name.getBytes(UTF_8), true)));
       }
       scheduler.runFor(Duration.ofMillis(1));
     }
@@ -69,7 +78,7 @@ class SlowReplicaSetTest {
     assertThat(otherWrites).allMatch(write -> scheduler.await(write).revisions().size() == 1);
   }
 
-  private static boolean isShed(CompletableFuture<EditResult> edit) {
+  private static boolean isShed(CompletableFuture<?> edit) {
     return edit.isCompletedExceptionally()
         && DatabaseException.unwrap(edit.exceptionNow()).getMessage().endsWith("are overloaded.");
   }
@@ -93,10 +102,19 @@ class SlowReplicaSetTest {
   }
 
   private CompletableFuture<EditResult> sendEdit(Edit edit) {
+    return sendAsWrite(() -> node.getDocuments().edit(cluster.getDatabase(), edit));
+  }
+
+  private CompletableFuture<?> sendOrder(ErasureService erasures, byte[] id) {
+    ErasureService.Scope scope = new ErasureService.IdScope(List.of(new String(id, UTF_8)));
+    return sendAsWrite(() -> erasures.submitOrder(cluster.getDatabase(), scope, "case 1", "admin"));
+  }
+
+  private <T> CompletableFuture<T> sendAsWrite(Supplier<CompletableFuture<T>> request) {
     return node.call(
         () -> {
           WorkClass.WRITE.makeCurrent();
-          return node.getDocuments().edit(cluster.getDatabase(), edit);
+          return request.get();
         });
   }
 }
