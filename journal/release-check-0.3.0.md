@@ -124,3 +124,35 @@ The databases hold about 60 documents, so registry files and merged index segmen
 
 `data-directories/0.3.0.zip` was written again at `7799b57`, because leaves had gained a fence history and index segments a new version. No release had written the former archive.
 The sample has no posting list that is long enough for pages.
+
+## Review of the changes after `4eeca6a`
+
+The diffs of the server, the checkers, the scenarios and the existing tests were read apart from the work on them.
+
+| Finding | Evidence | Fix |
+|---|---|---|
+| After an outage whose requests all got 503, the concurrency limit reported shedding for an eighth of the outage. Lower classes stayed at 8 requests | `stopsSheddingSoonAfterALongOutage` failed | The interval is at most 625 ms |
+| The limit of a replica set refused orders by ids, whose reads run in the write class | `SlowReplicaSetTest` failed once it sent orders | Only reads of the read class are limited |
+| The shared flush was enabled where `/proc/fs/ext4` is hidden, so with an unknown journal mode. Its check threw for an unlinked file | A test shows the second. No data loss was reproduced | It needs the options in `/proc/fs/ext4` |
+| A remote copy with a standing write queue of over 1 s refuses forwarded reads, those of an order too. The order then gets 503, or retries | From the code; it predates these changes | **None** |
+
+The shared flush was checked on loop devices under Linux 7.3: an overwrite and `sync_file_range` of one file, then `fdatasync` of another, clean file.
+With `data=ordered`, `data=writeback`, no journal, `fast_commit`, `lazytime` and `journal_data`, each of 200 syncs sent a flush to the device, and a copy of
+the mounted image held all 200 writes. A loop device has no volatile cache, so this shows the requests, not a power loss.
+
+At `f555d9e5`, 2,500 connections pipelined writes to a real cluster for 15 s, with two pauses of two nodes and six selector orders. The 16,950 saved writes
+and the 12 that followed an order were all read back, and none of the 17,793 shed writes was stored.
+
+| Change to a test | Verdict |
+|---|---|
+| `PurgeRulesTest`: the test of a stemmed ancestor is replaced | Its one case now has the opposite result by design: a child of the purged revision in no live history is covered. The new test covers every revision of the live history, and `PurgedTreeIsNotReturned` is stricter |
+| `MetadataFaultTest` accepts a loss only if a published version is on no node | Stricter. It restores what the table above lists as not restored |
+| `TWO_LOST_COPIES_REFUSE_SERVICE` and `STATUS_MATCHES_STATE` with four members | Stricter. With three members they are unchanged |
+| `Membership` reads the members through each initial node after a change | Needed by the stricter status check. It shortens the time in which those nodes have a stale placement; the simulator still delays metadata |
+| Proxies to an added node, and no restart before `declare-lost` | Stricter: the partitions are complete |
+| No database is created while two directories are unmounted | A narrower workload with the same checks. The fault discards two of the three copies of such a database, which I19 does not promise to survive |
+| `LateWriteTest` replaces two tests of `SuppressionTest`, and five removed rules replace two | Stricter: a late match must be refused or purged, where a failed order passed before |
+| `DiskFaultTest` waits for the index files | As strict: only a precondition changed, and no file has the body when the acknowledgement is released |
+| The removed rules `INCARNATION_VOTES` and `FSYNC_BEFORE_ACKNOWLEDGEMENT` | The same rules at their new locations |
+| The test of `isCongested` is deleted | Its code is gone. `ConcurrencyLimitTest` and `HttpOverloadTest` cover the refusal |
+| The simulator's move to `src/main`, and the splits of large test classes | Null checks and moves only |
