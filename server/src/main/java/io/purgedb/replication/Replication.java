@@ -160,17 +160,21 @@ public final class Replication implements ChangeCursors {
     return barrier;
   }
 
+  /** Returns those of {@code shards} whose local copy is serving. */
+  public List<ShardId> selectServingShards(List<ShardId> shards) {
+    return listServingCopies(shards).stream().map(ShardCopy::getShard).toList();
+  }
+
+  private List<ShardCopy> listServingCopies(List<ShardId> shards) {
+    return shards.stream().map(copies::findCopy).filter(Objects::nonNull).filter(ShardCopy::isServing).toList();
+  }
+
   /**
    * Makes {@code fenceNumber} durable on two copies of {@code shards}, and returns those for which
    * that succeeded.
    */
   public CompletableFuture<List<ShardId>> raiseFences(List<ShardId> shards, int fenceNumber) {
-    List<ShardCopy> serving =
-        shards.stream()
-            .map(copies::findCopy)
-            .filter(Objects::nonNull)
-            .filter(ShardCopy::isServing)
-            .toList();
+    List<ShardCopy> serving = listServingCopies(shards);
     return Futures.awaitAll(
             serving.stream().map(copy -> copy.fence.raiseNumber(fenceNumber)).toList())
         .thenCompose(
