@@ -166,7 +166,11 @@ public final class Replication implements ChangeCursors {
   }
 
   private List<ShardCopy> listServingCopies(List<ShardId> shards) {
-    return shards.stream().map(copies::findCopy).filter(Objects::nonNull).filter(ShardCopy::isServing).toList();
+    return shards.stream()
+        .map(copies::findCopy)
+        .filter(Objects::nonNull)
+        .filter(ShardCopy::isServing)
+        .toList();
   }
 
   /**

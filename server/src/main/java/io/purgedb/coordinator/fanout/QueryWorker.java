@@ -65,7 +65,10 @@ public final class QueryWorker {
     responder.register(FetchEvaluator.METHOD, new FetchEvaluator());
     PeerPositions peerPositions = new PeerPositions(loop, rpc, cursors);
     // A listing needs no barrier: a change that the copy still lacks gets a later sequence.
-    responder.register(PeerPositions.METHOD, peerPositions, shards -> CompletableFuture.completedFuture(replication.selectServingShards(shards)));
+    responder.register(
+        PeerPositions.METHOD,
+        peerPositions,
+        shards -> CompletableFuture.completedFuture(replication.selectServingShards(shards)));
     responder.register(ChangesEvaluator.METHOD, new ChangesEvaluator(cursors, peerPositions));
     responder.register(SummaryEvaluator.METHOD, new SummaryEvaluator(cursors));
     responder.register(IdScanEvaluator.METHOD, new IdScanEvaluator(indexes));

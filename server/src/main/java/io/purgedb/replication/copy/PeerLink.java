@@ -108,6 +108,12 @@ public final class PeerLink {
    */
   public long barrierLogicalTime;
 
+  /** The logical time at which that round ended. */
+  public long completionLogicalTime;
+
+  /** The time from the latest pull to its response, or 0 after a failed round. */
+  public long pullDurationNanos;
+
   /** The logical start time of the latest round that the peer answered. */
   public long responseLogicalTime;
 
@@ -252,6 +258,7 @@ public final class PeerLink {
     state = state == State.UNCONFIRMED ? state : State.INTERRUPTED;
     hasPendingPurges = false;
     pendingCount = 0;
+    pullDurationNanos = 0;
     copy.updateStaleness();
   }
 

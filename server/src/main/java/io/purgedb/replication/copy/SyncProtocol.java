@@ -52,12 +52,17 @@ public final class SyncProtocol {
       int fenceNumber) {}
 
   /**
-   * Asks for at most {@code maxCount} purges after each position, and for changes in proportion.
+   * Asks for at most {@code maxPurgeCount} purges and {@code maxChangeCount} changes after each
+   * position.
    *
    * @param changeVersion that of the previous {@link PullResponse}, or 0; catch-up ignores it
    */
   public record PullRequest(
-      List<Position> positions, int maxCount, boolean isCatchUp, long changeVersion) {}
+      List<Position> positions,
+      int maxPurgeCount,
+      int maxChangeCount,
+      boolean isCatchUp,
+      long changeVersion) {}
 
   /**
    * One result for each position, and the state of the source's worker before it read them.
@@ -132,12 +137,14 @@ public final class SyncProtocol {
               new Codec<>(
                   (buffer, request) -> {
                     writeList(buffer, request.positions(), SyncProtocol::writePosition);
-                    writeVarLong(buffer, request.maxCount());
+                    writeVarLong(buffer, request.maxPurgeCount());
+                    writeVarLong(buffer, request.maxChangeCount());
                     buffer.writeBoolean(request.isCatchUp()).writeLong(request.changeVersion());
                   },
                   buffer ->
                       new PullRequest(
                           readList(buffer, SyncProtocol::readPosition),
+                          readVarInt(buffer),
                           readVarInt(buffer),
                           buffer.readBoolean(),
                           buffer.readLong())),
@@ -296,7 +303,13 @@ public final class SyncProtocol {
         .callOwners(
             request.positions(),
             Position::shard,
-            positions -> new PullRequest(positions, request.maxCount(), request.isCatchUp(), 0))
+            positions ->
+                new PullRequest(
+                    positions,
+                    request.maxPurgeCount(),
+                    request.maxChangeCount(),
+                    request.isCatchUp(),
+                    0))
         .thenApply(
             responses ->
                 new PullResponse(

@@ -85,7 +85,7 @@ public final class MoveDriver {
   private boolean isReadyForCutOver(ShardCopy copy) {
     for (PeerLink link : copy.role.getPulledLinks()) {
       boolean isCurrent =
-          link.barrierLogicalTime > checkLogicalTimes.element()
+          link.completionLogicalTime >= checkLogicalTimes.element()
               && link.isPeerServing()
               && context.rpc().isResponsive(link.nodeId);
       if (!isCurrent && !copies.getLostNodeIds().contains(link.nodeId)) {

@@ -46,12 +46,6 @@ public final class SyncSource {
   /** A reseed page examines at most this many keys for each entry that it may return. */
   private static final int REGISTRY_SCAN_FACTOR = 16;
 
-  /**
-   * A catch-up page holds this many changes for each purge that it may hold. Checking a change is
-   * cheap, and must outpace a bulk load, or no barrier would pass.
-   */
-  private static final int CATCH_UP_CHANGE_FACTOR = 16;
-
   private static final byte[] NO_ID = {};
   private static final long[] NO_CHANGES = {};
 
@@ -160,7 +154,7 @@ public final class SyncSource {
       return completedFuture(SyncProtocol.UNAVAILABLE);
     }
     if (position.registryCursor() != PeerLink.NO_RESEED) {
-      return readRegistry(link, position.registryCursor(), request.maxCount());
+      return readRegistry(link, position.registryCursor(), request.maxPurgeCount());
     }
     if (position.purgeCursor() < log.getFloor()
         || !log.advanceCheckpoint(link.consumer, position.checkpoint())) {
@@ -171,18 +165,18 @@ public final class SyncSource {
     CompletableFuture<List<PurgeRecord>> purgeRead =
         position.purgeCursor() >= log.getSequence()
             ? completedFuture(List.of())
-            : log.read(position.purgeCursor(), request.maxCount());
+            : log.read(position.purgeCursor(), request.maxPurgeCount());
     return purgeRead.thenCompose(
         records -> {
           List<PurgeRecord> purges = selectSyncedRecords(copy, records);
           long pendingPurgeCount =
-              purges.size() < request.maxCount()
+              purges.size() < request.maxPurgeCount()
                   ? 0
                   : log.getRecordCount(purges.getLast().sequence());
           CompletableFuture<ColdPage> coldRead =
               pendingPurgeCount > 0 || position.updateCursor() >= copy.store.getColdSequence()
                   ? completedFuture(ColdPage.EMPTY)
-                  : copy.store.readColdEntries(position.updateCursor(), getMaxChangeCount(request));
+                  : copy.store.readColdEntries(position.updateCursor(), request.maxChangeCount());
           return coldRead.thenApply(
               coldPage ->
                   copy.isActive() && copy.getIncarnation().equals(incarnation)
@@ -197,10 +191,6 @@ public final class SyncSource {
     }
     long syncedSequence = copy.unsyncedChanges.getSyncedState().purgeSequence();
     return records.stream().filter(record -> record.sequence() <= syncedSequence).toList();
-  }
-
-  private static int getMaxChangeCount(PullRequest request) {
-    return request.maxCount() * (request.isCatchUp() ? CATCH_UP_CHANGE_FACTOR : 1);
   }
 
   private PullResult createPage(
@@ -223,7 +213,7 @@ public final class SyncSource {
       scan = new ScanResult(position.updateCursor(), 0);
     } else {
       LongArrayList words = new LongArrayList();
-      int maxWordCount = getMaxChangeCount(request) * SyncProtocol.WORDS_PER_CHANGE;
+      int maxWordCount = request.maxChangeCount() * SyncProtocol.WORDS_PER_CHANGE;
       scan =
           new ChangeMerger(store, position.updateCursor(), synced.updateSequence(), coldPage)
               .scanChanges(

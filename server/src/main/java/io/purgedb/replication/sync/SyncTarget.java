@@ -44,6 +44,21 @@ public final class SyncTarget {
   /** A catch-up step is this fraction of a batch, so that it occupies the loops only briefly. */
   private static final int CATCH_UP_DIVISOR = 4;
 
+  /**
+   * A catch-up page holds this many changes for each purge of the smallest step. Checking a change
+   * is cheap, and must outpace a bulk load, or no barrier would pass.
+   */
+  private static final int CATCH_UP_CHANGE_FACTOR = 16;
+
+  /**
+   * A step's purges grow in proportion to the duration of the previous pull beyond this. A copy has
+   * one step in flight, so with a fixed size a slow network, disk or loop could keep it below the
+   * purge rate.
+   */
+  private static final long STEP_GROWTH_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  private static final int MAX_STEP_GROWTH_FACTOR = 16;
+
   /** The first round after a gap is this much smaller, since it runs in the class of queries. */
   private static final int PROBE_DIVISOR = 16;
 
@@ -144,7 +159,13 @@ public final class SyncTarget {
         positions.add(link.getPosition());
       }
       PullRequest request =
-          new PullRequest(positions, maxCount, isCatchUp, session.getChangeVersion());
+          new PullRequest(
+              positions,
+              computeMaxPurgeCount(),
+              maxCount * (isCatchUp ? CATCH_UP_CHANGE_FACTOR : 1),
+              isCatchUp,
+              session.getChangeVersion());
+      long startNanos = context.loop().getNanos();
       context.handleOutcome(
           context
               .rpc()
@@ -156,6 +177,7 @@ public final class SyncTarget {
             for (int index = 0; index < links.size(); index++) {
               PeerLink link = links.get(index);
               PullResult result = response.results().get(index);
+              link.pullDurationNanos = context.loop().getNanos() - startNanos;
               applyResult(link, resetCounts[index], result);
               // Only one round at a time learns of changes, so a step could miss a later one.
               if (!isCatchUp
@@ -174,6 +196,14 @@ public final class SyncTarget {
             links.forEach(this::failLink);
             finishPart();
           });
+    }
+
+    private int computeMaxPurgeCount() {
+      return isCatchUp
+          ? maxCount
+              * Math.clamp(
+                  links.getFirst().pullDurationNanos / STEP_GROWTH_NANOS, 1, MAX_STEP_GROWTH_FACTOR)
+          : maxCount;
     }
 
     private void applyResult(PeerLink link, int resetCount, PullResult result) {
@@ -398,6 +428,7 @@ public final class SyncTarget {
         link.copy.releaseLink(link);
         if (page.isServing()) {
           link.barrierLogicalTime = logicalTime;
+          link.completionLogicalTime = logicalClock;
         }
       }
     }

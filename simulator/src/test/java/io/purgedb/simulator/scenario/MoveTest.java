@@ -19,6 +19,7 @@ import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.simulator.history.KnownRevision;
 import io.purgedb.storage.Sequences;
 import io.purgedb.testing.SimulatedFileSystem;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -46,6 +47,18 @@ class MoveTest {
     scenario.startNode(scenario.third);
     scenario.assertConvergesTo(update);
     assertThat(hasMarker(scenario.first, update)).isFalse();
+  }
+
+  @SeededTest
+  void moveFinishesAlthoughEachRoundTakesSeveralPeriods(long seed) {
+    createScenario(seed);
+    scenario.saveUpdate(scenario.first, null);
+    scenario.network.setLatency(Duration.ofMillis(400));
+    startMove(false);
+    scenario.runForSeconds(60);
+
+    assertThat(getMove()).isNull();
+    assertThat(getCopy(target).isServing()).isTrue();
   }
 
   @SeededTest

@@ -49,6 +49,26 @@ class PurgeBurstTest {
   }
 
   @Test
+  void catchUpOutpacesPurgesOnASlowNetwork() {
+    startCluster();
+    SimulatedNode peer = cluster.nodes.get(1);
+    cluster.network.setLatency(Duration.ofMillis(100));
+    cluster.network.isolate(node.id);
+    // Steps of the smallest size would apply at most 10 of these 20 purges per second.
+    for (int index = 0; index < 600; index++) {
+      Edit purge = new Edit.PurgeAll((ID + index).getBytes(UTF_8));
+      scheduler.schedule(Duration.ofMillis(50L * index).toNanos(), () -> sendEdit(peer, purge));
+    }
+    scheduler.runFor(Duration.ofSeconds(15));
+    var missedKeys = List.copyOf(Scenario.getCopy(peer).getDigests().keySet());
+    cluster.network.heal();
+    scheduler.runFor(Duration.ofSeconds(15));
+
+    assertThat(missedKeys).hasSizeGreaterThan(250);
+    assertThat(Scenario.getCopy(node).getDigests().keySet()).containsAll(missedKeys);
+  }
+
+  @Test
   void barrierPassesOverColdKeysThatAreNotInThePageCache() {
     startCluster();
     SimulatedNode relay = cluster.nodes.get(1);
