@@ -105,7 +105,7 @@ public final class ChainEraser {
     long startNanos = loop.getNanos();
     if (startNanos - deadlineNanos >= 0) {
       return finishTasks(
-          startTasks(chains.size(), (task, index, count) -> task.zeroPart(chains, index, count)));
+          loop.offload(() -> chains.stream().sorted(Comparator.comparingLong(Chain::position)).toList()).thenCompose(sorted -> startTasks(sorted.size(), (task, index, count) -> task.zeroPart(sorted, index, count))));
     }
     int chainCount = chains.size();
     return startTask(task -> task.zeroNewestRecords(chains))
@@ -254,9 +254,8 @@ public final class ChainEraser {
      * Zeroes one of {@code partCount} ranges of the log, because writes to a file exclude each
      * other.
      */
-    void zeroPart(Collection<Chain> chains, int partIndex, int partCount) throws IOException {
-      List<Chain> sorted = new ArrayList<>(chains);
-      sorted.sort(Comparator.comparingLong(Chain::position));
+    void zeroPart(List<Chain> sorted, int partIndex, int partCount) throws IOException {
+      
       int size = sorted.size();
       for (Chain chain :
           sorted.subList(size * partIndex / partCount, size * (partIndex + 1) / partCount)) {
