@@ -105,7 +105,13 @@ public final class ChainEraser {
     long startNanos = loop.getNanos();
     if (startNanos - deadlineNanos >= 0) {
       return finishTasks(
-          loop.offload(() -> chains.stream().sorted(Comparator.comparingLong(Chain::position)).toList()).thenCompose(sorted -> startTasks(sorted.size(), (task, index, count) -> task.zeroPart(sorted, index, count))));
+          loop.offload(
+                  () -> chains.stream().sorted(Comparator.comparingLong(Chain::position)).toList())
+              .thenCompose(
+                  sorted ->
+                      startTasks(
+                          sorted.size(),
+                          (task, index, count) -> task.zeroPart(sorted, index, count))));
     }
     int chainCount = chains.size();
     return startTask(task -> task.zeroNewestRecords(chains))
@@ -255,7 +261,7 @@ public final class ChainEraser {
      * other.
      */
     void zeroPart(List<Chain> sorted, int partIndex, int partCount) throws IOException {
-      
+
       int size = sorted.size();
       for (Chain chain :
           sorted.subList(size * partIndex / partCount, size * (partIndex + 1) / partCount)) {
