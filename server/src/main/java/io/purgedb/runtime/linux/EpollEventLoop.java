@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -68,8 +69,17 @@ public final class EpollEventLoop implements EventLoop, AutoCloseable {
       long taskQuantumNanos) {
     this.memoryBudget = memoryBudget;
     this.haltHandler = haltHandler;
+    ThreadFactory threads = new DefaultThreadFactory(name, true);
     nettyLoop =
-        new PacedIoEventLoop(new DefaultThreadFactory(name, true), scheduler, taskQuantumNanos);
+        new PacedIoEventLoop(
+            task ->
+                threads.newThread(
+                    () -> {
+                      TimeSlices.requestShortSlice();
+                      task.run();
+                    }),
+            scheduler,
+            taskQuantumNanos);
     offloadExecutor =
         Executors.newCachedThreadPool(new DefaultThreadFactory(name + "-offload", true));
   }

@@ -97,6 +97,11 @@ final class Libc {
           FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG),
           CAPTURE_ERRNO,
           Linker.Option.firstVariadicArg(1));
+  private static final MethodHandle SYSCALL =
+      linkFunction(
+          "syscall",
+          FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG, JAVA_LONG),
+          Linker.Option.firstVariadicArg(1));
   private static final MethodHandle IOCTL =
       linkFunction(
           "ioctl",
@@ -190,6 +195,15 @@ final class Libc {
     if (callOnce(state -> (int) PRCTL.invokeExact(state, PR_SET_DUMPABLE, 0L)) < 0) {
       throw new IOException("prctl(PR_SET_DUMPABLE, 0) failed: " + describeErrno(getErrno()));
     }
+  }
+
+  /**
+   * Makes a {@code sched_*attr} system call for the calling thread, and returns whether it
+   * succeeded.
+   */
+  static boolean trySchedulerCall(long callNumber, MemorySegment attributes, long sizeOrFlags) {
+    return callOnce(_ -> (long) SYSCALL.invokeExact(callNumber, 0L, attributes, sizeOrFlags, 0L))
+        == 0;
   }
 
   /** Returns whether {@code request} succeeded. */
