@@ -5,6 +5,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,6 +68,15 @@ public record Document(
       }
     }
     return null;
+  }
+
+  /** Returns {@link #findLeaf} as a function that takes constant time. */
+  Function<Revision, @Nullable Leaf> createLeafLookup() {
+    return leaves.size() <= 1
+        ? this::findLeaf
+        : leaves.stream()
+                .collect(Collectors.toMap(Leaf::revision, leaf -> leaf, (first, _) -> first))
+            ::get;
   }
 
   /** Returns the best leaf that is {@code revision} or descends from it. Needs full history. */
@@ -234,8 +245,9 @@ public record Document(
    * holder could then lose the leaf to a concurrent {@code stemVersion}. Needs full history.
    */
   public boolean canAcknowledge(Document other) {
+    Function<Revision, @Nullable Leaf> findStored = createLeafLookup();
     for (Leaf leaf : other.leaves) {
-      Leaf stored = findLeaf(leaf.revision());
+      Leaf stored = findStored.apply(leaf.revision());
       long storedVersion = stored != null ? stored.version() : version;
       boolean isSuperseded =
           stored == null

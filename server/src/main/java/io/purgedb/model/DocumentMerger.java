@@ -3,6 +3,8 @@ package io.purgedb.model;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Merges two states of one document. */
 final class DocumentMerger {
@@ -18,9 +20,11 @@ final class DocumentMerger {
   static Document merge(Document first, Document second) {
     Covers covers = first.covers().merge(second.covers());
     byte[] id = first.leaves().isEmpty() ? second.id() : first.id();
+    Function<Revision, @Nullable Leaf> findInFirst = first.createLeafLookup();
+    Function<Revision, @Nullable Leaf> findInSecond = second.createLeafLookup();
     List<Leaf> candidates = new ArrayList<>();
     for (Leaf leaf : first.leaves()) {
-      Leaf twin = second.findLeaf(leaf.revision());
+      Leaf twin = findInSecond.apply(leaf.revision());
       if (twin == null) {
         addUnlessStemmed(id, leaf, second, covers, candidates);
       } else {
@@ -32,13 +36,14 @@ final class DocumentMerger {
       }
     }
     for (Leaf leaf : second.leaves()) {
-      if (first.findLeaf(leaf.revision()) == null) {
+      if (findInFirst.apply(leaf.revision()) == null) {
         addUnlessStemmed(id, leaf, first, covers, candidates);
       }
     }
+    candidates.sort(Comparator.comparingInt(leaf -> -leaf.revision().generation()));
     List<Leaf> leaves = new ArrayList<>();
     for (Leaf leaf : candidates) {
-      if (candidates.stream().noneMatch(other -> isStrictAncestor(leaf, other))) {
+      if (!hasDescendant(leaf, candidates)) {
         leaves.add(leaf);
       }
     }
@@ -86,6 +91,19 @@ final class DocumentMerger {
         || other.leaves().stream().anyMatch(otherLeaf -> isStrictAncestor(otherLeaf, leaf))) {
       candidates.add(leaf.withVersion(Math.max(leaf.version(), other.version())));
     }
+  }
+
+  /** {@code candidates} is in descending order of generation. */
+  private static boolean hasDescendant(Leaf leaf, List<Leaf> candidates) {
+    for (Leaf other : candidates) {
+      if (other.revision().generation() <= leaf.revision().generation()) {
+        return false;
+      }
+      if (other.contains(leaf.revision())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static boolean isStrictAncestor(Leaf ancestor, Leaf descendant) {
