@@ -42,7 +42,14 @@ public final class AdminJson {
     return new Method<>(id, createCodec(requestType), createCodec(responseType));
   }
 
+  /** Builds the converters of {@code type}, whose first use would otherwise stall a loop. */
+  public static void prepareType(Class<?> type) {
+    MAPPER.writerFor(type);
+    MAPPER.readerFor(type);
+  }
+
   static <T> Codec<T> createCodec(Class<T> type) {
+    prepareType(type);
     return new Codec<>(
         (buffer, value) -> Encoding.writeBytes(buffer, MAPPER.writeValueAsBytes(value)),
         buffer -> MAPPER.readValue(Encoding.readBytes(buffer), type));

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.coordinator.proof.DigestKey;
 import io.purgedb.coordinator.query.QueryService;
@@ -82,6 +83,7 @@ public final class ErasureService {
     this.loop = workers.getFirst().parts.loop();
     this.documents = documents;
     this.queries = queries;
+    AdminJson.prepareType(Order.class);
     worker = workers.getFirst();
     counter = new MatchCounter(worker.parts, queries);
     scheduler = new OrderScheduler(workers.stream().map(each -> each.parts).toList(), counter);
