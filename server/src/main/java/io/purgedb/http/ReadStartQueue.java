@@ -4,7 +4,7 @@ import io.netty.channel.Channel;
 import io.purgedb.runtime.linux.EpollEventLoop;
 import io.purgedb.runtime.scheduler.WorkClass;
 import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.Deque;
 
 /**
  * Starts to read a few new connections in each iteration of a loop. A request has no work class
@@ -15,7 +15,7 @@ final class ReadStartQueue {
   private static final int CHANNELS_PER_ITERATION = 16;
 
   private final EpollEventLoop loop;
-  private final Queue<Channel> channels = new ArrayDeque<>();
+  private final Deque<Channel> channels = new ArrayDeque<>();
 
   ReadStartQueue(EpollEventLoop loop) {
     this.loop = loop;
@@ -35,7 +35,8 @@ final class ReadStartQueue {
 
   private void startReads() {
     for (int count = 0; count < CHANNELS_PER_ITERATION && !channels.isEmpty(); count++) {
-      Channel channel = channels.remove();
+      // Half are the newest, so that a client that connects after a burst does not wait for it.
+      Channel channel = count % 2 == 0 ? channels.removeFirst() : channels.removeLast();
       if (channel.isActive()) {
         channel.config().setAutoRead(true);
       }

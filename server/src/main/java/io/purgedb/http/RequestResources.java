@@ -108,6 +108,13 @@ public final class RequestResources implements Executor {
     bufferSizeBytes = totalBytes;
   }
 
+  /** Reserves a response of {@code sizeBytes} before it is rendered, or throws status 503. */
+  public void reserveResponse(int sizeBytes) {
+    if (!getOutput().tryResize(sizeBytes)) {
+      throw createMemoryError();
+    }
+  }
+
   /** Returns the reservation for response bytes that the socket has not accepted. */
   Reservation getOutput() {
     if (output == null) {

@@ -1,6 +1,7 @@
 package io.purgedb.http.document;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.coordinator.attachment.AttachmentService;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.http.DocumentRenderer;
@@ -11,6 +12,7 @@ import io.purgedb.http.Response;
 import io.purgedb.model.Document;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.Revision;
+import io.purgedb.storage.ShardStore;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -69,16 +71,19 @@ final class GetHandler implements Handler {
 
   private static Response createReadResponse(
       Request request, DocumentRenderer renderer, Document document, Leaf leaf) {
-    Response response = Response.renderJson(200, writer -> renderer.render(writer, document, leaf));
     // With optional members, the representation can change while the revision stays the same.
-    if (!renderer.isPlain()) {
-      return response;
-    }
-    String cachedTags = request.findHeader(HttpHeaderNames.IF_NONE_MATCH);
+    String cachedTags =
+        renderer.isPlain() ? request.findHeader(HttpHeaderNames.IF_NONE_MATCH) : null;
     if (cachedTags != null
         && DocumentRequests.matchesEntityTag(cachedTags, "\"" + leaf.revision() + "\"")) {
-      response = Response.create(304, Response.JSON_CONTENT_TYPE, new byte[0]);
+      return Response.create(304, Response.JSON_CONTENT_TYPE, new byte[0])
+          .setEntityTag(leaf.revision());
     }
-    return response.setEntityTag(leaf.revision());
+    int sizeBytes = leaf.content().body().length;
+    if (sizeBytes > ShardStore.LARGE_RECORD_BYTES && !request.getMethod().equals(HttpMethod.HEAD)) {
+      request.getResources().reserveResponse(sizeBytes);
+    }
+    Response response = Response.renderJson(200, writer -> renderer.render(writer, document, leaf));
+    return renderer.isPlain() ? response.setEntityTag(leaf.revision()) : response;
   }
 }
