@@ -115,7 +115,8 @@ class ReleaseTest {
     }
 
     assertThat(Files.readAllLines(home.resolve("deploy/purgedb.service")))
-        .contains("SuccessExitStatus=" + server.exitValue());
+        .contains(
+            "SuccessExitStatus=" + server.exitValue(), "SystemCallFilter=@system-service mincore");
     assertThat(Launcher.readFile(directory.resolve("server.log"))).contains("node 0 stopped");
   }
 

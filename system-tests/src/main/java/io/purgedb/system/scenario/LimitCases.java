@@ -4,6 +4,7 @@ import static io.purgedb.system.scenario.LimitData.SEARCH_PATH;
 import static io.purgedb.system.scenario.LimitData.createList;
 import static io.purgedb.system.scenario.LimitData.formatId;
 import static io.purgedb.system.scenario.LimitData.generateWords;
+import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,7 +17,9 @@ import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.UUID;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -32,6 +35,10 @@ final class LimitCases {
   private static final int MAX_DOCUMENT_BYTES = (8 << 20) - 100;
   private static final String REVISION = "1-" + "a".repeat(32);
   private static final Duration MAX_ORDER_DURATION = Duration.ofSeconds(2);
+  private static final Duration MAX_SEARCH_P99 = Duration.ofSeconds(1);
+
+  /** Spans two polls of each idle index. */
+  private static final Duration IDLE_DURATION = Duration.ofSeconds(20);
 
   private final List<Case> cases = new ArrayList<>();
   private final LimitClient client;
@@ -48,6 +55,8 @@ final class LimitCases {
     addClientCases();
     addIdListCases("large", data::loadLargeDatabase, data.largeCount);
     addOrderCases();
+    addConflictCases();
+    addCase("idle-databases", data::loadIdleDatabases, () -> Polling.sleepFor(IDLE_DURATION));
   }
 
   List<Case> getCases() {
@@ -192,6 +201,12 @@ final class LimitCases {
         "largest-trees",
         setup,
         () -> client.runClients(10, _ -> client.sendRequest(0, "/small/_all_docs", emptyObjects)));
+    Object selector =
+        Map.of("selector", Map.of("notes", Map.of("$in", Collections.nCopies(999_990, Map.of()))));
+    addCase(
+        "largest-selectors",
+        () -> client.createDatabase("/empty"),
+        () -> client.runClients(10, _ -> client.sendRequest(0, "/empty/_find", selector)));
   }
 
   private void addClientCases() {
@@ -219,6 +234,76 @@ final class LimitCases {
                         ? client.sendRequest(index, "/devices/_bulk_docs", push)
                         : client.sendRequest(
                             index, "/devices/_changes?style=all_docs&limit=100", null)));
+    addCase(
+        "searches-under-uploads",
+        () -> data.createIndexedDatabase("/uploads", 1),
+        this::searchUnderUploads);
+  }
+
+  private void searchUnderUploads() {
+    List<String> words = createList(20_000, index -> generateWords(index, 7));
+    Random random = new Random(0);
+    List<Object> pushes =
+        createList(
+            64,
+            _ ->
+                Map.of(
+                    "docs",
+                    createList(
+                        100,
+                        _ ->
+                            Map.of(
+                                "notes",
+                                random
+                                    .ints(190, 0, words.size())
+                                    .mapToObj(words::get)
+                                    .collect(joining(" "))))));
+    try (BackgroundTasks tasks = new BackgroundTasks()) {
+      tasks.startTask(
+          () ->
+              client.runClients(
+                  clientCount / 10,
+                  index ->
+                      index % 2 == 0
+                          ? client.sendRequest(
+                              index, "/uploads/_bulk_docs", pushes.get(index / 2 % pushes.size()))
+                          : client.sendRequest(
+                              index, "/uploads/_changes?style=all_docs&limit=100", null)));
+      assertThat(
+              client.measureRequests(
+                  50, index -> "/uploads" + SEARCH_PATH + words.get(index % words.size())))
+          .as("search p99")
+          .isLessThanOrEqualTo(MAX_SEARCH_P99);
+    }
+  }
+
+  private void addConflictCases() {
+    Runnable setup = () -> client.createDatabase("/conflicts");
+    IntFunction<String> formatRevision = index -> "1-%016x%<016x".formatted(index + 1);
+    addRequest(
+        "most-conflicts",
+        setup,
+        "/conflicts/_bulk_docs",
+        Map.of(
+            "new_edits",
+            false,
+            "docs",
+            createList(
+                1_000,
+                index ->
+                    Map.of(
+                        "_id",
+                        "conflicts",
+                        "_rev",
+                        formatRevision.apply(index),
+                        "notes",
+                        generateWords(index, 1_500)))));
+    addRequest(
+        "most-unknown-revisions",
+        setup,
+        "/conflicts/_purge",
+        createList(300, LimitData::formatId).stream()
+            .collect(toMap(id -> id, _ -> createList(1_000, formatRevision))));
   }
 
   private void addOrderCases() {

@@ -12,18 +12,23 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
+import org.HdrHistogram.ConcurrentHistogram;
+import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -36,6 +41,7 @@ final class LimitClient {
   private final Map<Integer, Integer> countsByStatus = new ConcurrentHashMap<>();
   private final TestCluster cluster;
   private final Duration caseDuration;
+  private String latencyReport = "";
 
   LimitClient(TestCluster cluster, Duration caseDuration) {
     this.cluster = cluster;
@@ -47,7 +53,12 @@ final class LimitClient {
   }
 
   void createDatabase(String path) {
-    assertThat(getNode(0).sendUntilDefinite("PUT", path + "?q=16", null).status()).isIn(201, 412);
+    createDatabase(path, 16);
+  }
+
+  void createDatabase(String path, int shardCount) {
+    assertThat(getNode(0).sendUntilDefinite("PUT", path + "?q=" + shardCount, null).status())
+        .isIn(201, 412);
   }
 
   Map<Integer, Integer> takeStatusCounts() {
@@ -128,6 +139,29 @@ final class LimitClient {
         });
   }
 
+  /** Sends GET requests open loop, which must all succeed. Returns their 99th percentile. */
+  Duration measureRequests(int requestsPerSecond, IntFunction<String> createPath) {
+    Histogram millis = new ConcurrentHistogram(2);
+    runAtRate(
+        requestsPerSecond,
+        index -> {
+          long startNanos = System.nanoTime();
+          assertThat(sendRequest(index, createPath.apply(index), null)).isEqualTo(200);
+          millis.recordValue(Duration.ofNanos(System.nanoTime() - startNanos).toMillis());
+        });
+    long p99Millis = millis.getValueAtPercentile(99);
+    latencyReport =
+        "; request median %d ms, p99 %d".formatted(millis.getValueAtPercentile(50), p99Millis);
+    return Duration.ofMillis(p99Millis);
+  }
+
+  /** Returns the figures of {@link #measureRequests} since the previous call, or no text. */
+  String takeLatencyReport() {
+    String report = latencyReport;
+    latencyReport = "";
+    return report;
+  }
+
   static void runConcurrently(int taskCount, IntConsumer task) {
     try (BackgroundTasks tasks = new BackgroundTasks()) {
       for (int index = 0; index < taskCount; index++) {
@@ -137,7 +171,10 @@ final class LimitClient {
     }
   }
 
-  /** Sends a GET of {@code path} on each of many connections to node 0, and keeps them open. */
+  /**
+   * Sends a GET of {@code path} on each of many connections to node 0, and keeps them open. A
+   * client that gets 503 connects again.
+   */
   void holdConnections(int connectionCount, String path, boolean readsResponse) {
     HttpEndpoint endpoint = getNode(0).getEndpoint();
     URI uri = URI.create(endpoint.getUrl());
@@ -147,16 +184,36 @@ final class LimitClient {
     runConcurrently(
         connectionCount,
         _ -> {
-          try (Socket socket = new Socket(uri.getHost(), uri.getPort())) {
-            socket.getOutputStream().write(head.getBytes(UTF_8));
-            if (readsResponse) {
-              Thread.startVirtualThread(() -> discardInput(socket));
-            }
-            Polling.sleepFor(caseDuration);
-          } catch (IOException exception) {
-            throw new UncheckedIOException(exception);
+          Instant deadline = Instant.now().plus(caseDuration);
+          while (Instant.now().isBefore(deadline)
+              && !tryHoldConnection(uri, head, readsResponse, deadline)) {
+            Polling.sleepFor(RETRY_DELAY);
           }
         });
+  }
+
+  /** Returns false at once for status 503, and otherwise true at {@code deadline}. */
+  private boolean tryHoldConnection(URI uri, String head, boolean readsResponse, Instant deadline) {
+    try (Socket socket = new Socket(uri.getHost(), uri.getPort())) {
+      socket.getOutputStream().write(head.getBytes(UTF_8));
+      socket.setSoTimeout((int) Math.max(1, Instant.now().until(deadline).toMillis()));
+      String statusPrefix =
+          new String(socket.getInputStream().readNBytes("HTTP/1.1 200".length()), UTF_8);
+      int status = Integer.parseInt(statusPrefix.substring("HTTP/1.1 ".length()));
+      countsByStatus.merge(status, 1, Integer::sum);
+      if (status == 503) {
+        return false;
+      }
+      if (readsResponse) {
+        Thread.startVirtualThread(() -> discardInput(socket));
+      }
+      Polling.sleepFor(Instant.now().until(deadline));
+    } catch (SocketTimeoutException _) {
+      countsByStatus.merge(Reply.NO_RESPONSE, 1, Integer::sum);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    return true;
   }
 
   private static void discardInput(Socket socket) {

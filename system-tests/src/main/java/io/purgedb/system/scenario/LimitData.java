@@ -13,14 +13,17 @@ import java.util.stream.IntStream;
 final class LimitData {
   static final String SEARCH_PATH = "/_design/text0/_nouveau/text?q=";
   private static final int LOAD_BATCH_SIZE = 10_000;
+  private static final int CREATOR_COUNT = 32;
 
   final int smallCount;
   final int largeCount;
+  private final int idleDatabaseCount;
   private final LimitClient client;
   private boolean hasSmallDatabase;
   private boolean hasLargeDatabase;
 
-  LimitData(LimitClient client, int smallCount, int largeCount) {
+  LimitData(LimitClient client, int smallCount, int largeCount, int idleDatabaseCount) {
+    this.idleDatabaseCount = idleDatabaseCount;
     this.client = client;
     this.smallCount = smallCount;
     this.largeCount = largeCount;
@@ -49,8 +52,26 @@ final class LimitData {
     }
   }
 
+  /** Creates databases of one shard, one text index and one document. */
+  void loadIdleDatabases() {
+    LimitClient.runConcurrently(
+        CREATOR_COUNT,
+        firstIndex -> {
+          for (int index = firstIndex; index < idleDatabaseCount; index += CREATOR_COUNT) {
+            String path = "/idle" + index;
+            client.createDatabase(path, 1);
+            createTextIndexes(path, 1);
+            loadDocuments(path, 1, 1, 200);
+          }
+        });
+  }
+
   void createIndexedDatabase(String path, int indexCount) {
     client.createDatabase(path);
+    createTextIndexes(path, indexCount);
+  }
+
+  private void createTextIndexes(String path, int indexCount) {
     for (int index = 0; index < indexCount; index++) {
       Object fields = Map.of("fields", List.of("notes", "field" + index));
       client

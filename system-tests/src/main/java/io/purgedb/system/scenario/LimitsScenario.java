@@ -29,6 +29,9 @@ final class LimitsScenario extends ClusterScenario {
   @Option(names = "--large-documents", description = "Documents of 4 MiB.")
   private int largeDocumentCount = 256;
 
+  @Option(names = "--idle-databases", description = "Databases with one index each.")
+  private int idleDatabaseCount = 1_000;
+
   @Option(names = "--clients", description = "Concurrent clients; feeds are five thirds of them.")
   private int clientCount = 3_000;
 
@@ -55,7 +58,7 @@ final class LimitsScenario extends ClusterScenario {
     LimitClient client = new LimitClient(cluster, Duration.ofSeconds(caseSeconds));
     client.createDatabase("/probe");
     cluster.getNode(0).putDocument(PROBE_PATH, Map.of("notes", "x".repeat(1_500)));
-    LimitData data = new LimitData(client, documentCount, largeDocumentCount);
+    LimitData data = new LimitData(client, documentCount, largeDocumentCount, idleDatabaseCount);
     List<String> missedNames = new ArrayList<>();
     try (ReadProbe probe = new ReadProbe(cluster.getEndpoints(), PROBE_PATH)) {
       Polling.sleepFor(Duration.ofSeconds(caseSeconds));
@@ -90,7 +93,7 @@ final class LimitsScenario extends ClusterScenario {
             && result.failureCount() == 0
             && result.p99Millis() <= maxReadP99Millis;
     printProgress(
-        "%-7s %-22s %5.1f s, probe p99 %6.1f ms, max %6.1f, control p99 %5.1f, %d failed; statuses %s%s"
+        "%-7s %-22s %5.1f s, probe p99 %6.1f ms, max %6.1f, control p99 %5.1f, %d failed; statuses %s%s%s"
             .formatted(
                 isMet ? "met:" : "MISSED:",
                 testCase.name(),
@@ -100,6 +103,7 @@ final class LimitsScenario extends ClusterScenario {
                 result.controlP99Millis(),
                 result.failureCount(),
                 client.takeStatusCounts(),
+                client.takeLatencyReport(),
                 error));
     return isMet;
   }
