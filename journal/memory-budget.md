@@ -61,6 +61,6 @@ capacity in the lowest second, write p99 was 4.4 s, and the generator's backlog 
 
 ## Open
 
-- A document of several MiB is copied, checksummed and framed on a loop in one step. Dozens at once allocate faster than ZGC collects a 1 GB heap.
+- A document of several MiB is copied, checksummed and framed on a loop in one step. `limits.md` has the later work on this.
 - A query batch has at least one document from each answering worker. With 8 MiB documents on many nodes, the first batch exceeds its estimate.
 - Connections have one limit for all classes.
