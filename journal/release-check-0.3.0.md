@@ -125,7 +125,7 @@ The databases hold about 60 documents, so registry files and merged index segmen
 `data-directories/0.3.0.zip` was written again at `7799b57`, because leaves had gained a fence history and index segments a new version. No release had written the former archive.
 The sample has no posting list that is long enough for pages.
 
-## Review of the changes after `4eeca6a`
+## Review of the changes after `4eeca6a` through `fe200fdd`
 
 The diffs of the server, the checkers, the scenarios and the existing tests were read apart from the work on them.
 
@@ -155,4 +155,5 @@ and the 12 that followed an order were all read back, and none of the 17,793 she
 | `DiskFaultTest` waits for the index files | As strict: only a precondition changed, and no file has the body when the acknowledgement is released |
 | The removed rules `INCARNATION_VOTES` and `FSYNC_BEFORE_ACKNOWLEDGEMENT` | The same rules at their new locations |
 | The test of `isCongested` is deleted | Its code is gone. `ConcurrencyLimitTest` and `HttpOverloadTest` cover the refusal |
+| `limits` has five more cases, and reconnects refused clients | Stricter: no limit changed. The number of connections that are held is printed, not asserted |
 | The simulator's move to `src/main`, and the splits of large test classes | Null checks and moves only |
