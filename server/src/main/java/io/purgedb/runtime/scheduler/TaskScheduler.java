@@ -34,6 +34,12 @@ public final class TaskScheduler {
    */
   static final int MAX_TASKS_PER_REQUEST = 32;
 
+  /**
+   * About a quantum of writes. Without them, a backlog of long tasks, such as index batches, would
+   * take nearly all the time of its class.
+   */
+  private static final int REQUESTS_PER_LONG_TASK = 6;
+
   private static final int STRIDE_SCALE = 192;
   private static final long MIN_TASK_NANOS = 100;
 
@@ -65,8 +71,11 @@ public final class TaskScheduler {
     }
 
     void admitWaitingRequests() {
-      while (!waitingRequests.isEmpty()
-          && requestCount < Math.max(REQUESTS_PER_PASS, tasks.size() / MAX_TASKS_PER_REQUEST)) {
+      admitRequestsUpTo(Math.max(REQUESTS_PER_PASS, tasks.size() / MAX_TASKS_PER_REQUEST));
+    }
+
+    void admitRequestsUpTo(int maxRequestCount) {
+      while (!waitingRequests.isEmpty() && requestCount < maxRequestCount) {
         requestCount++;
         tasks.add(waitingRequests.remove());
       }
@@ -215,8 +224,12 @@ public final class TaskScheduler {
     queue.queueDelayNanos += chargeStartNanos - task.queuedNanos();
     chargedQueue = queue;
     queue.workClass.makeCurrent();
+    long startNanos = chargeStartNanos;
     task.action().run();
     switchChargedQueue(null);
+    if (!task.isRequest() && chargeStartNanos - startNanos >= QUANTUM_NANOS / 2) {
+      queue.admitRequestsUpTo(queue.requestCount + REQUESTS_PER_LONG_TASK);
+    }
   }
 
   /** Adds more than a queue can save, so that the heavier of two idle queues runs first. */

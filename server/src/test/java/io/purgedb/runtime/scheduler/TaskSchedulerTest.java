@@ -94,6 +94,20 @@ class TaskSchedulerTest {
   }
 
   @Test
+  void sharesAClassBetweenLongTasksAndNewRequests() {
+    for (int index = 0; index < 64; index++) {
+      repeatTask(WRITE, QUANTUM_NANOS);
+    }
+    List<Long> durations = new ArrayList<>();
+    for (int index = 0; index < 20_000; index++) {
+      scheduler.addRequest(WRITE, () -> addSteps(4, nowNanos, durations));
+    }
+    runFor(1000);
+
+    assertThat(durations).hasSizeBetween(3000, 9000);
+  }
+
+  @Test
   void shedsNothingAfterOneStall() {
     addRequests(WRITE, 100);
     scheduler.addTask(CONTROL, () -> nowNanos += 5000 * MILLISECOND);
