@@ -121,9 +121,12 @@ The databases hold about 60 documents, so registry files and merged index segmen
 |---|---|---|
 | `9a513f1`, before the scenario had conflicts, attachments and settings | Passed | Passed |
 | `7799b57` | Passed | Passed |
+| `4a13f29` | Passed | Passed |
 
 `data-directories/0.3.0.zip` was written again at `7799b57`, because leaves had gained a fence history and index segments a new version. No release had written the former archive.
 The sample has no posting list that is long enough for pages.
+
+At `4a13f29`, the examples of the README, of getting started, data layout and backup ran as written, on other ports, from a fresh clone and from the release archive. That did not include `bin/test`.
 
 ## Review of the changes after `4eeca6a` through `fe200fdd`
 
