@@ -82,6 +82,28 @@ Shares of a profile, from single runs on a busy machine:
 - **A slow disk's backlog had no bound.** Proposals were refused at 32 MiB, but anti-entropy then fetched the same documents. In `DiskBandwidthTest`,
   2,853 of 3,000 writes were unsynced at once; now 264. The other nodes' latency was 12 ms in both cases.
 
+## Backpressure from the eraser
+
+Nothing slowed purges when the eraser fell behind, so each round was longer than the last. Now a copy refuses to admit a purge while a round exceeds
+its paced duration by 1 s. During the next round it also refuses while its unerased purges would take over 3 s at the measured rate. The coordinator tries the
+other copies, and retries as for a slow disk's backlog. Proposals, merges and anti-entropy are not checked, so every copy applies a purge that has started.
+A round does not include its waits for compaction, and the state is not stored.
+
+`ErasureBackpressureTest` offers 10 purges/s of 16 KB bodies for 60 s. The longest time from a purge record to the eraser's checkpoint, in seconds, from one seed:
+
+| Purged bytes/s, as a multiple of each disk's bandwidth | 0.5 | 0.8 | 1.5 | 2 | 4 |
+|---|--:|--:|--:|--:|--:|
+| No backpressure | 4.4 | 7.1 | 48 | 86 | 109 |
+| Refusal from an overrun of 2 s until a round ends on time | 4.4 | 7.1 | 22 | 29 | 58 |
+| A limit on the purges that await a round | 4.4 | 5.4 | 19 | 19 | 25 |
+| The limit includes the running round (chosen) | 4.4 | 5.4 | 8.2 | 11.2 | 24 |
+
+No purge failed at 0.5 and 0.8. The 10 s are still missed at twice the bandwidth and above, where the first slow round starts before any rate is known.
+The fastest copy sets the rate, so one or two slower disks can still fall behind without bound. Records beyond the first 32 of a chain are not counted.
+
+Three nodes of 2 workers and the generator, on 10 cores, purged 3,003/s of 3,000 offered and 9,640/s of 12,000, for 8 and 10 s. No request failed, and the
+p99 of purge batches was 73 and 328 ms. There was no run without backpressure for comparison.
+
 ## Still missed
 
 - **Work on the loop**, about 15% of the profile, is cache misses and copies in parts of at most 0.8. Skipping the old body in a peer's load would save
@@ -92,6 +114,6 @@ Shares of a profile, from single runs on a busy machine:
   compaction in log order copied 1.5 bytes for each new one in its first pass. Both need a log that can drop any segment.
 - Compaction and catch-up still travel in commits, and compaction keeps its scan rate; see [disk-writes.md](disk-writes.md).
 - **30,000 purges/s.** Three nodes of 2 workers and the generator, on 10 cores of a busy machine, purged 11,900/s with about 8,000 offered and a backlog, and 6,400/s
-  with 30,000 offered. In the second step the eraser wrote 62 MB/s on each node and occupied most of both write-back permits. Nothing slows purges when the eraser
-  falls behind, so a sustained rate above the disk's random writes would exceed the 10 s of erasure; the delay was not measured. Almost half of the eraser's 9.5%
+  with 30,000 offered. In the second step the eraser wrote 62 MB/s on each node and occupied most of both write-back permits.
+  Almost half of the eraser's 9.5%
   was four tasks sorting the same list, which is now sorted once (not measured again).

@@ -67,6 +67,9 @@ public interface Store {
   /** Returns whether so many bytes await their sync that callers should refuse or delay changes. */
   boolean isOverloaded();
 
+  /** Returns whether purged bodies are overwritten so late that callers should delay new purges. */
+  boolean isErasureOverdue();
+
   /** Rewrites the log; completes when no file holds a record that was obsolete at the call. */
   CompletableFuture<Void> compact();
 

@@ -55,6 +55,14 @@ public final class CopyWriter {
     checkBacklog();
   }
 
+  /** Throws a definite refusal if {@code mutation} is a purge and the eraser is overdue. */
+  public void checkErasureBacklog(Mutation mutation) {
+    if (mutation instanceof Mutation.AddCovers && store.isErasureOverdue()) {
+      throw Refusals.createCopyUnavailable(
+          "The erasure of earlier purges is overdue on node " + localNodeId + ".");
+    }
+  }
+
   public boolean isOverloaded() {
     return store.isOverloaded();
   }

@@ -173,6 +173,8 @@ public final class EditAdmission {
     }
     try {
       services.writer().checkCapacity(admitted.mutation());
+      // Only the admitting copy checks, so that every copy applies a purge that has started.
+      services.writer().checkErasureBacklog(admitted.mutation());
     } catch (DatabaseException refusal) {
       fail(refusal);
       return;

@@ -9,6 +9,7 @@ import io.purgedb.storage.state.ShardState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Overwrites payloads in place. A round truncates the purge logs, then zeroes the superseded
@@ -27,6 +28,14 @@ public final class Eraser {
 
   /** A backlog of this many purge records does not wait. */
   private static final int MIN_IMMEDIATE_BACKLOG = 2048;
+
+  /** A round that exceeds its paced duration by this much is overdue: the disk limits its rate. */
+  private static final long MAX_OVERRUN_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** After an overdue round, the unerased purges may take this long at its rate. */
+  private static final long MAX_BACKLOG_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  private static final long UNLIMITED_COUNT = Long.MAX_VALUE;
 
   /** The store whose records are erased. */
   public interface Owner {
@@ -51,6 +60,12 @@ public final class Eraser {
   private boolean hadBacklog;
   private boolean isRunning;
 
+  /** The number of purge records whose chains the running round zeroes. */
+  private long roundPurgeCount;
+
+  private long roundDeadlineNanos;
+  private long maxBacklogCount = UNLIMITED_COUNT;
+
   public Eraser(EventLoop loop, Log log, Owner store, long periodNanos) {
     this.loop = loop;
     this.periodNanos = periodNanos;
@@ -64,6 +79,20 @@ public final class Eraser {
   public void startPeriod() {
     elapsedPeriodCount = Math.min(MAX_PERIODS_PER_ROUND, elapsedPeriodCount + 1);
     startRound();
+  }
+
+  /**
+   * Returns whether the running round is overdue, or the previous one was and the unerased purges
+   * exceed {@code maxBacklogCount}. Waits for compaction are not part of a round.
+   */
+  public boolean isOverdue() {
+    return isRoundOverdue()
+        || (maxBacklogCount != UNLIMITED_COUNT
+            && roundPurgeCount + countBacklog() > maxBacklogCount);
+  }
+
+  private boolean isRoundOverdue() {
+    return roundPurgeCount > 0 && loop.getNanos() - roundDeadlineNanos > 0;
   }
 
   private void startRound() {
@@ -103,14 +132,16 @@ public final class Eraser {
   }
 
   private boolean isOverwriteDue() {
-    if (elapsedPeriodCount == MAX_PERIODS_PER_ROUND) {
-      return true;
-    }
+    return elapsedPeriodCount == MAX_PERIODS_PER_ROUND || countBacklog() >= MIN_IMMEDIATE_BACKLOG;
+  }
+
+  /** Returns the number of purge records that no round has started to erase. */
+  private long countBacklog() {
     long backlog = 0;
     for (ErasablePurgeLog purgeLog : store.getPurgeLogs()) {
       backlog += purgeLog.getRecordCount(purgeLog.erasureCursor);
     }
-    return backlog >= MIN_IMMEDIATE_BACKLOG;
+    return backlog;
   }
 
   /** Processes a bounded number of purge records, and returns whether more remain. */
@@ -132,6 +163,7 @@ public final class Eraser {
                 maxCount,
                 (_, position, _) -> group.purgePositions.add(position));
         purgeLog.erasureCursor = sequence;
+        roundPurgeCount += group.purgePositions.size();
         saveProgressAfter(
             group, purgeLog, () -> purgeLog.saveLiveCheckpoint(PurgeCheckpoint.ERASER, sequence));
         hasBacklog |= sequence < state.purgeSequence;
@@ -151,6 +183,7 @@ public final class Eraser {
       }
     }
     if (groups.isEmpty()) {
+      maxBacklogCount = UNLIMITED_COUNT;
       return CompletableFuture.completedFuture(false);
     }
     // A round spreads its writes over half of the time in which its purges arrived.
@@ -159,13 +192,27 @@ public final class Eraser {
             ? 0
             : Math.min(loop.getNanos() - lastRoundNanos, MAX_PERIODS_PER_ROUND * periodNanos) / 2;
     lastRoundNanos = loop.getNanos();
+    roundDeadlineNanos = lastRoundNanos + pacedNanos + MAX_OVERRUN_NANOS;
     hadBacklog = hasBacklog;
     // The random start keeps the rounds of the workers that share a disk apart.
     elapsedPeriodCount = hasBacklog ? MAX_PERIODS_PER_ROUND : loop.getRandom().nextInt(2);
     boolean result = hasBacklog;
     return log.awaitSeal(log.getEndPosition())
         .thenCompose(_ -> chainEraser.runFirstPass(groups, pacedNanos))
-        .thenApply(_ -> result);
+        .thenApply(_ -> finishRound() || result);
+  }
+
+  /** Returns whether the round was overdue, in which case the next one is immediate and unpaced. */
+  private boolean finishRound() {
+    boolean wasOverdue = isRoundOverdue();
+    maxBacklogCount = UNLIMITED_COUNT;
+    if (wasOverdue) {
+      maxBacklogCount = roundPurgeCount * MAX_BACKLOG_NANOS / (loop.getNanos() - lastRoundNanos);
+      elapsedPeriodCount = MAX_PERIODS_PER_ROUND;
+      hadBacklog = true;
+    }
+    roundPurgeCount = 0;
+    return wasOverdue;
   }
 
   /** Runs {@code saver} once {@code group} is zeroed and all earlier progress is saved. */

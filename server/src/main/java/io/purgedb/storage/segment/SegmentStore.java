@@ -228,6 +228,11 @@ public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner 
   }
 
   @Override
+  public boolean isErasureOverdue() {
+    return eraser.isOverdue();
+  }
+
+  @Override
   public CompletableFuture<Void> compact() {
     long position = log.getEndPosition();
     compactor.raiseTarget(position);

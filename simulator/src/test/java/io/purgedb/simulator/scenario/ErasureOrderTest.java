@@ -29,8 +29,10 @@ import io.purgedb.model.Revision;
 import io.purgedb.node.Worker;
 import io.purgedb.replication.Replication;
 import io.purgedb.replication.copy.ChunkTable;
+import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.selector.Selector;
 import io.purgedb.simulator.cluster.SimulatedNode;
+import io.purgedb.testing.SimulatedEventLoop;
 import io.purgedb.testing.SimulatedFileSystem;
 import java.time.Duration;
 import java.util.List;
@@ -223,6 +225,34 @@ class ErasureOrderTest {
     assertThat(fixture.saveEdit(0, purge).revisions()).hasSize(1);
     List<Revision> recreated = fixture.saveDocument(ID_MARKER, BODY).revisions();
     assertThat(fixture.saveEdit(2, purge)).isEqualTo(new EditResult(List.of(), recreated));
+  }
+
+  @SeededTest
+  void orderCompletesAfterTheCopiesShedForwardedReads(long seed) {
+    startCluster(seed);
+    SimulatedNode nodeWithoutCopies = fixture.getNode(3);
+    ErasureService.Scope scope = new ErasureService.IdScope(ids);
+    orderId =
+        fixture
+            .callErasures(
+                nodeWithoutCopies.id,
+                service -> service.submitOrder(fixture.getDatabase(), scope, "case 17", "admin"))
+            .id();
+    List<SimulatedEventLoop> loops =
+        fixture.cluster.nodes.subList(0, 3).stream()
+            .flatMap(node -> node.getWorkers().stream())
+            .map(worker -> (SimulatedEventLoop) worker.getReplication().getContext().loop())
+            .toList();
+    for (SimulatedEventLoop loop : loops) {
+      loop.setTaskCost(Duration.ofMillis(2));
+      IntStream.range(0, 10_000).forEach(_ -> loop.execute(WorkClass.WRITE, () -> {}));
+    }
+    fixture.runForSeconds(10);
+    assertThat(loops).allMatch(loop -> loop.isOverloaded(WorkClass.WRITE));
+    fixture.runForSeconds(20);
+
+    loops.forEach(loop -> loop.setTaskCost(Duration.ZERO));
+    assertErased();
   }
 
   @SeededTest
