@@ -24,3 +24,21 @@ The first six differences are real, and remain. Over a whole run the workers use
 | No barrier before that listing | Saves a round on each peer for each batch. The second ratios include it: no measurable gain in latency | Yes |
 | No paced polling | GET from 0.84 to 0.52 ms, PUT from 0.97 to 0.82, `_all_docs` of 100 rows from 3.01 to 2.15, `_changes` of all rows from 495 to 404 | No: pacing saves CPU under load (`request-path.md`) |
 | Suspend pacing below 1.5 events and tasks for each pause | Ratios of 1.38 for `_changes` of all rows, 1.16 for `_all_docs` of 100 rows, 1.06 for `_bulk_docs` and 0.98 for PUT. Main workload, closed loop, one run each: 43,700/s instead of 47,200/s | No: the loss may be noise, and the open loop was not measured |
+
+## No pacing for a single request
+
+A rule that cannot affect a loaded node replaced the last row: workers pace only while their node has two or more client requests in flight.
+One client alternated between three clusters as above, in one run beside a test suite. Medians in ms:
+
+| Request | 0.2.0 | Before | After |
+|---|--:|--:|--:|
+| `_bulk_docs`, 1,000 indexed documents | 35.3 | 40.0 | 31.2 |
+| GET | 1.02 | 1.01 | 0.80 |
+| POST of one document | 1.41 | 1.51 | 1.26 |
+| Search, one match | 2.14 | 3.10 | 2.79 |
+| `_all_docs`, 100 rows | 2.43 | 3.49 | 2.51 |
+| `_changes`, 100 rows | 1.29 | 1.83 | 1.23 |
+| `_changes`, all rows | 348 | 526 | 489 |
+| `_all_docs`, all rows | 445 | 505 | 497 |
+
+A search and the two full listings remain slower than in 0.2.0. A node without clients of its own no longer paces its work for its peers; that cost was not measured.

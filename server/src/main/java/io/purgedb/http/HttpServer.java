@@ -106,6 +106,12 @@ public final class HttpServer implements AutoCloseable {
     List<AtomicInteger> inFlightCounts =
         Arrays.stream(WorkClass.values()).map(_ -> new AtomicInteger()).toList();
     shedders = loops.stream().map(_ -> new LoadShedder(inFlightCounts, System.nanoTime())).toList();
+    // The steps of a single request have no other events to share a poll with.
+    loops.forEach(
+        each ->
+            each.worker()
+                .setPacingCondition(
+                    () -> requestSlots.stream().mapToInt(RequestSlots::getUsedCount).sum() > 1));
     backgroundExecutor =
         Executors.newFixedThreadPool(loops.size(), new DefaultThreadFactory("http-body", true));
     binding =

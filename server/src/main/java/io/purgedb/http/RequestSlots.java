@@ -24,6 +24,10 @@ final class RequestSlots {
     }
   }
 
+  int getUsedCount() {
+    return usedCount.get();
+  }
+
   void releaseSlot() {
     usedCount.decrementAndGet();
   }

@@ -1,7 +1,6 @@
 package io.purgedb.runtime.linux;
 
 import io.netty.channel.IoEventLoop;
-import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.memory.MemoryBudget;
@@ -20,6 +19,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -34,7 +34,7 @@ public final class EpollEventLoop implements EventLoop, AutoCloseable {
   private static final long CLOSE_TIMEOUT_SECONDS = 2;
   private static final long TASK_QUANTUM_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
-  private final SingleThreadIoEventLoop nettyLoop;
+  private final PacedIoEventLoop nettyLoop;
   private final ExecutorService offloadExecutor;
   private final Consumer<Throwable> haltHandler;
   private final MemoryBudget memoryBudget;
@@ -82,6 +82,11 @@ public final class EpollEventLoop implements EventLoop, AutoCloseable {
             taskQuantumNanos);
     offloadExecutor =
         Executors.newCachedThreadPool(new DefaultThreadFactory(name + "-offload", true));
+  }
+
+  /** Lets this loop delay its polls only while {@code condition}, which runs on it, holds. */
+  public void setPacingCondition(BooleanSupplier condition) {
+    nettyLoop.pacingCondition = condition;
   }
 
   /** Returns the same thread as a Netty event loop, to register channels on. */

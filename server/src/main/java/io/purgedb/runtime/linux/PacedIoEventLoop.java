@@ -8,6 +8,7 @@ import java.lang.management.ThreadMXBean;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 
 /**
  * An epoll loop that, while it is busy, polls at a fixed interval instead of waking for each event.
@@ -22,7 +23,7 @@ final class PacedIoEventLoop extends SingleThreadIoEventLoop {
   /** Pacing continues while the loop uses at least this share of a core. */
   private static final double MIN_UTILIZATION = 0.15;
 
-  /** A lone client becomes slow and cheap under pacing, which then stays off for this long. */
+  /** A few clients become slow and cheap under pacing, which then stays off for this long. */
   private static final long SUSPENSION_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /**
@@ -31,6 +32,8 @@ final class PacedIoEventLoop extends SingleThreadIoEventLoop {
   private static final long MAX_TASK_QUANTUM_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
+  volatile BooleanSupplier pacingCondition = () -> true;
 
   private final TaskScheduler scheduler;
   private final long taskQuantumNanos;
@@ -85,7 +88,7 @@ final class PacedIoEventLoop extends SingleThreadIoEventLoop {
     if (isPacing && !isBusy) {
       suspendedUntilNanos = nowNanos + SUSPENSION_NANOS;
     }
-    isPacing = isBusy && nowNanos - suspendedUntilNanos >= 0;
+    isPacing = isBusy && nowNanos - suspendedUntilNanos >= 0 && pacingCondition.getAsBoolean();
     windowStartNanos = nowNanos;
     windowStartCpuNanos = cpuNanos;
   }
