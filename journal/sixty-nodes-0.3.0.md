@@ -57,7 +57,7 @@ The data did not fit the volume that drops unsynced writes, so this "power loss"
 | A zone is cut off, 300 s | 2,064 ms | 2,056 ms | 47% of the completed ones |
 | Heal, 63 s, while the generators sent their backlog at 253,000/s | 243 ms | | 0.24% |
 
-**This split collapsed, and the cause is not fixed.** One server of the majority lost 2 to 3 cores to its host. About 35 s into the split, calls between it and its only peer
+**This split collapsed.** The cause was fixed later (`repair-storm.md`). One server of the majority lost 2 to 3 cores to its host. About 35 s into the split, calls between it and its only peer
 began to exceed their timeout of 2 s, and that lasted until the heal, also through periods with 0.6 cores of steal. Every search needs that replica set, so searches failed.
 Writes to it took seconds to fail and were retried, until they held the generators' write connections and stopped the writes to all other shards too.
 The defective generator was stopped 60 s into the split, and its replacement could not start, because its first search failed.
@@ -81,3 +81,47 @@ That run used the 4M large documents and nine generators, because the tenth had 
 
 In that closed loop the median search took 8.4 s, so three quarters of the connections waited for searches. Whether the slow machine or the size of the index
 was the cause was not separated. On 4M documents at `24267b6`, the 3 s in which all generators overlapped had 380,000/s, which is too short to count.
+
+## After the repair storm, at `526055af`
+
+New machines, 4M documents of 1.5 KB, 4 workers and a pre-touched heap. The build has the fixes of `repair-storm.md` and `search-at-scale.md`, and four
+switches that were off except in the first table. Of 76 machines, the six with the most steal or the least speed in a 5 s CPU test were discarded beforehand.
+The model then had a p99 of 36 ms with hedged forwarding (35 to 74 by generator), and 15 ms with routing clients (10 to 28). No machine was replaced after it.
+Steal had a median of 0.2 to 0.3 cores in each phase, and 1.0 to 2.5 on the worst machine. Each figure is from one run, no answer was wrong, and `verify`
+found 20,613,711 records identical at the end. The run with 401M documents was not repeated.
+
+### Forwarding against fan-out
+
+Three switches changed every 3 s, in all combinations, under 163,000 requests/s. Values are from the last 70 s. Packets are all that the machines sent, acknowledgements included.
+
+| Switch | Read p99 of a generator's median second, off and on, ms | CPU | Packets |
+|---|--:|--:|--:|
+| Read two copies directly, instead of forwarding | 37.9, 31.7 | Equal | +20% |
+| Write to the sockets every 2 ms, whatever the load | 35.5, 36.0 | Equal | -1% |
+| Hedge 2 ms earlier | 35.5, 36.1 | Equal | +2% |
+
+**Wrong guess: that forwarding is faster.** On shared connections, fan-out saves a round trip: the median read took 14.3 ms against 18.2. But it adds about 0.85 packets
+per request, and write p99 rose from 43 to 48 ms. Forwarding stays, because it meets the read limit and keeps the repairs of a split inside the replica set.
+Fan-out was not measured in a split or a closed loop. It is the read path of `77c3747^`, and what `DocumentReader.readDocument` does without its first branch.
+
+On six machines, polling every 1.5 ms at any load saved 17% of the CPU and raised read p99 from 23 to 32 ms, so it was dropped. A profile there has the
+same flat shape as on three nodes, but each step costs about four times as much, probably because its caches are cold after a wake-up.
+
+### Through faults
+
+| Clients | Phase | Read p50, p99, ms | Seconds over 50 ms | Update p99 | Median search | Failed reads, others, % | us per request |
+|---|---|--:|--:|--:|--:|--:|--:|
+| Ordinary, six nodes each | Healthy, 44 s | 18.3, 42.0 | 2 | 48 | 58 | 0, 0 | 616 |
+| | Split, 75 s | 19.8, 50.4 | 23 | 70 | 67 | 0.088, 0.275 | 476 |
+| | Heal, 39 s | 17.9, 44.0 | 5 | 54 | 55 | 0.003, 0.002 | 638 |
+| Shard-aware, all nodes | Healthy, 39 s | 9.5, 28.0 | 0 | 32 | 39 | 0, 0 | 592 |
+| | Power loss of a node, which restarts after 10 s, 50 s | 10.4, 33.3 | 0 | 36 | 48 | 0.002, 0.005 | 583 |
+| | Split, 300 s | 11.5, 36.1 | 13 | 45 | 54 | 0.007, 0.016 | 444 |
+| | Heal, 44 s | 11.5, 34.1 | 2 | 40 | 49 | 0, 0.0003 | 608 |
+
+The CPU of the first three rows lacks two of the 60 nodes. The failures of a split come 30 s after its start, when the requests to the cut-off nodes time out.
+No split collapsed, although a server of the majority lost 2.4 cores to its host in the first. The nodes made 2.2 socket writes to each other per request
+of the healthy ordinary clients; with acknowledgements, also those to clients, they sent 3.8 packets.
+
+The closed loop with 24,000 connections of ordinary clients served **560,000 requests/s** in the 30 s in which all generators ran, at 278 us per request.
+Read p99 was 98 ms, the median search took 147 ms, and no request failed. Two earlier attempts are void: one had an invalid option, and one found an old stop file.
