@@ -181,8 +181,11 @@ public final class CopyRole {
     if (isTarget && next.isSourceLost() && awaitsHandover(sourceLink) && copy.isRecovering()) {
       copy.recordLoss();
     }
-    if (!isTarget && copy.isRecovering() && copy.isServing()) {
-      // The recovery waited only for the source of a move that has ended.
+    if (next.kind() == Kind.HOLDER
+        && copy.isRecovering()
+        && copy.isActive()
+        && pulledLinks.stream().noneMatch(link -> link.isSyncRequired)) {
+      // The recovery waited only for a source that is now lost, or whose move has ended.
       copy.releaseLink(sourceLink);
     }
     if (previous.kind() != next.kind() || copy.store.getAttribute(ATTRIBUTE) == null) {

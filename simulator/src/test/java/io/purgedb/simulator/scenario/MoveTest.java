@@ -71,9 +71,7 @@ class MoveTest {
     // The outgoing copy is now the only holder of the saved write.
     scenario.second.eraseDisk();
     scenario.first.crashProcess();
-    DatabaseInfo database = scenario.simulation.cluster.getDatabase();
-    scenario.simulation.cluster.metadata.submit(
-        new AdvanceMoves(List.of(new AdvanceMoves.Step(database.id(), getMove()))));
+    advanceMove();
     target.metadata.setConnected(true);
     scenario.network.heal();
     scenario.startNode(scenario.second);
@@ -127,9 +125,7 @@ class MoveTest {
     scenario.first.declareLost();
     Stream.of(scenario.second, scenario.third).forEach(node -> node.metadata.setConnected(false));
     target.crashProcess();
-    DatabaseInfo database = scenario.simulation.cluster.getDatabase();
-    scenario.simulation.cluster.metadata.submit(
-        new AdvanceMoves(List.of(new AdvanceMoves.Step(database.id(), getMove()))));
+    advanceMove();
     assertThat(getMove().isCutOver()).isTrue();
     scenario.runForSeconds(1);
     scenario.second.cutPower();
@@ -287,6 +283,59 @@ class MoveTest {
     assertThat(getMove()).isNull();
   }
 
+  @SeededTest
+  void targetReportsNoLossAfterItsSourceIsRemovedAsLost(long seed) {
+    KnownRevision revision = recoverTargetWithoutSource(seed);
+    scenario.first.markLost();
+    scenario.simulation.cluster.metadata.submit(
+        new ChangeNodes(List.of(), List.of(scenario.first.id), true));
+    scenario.scheduler.runUntil(() -> getCopy(target).isServing());
+
+    assertThat(getCopy(target).status().hasLostState()).isFalse();
+    assertThat(scenario.readLeaves(target)).containsExactly(revision);
+  }
+
+  @SeededTest
+  void targetReportsNoLossAfterItsMoveEndsDuringAnUnconfirmedExpiry(long seed) {
+    KnownRevision revision = recoverTargetWithoutSource(seed);
+    scenario.network.isolate(scenario.third.id);
+    scenario.expireCheckpoint(scenario.second, "peer/0");
+    scenario.scheduler.runUntil(() -> listAwaitedNodeIds().contains(scenario.third.id));
+    scenario.scheduler.runUntil(() -> !listAwaitedNodeIds().contains(scenario.second.id));
+    advanceMove();
+    scenario.runForSeconds(1);
+    scenario.network.heal();
+    scenario.scheduler.runUntil(() -> getCopy(target).isServing());
+
+    assertThat(getCopy(target).status().hasLostState()).isFalse();
+    scenario.second.eraseDisk();
+    Stream.of(scenario.first, scenario.second).forEach(SimulatedNode::start);
+    scenario.assertConvergesTo(revision);
+  }
+
+  /**
+   * After the cut-over, the target loses its disk and syncs from both peers. The source is down.
+   */
+  private KnownRevision recoverTargetWithoutSource(long seed) {
+    createScenario(seed);
+    KnownRevision revision = scenario.saveUpdate(scenario.first, null);
+    preCopyWithoutCutOver();
+    scenario.first.crashProcess();
+    advanceMove();
+    target.metadata.setConnected(true);
+    scenario.runForSeconds(5);
+    target.eraseDisk();
+    scenario.startNode(target);
+    scenario.runForSeconds(5);
+    assertThat(getCopy(target).status().hasLostState()).isTrue();
+    assertThat(listAwaitedNodeIds()).containsExactly(scenario.first.id);
+    return revision;
+  }
+
+  private List<Integer> listAwaitedNodeIds() {
+    return getCopy(target).status().awaitedNodeIds();
+  }
+
   private static boolean isPullRequest(byte[] message) {
     return Scenario.isRequest(message) && message[METHOD_ID_OFFSET] == PULL_METHOD_ID;
   }
@@ -354,6 +403,12 @@ class MoveTest {
     startMove(false);
     target.metadata.setConnected(false);
     scenario.runForSeconds(5);
+  }
+
+  private void advanceMove() {
+    DatabaseInfo database = scenario.simulation.cluster.getDatabase();
+    scenario.simulation.cluster.metadata.submit(
+        new AdvanceMoves(List.of(new AdvanceMoves.Step(database.id(), getMove()))));
   }
 
   private Move getMove() {
