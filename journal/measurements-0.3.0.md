@@ -138,8 +138,49 @@ search p99 exceeded 1 s. Reads and the recovery meet theirs. Of the successes in
 **`bin/scenario slow-node --capacity 66295` misses one condition**, with 100 ms of delay: write p99 through the other nodes rose from 12.0 to 26.9 ms, more than
 twice. Search p99 rose from 34.3 to 53.8 ms. The worst second had a read p99 of 10.4 ms, and no request failed.
 
+## Main workload on 5M documents, at `4a13f29f`
+
+The versions alternated, 0.2.0 first, each run on a new cluster and with the generator of `4a13f29f`. No answer was wrong, and steal was at most 0.16.
+
+```sh
+DOCUMENTS=5000000 WORKERS=4 bin/measure-workload CHECKOUT OUTPUT_DIRECTORY closed:closed:60:20 'open:70:2:12:--connections 4096'
+```
+
+| Step | Measure | 0.2.0, runs 1 to 3 | `4a13f29f`, runs 1 to 3 |
+|---|---|--:|--:|
+| Load | Seconds | 62; 51; 59 | 62; 45; 51 |
+| Closed loop | Requests/s | 125,450; 137,660; 136,767 | 97,813; 116,975; 140,243 |
+| | CPU per request, µs | 100.3; 91.7; 87.1 | 115.0; 92.1; 89.6 |
+| | Background CPU after the 80 s, s | 10; 6; 3 | 3; 1; 1 |
+| | Read p99, ms | 22; 33; 21 | 13; 12; 14 |
+| | Read p99 of the worst second, ms | 28; 82; 71 | 15; 13; 19 |
+| | Median update, ms | 33; 23; 33 | 55; 48; 28 |
+| | Update p99, ms | 100; 99; 74 | 145; 110; 130 |
+| | Purge p99, ms | 111; 86; 68 | 209; 151; 97 |
+| | Device MB/s | 465; 480; 446 | 326; 396; 494 |
+| | Written documents/s | 31,125; 34,294; 33,853 | 24,233; 28,996; 34,879 |
+| | Flushes/s | 525; 1,036; 683 | 325; 413; 1,387 |
+| | Failures | 0; 0; 0 | 0; 0; 0 |
+| 70% of its own closed loop | Requests/s | 87,736; 96,382; 95,513 | 68,566; 81,824; 98,135 |
+| | CPU per request, µs | 110.7; 106.0; 108.5 | 146.1; 118.5; 137.5 |
+| | Read p99, ms | 13; 33; 59 | 7.3; 8.4; 11 |
+| | Read p99 of the worst second, ms | 22; 89; 106 | 9.1; 11; 30 |
+| | Update p99, ms | 129; 143; 504 | 15; 90; 178 |
+| | Purge p99, ms | 152; 85; 561 | 22; 178; 266 |
+| | Median search, ms | 95; 77; 51 | 13; 13; 38 |
+| | Search p99, ms | 492; 938; 1,417 | 36; 79; 569 |
+| | Device MB/s | 304; 385; 449 | 250; 303; 481 |
+| | Written documents/s | 21,798; 23,937; 23,581 | 17,008; 20,303; 24,068 |
+| | Flushes/s | 819; 1,828; 2,246 | 1,784; 1,843; 842 |
+| | Failures | 0; 0; 653 | 0; 0; 2,605 |
+| Both | Longest garbage collection pause, ms | 0.2; 0.5; 1.9 | 0.4; 0.1; 0.4 |
+
+By the medians of the closed loop, **throughput is 14% lower than in 0.2.0, and CPU per request is equal at 92 µs**, so the target of 75 µs is missed. The ranges overlap.
+The two slow runs had the fewest flushes and the slowest updates. That suggests a limit of the shared disk, but flush latency was not recorded.
+At 70%, CPU per request is 27% higher, and no run meets the p99 targets of 5 ms for reads and 20 ms for purges. The rates of that step differ between the runs.
+
 ## Not measured here
 
 - `heal` and the main workload after `c884eaf`; `heal` at 50%; three consecutive runs of any scenario.
 - `slow-node --fault HALF_CPU`, `topology`, and `limits` on an idle machine.
-- 5M documents, `e7aba46`, MongoDB, and a CPU profile.
+- `e7aba46`, MongoDB, and a CPU profile.
