@@ -117,3 +117,9 @@ p99 of purge batches was 73 and 328 ms. There was no run without backpressure fo
   with 30,000 offered. In the second step the eraser wrote 62 MB/s on each node and occupied most of both write-back permits.
   Almost half of the eraser's 9.5%
   was four tasks sorting the same list, which is now sorted once (not measured again).
+
+## Is it the cause of the slow runs on 5M documents?
+
+Two of three closed loops on 5M documents were slower than 0.2.0, with few flushes (`measurements-0.3.0.md`). One cluster with 3M documents then switched each
+mechanism every 3 s for 144 s, on a slow host. In the median second it served 99,800 requests/s with the shared flush and 95,100 without, and 99,000 with the
+growing interval and 96,300 without. So neither costs throughput there, and the cause of those runs is still unknown.
