@@ -179,8 +179,27 @@ By the medians of the closed loop, **throughput is 14% lower than in 0.2.0, and 
 The two slow runs had the fewest flushes and the slowest updates. That suggests a limit of the shared disk, but flush latency was not recorded.
 At 70%, CPU per request is 27% higher, and no run meets the p99 targets of 5 ms for reads and 20 ms for purges. The rates of that step differ between the runs.
 
+## The first version and MongoDB, at `f3fa0342`
+
+Three alternating rounds in a closed loop. MongoDB had no text index and no queries. No request failed, and no answer was wrong.
+
+```sh
+export ROUNDS=1 DOCUMENTS=100000 DURATION=20   # one round
+WARMUP=40 bin/compare-peers PEERS CHECKOUT_OF_e7aba46
+WARMUP=60 bin/compare-peers PEERS purgedb
+WARMUP=8 bin/compare-peers PEERS mongodb
+```
+
+| System, rounds 1 to 3 | Requests/s | CPU per request, µs | Read p99 of the worst second, ms | Steal |
+|---|--:|--:|--:|--:|
+| `f3fa0342` | 155,983; 152,649; 149,648 | 83.2; 85.9; 87.4 | 13; 14; 14 | 0.04; 0.11; 0.04 |
+| `e7aba46` | 94,343; 99,600; 102,668 | 146.8; 142.3; 133.8 | 336; 175; 120 | 0.20; 0.21; 0.06 |
+| MongoDB 8.3.7 | 23,022; 26,219; 22,657 | 679.1; 644.6; 789.7 | 24; 41; 24 | 1.01; 0.17; 0.07 |
+
+By the medians, the first version takes **1.66 times** the CPU per request and MongoDB **7.9 times**, so the target of 10 times MongoDB is missed.
+
 ## Not measured here
 
 - `heal` and the main workload after `c884eaf`; `heal` at 50%; three consecutive runs of any scenario.
 - `slow-node --fault HALF_CPU`, `topology`, and `limits` on an idle machine.
-- `e7aba46`, MongoDB, and a CPU profile.
+- CouchDB, and a CPU profile.
