@@ -38,7 +38,7 @@ This check does not measure read latency during catch-up, or the 10 seconds unti
 Unless noted, on one shared 32-core machine whose load average was mostly 50 to 130. `faults` ran one round, with `--rate 1000`.
 A passed run has no violation, no wrong answer in the main workload, identical copies, and no purged body in any file.
 
-### On the final server code, `b93ab3e`
+### At `b93ab3e`
 
 Some builds lacked one pair of redundant parentheses of that commit.
 
@@ -160,3 +160,77 @@ and the 12 that followed an order were all read back, and none of the 17,793 she
 | The test of `isCongested` is deleted | Its code is gone. `ConcurrencyLimitTest` and `HttpOverloadTest` cover the refusal |
 | `limits` has five more cases, and reconnects refused clients | Stricter: no limit changed. The number of connections that are held is printed, not asserted |
 | The simulator's move to `src/main`, and the splits of large test classes | Null checks and moves only |
+
+## The full-size runs at `a4be1e0d` and `f3fa0342`
+
+They ran on separate virtual machines (AMD EPYC), whose speed varies and whose network tunnels use their cores. No run returned a wrong answer.
+
+### Failures
+
+| Found by | Failure | Cause | Fix |
+|---|---|---|---|
+| Seeds 4010368, 4041209 and 4063989 at `a4be1e0d` | A serving copy reported a loss, so the next one would count as the second | The recovery of a move's target waited only for the source. It did not end if that was then removed as lost, or if the move ended during an unconfirmed expiry | `f3fa0342`, with two cases in `MoveTest` |
+| Seed 4126340, with and without that fix | A shard answered 503 until `accept-loss`, after the loss of one copy | A node that had once started on a replaced directory recorded a loss for a new incoming copy. The end of the pre-copy clears that, but this move cut over during a reseed | **Not in `f3fa0342`**; see [below](#the-loss-of-an-incoming-copy) |
+| `ScenarioTest` on 2 cores and 8 GiB: `topology` | 116 requests failed in the rolling restart | **Not established**, because the logs were not kept. Six nodes saturated the machine: read p99 was 377 ms in the median second | **None** |
+| The same: `faults --moves --rewrites` | After `UNMOUNTED_DIRECTORY`, a copy still waited for one peer at the timeout of 120 s | **Not established**. Earlier waits of that run took up to 104 s. The scenario passed on 8 cores, with other seeds | **None** |
+
+### On one machine
+
+The scenarios had 8 cores each. `faults` ran one round of all 26 faults, with `--rate 2000`.
+
+| Run | `a4be1e0d` | `f3fa0342` |
+|---|---|---|
+| Seeds 4,000,001 to 4,100,000 | **Three failed** | Passed, in 6 core-hours |
+| Seeds 4,100,001 to 4,150,000 | Not run | **One failed** |
+| `faults`, seeds 1532 and 1536 | Passed: 190,459 requests, 84 shed | Passed: 164,350 requests, 113 shed |
+| `faults --moves --rewrites`, seeds 1533 and 1535 | Passed: 272,422 requests, 39 shed | Passed: 315,482 requests, 3 shed |
+| `long-split`, 20M purges | Passed: 28,196/s, reseed in 108 s | Passed: 26,457/s, a purge log of at most 568 MB, reseed in 103 s |
+| `index-crashes`, 200 kills, seeds 1531 and 1534 | Stopped for the fix after 75 kills | Passed: 3,346,000 purges at 2,875/s, 389 compaction requests, 34,680 searches |
+| The main workload: 3 nodes, 500,000 documents, 10,000 requests/s | Stopped for the fix after 8 minutes | **Stopped after 29 of 30 minutes**, so without the final read of every id. No failure or wrong answer; `verify` found 2,804,544 records identical |
+| The Java tests, divided among five machines of 2 cores, without lint and conformance | Stopped for the fix | 2,821 passed, **2 failed**, and 8 that need devices or Chromium were skipped. `ScenarioTest` took 27 minutes |
+
+In the 29 minutes, read p99 exceeded 50 ms in one second (189 ms). Memory and disk use did not level off, but the data also grew, by 22%.
+From minute 1 on, a node's directory grew from 1,573 to 2,213 MiB, of which 971 MiB were live. Its proportional set size grew from 3,420 to 3,780 MiB, with a heap limit of 4 GiB.
+The heaps after a major collection held 352 to 778 MiB at minute 15, and 382 to 654 MiB at the end. A run of this length does not exclude a slow leak.
+
+### With power loss
+
+`record --seconds 220 --races 20` ran against three machines of 4 cores, beside the main workload at 4,000 requests/s.
+Every run had no violation and no wrong answer, and `verify` found all copies identical.
+
+| Commit | Seed | Power losses of one; of all | Partitions; pauses | Requests | Shed |
+|---|---|--:|--:|--:|--:|
+| `4a13f29f` | 1520, volatile cache | 0; 11 | 0; 0 | 34,844 | 8 |
+| `a4be1e0d` | 1521, `--overload` | 4; 3 | 3; 1 | 104,123 | 6 |
+| `f3fa0342` | 1522, `--partitioned` | 2; 3 | 3; 2 | 99,807 | 5 |
+| `f3fa0342` | 1523, `--overload` | 1; 3 | 3; 3 | 95,161 | 45 |
+| `f3fa0342` | 1524, volatile cache | 1; 9 | 0; 0 | 34,257 | 25 |
+
+**The shared flush was enabled** on the machines' volume, ext4 with `data=ordered`: a node counted 8,275 group flushes for 11,591 commits. But their power loss keeps an overwrite
+after `sync_file_range` alone, so it cannot show a missing flush. The runs with a volatile cache therefore used ext4 on a buffered loop device, and shut down the file system of its backing file
+without a log flush. There a probe lost such an overwrite, and kept one that an `fdatasync` of another file had followed. No physical disk lost power.
+
+The recorder has no checker for write fences, so a script that is not checked in ran beside it. At `f3fa0342` it sent 24,320 creates, and followed 189 selector orders to `erased`.
+Every matching write that was answered before its order was absent, including 139 that got 503. Every 201 that started after `saved` was present, and none of 9 shed writes was.
+No receipt named a disk after a power loss. That a receipt does name a replaced directory is still checked only in one process.
+
+### A slow disk
+
+The same machines at `f3fa0342` held 100,000 documents, and got half of their closed-loop capacity of 28,295 requests/s. One disk was capped at 5 MiB/s, three times for 30 s.
+These are p99s in ms through the other two nodes, for the 15 s before the cap and from 3 s after its start. None of their requests failed.
+
+| Cap | Read | Update | Search | Seconds of 27 with read p99 over 50 ms | Worst second | Target |
+|---|--:|--:|--:|--:|--:|---|
+| 1 | 42; **66** | 66; **145** | 160; 266 | 21 | 1,073 | **Missed** |
+| 2 | 45; 49.7 | 68; 75 | 150; 228 | 9 | 2,032 | Met over the interval, not in every second |
+| 3 | 40; 46 | 59; 80 | 127; 212 | 5 | 64 | Met over the interval, not in every second |
+
+The machines used 84 to 91% of their CPU at that rate without a cap. The cause of the two stalls of over 1 s is unknown.
+
+### The loss of an incoming copy
+
+The change "Count no loss for a move target before its cut-over" clears the loss of an incoming copy once the node's metadata has reached its horizon. Such a copy has never voted,
+and at the horizon no other disk of the node can have applied the cut-over. One new case of `MoveTest` fails without the change, and another without the condition.
+
+With it, the simulator's 1,331 tests passed, the mutations included, and so did 145,000 of the seeds 4,000,001 to 4,150,000, the four above included. The 2,500 from 4,047,501 and from 4,060,001
+were stopped without a failure. It has not run on real processes.
