@@ -170,7 +170,7 @@ They ran on separate virtual machines (AMD EPYC), whose speed varies and whose n
 | Found by | Failure | Cause | Fix |
 |---|---|---|---|
 | Seeds 4010368, 4041209 and 4063989 at `a4be1e0d` | A serving copy reported a loss, so the next one would count as the second | The recovery of a move's target waited only for the source. It did not end if that was then removed as lost, or if the move ended during an unconfirmed expiry | `f3fa0342`, with two cases in `MoveTest` |
-| Seed 4126340, with and without that fix | A shard answered 503 until `accept-loss`, after the loss of one copy | A node that had once started on a replaced directory recorded a loss for a new incoming copy. The end of the pre-copy clears that, but this move cut over during a reseed | **Not in `f3fa0342`**; see [below](#the-loss-of-an-incoming-copy) |
+| Seed 4126340, with and without that fix | A shard answered 503 until `accept-loss`, after the loss of one copy | A node that had once started on a replaced directory recorded a loss for a new incoming copy. The end of the pre-copy clears that, but this move cut over during a reseed | After `f3fa0342`; see [below](#the-loss-of-an-incoming-copy) |
 | `ScenarioTest` on 2 cores and 8 GiB: `topology` | 116 requests failed in the rolling restart | **Not established**, because the logs were not kept. Six nodes saturated the machine: read p99 was 377 ms in the median second | **None** |
 | The same: `faults --moves --rewrites` | After `UNMOUNTED_DIRECTORY`, a copy still waited for one peer at the timeout of 120 s | **Not established**. Earlier waits of that run took up to 104 s. The scenario passed on 8 cores, with other seeds | **None** |
 

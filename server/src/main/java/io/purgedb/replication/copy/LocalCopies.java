@@ -158,6 +158,7 @@ public final class LocalCopies {
   public void setHorizon(long latestVersion) {
     continuityId = store.getContinuityId();
     horizon = Math.max(latestVersion, appliedVersion);
+    clearLossesOfIncomingCopies();
     save();
   }
 
@@ -211,6 +212,7 @@ public final class LocalCopies {
     replicaSets = nextReplicaSets;
     appliedVersion = metadata.version();
     horizon = Math.max(horizon, appliedVersion);
+    clearLossesOfIncomingCopies();
     save();
     return true;
   }
@@ -290,6 +292,18 @@ public final class LocalCopies {
     copy.revsLimit = database.revsLimit();
     copy.role.assign(assignment, nodeIds, rpc.getLocalNodeId());
     return copy;
+  }
+
+  /**
+   * An incoming copy has never voted, so it has lost no saved change. Below the horizon, another
+   * disk of this node may have applied the cut-over and voted.
+   */
+  private void clearLossesOfIncomingCopies() {
+    if (hasReachedHorizon()) {
+      copies.values().stream()
+          .filter(copy -> copy.role.getKind() == CopyRole.Kind.INCOMING)
+          .forEach(copy -> copy.lossGuard.recordRecovery());
+    }
   }
 
   private void save() {

@@ -12,6 +12,8 @@ import io.purgedb.cluster.MetadataCommand.AdvanceMoves;
 import io.purgedb.cluster.MetadataCommand.ChangeNodes;
 import io.purgedb.cluster.Move;
 import io.purgedb.cluster.NodeInfo;
+import io.purgedb.model.ShardId;
+import io.purgedb.replication.copy.CopyStatus;
 import io.purgedb.replication.copy.CopyStatus.State;
 import io.purgedb.simulator.cluster.ClusterConfig;
 import io.purgedb.simulator.cluster.SimulatedCluster;
@@ -291,7 +293,7 @@ class MoveTest {
         new ChangeNodes(List.of(), List.of(scenario.first.id), true));
     scenario.scheduler.runUntil(() -> getCopy(target).isServing());
 
-    assertThat(getCopy(target).status().hasLostState()).isFalse();
+    assertThat(getTargetStatus().hasLostState()).isFalse();
     assertThat(scenario.readLeaves(target)).containsExactly(revision);
   }
 
@@ -307,9 +309,47 @@ class MoveTest {
     scenario.network.heal();
     scenario.scheduler.runUntil(() -> getCopy(target).isServing());
 
-    assertThat(getCopy(target).status().hasLostState()).isFalse();
+    assertThat(getTargetStatus().hasLostState()).isFalse();
     scenario.second.eraseDisk();
     Stream.of(scenario.first, scenario.second).forEach(SimulatedNode::start);
+    scenario.assertConvergesTo(revision);
+  }
+
+  @SeededTest
+  void diskLossBeforeTheCutOverIsNoLossOfTheTarget(long seed) {
+    createScenario(seed);
+    KnownRevision revision = scenario.saveUpdate(scenario.first, null);
+    scenario.runForSeconds(1);
+    // Without the third copy, the pre-copy does not end.
+    scenario.third.crashProcess();
+    restartTargetOnEmptyDisk();
+    startMove(false);
+    scenario.runForSeconds(1);
+    assertThat(getTargetStatus().hasLostState()).isFalse();
+    restartTargetOnEmptyDisk();
+    assertThat(getTargetStatus().hasLostState()).isFalse();
+
+    scenario.startNode(scenario.third);
+    scenario.assertConvergesTo(revision);
+  }
+
+  @SeededTest
+  void holderWithMetadataFromBeforeItsCutOverKeepsItsLoss(long seed) {
+    createScenario(seed);
+    startMove(false);
+    ClusterMetadata stateBeforeCutOver = scenario.simulation.cluster.metadata.getCurrent();
+    scenario.scheduler.runUntil(() -> getMove() == null);
+    KnownRevision revision = scenario.saveUpdate(target, null);
+    // No peer can prove the loss, so only the marker does.
+    scenario.network.isolate(target.id);
+    target.crashProcess();
+    target.metadata.rollBack(stateBeforeCutOver);
+    restartTargetOnEmptyDisk();
+    assertThat(getTargetStatus().hasLostState()).isTrue();
+    target.metadata.setConnected(true);
+    scenario.runForSeconds(5);
+    assertThat(getTargetStatus().hasLostState()).isTrue();
+
     scenario.assertConvergesTo(revision);
   }
 
@@ -324,16 +364,26 @@ class MoveTest {
     advanceMove();
     target.metadata.setConnected(true);
     scenario.runForSeconds(5);
-    target.eraseDisk();
-    scenario.startNode(target);
-    scenario.runForSeconds(5);
-    assertThat(getCopy(target).status().hasLostState()).isTrue();
+    restartTargetOnEmptyDisk();
+    assertThat(getTargetStatus().hasLostState()).isTrue();
     assertThat(listAwaitedNodeIds()).containsExactly(scenario.first.id);
     return revision;
   }
 
+  private void restartTargetOnEmptyDisk() {
+    target.eraseDisk();
+    target.start();
+    scenario.runForSeconds(5);
+  }
+
+  /** Unlike {@link Scenario#getCopy}, this also finds an incoming copy. */
+  private CopyStatus getTargetStatus() {
+    ShardId shard = getCopy(scenario.second).getShard();
+    return target.getWorkers().getFirst().getReplication().findCopyStatus(shard);
+  }
+
   private List<Integer> listAwaitedNodeIds() {
-    return getCopy(target).status().awaitedNodeIds();
+    return getTargetStatus().awaitedNodeIds();
   }
 
   private static boolean isPullRequest(byte[] message) {
