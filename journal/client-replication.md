@@ -48,3 +48,9 @@ range query. Running both concurrently measured 37 ms, though at a higher machin
 32). Taking the count from a complete, unbounded first batch measured 8.8 ms against CouchDB's 8.3 ms
 at load 50. `_local_docs` remains at 1.5 to 1.8 times the latency of CouchDB with one copy; it has
 not been profiled.
+
+## A refusal before the end of an upload
+
+The migration test took 2 s, once 37 s, and once exceeded its 120 s. In that run PurgeDB refused a multipart `PUT` while CouchDB was still sending it, and closed
+the connection. The replicator logged `sel_conn_closed`, its next read from the source timed out after 30 s, and every retry of that document failed. A multipart upload
+is now read to its end before a 4xx. On an idle machine the race did not occur in 15 runs with or without the change.

@@ -12,9 +12,11 @@ import io.purgedb.model.EditRules;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import org.apache.james.mime4j.MimeException;
 import org.apache.james.mime4j.codec.DecodeMonitor;
@@ -63,7 +65,24 @@ final class MultipartUpload {
     return UploadStream.readBody(
         request,
         attachments,
-        body -> new MultipartUpload(attachments, request).readParts(body, editFactory));
+        body -> new MultipartUpload(attachments, request).readToEnd(body, editFactory));
+  }
+
+  /**
+   * Reads the rest of a refused body before the refusal. CouchDB's replicator takes an earlier
+   * response for a lost connection, and its retries can then stall the whole replication.
+   */
+  private Edit readToEnd(InputStream body, Function<ParsedDocument, Edit> editFactory)
+      throws IOException {
+    try {
+      return readParts(body, editFactory);
+    } catch (DatabaseException | CompletionException failure) {
+      if (DatabaseException.unwrap(failure) instanceof DatabaseException error
+          && error.getStatus() < 500) {
+        body.transferTo(OutputStream.nullOutputStream());
+      }
+      throw failure;
+    }
   }
 
   private Edit readParts(InputStream body, Function<ParsedDocument, Edit> editFactory)
