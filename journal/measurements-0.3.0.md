@@ -198,8 +198,38 @@ WARMUP=8 bin/compare-peers PEERS mongodb
 
 By the medians, the first version takes **1.66 times** the CPU per request and MongoDB **7.9 times**, so the target of 10 times MongoDB is missed.
 
+## Heal, failover and a slow node, at `c4e2fefe`
+
+One run each, of full length. Steal was at most 0.07. **Three of the four runs fail, each on one condition.**
+
+| `bin/scenario` | Result |
+|---|---|
+| `heal --capacity 66295` | **Fails**: read p99 was 56.6 ms in second 260 of the split. The copies converged in 26.6 s |
+| `failover --capacity 72147` | **Fails**: read p99 was 53.8 ms in the second of the resume |
+| `slow-node --capacity 66295` | **Fails**: write p99 rose from 10.6 to 22.8 ms, more than twice |
+| `slow-node --capacity 66295 --fault HALF_CPU` | Passes: write p99 rose from 10.6 to 19.8 ms |
+
+| Scenario | Phase | Read p99, median and worst second, ms | p99 of writes, purges, searches, ms | Failures |
+|---|---|--:|--:|--:|
+| Heal | Before the split, cold | 10.0, 163.8 | 1,819, 2,212, 4,915 | 1,589 searches |
+| | Split, majority | 10.7, 56.6 | 1,860, 905, 1,606 | 311, of them 2 writes and 306 searches |
+| | First 2 s, majority | 39.7, 39.7 | 447, 358, 365 | 0 |
+| | First 2 s, returning node | 17.7, 17.7 | 322, 332, 334 | 0 |
+| | Rest of the catch-up | 12.4, 25.0 | 129, 360, 163 | 0 |
+| | Afterwards | 8.4, 17.2 | 29, 55, 65 | 0 |
+| Failover, other nodes | Paused | 9.8, 16.9 | 158, 214, 131 | 0 |
+| | Resumed | 9.2, 53.8 | 436, 412, 500 | 0 |
+| | Killed | 10.8, 25.7 | 219, 245, 205 | 0 |
+| | Restarted | 11.1, 23.4 | 163, 120, 322 | 0 |
+| Delay, other nodes | Healthy | 6.7, 11.5 | 10.6, 16, 32 | 0 |
+| | Slow | 7.5, 12.1 | 22.8, 34, 55 | 0 |
+| `HALF_CPU`, other nodes | Healthy | 6.2, 10.9 | 10.6, 17, 30 | 0 |
+| | Slow | 13.4, 21.5 | 19.8, 30, 49 | 0 |
+
+Write p99 during the split was ten times that of the run at `d736ec7`. The cause is unknown; disk latency was not recorded.
+
 ## Not measured here
 
-- `heal` and the main workload after `c884eaf`; `heal` at 50%; three consecutive runs of any scenario.
-- `slow-node --fault HALF_CPU`, `topology`, and `limits` on an idle machine.
+- `overload` after `38232ce`; `heal` at 50%; three consecutive runs of any scenario.
+- `topology`, and `limits` on an idle machine.
 - CouchDB, and a CPU profile.
