@@ -54,3 +54,4 @@ not been profiled.
 The migration test took 2 s, once 37 s, and once exceeded its 120 s. In that run PurgeDB refused a multipart `PUT` while CouchDB was still sending it, and closed
 the connection. The replicator logged `sel_conn_closed`, its next read from the source timed out after 30 s, and every retry of that document failed. A multipart upload
 is now read to its end before a 4xx. On an idle machine the race did not occur in 15 runs with or without the change.
+Beside a build, the two versions ran side by side 40 times each: the former one lost 3 connections and stalled twice, and the new one did neither.
