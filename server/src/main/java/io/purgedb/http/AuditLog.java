@@ -1,6 +1,5 @@
 package io.purgedb.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.handler.codec.http.HttpMethod;
@@ -22,6 +21,7 @@ public final class AuditLog {
   private static final List<Operation> OPERATIONS =
       List.of(
           new Operation("delete_database", HttpMethod.DELETE, "/{db}", List.of("erase_registry")),
+          new Operation("purge", HttpMethod.POST, "/{db}/_purge", List.of()),
           new Operation("begin_restore", HttpMethod.PUT, "/_restores", List.of("name", "replace")),
           new Operation("finish_restore", HttpMethod.PUT, "/_restores/finish", List.of("id")),
           new Operation("abort_restore", HttpMethod.PUT, "/_restores/abort", List.of("id")),
@@ -54,6 +54,10 @@ public final class AuditLog {
           operation.pattern(),
           handler ->
               request -> {
+                // The path of an ambiguous deletion may hold a document id.
+                if (operation.method().equals(HttpMethod.DELETE)) {
+                  DatabaseRoutes.checkUnambiguous(request);
+                }
                 Map<String, Object> details = new LinkedHashMap<>();
                 operation
                     .parameterNames()
@@ -80,7 +84,7 @@ public final class AuditLog {
       event.put("database", request.getSegments().getFirst());
     }
     event.putAll(details);
-    LOGGER.info("{}", new String(Json.serialize(event), UTF_8));
+    LOGGER.info("{}", Json.serializeToAscii(event));
   }
 
   /** Returns the empty string for a request without credentials. */

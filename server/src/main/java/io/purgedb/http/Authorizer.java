@@ -13,6 +13,8 @@ import io.purgedb.http.auth.Authenticator;
 import io.purgedb.http.auth.Caller;
 import io.purgedb.http.auth.UserDocuments;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.runtime.linux.BootClock;
+import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -20,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Routes, authenticates and authorizes a request and resolves its database, before the body is
- * read. Thread-safe.
+ * read, and again after each wait that the client controls. Thread-safe.
  */
 public final class Authorizer {
   /** The route that serves a user's request for its own document in {@code _users}. */
@@ -42,7 +44,7 @@ public final class Authorizer {
     this.authenticator = authenticator;
     this.metadata = metadata;
     rules = new AccessRules(metadata);
-    leases = new AccessLeases(metadata, System::nanoTime);
+    leases = new AccessLeases(metadata, BootClock::getNanos);
     cors = new CorsPolicy(Set.copyOf(corsOrigins));
   }
 
@@ -87,9 +89,25 @@ public final class Authorizer {
     }
   }
 
-  /** Returns a source that fails instead of returning a chunk once the caller has lost access. */
+  /** Repeats the admission of {@code request} before its handler starts. */
+  CompletableFuture<Route> readmitRequest(Route route, Request request) {
+    return route.access() == Access.PUBLIC
+        ? completedFuture(route)
+        : authenticator
+            .refreshCaller(request.caller)
+            .thenCompose(caller -> admitCaller(caller, route, request));
+  }
+
+  /**
+   * Returns a source that fails instead of returning a chunk once the caller has lost access. A
+   * feed also fails once the session of its cookie has expired.
+   */
   BodySource guardStream(Route route, Request request, BodySource source) {
-    if (route.access() == Access.PUBLIC || request.caller.isServerAdmin()) {
+    Instant sessionExpiry =
+        source.isFeed() && request.caller.usesCookie()
+            ? authenticator.getCookies().computeExpiry()
+            : null;
+    if (sessionExpiry == null && !isRevocable(route, request)) {
       return source;
     }
     return new BodySource() {
@@ -97,7 +115,13 @@ public final class Authorizer {
       public CompletableFuture<byte[]> readChunk() {
         return source
             .readChunk()
-            .thenCompose(chunk -> recheckAccess(route, request).thenApply(_ -> chunk));
+            .thenCompose(
+                chunk -> {
+                  if (sessionExpiry != null) {
+                    authenticator.getCookies().checkUnexpired(sessionExpiry);
+                  }
+                  return recheckAccess(route, request).thenApply(_ -> chunk);
+                });
       }
 
       @Override
@@ -105,6 +129,40 @@ public final class Authorizer {
         source.close();
       }
     };
+  }
+
+  /** Fails with the status of a refusal if the caller of a running request has lost access. */
+  CompletableFuture<Void> recheckAccess(Route route, Request request) {
+    if (!isRevocable(route, request)) {
+      return completedFuture(null);
+    }
+    DatabaseInfo admitted = request.database;
+    return authenticator
+        .refreshCaller(request.caller)
+        .thenAcceptBoth(
+            admitted != null ? leases.awaitLease(admitted) : completedFuture(null),
+            (caller, _) ->
+                request.isAdmin =
+                    rules.checkAccess(
+                        caller,
+                        route,
+                        request,
+                        admitted != null ? refreshDatabase(admitted) : null));
+  }
+
+  private static boolean isRevocable(Route route, Request request) {
+    return route.access() != Access.PUBLIC && !request.caller.isServerAdmin();
+  }
+
+  private DatabaseInfo refreshDatabase(DatabaseInfo admitted) {
+    DatabaseInfo current = findServingDatabase(metadata.getCurrent(), admitted.name());
+    if (current == null) {
+      throw DatabaseException.createDatabaseNotFound();
+    }
+    if (current.id() != admitted.id()) {
+      throw DatabaseException.createUnavailable("The database was replaced during the request.");
+    }
+    return current;
   }
 
   private CompletableFuture<Route> admitCaller(Caller caller, Route route, Request request) {
@@ -116,35 +174,25 @@ public final class Authorizer {
     if (isOwnUserDocument(caller, request.getSegments())) {
       return completedFuture(routes.find(request.getMethod(), Uris.splitPath(OWN_USER_PATTERN)));
     }
-    ClusterMetadata cached = metadata.getCurrent();
-    request.database = findServingDatabase(cached, name);
-    // An anonymous caller does not learn which databases exist.
-    if (request.database != null || caller.account() == null) {
-      authorizeRequest(route, request);
-      return caller.isServerAdmin()
-          ? completedFuture(route)
-          : confirmAccess(route, request, cached.version());
+    DatabaseInfo cached = findServingDatabase(metadata.getCurrent(), name);
+    // A refusal needs current metadata too, because the cache may lack a grant.
+    CompletableFuture<ClusterMetadata> confirmedState;
+    if (cached == null && caller.account() != null) {
+      confirmedState = metadata.readLatest();
+    } else if (caller.isServerAdmin()) {
+      confirmedState = completedFuture(metadata.getCurrent());
+    } else {
+      confirmedState = leases.awaitLease(cached).thenApply(_ -> metadata.getCurrent());
     }
-    return metadata.readLatest().thenApply(latest -> authorizeAgain(route, request, latest));
-  }
-
-  /** Waits for a lease, and repeats the authorization if the metadata has a later version. */
-  private CompletableFuture<Route> confirmAccess(Route route, Request request, long version) {
-    return leases
-        .awaitLease(request.getDatabase())
-        .thenApply(
-            _ -> {
-              ClusterMetadata current = metadata.getCurrent();
-              return current.version() == version ? route : authorizeAgain(route, request, current);
-            });
-  }
-
-  private Route authorizeAgain(Route route, Request request, ClusterMetadata state) {
-    request.database = findServingDatabase(state, request.getSegments().getFirst());
-    if (request.database == null) {
-      throw DatabaseException.createDatabaseNotFound();
-    }
-    return authorizeRequest(route, request);
+    return confirmedState.thenApply(
+        state -> {
+          request.database = findServingDatabase(state, name);
+          // An anonymous caller does not learn which databases exist.
+          if (request.database == null && caller.account() != null) {
+            throw DatabaseException.createDatabaseNotFound();
+          }
+          return authorizeRequest(route, request);
+        });
   }
 
   private static @Nullable DatabaseInfo findServingDatabase(ClusterMetadata state, String name) {
@@ -163,27 +211,5 @@ public final class Authorizer {
         && account != null
         && !account.isServerAdmin()
         && segments.getLast().equals(UserDocuments.ID_PREFIX + account.name());
-  }
-
-  private CompletableFuture<Void> recheckAccess(Route route, Request request) {
-    Account admitted = request.caller.account();
-    CompletableFuture<Caller> current =
-        admitted == null
-            ? completedFuture(Caller.ANONYMOUS)
-            : authenticator
-                .findUnchangedAccount(admitted)
-                .thenApply(account -> new Caller(account.orElse(null), false, false));
-    CompletableFuture<?> lease =
-        route.needsDatabase() ? leases.awaitLease(request.getDatabase()) : completedFuture(null);
-    return current.thenAcceptBoth(
-        lease,
-        (caller, _) ->
-            rules.checkAccess(
-                caller,
-                route,
-                request,
-                route.needsDatabase()
-                    ? metadata.getCurrent().getCurrentState(request.getDatabase())
-                    : null));
   }
 }

@@ -4,8 +4,11 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.util.AsciiString;
 import io.purgedb.model.DatabaseException;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +20,8 @@ record CorsPolicy(Set<String> origins) {
       new Route(HttpMethod.OPTIONS, "/", Access.PUBLIC, 0, false, CorsPolicy::answerPreflight);
 
   private static final AsciiString FETCH_SITE = AsciiString.cached("sec-fetch-site");
+  private static final AsciiString FORWARDED_HOST = AsciiString.cached("x-forwarded-host");
+  private static final Pattern SCHEME_OR_DEFAULT_PORT = Pattern.compile("^https?://|:(80|443)$");
 
   boolean isPreflight(Request request) {
     return request.getMethod().equals(HttpMethod.OPTIONS) && findAllowedOrigin(request) != null;
@@ -27,11 +32,29 @@ record CorsPolicy(Set<String> origins) {
    * preflight request, and with the user's cookie or cached password.
    */
   void checkRequestOrigin(Request request) {
-    String site =
-        request.getMethod().equals(HttpMethod.POST) ? request.findHeader(FETCH_SITE) : null;
-    if (site != null && site.endsWith("-site") && findAllowedOrigin(request) == null) {
+    if (request.getMethod().equals(HttpMethod.POST)
+        && isCrossOrigin(request)
+        && findAllowedOrigin(request) == null) {
       throw DatabaseException.createForbidden("The origin is not in security.cors_origins.");
     }
+  }
+
+  /** Browsers send {@code Sec-Fetch-Site} only to HTTPS and loopback URLs. */
+  private static boolean isCrossOrigin(Request request) {
+    String site = request.findHeader(FETCH_SITE);
+    if (site != null) {
+      return site.endsWith("-site");
+    }
+    String origin = request.findHeader(HttpHeaderNames.ORIGIN);
+    // A page cannot set X-Forwarded-Host without a preflight request.
+    return origin != null
+        && Stream.of(request.findHeader(HttpHeaderNames.HOST), request.findHeader(FORWARDED_HOST))
+            .filter(Objects::nonNull)
+            .noneMatch(host -> toAuthority(host).equalsIgnoreCase(toAuthority(origin)));
+  }
+
+  private static String toAuthority(String originOrHost) {
+    return SCHEME_OR_DEFAULT_PORT.matcher(originOrHost).replaceAll("");
   }
 
   void addHeaders(Request request, Response response) {

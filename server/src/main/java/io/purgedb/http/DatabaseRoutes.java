@@ -148,7 +148,7 @@ public final class DatabaseRoutes {
   }
 
   /** A client that deletes a document sends these requests if its id or database name is empty. */
-  private static void checkUnambiguous(Request request) {
+  static void checkUnambiguous(Request request) {
     if (request.getParameters().findString("rev") != null
         || request.findHeader("if-match") != null) {
       throw DatabaseException.createBadRequest(

@@ -124,9 +124,9 @@ final class Exchange {
         awaitMemory(
             Objects.requireNonNull(resources)
                 .reserveFirstBatch(route, Objects.requireNonNull(request)),
-            () -> startHandler(body));
+            () -> confirmAdmission(body));
       } else {
-        startHandler(body);
+        confirmAdmission(body);
       }
     }
   }
@@ -146,8 +146,31 @@ final class Exchange {
     }
   }
 
-  private void startHandler(BufferedBody body) {
+  /** The caller may have lost its rights while the request waited for its body or for memory. */
+  private void confirmAdmission(BufferedBody body) {
     isHandlerRunning = true;
+    if (contentLength == 0 && canDiscardBody && memoryWait == null) {
+      startHandler(body);
+      return;
+    }
+    server
+        .authorizer
+        .readmitRequest(Objects.requireNonNull(route), Objects.requireNonNull(request))
+        .whenComplete(
+            (_, failure) ->
+                connection.runOnLoop(
+                    getWorkClass(),
+                    () -> {
+                      if (failure == null) {
+                        startHandler(body);
+                      } else {
+                        isHandlerRunning = false;
+                        respondWithFailure(failure);
+                      }
+                    }));
+  }
+
+  private void startHandler(BufferedBody body) {
     if (body.needsBackgroundThread()) {
       server.backgroundExecutor.execute(
           () -> {
@@ -369,7 +392,8 @@ final class Exchange {
     }
     if (maxStreamedBytes > 0) {
       StreamedBody body = new StreamedBody(maxStreamedBytes, connection, getWorkClass());
-      request.bodySource = body;
+      request.bodySource = server.authorizer.guardStream(route, request, body);
+      request.accessCheck = () -> server.authorizer.recheckAccess(route, request);
       receiver = body;
     } else {
       receiver =

@@ -6,6 +6,7 @@ import tools.jackson.core.JsonParser;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.json.JsonWriteFeature;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -80,5 +81,10 @@ public final class Json {
   /** Serializes maps, lists, records, strings, numbers, booleans and {@link JsonNode}s. */
   public static byte[] serialize(Object value) {
     return MAPPER.writeValueAsBytes(value);
+  }
+
+  /** As {@link #serialize}, with escapes for non-ASCII characters, for a log in any charset. */
+  static String serializeToAscii(Object value) {
+    return MAPPER.writer().with(JsonWriteFeature.ESCAPE_NON_ASCII).writeValueAsString(value);
   }
 }

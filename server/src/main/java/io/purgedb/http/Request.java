@@ -15,7 +15,9 @@ import io.purgedb.model.DatabaseException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -35,6 +37,7 @@ public final class Request {
   // The connection sets these before it calls the handler.
   @Nullable DatabaseInfo database;
   @Nullable BodySource bodySource;
+  @Nullable Supplier<CompletableFuture<Void>> accessCheck;
   @Nullable RequestResources resources;
   byte[] body = NO_BYTES;
   @Nullable Client client;
@@ -136,6 +139,11 @@ public final class Request {
   /** Returns the body of a route that has {@link Route#streamsBody}. */
   public BodySource getBodySource() {
     return Objects.requireNonNull(bodySource, "the route does not stream its body");
+  }
+
+  /** Fails if the caller of a request with a streamed body has lost access. */
+  public CompletableFuture<Void> recheckAccess() {
+    return Objects.requireNonNull(accessCheck, "the route does not stream its body").get();
   }
 
   /** Returns the body as a tree, after {@link #requireJsonContentType}. Not for documents. */

@@ -41,6 +41,7 @@ import io.purgedb.http.topology.TopologyRoutes;
 import io.purgedb.metrics.MachineMetrics;
 import io.purgedb.metrics.MetricsRoute;
 import io.purgedb.replication.Replication;
+import io.purgedb.runtime.linux.BootClock;
 import io.purgedb.runtime.linux.EpollEventLoop;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -136,7 +137,7 @@ final class HttpApi {
     return new Authenticator(
         Account.createServerAdmin(
             config.admin().user(), PasswordHash.parse(config.admin().passwordHash())),
-        new UserDirectory(metadata, documents, System::nanoTime),
+        new UserDirectory(metadata, documents, BootClock::getNanos),
         new SessionCookies(
             config.cluster().secret(),
             security.httpTls().hasFiles(),

@@ -5,6 +5,7 @@ import static io.purgedb.node.LocalCluster.ALLOWED_ORIGIN;
 import static io.purgedb.node.LocalCluster.ANONYMOUS;
 import static io.purgedb.node.LocalCluster.createBasicHeader;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,8 +13,12 @@ import io.purgedb.http.Access;
 import io.purgedb.http.Route;
 import io.purgedb.node.LocalCluster.Reply;
 import java.io.BufferedReader;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.io.PrintStream;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -156,6 +161,7 @@ final class AccessControlTest {
         List.of(
             "[]",
             "{\"members\":[]}",
+            "{\"a\":" + "9".repeat(999) + "e5}",
             "{\"admins\":{\"names\":\"a\"}}",
             "{\"members\":{\"roles\":[1]}}")) {
       cluster.send(0, ADMIN, "PUT", path + "/_security", body).expectStatus(400);
@@ -331,6 +337,75 @@ final class AccessControlTest {
   }
 
   @Test
+  void bodyThatEndsAfterARevocationHasNoEffect() throws Exception {
+    cluster.send(0, ADMIN, "PUT", path + "/a", "{}").expectStatus(201);
+    Map<Socket, String> bodiesBySocket =
+        Map.of(
+            sendRequestHead("POST", "/_find"), "{\"selector\":{}}",
+            sendRequestHead("POST", ""), "{}",
+            sendRequestHead("POST", "/_bulk_docs"), "{\"docs\":[{}]}",
+            sendRequestHead("PUT", "/b/attachment"), "{}",
+            sendRequestHead("POST", "/_purge"), "{\"a\":\"*\"}",
+            sendRequestHead("PUT", "/_security"), SECURITY);
+
+    putSecurity("{}");
+
+    for (Map.Entry<Socket, String> entry : bodiesBySocket.entrySet()) {
+      try (Socket socket = entry.getKey()) {
+        String chunks =
+            "%x\r\n%s\r\n0\r\n\r\n".formatted(entry.getValue().length(), entry.getValue());
+        socket.getOutputStream().write(chunks.getBytes(US_ASCII));
+        assertThat(readStatusLine(socket)).as(entry.getValue()).contains("403");
+      }
+    }
+    JsonNode rows = cluster.sendGet(0, ADMIN, path + "/_all_docs").expectStatus(200).path("rows");
+    assertThat(rows.findValuesAsString("id")).containsExactly("a");
+  }
+
+  @Test
+  void postWithoutFetchMetadataIsJudgedByItsOrigin() throws Exception {
+    String body = "{\"name\":\"member\",\"password\":\"member\"}";
+    String ownOrigin = "https://" + NodeConfig.LOOPBACK_HOST + ":" + cluster.getHttpPort(0);
+    for (String origin : List.of("http://other.example", "null", ownOrigin + "0")) {
+      cluster.send(0, Map.of("Origin", origin), "POST", "/_session", body).expectStatus(403);
+    }
+    for (Map<String, String> headers :
+        List.of(
+            Map.of("Origin", ownOrigin),
+            Map.of("Origin", ALLOWED_ORIGIN),
+            Map.of("Origin", "http://db.example", "X-Forwarded-Host", "db.example:80"))) {
+      cluster.send(0, headers, "POST", "/_session", body).expectStatus(200);
+    }
+  }
+
+  @Test
+  void auditLogHasPurgesWithExactUserNamesAndNoDocumentId() throws Exception {
+    String user = "{\"type\":\"user\",\"name\":\"müller\",\"roles\":[],\"password\":\"p\"}";
+    cluster.send(0, ADMIN, "PUT", USER_PATH + "m%C3%BCller", user).expectStatus(201);
+    putSecurity("{\"admins\":{\"names\":[\"müller\"]}}");
+    ByteArrayOutputStream log = new ByteArrayOutputStream();
+    PrintStream standardError = System.err;
+    System.setErr(new PrintStream(log, true, US_ASCII));
+    try {
+      cluster.send(0, ADMIN, "DELETE", "//patient-1?rev=1-a", "").expectStatus(400);
+      cluster
+          .send(
+              0,
+              createBasicHeader("müller", "p"),
+              "POST",
+              path + "/_purge",
+              "{\"patient-2\":\"*\"}")
+          .expectStatus(201);
+    } finally {
+      System.setErr(standardError);
+    }
+
+    assertThat(log.toString(US_ASCII))
+        .doesNotContain("patient-")
+        .containsIgnoringCase("{\"operation\":\"purge\",\"user\":\"m\\u00fcller\"");
+  }
+
+  @Test
   void sessionAcceptsFormsAndReportsTheCaller() throws Exception {
     Map<String, String> form =
         Map.of("Content-Type", "application/x-www-form-urlencoded; charset=utf-8");
@@ -389,6 +464,28 @@ final class AccessControlTest {
         cluster.sendGet(nodeId, headers, path + "/_security").expectStatus(expectedStatus);
       }
     }
+  }
+
+  /** Returns once node 1 has admitted the owner's request and waits for its chunked body. */
+  private Socket sendRequestHead(String method, String suffix) throws IOException {
+    Socket socket =
+        cluster
+            .client
+            .sslContext()
+            .getSocketFactory()
+            .createSocket(InetAddress.getLoopbackAddress(), cluster.getHttpPort(1));
+    String head =
+        "%s %s HTTP/1.1\r\nAuthorization: %s\r\n"
+                .formatted(method, path + suffix, owner.get("Authorization"))
+            + "Content-Type: application/json\r\nTransfer-Encoding: chunked\r\n"
+            + "Expect: 100-continue\r\n\r\n";
+    socket.getOutputStream().write(head.getBytes(US_ASCII));
+    assertThat(readStatusLine(socket)).contains("100");
+    return socket;
+  }
+
+  private static String readStatusLine(Socket socket) throws IOException {
+    return new BufferedReader(new InputStreamReader(socket.getInputStream(), US_ASCII)).readLine();
   }
 
   private void putSecurity(String json) throws Exception {

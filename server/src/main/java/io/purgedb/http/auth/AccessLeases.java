@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Limits how long the cached {@code _security} of a database grants access: for one {@link
@@ -20,10 +21,12 @@ public final class AccessLeases {
   private final MetadataService metadata;
   private final LongSupplier nanoClock;
   private final Map<Long, Lease> leasesByDatabaseId = new ConcurrentHashMap<>();
+  private final Lease absentDatabaseLease;
 
   public AccessLeases(MetadataService metadata, LongSupplier nanoClock) {
     this.metadata = metadata;
     this.nanoClock = nanoClock;
+    absentDatabaseLease = new Lease(nanoClock.getAsLong());
     metadata.addListener(
         state ->
             leasesByDatabaseId
@@ -35,15 +38,17 @@ public final class AccessLeases {
   }
 
   /**
-   * Completes once {@link MetadataService#getCurrent} reflects every revocation for {@code
+   * Completes once {@link MetadataService#getCurrent} reflects every change of rights for {@code
    * database} that was acknowledged before this call. Fails with status 503 without a quorum.
+   *
+   * @param database null for a database that the cache lacks
    */
-  public CompletableFuture<?> awaitLease(DatabaseInfo database) {
+  public CompletableFuture<?> awaitLease(@Nullable DatabaseInfo database) {
     long nowNanos = nanoClock.getAsLong();
-    Lease lease = leasesByDatabaseId.get(database.id());
-    if (lease == null) {
-      lease = leasesByDatabaseId.computeIfAbsent(database.id(), _ -> new Lease(nowNanos));
-    }
+    Lease lease =
+        database == null
+            ? absentDatabaseLease
+            : leasesByDatabaseId.computeIfAbsent(database.id(), _ -> new Lease(nowNanos));
     long ageNanos = nowNanos - lease.startNanos;
     if (ageNanos < LEASE_NANOS / 2) {
       return VALID;
@@ -67,10 +72,13 @@ public final class AccessLeases {
     }
 
     /** Returns a read that started less than half a lease before {@code nowNanos}. */
-    synchronized CompletableFuture<?> requestRenewal(DatabaseInfo database, long nowNanos) {
+    synchronized CompletableFuture<?> requestRenewal(
+        @Nullable DatabaseInfo database, long nowNanos) {
       if (nowNanos - renewalStartNanos >= LEASE_NANOS / 2) {
         renewalStartNanos = nowNanos;
-        renewal = metadata.readFromQuorum(database).thenRun(() -> extendTo(nowNanos));
+        renewal =
+            (database == null ? metadata.readLatest() : metadata.readFromQuorum(database))
+                .thenRun(() -> extendTo(nowNanos));
       }
       return renewal;
     }

@@ -73,7 +73,7 @@ public final class Authenticator {
    * status 401 for wrong credentials, and with 503 if they cannot be verified now.
    *
    * @param forwardedFor the last {@code X-Forwarded-For} header, or the empty string. It only
-   *     separates cache entries, so it need not be trusted.
+   *     separates the cache and queue entries of one socket address, so it need not be trusted.
    */
   public CompletableFuture<Caller> authenticateBasic(
       Client client, String forwardedFor, String header) {
@@ -117,8 +117,23 @@ public final class Authenticator {
                 found.map(account -> cookies.verifyToken(token, account)).orElse(Caller.ANONYMOUS));
   }
 
+  /** Returns {@code caller} with its current roles, or as anonymous if its credentials are void. */
+  public CompletableFuture<Caller> refreshCaller(Caller caller) {
+    Account admitted = caller.account();
+    return admitted == null
+        ? ANONYMOUS
+        : findUnchangedAccount(admitted)
+            .thenApply(
+                found ->
+                    found
+                        .map(
+                            account ->
+                                new Caller(account, caller.usesCookie(), caller.needsNewCookie()))
+                        .orElse(Caller.ANONYMOUS));
+  }
+
   /** Returns the current state of {@code account}, unless it was removed or has a new password. */
-  public CompletableFuture<Optional<Account>> findUnchangedAccount(Account account) {
+  private CompletableFuture<Optional<Account>> findUnchangedAccount(Account account) {
     return findAccount(account.name())
         .thenApply(
             found ->
@@ -137,7 +152,7 @@ public final class Authenticator {
     }
     String password = body.required(UserDocuments.PASSWORD_MEMBER).stringValue();
     return hashQueue
-        .submit(client.address, account.name(), () -> PasswordHash.create(password))
+        .submit(client.address, "", account.name(), () -> PasswordHash.create(password))
         .thenApply(hash -> UserDocuments.setPasswordHash(body, hash));
   }
 
@@ -199,6 +214,7 @@ public final class Authenticator {
     hashQueue
         .submit(
             source.address(),
+            source.forwardedFor(),
             account.map(Account::name).orElse(UNKNOWN_NAME),
             () -> hash.matches(password) && account.isPresent())
         .whenComplete(

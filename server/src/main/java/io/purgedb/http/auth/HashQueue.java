@@ -1,5 +1,6 @@
 package io.purgedb.http.auth;
 
+import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.purgedb.model.DatabaseException;
 import java.net.InetAddress;
@@ -9,18 +10,20 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A bounded, fair queue of password hash computations. It serves the client addresses round-robin,
- * and the account names of one address round-robin. When it is full it drops a task of the address
- * that has the most, so one client's wrong passwords delay another's by one hash per round.
+ * A bounded, fair queue of password hash computations. It serves in rotation the socket addresses,
+ * the forwarded addresses of each, and their account names. When it is full it drops a task of the
+ * client that has the most, so one client's wrong passwords delay another's by one hash per round.
  */
 public final class HashQueue {
   static final int MAX_TASK_COUNT = 256;
@@ -29,16 +32,61 @@ public final class HashQueue {
   /** One IPv6 host controls a whole /64 network. */
   private static final int MAX_ADDRESS_PREFIX_BYTES = 8;
 
+  /** Some proxies append the port of the client's connection. */
+  private static final Pattern ADDRESS_WITH_PORT = Pattern.compile("^([0-9.]+|\\[.*]):[0-9]+$");
+
   private record Task<T>(Supplier<T> computation, CompletableFuture<T> result) {
     void run() {
       result.completeAsync(computation, Runnable::run);
     }
   }
 
+  /** The tasks with a common key prefix. Only a leaf has tasks, and no child is empty. */
+  private static final class TaskTree {
+    private final SequencedMap<String, TaskTree> children = new LinkedHashMap<>();
+    private final Deque<Task<?>> tasks = new ArrayDeque<>();
+    private int taskCount;
+
+    /** Returns false if the leaf of {@code keys} is full. */
+    boolean tryAddTask(List<String> keys, Task<?> task) {
+      boolean isAdded =
+          keys.isEmpty()
+              ? taskCount < MAX_TASK_COUNT_PER_NAME && tasks.add(task)
+              : children
+                  .computeIfAbsent(keys.getFirst(), _ -> new TaskTree())
+                  .tryAddTask(keys.subList(1, keys.size()), task);
+      taskCount += isAdded ? 1 : 0;
+      return isAdded;
+    }
+
+    Task<?> takeNextTask() {
+      taskCount--;
+      if (children.isEmpty()) {
+        return tasks.removeFirst();
+      }
+      Map.Entry<String, TaskTree> first = children.pollFirstEntry();
+      if (first.getValue().taskCount > 1) {
+        children.putLast(first.getKey(), first.getValue());
+      }
+      return first.getValue().takeNextTask();
+    }
+
+    /** Removes the newest task of the largest subtree. */
+    Task<?> dropTask() {
+      taskCount--;
+      if (children.isEmpty()) {
+        return tasks.removeLast();
+      }
+      Task<?> dropped =
+          Collections.max(children.values(), Comparator.comparingInt(child -> child.taskCount))
+              .dropTask();
+      children.values().removeIf(child -> child.taskCount == 0);
+      return dropped;
+    }
+  }
+
   private final Executor executor;
-  private final SequencedMap<String, SequencedMap<String, Deque<Task<?>>>> tasksByAddress =
-      new LinkedHashMap<>();
-  private int taskCount;
+  private final TaskTree root = new TaskTree();
 
   /** Uses at most a quarter of the processors. */
   public HashQueue() {
@@ -53,12 +101,11 @@ public final class HashQueue {
   }
 
   /** Returns the result of {@code computation}, or fails with status 503 if it was dropped. */
-  <T> CompletableFuture<T> submit(InetAddress address, String name, Supplier<T> computation) {
-    byte[] bytes = address.getAddress();
-    String prefix =
-        HexFormat.of().formatHex(bytes, 0, Math.min(bytes.length, MAX_ADDRESS_PREFIX_BYTES));
+  <T> CompletableFuture<T> submit(
+      InetAddress address, String forwardedFor, String name, Supplier<T> computation) {
     Task<T> task = new Task<>(computation, new CompletableFuture<>());
-    Task<?> dropped = addTask(prefix, name, task);
+    Task<?> dropped =
+        addTask(List.of(formatPrefix(address), formatForwardedKey(forwardedFor), name), task);
     if (dropped == null) {
       executor.execute(() -> takeTask().run());
     } else {
@@ -71,43 +118,25 @@ public final class HashQueue {
   }
 
   /** Returns the task that was dropped to stay within the bounds, which may be {@code task}. */
-  private synchronized @Nullable Task<?> addTask(String address, String name, Task<?> task) {
-    Deque<Task<?>> tasks =
-        tasksByAddress
-            .computeIfAbsent(address, _ -> new LinkedHashMap<>())
-            .computeIfAbsent(name, _ -> new ArrayDeque<>());
-    if (tasks.size() == MAX_TASK_COUNT_PER_NAME) {
+  private synchronized @Nullable Task<?> addTask(List<String> keys, Task<?> task) {
+    if (!root.tryAddTask(keys, task)) {
       return task;
     }
-    tasks.add(task);
-    if (taskCount < MAX_TASK_COUNT) {
-      taskCount++;
-      return null;
-    }
-    Map<String, Deque<Task<?>>> largest =
-        Collections.max(tasksByAddress.values(), Comparator.comparingInt(HashQueue::countTasks));
-    Task<?> dropped =
-        Collections.max(largest.values(), Comparator.comparingInt(Deque::size)).removeLast();
-    largest.values().removeIf(Deque::isEmpty);
-    tasksByAddress.values().removeIf(Map::isEmpty);
-    return dropped;
+    return root.taskCount > MAX_TASK_COUNT ? root.dropTask() : null;
   }
 
   private synchronized Task<?> takeTask() {
-    var address = tasksByAddress.pollFirstEntry();
-    var name = address.getValue().pollFirstEntry();
-    Task<?> task = name.getValue().remove();
-    if (!name.getValue().isEmpty()) {
-      address.getValue().putLast(name.getKey(), name.getValue());
-    }
-    if (!address.getValue().isEmpty()) {
-      tasksByAddress.putLast(address.getKey(), address.getValue());
-    }
-    taskCount--;
-    return task;
+    return root.takeNextTask();
   }
 
-  private static int countTasks(Map<String, Deque<Task<?>>> tasksByName) {
-    return tasksByName.values().stream().mapToInt(Deque::size).sum();
+  private static String formatPrefix(InetAddress address) {
+    byte[] bytes = address.getAddress();
+    return HexFormat.of().formatHex(bytes, 0, Math.min(bytes.length, MAX_ADDRESS_PREFIX_BYTES));
+  }
+
+  private static String formatForwardedKey(String forwardedFor) {
+    String host = ADDRESS_WITH_PORT.matcher(forwardedFor.strip()).replaceFirst("$1");
+    InetAddress address = NetUtil.createInetAddressFromIpAddressString(host);
+    return address == null ? host : formatPrefix(address);
   }
 }

@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Base64;
 import javax.crypto.Mac;
@@ -53,9 +54,21 @@ public final class SessionCookies {
     }
   }
 
+  /** Returns the expiry time of a cookie that is issued or renewed now. */
+  public Instant computeExpiry() {
+    return clock.instant().plus(LIFETIME);
+  }
+
+  /** Throws status 401 if {@code expiry} has been reached. */
+  public void checkUnexpired(Instant expiry) {
+    if (!clock.instant().isBefore(expiry)) {
+      throw Authenticator.createUnauthorized("The session has expired.");
+    }
+  }
+
   /** Returns a {@code Set-Cookie} value that starts a session. */
   public String formatLoginHeader(Account account) {
-    long expiryEpochSecond = clock.instant().plus(LIFETIME).getEpochSecond();
+    long expiryEpochSecond = computeExpiry().getEpochSecond();
     byte[] name = account.name().getBytes(UTF_8);
     ByteBuffer value = ByteBuffer.allocate(Long.BYTES + SIGNATURE_BYTES + name.length);
     value.putLong(expiryEpochSecond).put(computeSignature(expiryEpochSecond, account)).put(name);

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads accounts from {@code _users}. A result is reused for one lease, counted from the start of
@@ -35,6 +36,7 @@ public final class UserDirectory {
   private final MetadataService metadata;
   private final DocumentService documents;
   private final LongSupplier nanoClock;
+  private final AccessLeases metadataLeases;
   private final Map<String, Lease> leasesByName = new ConcurrentHashMap<>();
 
   public UserDirectory(
@@ -42,6 +44,7 @@ public final class UserDirectory {
     this.metadata = metadata;
     this.documents = documents;
     this.nanoClock = nanoClock;
+    metadataLeases = new AccessLeases(metadata, nanoClock);
   }
 
   /** Fails with status 503 without a quorum. An absent account is not cached. */
@@ -51,7 +54,14 @@ public final class UserDirectory {
       return CompletableFuture.failedFuture(
           DatabaseException.createUnavailable("This node has no metadata yet."));
     }
-    DatabaseInfo database = cluster.databases().get(UserDocuments.DATABASE_NAME);
+    DatabaseInfo cached = cluster.databases().get(UserDocuments.DATABASE_NAME);
+    return findAccount(cached, name)
+        .thenCompose(
+            found -> found.isPresent() ? completedFuture(found) : confirmAbsence(cached, name));
+  }
+
+  private CompletableFuture<Optional<Account>> findAccount(
+      @Nullable DatabaseInfo database, String name) {
     if (database == null) {
       return completedFuture(Optional.empty());
     }
@@ -67,6 +77,21 @@ public final class UserDirectory {
       readAccount(database, name, nowNanos);
     }
     return lease.account();
+  }
+
+  /** The cached metadata may precede the creation of the current {@code _users}. */
+  private CompletableFuture<Optional<Account>> confirmAbsence(
+      @Nullable DatabaseInfo cached, String name) {
+    return metadataLeases
+        .awaitLease(cached)
+        .thenCompose(
+            _ -> {
+              DatabaseInfo current =
+                  metadata.getCurrent().databases().get(UserDocuments.DATABASE_NAME);
+              return cached != null && current != null && cached.id() == current.id()
+                  ? completedFuture(Optional.empty())
+                  : findAccount(current, name);
+            });
   }
 
   private CompletableFuture<Optional<Account>> readAccount(

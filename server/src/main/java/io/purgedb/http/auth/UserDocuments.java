@@ -39,12 +39,16 @@ public final class UserDocuments {
     return (ID_PREFIX + name).getBytes(UTF_8);
   }
 
-  /** Returns the body of {@code content} as a tree, or throws status 400 or 413. */
-  public static ObjectNode parseBody(Content content) {
+  /** Throws status 413 for a submitted user. A stored one may be larger by its password hash. */
+  static void checkSize(Content content) {
     if (content.body().length > MAX_BODY_BYTES) {
       throw new DatabaseException(
           413, "document_too_large", "A user exceeds the limit of " + MAX_BODY_BYTES + " bytes.");
     }
+  }
+
+  /** Returns the body of {@code content} as a tree, or throws status 400. */
+  public static ObjectNode parseBody(Content content) {
     try {
       return MAPPER.readValue(content.body(), ObjectNode.class);
     } catch (JacksonException | NumberFormatException exception) {
@@ -52,8 +56,12 @@ public final class UserDocuments {
     }
   }
 
+  /** Throws status 400 if serialization extends a number beyond the limit of {@link #parseBody}. */
   public static Content replaceBody(Content content, ObjectNode body) {
-    return new Content(content.isDeleted(), MAPPER.writeValueAsBytes(body), content.attachments());
+    Content replaced =
+        new Content(content.isDeleted(), MAPPER.writeValueAsBytes(body), content.attachments());
+    ObjectNode _ = parseBody(replaced);
+    return replaced;
   }
 
   static boolean isValidName(String name) {
@@ -106,7 +114,8 @@ public final class UserDocuments {
    */
   public static Optional<Account> findAccount(String name, Document document) {
     List<Leaf> liveLeaves = document.leaves().stream().filter(leaf -> !leaf.isDeleted()).toList();
-    if (liveLeaves.size() != 1) {
+    if (liveLeaves.size() != 1
+        || document.leaves().stream().anyMatch(UserDeletions::isFinalTombstone)) {
       return Optional.empty();
     }
     ObjectNode body = parseBody(liveLeaves.getFirst().content());

@@ -24,6 +24,7 @@ import tools.jackson.databind.node.ObjectNode;
  * Other databases pass through.
  */
 public final class UserWriter extends DocumentServiceDecorator {
+  private final UserDeletions deletions;
   private final int iterationCount;
   private final Executor afterLease;
 
@@ -33,6 +34,7 @@ public final class UserWriter extends DocumentServiceDecorator {
 
   public UserWriter(DocumentService documents, int iterationCount, Duration lease) {
     super(documents);
+    deletions = new UserDeletions(documents);
     this.iterationCount = iterationCount;
     // The margin covers different clock rates of the nodes.
     long delayNanos = lease.toNanos() + lease.toNanos() / 50;
@@ -47,7 +49,11 @@ public final class UserWriter extends DocumentServiceDecorator {
     CompletableFuture<EditResult> saved =
         completedFuture(edit)
             .thenCompose(this::prepareEdit)
-            .thenCompose(prepared -> documents.edit(database, prepared));
+            .thenCompose(
+                prepared ->
+                    prepared instanceof Edit.Update update
+                        ? deletions.saveUpdate(database, update)
+                        : documents.edit(database, prepared));
     boolean isCreation = edit instanceof Edit.Update update && update.parent() == null;
     return isCreation ? saved : saved.thenApplyAsync(result -> result, afterLease);
   }
@@ -72,6 +78,7 @@ public final class UserWriter extends DocumentServiceDecorator {
   }
 
   private static ObjectNode parseUser(byte[] id, Content content) {
+    UserDocuments.checkSize(content);
     ObjectNode body = UserDocuments.parseBody(content);
     if (!content.isDeleted()) {
       UserDocuments.validate(new String(id, UTF_8), body);

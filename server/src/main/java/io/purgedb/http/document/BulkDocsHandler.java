@@ -2,6 +2,7 @@ package io.purgedb.http.document;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.purgedb.coordinator.document.DocumentService;
+import io.purgedb.http.Failures;
 import io.purgedb.http.Handler;
 import io.purgedb.http.JsonScanner;
 import io.purgedb.http.JsonWriter;
@@ -109,11 +110,27 @@ final class BulkDocsHandler implements Handler {
           file,
           splitter,
           2 * totalIdBytes.get(),
-          (edits, invalidDocuments) -> runEdits(request, edits, invalidDocuments, rows).join());
+          (edits, invalidDocuments) -> {
+            requireAccess(request);
+            runEdits(request, edits, invalidDocuments, rows).join();
+          });
       return Response.createJson(201, rows.endArray());
     } catch (IOException exception) {
       throw SpoolDirectory.createIoError(exception);
     }
+  }
+
+  /** Throws status 503 if the caller has lost access, since earlier groups may be saved. Blocks. */
+  private static void requireAccess(Request request) {
+    request
+        .recheckAccess()
+        .exceptionally(
+            failure -> {
+              throw DatabaseException.createUnavailable(
+                  "The request was stopped between two groups of `docs`: "
+                      + Failures.toError(failure).getReason());
+            })
+        .join();
   }
 
   private static BulkBodySplitter spoolBody(InputStream body, SpoolFile file) throws IOException {

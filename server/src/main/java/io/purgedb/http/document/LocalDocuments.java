@@ -1,5 +1,7 @@
 package io.purgedb.http.document;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.coordinator.document.DocumentServiceDecorator;
@@ -14,24 +16,44 @@ import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.Revision;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives {@code _local} documents CouchDB's semantics: the last write wins, whatever revision it
  * names. They are stored like other documents, and the {@code N} of their revision {@code 0-N} is
  * the generation. Requests for other ids pass through. Thread-safe.
  */
-final class LocalDocuments extends DocumentServiceDecorator {
-  /** Each further attempt follows a concurrent write of the same document. */
-  private static final int MAX_ATTEMPT_COUNT = 64;
+public final class LocalDocuments extends DocumentServiceDecorator {
+  /** How long a write may wait for, and retry after, concurrent writes of the same document. */
+  private static final long TIMEOUT_SECONDS = 30;
+
+  /** A client's deletion. Any other tombstone only removes a leaf that has lost. */
+  private static final Content FINAL_TOMBSTONE =
+      new Content(true, "{\"final\":true}".getBytes(UTF_8), new byte[0]);
+
+  /** An unsaved write is at most one generation above a saved one. */
+  private static final Comparator<Leaf> WRITE_ORDER =
+      Comparator.comparingInt((Leaf leaf) -> leaf.revision().generation())
+          .thenComparing(Leaf::isDeleted)
+          .thenComparing(Leaf::revision);
 
   private static final Pattern LOCAL_REVISION = Pattern.compile("0-[0-9]+");
 
   /** CouchDB reports the revision {@code 0-0} for a deletion. */
   private static final EditResult DELETED =
       new EditResult(List.of(new Revision(0, 0, 0)), List.of());
+
+  private record QueueKey(long databaseId, String id) {}
+
+  private final Map<QueueKey, CompletableFuture<EditResult>> lastWrites = new ConcurrentHashMap<>();
 
   LocalDocuments(DocumentService documents) {
     super(documents);
@@ -47,7 +69,7 @@ final class LocalDocuments extends DocumentServiceDecorator {
           "`revs` and `open_revs` are not supported, because a local document has no history.");
     }
     String revision = parameters.findString("rev");
-    Leaf winner = document.getWinner();
+    Leaf winner = findLastWrite(document);
     if (winner == null
         || winner.isDeleted()
         || (revision != null && !revision.equals("0-" + winner.revision().generation()))) {
@@ -61,45 +83,81 @@ final class LocalDocuments extends DocumentServiceDecorator {
   @Override
   public CompletableFuture<EditResult> edit(DatabaseInfo database, Edit edit) {
     return edit instanceof Edit.Update update && Document.isLocalId(update.id())
-        ? overwriteDocument(database, update, 1)
+        ? enqueueWrite(database, update)
         : documents.edit(database, edit);
   }
 
+  /** Returns whether the last write of the local {@code document} was not a deletion. */
+  public static boolean isLive(Document document) {
+    Leaf lastWrite = findLastWrite(document);
+    return lastWrite != null && !lastWrite.isDeleted();
+  }
+
+  private static @Nullable Leaf findLastWrite(Document document) {
+    return document.leaves().stream()
+        .filter(
+            leaf ->
+                !leaf.isDeleted() || Arrays.equals(leaf.content().body(), FINAL_TOMBSTONE.body()))
+        .max(WRITE_ORDER)
+        .orElse(null);
+  }
+
+  /** Runs the writes of one id in sequence, so that only those of other nodes cause retries. */
+  private CompletableFuture<EditResult> enqueueWrite(DatabaseInfo database, Edit.Update update) {
+    long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(TIMEOUT_SECONDS);
+    QueueKey key = new QueueKey(database.id(), new String(update.id(), UTF_8));
+    // Keeps the write from starting under the lock of the map.
+    CompletableFuture<Void> enqueued = new CompletableFuture<>();
+    CompletableFuture<EditResult> write =
+        lastWrites.compute(
+            key,
+            (_, previous) ->
+                (previous == null ? enqueued : CompletableFuture.allOf(previous, enqueued))
+                    .handle((_, _) -> update)
+                    .thenCompose(next -> overwriteDocument(database, next, deadlineNanos)));
+    enqueued.complete(null);
+    return write.whenComplete((_, _) -> lastWrites.remove(key, write));
+  }
+
   private CompletableFuture<EditResult> overwriteDocument(
-      DatabaseInfo database, Edit.Update update, int attemptNumber) {
+      DatabaseInfo database, Edit.Update update, long deadlineNanos) {
+    if (System.nanoTime() - deadlineNanos >= 0) {
+      throw DatabaseException.createUnavailable(
+          "Other writes of the local document delayed this one for " + TIMEOUT_SECONDS + " s.");
+    }
     return documents
         .read(database, update.id(), false)
-        .thenCompose(
-            document ->
-                replaceLeaves(
-                    database,
-                    update,
-                    document.leaves().stream().filter(leaf -> !leaf.isDeleted()).toList()))
+        .thenCompose(document -> replaceLeaves(database, update, document))
         .exceptionallyCompose(
             failure ->
-                DatabaseException.hasStatus(failure, 409) && attemptNumber < MAX_ATTEMPT_COUNT
-                    ? overwriteDocument(database, update, attemptNumber + 1)
+                DatabaseException.hasStatus(failure, 409)
+                    ? overwriteDocument(database, update, deadlineNanos)
                     : CompletableFuture.failedFuture(failure));
   }
 
-  /** A write with an unknown outcome can leave a second live leaf, which must not win later. */
+  /** A write with an unknown outcome can leave another live leaf, which is deleted first. */
   private CompletableFuture<EditResult> replaceLeaves(
-      DatabaseInfo database, Edit.Update update, List<Leaf> liveLeaves) {
-    if (liveLeaves.size() > 1) {
-      return deleteLeaf(database, update.id(), liveLeaves.getLast())
-          .thenCompose(
-              _ -> replaceLeaves(database, update, liveLeaves.subList(0, liveLeaves.size() - 1)));
+      DatabaseInfo database, Edit.Update update, Document document) {
+    Leaf lastWrite = findLastWrite(document);
+    Revision parent = lastWrite == null ? null : lastWrite.revision();
+    CompletableFuture<?> cleanup = CompletableFuture.completedFuture(null);
+    for (Leaf leaf : document.leaves()) {
+      if (!leaf.isDeleted() && !leaf.revision().equals(parent)) {
+        Edit deletion = new Edit.Update(update.id(), leaf.revision(), Content.TOMBSTONE);
+        cleanup = cleanup.thenCompose(_ -> documents.edit(database, deletion));
+      }
     }
-    if (!update.content().isDeleted()) {
-      Revision parent = liveLeaves.isEmpty() ? null : liveLeaves.getFirst().revision();
-      return documents.edit(database, new Edit.Update(update.id(), parent, update.content()));
-    }
-    return liveLeaves.isEmpty()
-        ? CompletableFuture.failedFuture(DatabaseException.createNotFound("missing"))
-        : deleteLeaf(database, update.id(), liveLeaves.getFirst()).thenApply(_ -> DELETED);
-  }
-
-  private CompletableFuture<EditResult> deleteLeaf(DatabaseInfo database, byte[] id, Leaf leaf) {
-    return documents.edit(database, new Edit.Update(id, leaf.revision(), Content.TOMBSTONE));
+    return cleanup.thenCompose(
+        _ -> {
+          if (!update.content().isDeleted()) {
+            return documents.edit(database, new Edit.Update(update.id(), parent, update.content()));
+          }
+          if (!isLive(document)) {
+            throw DatabaseException.createNotFound("missing");
+          }
+          return documents
+              .edit(database, new Edit.Update(update.id(), parent, FINAL_TOMBSTONE))
+              .thenApply(_ -> DELETED);
+        });
   }
 }

@@ -5,6 +5,7 @@ import io.purgedb.coordinator.design.DesignDocuments;
 import io.purgedb.coordinator.query.DatabaseSummary;
 import io.purgedb.coordinator.query.QueryService;
 import io.purgedb.coordinator.range.RangeReader;
+import io.purgedb.http.document.LocalDocuments;
 import io.purgedb.index.search.IdRange;
 import io.purgedb.model.Document;
 import io.purgedb.model.HiddenIds;
@@ -27,7 +28,7 @@ enum IdScope {
         && switch (this) {
           case ALL -> !document.isLocal();
           case DESIGN -> Document.isDesignId(document.id());
-          case LOCAL -> document.isLocal() && !winner.isDeleted();
+          case LOCAL -> document.isLocal() && LocalDocuments.isLive(document);
         };
   }
 

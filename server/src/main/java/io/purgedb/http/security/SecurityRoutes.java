@@ -58,8 +58,9 @@ public final class SecurityRoutes {
     if (!object.isObject()) {
       throw DatabaseException.createBadRequest("Request body must be a JSON object");
     }
-    SecurityObject _ = SecurityObject.parse(object);
     String json = new String(Json.serialize(object), UTF_8);
+    // Serialization can extend a number beyond the parser's limit, so the stored text is validated.
+    SecurityObject _ = SecurityObject.parse(Json.parse(json.getBytes(UTF_8)));
     return metadata
         .submit(
             new MetadataCommand.SetDatabaseProperty(

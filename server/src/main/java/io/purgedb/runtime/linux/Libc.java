@@ -395,7 +395,7 @@ final class Libc {
     return linkFunction(name, FunctionDescriptor.of(result, parameters), CAPTURE_ERRNO);
   }
 
-  private static MethodHandle linkFunction(
+  static MethodHandle linkFunction(
       String name, FunctionDescriptor descriptor, Linker.Option... options) {
     Linker linker = Linker.nativeLinker();
     return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor, options);

@@ -129,7 +129,7 @@ function renderCatchUp(nodes) {
 async function updateStatus() {
   /** @type {Status} */
   const status = await (await fetchResponse('/_cluster/status')).json();
-  databaseNames = status.databases.map((database) => database.name);
+  databaseNames = status.databases.map((database) => database.name).filter((name) => !/^_[^/]*\//.test(name));
   setContent('summary', renderSummary(status));
   setContent('updated', `Updated ${new Date().toLocaleTimeString()}`);
   setContent('shards', ...status.databases.length === 0

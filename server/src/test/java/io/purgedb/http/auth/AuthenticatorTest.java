@@ -3,6 +3,7 @@ package io.purgedb.http.auth;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.InMemoryMetadataService;
@@ -14,6 +15,7 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
+import io.purgedb.model.Leaf;
 import io.purgedb.model.Revision;
 import java.lang.reflect.Field;
 import java.net.InetAddress;
@@ -276,6 +278,61 @@ final class AuthenticatorTest {
   }
 
   @Test
+  void unsavedEditDoesNotReviveADeletedUser() {
+    Revision revision = saveUser("ann", null, "old", "[]");
+    Edit.Replicate unsavedEdit = createSiblingEdit("ann");
+    writer.edit(database, new Edit.Update(unsavedEdit.id(), revision, Content.TOMBSTONE)).join();
+
+    store.edit(database, unsavedEdit).join();
+
+    assertThat(getLoginStatus("ann:old")).isEqualTo(401);
+    assertThatThrownBy(() -> saveUser("ann", unsavedEdit.path().getFirst(), "old", "[]"))
+        .hasMessageContaining("was deleted");
+    saveUser("ann", null, "new", "[]");
+    assertThat(getLoginStatus("ann:old")).isEqualTo(401);
+    assertThat(getLoginStatus("ann:new")).isEqualTo(200);
+  }
+
+  @Test
+  void userLogsInOnceItsConflictIsDeleted() {
+    Revision revision = saveUser("ann", null, "old", "[]");
+    Edit.Replicate conflict = createSiblingEdit("ann");
+    saveUser("ann", revision, "new", "[]");
+    store.edit(database, conflict).join();
+
+    writer
+        .edit(
+            database, new Edit.Update(conflict.id(), conflict.path().getFirst(), Content.TOMBSTONE))
+        .join();
+
+    assertThat(getLoginStatus("ann:new")).isEqualTo(200);
+  }
+
+  @Test
+  void userAtTheSizeLimitLogsIn() {
+    String template =
+        "{\"type\":\"user\",\"name\":\"ann\",\"password\":\"p\",\"roles\":[],\"note\":\"#\"}";
+    saveBody("ann", null, template.replace("#", "x".repeat((64 << 10) - template.length())));
+
+    assertThat(getLoginStatus("ann:p")).isEqualTo(200);
+  }
+
+  @Test
+  void wrongPasswordsBehindAProxyDelayAnotherClientByOneHash() {
+    for (int index = 0; index < 2 * HashQueue.MAX_TASK_COUNT; index++) {
+      startLogin(new Client(ADDRESS), "192.0.2.1:" + index, "admin:" + index);
+      startLogin(new Client(ADDRESS), "2001:db8::" + index, "admin:" + index);
+    }
+
+    CompletableFuture<Caller> login = startLogin(new Client(ADDRESS), "192.0.2.2", "admin:pä:ss");
+    for (int index = 0; index < 3; index++) {
+      hashTasks.remove().run();
+    }
+
+    assertThat(getStatus(login)).isEqualTo(200);
+  }
+
+  @Test
   void acceptsTheSha1HashOfCouchDb() {
     // The second PBKDF2-HMAC-SHA1 test vector of RFC 6070.
     String body =
@@ -336,6 +393,14 @@ final class AuthenticatorTest {
         parent,
         "{\"type\":\"user\",\"name\":\"%s\",\"password\":\"%s\",\"roles\":%s}"
             .formatted(name, password, roles));
+  }
+
+  /** Returns an edit that adds a child with the same content to the current leaf of a user. */
+  private Edit.Replicate createSiblingEdit(String name) {
+    byte[] id = UserDocuments.encodeId(name);
+    Leaf parent = store.read(database, id, false).join().getWinner();
+    Revision child = new Revision(parent.revision().generation() + 1, 0, 1);
+    return new Edit.Replicate(id, List.of(child, parent.revision()), parent.content());
   }
 
   private Revision saveBody(String name, Revision parent, String body) {

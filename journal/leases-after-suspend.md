@@ -1,0 +1,13 @@
+# Access leases outlasted a suspend
+
+**Found by** a review of the code, done by a model.
+
+**Symptom.** Not reproduced. A resumed machine would honor revoked rights for the rest of a one-second lease.
+
+**Cause.** `System.nanoTime` does not advance during a suspend.
+
+**Fix.** The leases use `CLOCK_BOOTTIME`. A hypervisor that hides a pause from every clock of its guest still breaks the assumption that clocks run at the same rate.
+
+**Cost** (reasoned, not measured). One native call for each lease check.
+
+**Test.** None shows the fault, because that needs a suspended machine. `AccessControlTest` shows that leases expire on the new clock.
