@@ -62,7 +62,12 @@ public record Attachment(
 
   /** Returns {@code revpos}, given the {@code leaf} that holds this attachment. */
   public int getRevisionPosition(Leaf leaf) {
-    return revisionPosition != 0 ? revisionPosition : leaf.revision().generation();
+    return getRevisionPosition(leaf.revision());
+  }
+
+  /** Returns {@code revpos}, given the {@code revision} that holds this attachment. */
+  public int getRevisionPosition(Revision revision) {
+    return revisionPosition != 0 ? revisionPosition : revision.generation();
   }
 
   public Attachment withRevisionPosition(int position) {

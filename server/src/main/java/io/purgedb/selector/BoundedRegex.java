@@ -12,6 +12,7 @@ import io.purgedb.model.DatabaseException;
 public final class BoundedRegex {
   static final int MAX_INSTRUCTION_COUNT = 2000;
   private static final int MAX_PATTERN_LENGTH = 1000;
+  private static final int MAX_REWRITTEN_LENGTH = 50_000;
   private static final long MAX_EXPANDED_LENGTH = 1_000_000;
   private static final long MAX_STEP_COUNT = 100_000_000;
 
@@ -33,10 +34,21 @@ public final class BoundedRegex {
       throw createError("the repetition counts are too large");
     }
     try {
-      return new BoundedRegex(Pattern.compile(text));
+      Pattern _ = Pattern.compile(RegexRewriter.disableCaseFolding(text));
+      String rewritten = RegexRewriter.rewritePattern(text);
+      if (rewritten.length() > MAX_REWRITTEN_LENGTH) {
+        throw createError("the case-insensitive classes are too large");
+      }
+      return new BoundedRegex(Pattern.compile(rewritten));
     } catch (PatternSyntaxException exception) {
       throw createError(exception.getDescription());
     }
+  }
+
+  /** Returns whether every match of the valid pattern {@code text} has at least one character. */
+  public static boolean requiresCharacter(String text) {
+    return !Pattern.matches(
+        RegexRewriter.removeAssertions(RegexRewriter.disableCaseFolding(text)), "");
   }
 
   /** Returns an upper bound. The compiler expands repetitions, and has no limit of its own. */

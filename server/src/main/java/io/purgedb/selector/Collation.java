@@ -7,6 +7,7 @@ import com.ibm.icu.text.UnicodeSet;
 import com.ibm.icu.text.UnicodeSet.SpanCondition;
 import com.ibm.icu.util.ULocale;
 import com.ibm.icu.util.VersionInfo;
+import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
@@ -15,7 +16,10 @@ import tools.jackson.databind.JsonNode;
 
 /** CouchDB's order of JSON values: null, false, true, numbers, strings, arrays, objects. */
 public enum Collation implements Comparator<JsonNode> {
-  /** Compares strings with ICU's root collation: a, A, b, B. Equivalent spellings are equal. */
+  /**
+   * Compares strings with ICU's root collation: a, A, b, B. As in CouchDB, it does not reorder
+   * combining marks.
+   */
   UNICODE,
   /** Compares strings by code point. */
   CODE_POINT,
@@ -32,6 +36,12 @@ public enum Collation implements Comparator<JsonNode> {
   /** A frozen collator takes a lock for each call, so each thread has its own clone. */
   private static final ThreadLocal<Collator> THREAD_COLLATOR =
       ThreadLocal.withInitial(COLLATOR::cloneAsThawed);
+
+  private static final int SORT_KEY_STEP_LENGTH = 16 << 10;
+  private static final byte LEVEL_SEPARATOR = 1;
+
+  /** Counts the changes of {@link #computeSortKey} that do not come from ICU. */
+  private static final long SORT_KEY_REVISION = 1;
 
   private static final List<String> TYPE_NAMES =
       List.of("null", "boolean", "number", "string", "array", "object");
@@ -61,16 +71,34 @@ public enum Collation implements Comparator<JsonNode> {
 
   /**
    * Returns bytes whose unsigned order is the {@link #UNICODE} order of {@code text}. The last
-   * byte, and no other, is zero. Stored keys are valid only for one {@link #getSortKeyVersion}.
+   * byte, and no other, is zero. Only the first {@code maxBytes} of a longer result are valid.
+   * Stored keys are valid only for one {@link #getSortKeyVersion}.
    */
-  public static byte[] computeSortKey(String text) {
-    return THREAD_COLLATOR.get().getCollationKey(text).toByteArray();
+  static byte[] computeSortKey(String text, int maxBytes) {
+    // A key starts with all primary weights. The margin covers those that a cut can change.
+    int end = 0;
+    for (long primaryBytes = 0; primaryBytes < 4L * maxBytes; ) {
+      if (text.length() - end <= SORT_KEY_STEP_LENGTH) {
+        return computeCompleteKey(text);
+      }
+      int start = end;
+      end = text.offsetByCodePoints(start + SORT_KEY_STEP_LENGTH - 1, 1);
+      primaryBytes +=
+          ByteArrayList.wrap(computeCompleteKey(text.substring(start, end)))
+              .indexOf(LEVEL_SEPARATOR);
+    }
+    return computeCompleteKey(text.substring(0, end));
+  }
+
+  private static byte[] computeCompleteKey(String text) {
+    return THREAD_COLLATOR.get().getCollationKey(CombiningMarks.splitLongRuns(text)).toByteArray();
   }
 
   /** Returns a number that changes whenever {@link #computeSortKey} may return other bytes. */
   public static long getSortKeyVersion() {
     VersionInfo version = COLLATOR.getVersion();
-    return (long) VersionInfo.ICU_VERSION.getMajor() << 32
+    return SORT_KEY_REVISION << 48
+        | (long) VersionInfo.ICU_VERSION.getMajor() << 32
         | (long) version.getMajor() << 24
         | (long) version.getMinor() << 16
         | (long) version.getMilli() << 8
@@ -133,7 +161,9 @@ public enum Collation implements Comparator<JsonNode> {
 
   private int compareStrings(String left, String right) {
     return this == UNICODE
-        ? THREAD_COLLATOR.get().compare(left, right)
+        ? THREAD_COLLATOR
+            .get()
+            .compare(CombiningMarks.splitLongRuns(left), CombiningMarks.splitLongRuns(right))
         : CODE_POINT_ORDER.compare(left, right);
   }
 

@@ -3,6 +3,8 @@ package io.purgedb.selector;
 import java.math.BigInteger;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.StringNode;
 
@@ -122,9 +124,10 @@ public sealed interface Condition {
         return false;
       }
       Collation exact = Collation.CODE_POINT;
-      List<JsonNode> elements = value.valueStream().sorted(exact).toList();
-      return operands.stream()
-              .allMatch(next -> Collections.binarySearch(elements, next, exact) >= 0)
+      Set<JsonNode> missingOperands = new TreeSet<>(exact);
+      missingOperands.addAll(operands);
+      value.forEach(missingOperands::remove);
+      return missingOperands.isEmpty()
           || (operands.size() == 1 && exact.compare(operands.getFirst(), value) == 0);
     }
   }

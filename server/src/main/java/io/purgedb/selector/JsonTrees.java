@@ -47,13 +47,20 @@ public final class JsonTrees {
   private JsonTrees() {}
 
   public static JsonNode parse(byte[] json) {
+    return parseValue(json, JsonTrees::readNumber);
+  }
+
+  private static JsonNode parseValue(byte[] json, NumberReader numberReader) {
     try (JsonParser parser = MAPPER.createParser(json)) {
       parser.nextToken();
-      return readValue(parser, JsonTrees::readNumber);
+      return readValue(parser, numberReader);
     }
   }
 
-  /** Parses those members of {@code object} whose names {@code isIncluded} accepts. */
+  /**
+   * Parses those members of {@code object} whose names {@code isIncluded} accepts. Only the result
+   * itself may be modified, because its values can be {@link LazyJson} views.
+   */
   public static ObjectNode parseMembers(byte[] object, Predicate<String> isIncluded) {
     return parseObject(object, isIncluded, JsonTrees::readNumber);
   }
@@ -69,6 +76,9 @@ public final class JsonTrees {
 
   private static ObjectNode parseObject(
       byte[] object, Predicate<String> isIncluded, NumberReader numberReader) {
+    if (object.length > LazyJson.MAX_TREE_BYTES) {
+      return new LazyJson(object, part -> parseValue(part, numberReader)).selectMembers(isIncluded);
+    }
     try (JsonParser parser = MAPPER.createParser(object)) {
       parser.nextToken();
       return readObject(parser, isIncluded, numberReader);

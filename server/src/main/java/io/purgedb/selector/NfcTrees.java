@@ -2,32 +2,24 @@ package io.purgedb.selector;
 
 import java.text.Normalizer;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ArrayNode;
-import tools.jackson.databind.node.JsonNodeFactory;
-import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.node.StringNode;
 
 /** Converts the string values of JSON trees to Unicode Normalization Form C. */
 public final class NfcTrees {
-  private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
+  private static final TreeMapping NORMALIZATION =
+      new TreeMapping(
+          name -> name,
+          scalar ->
+              scalar.isString() ? StringNode.valueOf(normalizeText(scalar.stringValue())) : scalar);
 
   private NfcTrees() {}
 
   public static String normalizeText(String text) {
-    return Normalizer.normalize(text, Normalizer.Form.NFC);
+    return Normalizer.normalize(CombiningMarks.sortLongRuns(text), Normalizer.Form.NFC);
   }
 
   /** Returns a normalized copy of {@code value}. Member names are unchanged. */
   public static JsonNode normalize(JsonNode value) {
-    if (value.isArray()) {
-      ArrayNode array = NODES.arrayNode(value.size());
-      value.forEach(element -> array.add(normalize(element)));
-      return array;
-    }
-    if (value.isObject()) {
-      ObjectNode object = NODES.objectNode();
-      value.forEachEntry((name, member) -> object.set(name, normalize(member)));
-      return object;
-    }
-    return value.isString() ? NODES.stringNode(normalizeText(value.stringValue())) : value;
+    return NORMALIZATION.mapTree(value);
   }
 }

@@ -114,21 +114,16 @@ public final class Selector {
         : getCondition().matches(document, Collation.UNICODE);
   }
 
-  /** Tests the body of {@code leaf} with {@code _id, _rev, _deleted} and {@code _conflicts}. */
+  /** Tests the {@link RevisionTrees tree} of {@code leaf} with {@code _conflicts}. */
   public boolean matches(Document document, Leaf leaf) {
     return matches(createTree(document, leaf, getProgram().memberNames));
   }
 
   /** Returns {@code leaf} as a selector sees it, with at least the members {@code memberNames}. */
   public static JsonNode createTree(Document document, Leaf leaf, Set<String> memberNames) {
-    ObjectNode tree = JsonTrees.parseMembers(leaf.content().body(), memberNames::contains);
-    tree.put("_id", new String(document.id(), StandardCharsets.UTF_8));
-    if (memberNames.contains("_rev")) {
-      tree.put("_rev", leaf.revision().toString());
-    }
-    if (leaf.isDeleted()) {
-      tree.put("_deleted", true);
-    }
+    ObjectNode tree =
+        RevisionTrees.createTree(
+            document.id(), leaf.revision(), leaf.content(), memberNames::contains);
     if (memberNames.contains("_conflicts")) {
       ArrayNode conflicts = tree.arrayNode();
       document.leaves().stream()

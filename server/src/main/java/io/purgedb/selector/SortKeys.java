@@ -4,20 +4,24 @@ import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.Map;
+import java.util.Iterator;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
  * Encodes JSON values as bytes whose unsigned order is their {@link Collation} order. No key is a
  * prefix of another, and none starts with 0xFF, so concatenated keys order tuples. Indexes store
- * these keys, so the encoding must never change.
+ * these keys, so another encoding needs another term version.
  *
  * <p>A key is a type tag, and then: for a number, the biased decimal exponent (8 bytes), the
  * significant digits and 0, all inverted if it is negative; for a string, the collation key and 0;
  * for an array or object, the keys of its elements or of its names and values, and 0.
  */
 public final class SortKeys {
+  /** Only this many bytes of a longer output are valid. */
+  public static final int MAX_KEY_BYTES = 4096;
+
   private static final int END = 0;
   private static final int MISSING = 1;
   private static final int NULL = 2;
@@ -53,24 +57,34 @@ public final class SortKeys {
       case STRING -> appendString(output, value.stringValue());
       case ARRAY -> {
         output.write(ARRAY);
-        value.forEach(element -> appendValue(output, element));
-        output.write(END);
+        appendChildren(output, value, element -> appendValue(output, element));
       }
       case OBJECT -> {
         output.write(OBJECT);
-        for (Map.Entry<String, JsonNode> member : value.properties()) {
-          appendString(output, member.getKey());
-          appendValue(output, member.getValue());
-        }
-        output.write(END);
+        appendChildren(
+            output,
+            value.properties(),
+            member -> {
+              appendString(output, member.getKey());
+              appendValue(output, member.getValue());
+            });
       }
       default -> output.write(NULL);
     }
   }
 
+  private static <T> void appendChildren(
+      ByteArrayOutputStream output, Iterable<T> children, Consumer<T> appender) {
+    Iterator<T> iterator = children.iterator();
+    while (output.size() <= MAX_KEY_BYTES && iterator.hasNext()) {
+      appender.accept(iterator.next());
+    }
+    output.write(END);
+  }
+
   private static void appendString(ByteArrayOutputStream output, String text) {
     output.write(STRING);
-    output.writeBytes(Collation.computeSortKey(text));
+    output.writeBytes(Collation.computeSortKey(text, MAX_KEY_BYTES));
   }
 
   private static void appendNumber(ByteArrayOutputStream output, BigDecimal number) {

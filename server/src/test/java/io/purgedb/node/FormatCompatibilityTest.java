@@ -12,8 +12,10 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -25,6 +27,19 @@ import org.junit.jupiter.params.provider.MethodSource;
 @Timeout(300)
 final class FormatCompatibilityTest {
   private static final int CLUSTER_SIZE = 3;
+  private static final int SAMPLE_COPY_COUNT = 2 * CLUSTER_SIZE;
+  private static final Pattern REBUILD_MESSAGE = Pattern.compile("Rebuilding index (\\S+)");
+
+  /** The indexes of each archive that have an earlier term version: its JSON index. */
+  private static final Map<String, List<String>> OUTDATED_INDEX_IDS =
+      Map.of(
+          "0.1.0.zip",
+          List.of("7000"),
+          "0.2.0.zip",
+          List.of("9000"),
+          "0.3.0.zip",
+          List.of("18000"));
+
   private static final Path MODULE = Path.of(System.getProperty("purgedb.home"), "server");
 
   /**
@@ -96,7 +111,14 @@ final class FormatCompatibilityTest {
     }
     assertThat(log.toString(UTF_8))
         .contains("Voting in the metadata group")
-        .doesNotContain("Rebuilding index", " ERROR ");
+        .doesNotContain(" ERROR ");
+    assertThat(
+            REBUILD_MESSAGE.matcher(log.toString(UTF_8)).results().map(message -> message.group(1)))
+        .as("the index id of each rebuild")
+        .containsExactlyInAnyOrderElementsOf(
+            OUTDATED_INDEX_IDS.getOrDefault(archive.getFileName().toString(), List.of()).stream()
+                .flatMap(id -> Collections.nCopies(SAMPLE_COPY_COUNT, id).stream())
+                .toList());
   }
 
   /** Omits the nodes' configuration and keys. */

@@ -14,12 +14,11 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.MissingNode;
 
 /** Derives index definitions from design documents. Such a definition has the id 0. */
@@ -93,15 +92,14 @@ public final class DesignDocuments {
         && definitions.stream().allMatch(definition -> findIndex(database, definition) != null);
   }
 
+  /** Returns the members of the design document {@code body} that can define an index. */
+  public static JsonNode parseIndexMembers(byte[] body) {
+    return JsonTrees.parseMembers(body, Set.of("language", "views", "nouveau")::contains);
+  }
+
   private static List<IndexDefinition> parseDefinitions(
       String designId, byte[] body, Consumer<String> reportError) {
-    JsonNode root;
-    try {
-      root = JsonMapper.shared().readTree(body);
-    } catch (JacksonException exception) {
-      reportError.accept("The design document exceeds a limit: " + exception.getOriginalMessage());
-      return List.of();
-    }
+    JsonNode root = parseIndexMembers(body);
     List<IndexDefinition> definitions = new ArrayList<>();
     JsonViews.parseViews(checkSection("views", JsonViews.getViews(root), reportError), reportError)
         .forEach(

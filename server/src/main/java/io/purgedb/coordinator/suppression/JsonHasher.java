@@ -1,14 +1,13 @@
 package io.purgedb.coordinator.suppression;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.selector.Condition;
 import io.purgedb.selector.FieldPath;
-import io.purgedb.selector.JsonTrees;
 import io.purgedb.selector.NfcTrees;
+import io.purgedb.selector.RevisionTrees;
 import io.purgedb.selector.SortKeys;
+import io.purgedb.selector.TreeMapping;
 import java.io.ByteArrayOutputStream;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
@@ -20,7 +19,6 @@ import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
-import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Replaces member names, strings and numbers by keyed 128-bit hashes of the same JSON type. That
@@ -49,10 +47,12 @@ record JsonHasher(byte[] hashKey) {
 
   /** Hashes those top-level members of {@code revision} whose hashed name is included. */
   JsonNode hashRevision(IncomingRevision revision, Predicate<String> isIncluded) {
-    ObjectNode tree =
-        JsonTrees.parseMembers(revision.content().body(), name -> isIncluded.test(hashName(name)));
-    tree.put("_id", new String(revision.id(), UTF_8)).put("_rev", revision.revision().toString());
-    return hashValue(revision.content().isDeleted() ? tree.put("_deleted", true) : tree);
+    return hashValue(
+        RevisionTrees.createTree(
+            revision.id(),
+            revision.revision(),
+            revision.content(),
+            name -> isIncluded.test(hashName(name))));
   }
 
   /** Returns the hashed selector. Throws status 400 if hashes cannot express {@code condition}. */
@@ -107,6 +107,10 @@ record JsonHasher(byte[] hashKey) {
   }
 
   private JsonNode hashValue(JsonNode value) {
+    return new TreeMapping(this::hashName, this::hashScalar).mapTree(value);
+  }
+
+  private JsonNode hashScalar(JsonNode value) {
     return switch (value.getNodeType()) {
       case STRING -> NODES.stringNode(hashText(NfcTrees.normalizeText(value.stringValue())));
       case NUMBER -> {
@@ -115,12 +119,6 @@ record JsonHasher(byte[] hashKey) {
         sortKey.write(DOMAIN_TAG);
         SortKeys.appendKey(sortKey, VALUE_PATH, value);
         yield NODES.numberNode(new BigInteger(computeHash(sortKey.toByteArray())));
-      }
-      case ARRAY -> hashValues(value);
-      case OBJECT -> {
-        ObjectNode object = NODES.objectNode();
-        value.forEachEntry((name, member) -> object.set(hashName(name), hashValue(member)));
-        yield object;
       }
       default -> value;
     };

@@ -1,11 +1,10 @@
 package io.purgedb.http.erasure;
 
 import io.purgedb.model.DatabaseException;
+import io.purgedb.selector.BoundedRegex;
+import io.purgedb.selector.NfcTrees;
 import io.purgedb.selector.Selector;
-import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.JsonNodeFactory;
-import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Parses the selector of an order, and refuses the forms that an undefined or empty variable
@@ -17,7 +16,7 @@ final class OrderSelectors {
   /** Throws status 400 if {@code source} is invalid or has a branch without a condition. */
   static Selector parseSelector(JsonNode source) {
     Selector selector = Selector.parseExact(source);
-    checkBranch(source, "selector");
+    checkBranch(NfcTrees.normalize(source), "selector");
     return selector;
   }
 
@@ -41,23 +40,17 @@ final class OrderSelectors {
         checkNotEmpty(argument, path);
         argument.forEach(operand -> checkNotNull(operand, path));
       }
-      case "$beginsWith", "$regex" -> {
-        if (matchesArbitraryStrings(name, argument)) {
-          throw createError(path, "matches every string");
-        }
-      }
+      case "$beginsWith" -> checkPattern(!argument.stringValue().isEmpty(), path);
+      case "$regex" -> checkPattern(BoundedRegex.requiresCharacter(argument.stringValue()), path);
       case "$eq", "$ne", "$lt", "$lte", "$gt", "$gte" -> {}
       default -> checkBranch(argument, path);
     }
   }
 
-  /** Detects a pattern that requires no character, such as {@code ^} or {@code p1|}. */
-  private static boolean matchesArbitraryStrings(String operator, JsonNode pattern) {
-    ObjectNode source = JsonNodeFactory.instance.objectNode();
-    source.putObject("value").set(operator, pattern);
-    Selector selector = Selector.parse(source);
-    return Stream.of("", Character.toString(Character.MAX_CODE_POINT))
-        .allMatch(text -> selector.matches(source.objectNode().put("value", text)));
+  private static void checkPattern(boolean requiresCharacter, String path) {
+    if (!requiresCharacter) {
+      throw createError(path, "requires no character");
+    }
   }
 
   private static void checkNotEmpty(JsonNode array, String path) {

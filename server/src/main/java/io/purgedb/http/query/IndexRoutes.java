@@ -92,7 +92,8 @@ final class IndexRoutes {
     return reader.forEachDocument(
         document -> {
           String designId = new String(document.id(), UTF_8);
-          JsonNode body = JsonTrees.parse(document.leaves().getFirst().content().body());
+          JsonNode body =
+              DesignDocuments.parseIndexMembers(document.leaves().getFirst().content().body());
           JsonViews.parseViews(JsonViews.getViews(body), _ -> {})
               .forEach((name, fields) -> indexes.add(formatIndex(designId, name, fields)));
         });
@@ -191,10 +192,11 @@ final class IndexRoutes {
     if (!body.has("views")) {
       body.putObject("views");
     }
-    if (!(JsonViews.getViews(body) instanceof ObjectNode views)) {
+    if (!(JsonViews.getViews(body) instanceof ObjectNode storedViews)) {
       throw new DatabaseException(
           400, "invalid_ddoc_lang", "The design document's `language` is not \"query\".");
     }
+    ObjectNode views = body.putObject("views").setAll(storedViews);
     if (!editor.test(views)) {
       return null;
     }

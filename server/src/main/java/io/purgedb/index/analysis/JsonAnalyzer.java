@@ -21,7 +21,7 @@ import tools.jackson.databind.JsonNode;
  * has the layout of the id-order index, with the entry in place of the id.
  */
 public final class JsonAnalyzer implements Analyzer {
-  public static final int MAX_KEY_BYTES = 4096;
+  public static final int MAX_KEY_BYTES = SortKeys.MAX_KEY_BYTES;
 
   /** The {@link Collation#getSortKeyVersion} of release 0.1.0. */
   private static final long FIRST_SORT_KEY_VERSION = 0x4F_9990_0000L;

@@ -4,7 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.purgedb.model.Archive;
+import io.purgedb.model.Attachment;
 import io.purgedb.model.Content;
+import io.purgedb.model.Covers;
+import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
+import io.purgedb.model.Leaf;
 import io.purgedb.model.Revision;
 import io.purgedb.selector.Collation;
 import io.purgedb.selector.Condition;
@@ -102,6 +108,30 @@ final class JsonHasherTest {
   void refusesConditionThatHashesCannotExpress(String json) {
     Condition condition = Selector.parseExact(encodeJson(json)).getCondition();
     assertThatThrownBy(() -> HASHER.hashCondition(condition)).hasMessageContaining("leaves_only");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'_attachments':{'$exists':true}}",
+        "{'_attachments.scan':{'content_type':'image/png','revpos':2,'digest':'md5-x','length':3,'stub':true}}"
+      })
+  void orderAndItsEntryMatchOnlyTheRevisionWithTheAttachment(String json) {
+    Selector selector = Selector.parseExact(encodeJson(json));
+    Condition hashed = Selector.parse(HASHER.hashCondition(selector.getCondition())).getCondition();
+    Content plain = new Content(false, encodeJson("{}"), new byte[0]);
+    Attachment scan =
+        new Attachment(
+            "scan", "image/png", 2, "md5-x", false, 3, new Attachment.Inline(new byte[3]));
+
+    for (Content content : List.of(plain, plain.withAttachments(List.of(scan)))) {
+      Leaf leaf = new Leaf(new Revision(2, 0, 0), 0, 1, new long[0], Archive.EMPTY, content);
+      Document document =
+          new Document(new DocumentKey(0, 0), new byte[] {'d'}, List.of(leaf), Covers.NONE, 1, 0);
+      JsonNode tree = HASHER.hashRevision(new IncomingRevision(document, leaf), _ -> true);
+      assertThat(selector.matches(document, leaf)).isEqualTo(content.hasAttachments());
+      assertThat(hashed.matches(tree, Collation.CODE_POINT)).isEqualTo(content.hasAttachments());
+    }
   }
 
   private static byte[] encodeJson(String text) {

@@ -1,0 +1,29 @@
+package io.purgedb.http.erasure;
+
+import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+class OrderSelectorsTest {
+  @ParameterizedTest
+  @ValueSource(strings = {"", "^", "p1|", "\\b\\b", "(?i)\\b()\\b", "^$", "\\A\\s*\\z", "a|\\B"})
+  void refusesPatternThatRequiresNoCharacter(String pattern) {
+    assertThatThrownBy(() -> parseSelector(pattern)).hasMessageContaining("`selector.name.$regex`");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\\bAda\\b", "^.", "[$^]", "\\$", "\\p{^Greek}", "\\Q^\\E", "a|\\bb"})
+  void acceptsPatternThatRequiresACharacter(String pattern) {
+    assertThatNoException().isThrownBy(() -> parseSelector(pattern));
+  }
+
+  private static void parseSelector(String pattern) {
+    ObjectNode source = JsonNodeFactory.instance.objectNode();
+    source.putObject("name").put("$regex", pattern);
+    OrderSelectors.parseSelector(source);
+  }
+}
