@@ -26,8 +26,6 @@ final class Exchange {
   /** A point read with a larger response is refused while unread responses fill its share. */
   private static final int MAX_UNRESERVED_RESPONSE_BYTES = 64 << 10;
 
-  private static final int MAX_UNMONITORED_BODY_BYTES = 4 << 10;
-
   private final HttpServer server;
   private final HttpConnection connection;
   private final HttpRequest head;
@@ -41,6 +39,7 @@ final class Exchange {
   private @Nullable BodyReceiver receiver;
   private @Nullable ResponseStreamer streamer;
   private long contentLength;
+  private int unreservedBodyBytes;
 
   /** Counts the request from the end of its body to the start of its response, or to its feed. */
   private @Nullable ConcurrencyLimit limit;
@@ -119,15 +118,37 @@ final class Exchange {
     }
     if (isRequestComplete && currentReceiver instanceof BufferedBody body) {
       receiver = null;
-      enterLimit(Objects.requireNonNull(route));
-      if (RouteClasses.loadsBatches(route)) {
-        awaitMemory(
-            Objects.requireNonNull(resources)
-                .reserveFirstBatch(route, Objects.requireNonNull(request)),
-            () -> confirmAdmission(body));
+      if (resources == null) {
+        runStep(() -> reserveReceivedBody(body));
       } else {
-        confirmAdmission(body);
+        finishBody(body);
       }
+    }
+  }
+
+  /** Returns the size of a body that is being received before its reservation. */
+  int getUnreservedBodyBytes() {
+    return unreservedBodyBytes;
+  }
+
+  private void reserveReceivedBody(BufferedBody body) {
+    Route admitted = Objects.requireNonNull(route);
+    awaitMemory(
+        acquireResources(admitted, Objects.requireNonNull(request))
+            .awaitBuffers(
+                (long) unreservedBodyBytes * RouteClasses.getBodyExpansionFactor(admitted)),
+        () -> finishBody(body));
+  }
+
+  private void finishBody(BufferedBody body) {
+    enterLimit(Objects.requireNonNull(route));
+    if (RouteClasses.loadsBatches(route)) {
+      awaitMemory(
+          Objects.requireNonNull(resources)
+              .reserveFirstBatch(route, Objects.requireNonNull(request)),
+          () -> confirmAdmission(body));
+    } else {
+      confirmAdmission(body);
     }
   }
 
@@ -359,6 +380,9 @@ final class Exchange {
       return;
     }
     route = admitted;
+    if (Objects.requireNonNull(request).caller.account() != null) {
+      connection.markAuthenticated();
+    }
     if (admitted.isSheddable()
         && !connection.shedder.admitRequest(admitted.workClass(), System.nanoTime())) {
       connection.recordShedRequest();
@@ -374,20 +398,44 @@ final class Exchange {
     int maxStreamedBytes =
         route.streamsBody() ? route.maxBodyBytes() : route.handler().getMaxStreamedBytes(request);
     BodyReceiver.checkSize(contentLength, Math.max(route.maxBodyBytes(), maxStreamedBytes));
-    // Acquired only now, so that requests which await a password hash cannot use up the slots.
-    resources = connection.acquireResources(route.workClass());
-    request.resources = resources;
+    if (route.access() != Access.PUBLIC) {
+      connection.pinInputMemory();
+    } else if (maxStreamedBytes == 0 && route.maxBodyBytes() <= RouteTable.MAX_PUBLIC_BODY_BYTES) {
+      // A client without credentials holds no slot and no reservation while it sends its body.
+      startBody(route, request, 0);
+      return;
+    }
+    RequestResources acquired = acquireResources(route, request);
     if (contentLength == 0 || maxStreamedBytes > 0) {
       startBody(route, request, maxStreamedBytes);
     } else {
       awaitMemory(
-          resources.awaitBuffers(contentLength * RouteClasses.getBodyExpansionFactor(route)),
+          acquired.awaitBuffers(contentLength * RouteClasses.getBodyExpansionFactor(route)),
           () -> startBody(route, request, 0));
     }
   }
 
+  /** Runs after the admission, so that requests which await a password hash hold no slot. */
+  private RequestResources acquireResources(Route route, Request request) {
+    resources =
+        connection.acquireResources(
+            route.workClass(), RouteClasses.selectRequestPool(route, request));
+    request.resources = resources;
+    return resources;
+  }
+
+  private void reserveBodyGrowth(Route route, Request request, int sizeBytes) {
+    if (request.resources == null) {
+      unreservedBodyBytes += sizeBytes;
+    } else {
+      request.resources.reserveBytes((long) sizeBytes * RouteClasses.getBodyExpansionFactor(route));
+    }
+  }
+
   private void startBody(Route route, Request request, int maxStreamedBytes) {
-    if (contentLength > MAX_UNMONITORED_BODY_BYTES || !canDiscardBody) {
+    if (contentLength * RouteClasses.getBodyExpansionFactor(route)
+            > RequestResources.MAX_UNRESERVED_BYTES
+        || !canDiscardBody) {
       monitorClient();
     }
     if (maxStreamedBytes > 0) {
@@ -398,13 +446,10 @@ final class Exchange {
     } else {
       receiver =
           new BufferedBody(
-              (int) contentLength,
+              resources == null ? 0 : (int) contentLength,
               route.maxBodyBytes(),
               request.findHeader(HttpHeaderNames.CONTENT_ENCODING),
-              sizeBytes ->
-                  request
-                      .getResources()
-                      .reserveBytes((long) sizeBytes * RouteClasses.getBodyExpansionFactor(route)));
+              sizeBytes -> reserveBodyGrowth(route, request, sizeBytes));
     }
     if (!canDiscardBody && HttpUtil.is100ContinueExpected(head)) {
       connection.write(Unpooled.wrappedBuffer(ResponseEncoder.CONTINUE), () -> {});
@@ -422,6 +467,7 @@ final class Exchange {
       Request admitted = Objects.requireNonNull(request);
       if (body != null) {
         admitted.body = body.decode();
+        admitted.getResources().finishBody();
       }
       result = Objects.requireNonNull(route).handler().handle(admitted);
     } catch (RuntimeException | VirtualMachineError failure) {
@@ -451,6 +497,7 @@ final class Exchange {
       respondWithFailure(refusal);
       return;
     }
+    Objects.requireNonNull(request).discardBody();
     respond(response);
   }
 

@@ -15,7 +15,9 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import io.purgedb.http.auth.Client;
+import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.linux.EpollEventLoop;
+import io.purgedb.runtime.memory.MemoryPool;
 import io.purgedb.runtime.scheduler.WorkClass;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -44,6 +46,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private final HttpServer server;
   private final SocketChannel channel;
+  private final RequestDecoder decoder;
+  private final InputBudget.Usage inputUsage;
   private final HttpLoops loops;
   private final Queue<Object> inbound = new ArrayDeque<>(4);
 
@@ -62,11 +66,17 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private int idleCheckCount;
   private int pendingWriteCount;
   private long progressCount;
+  private boolean isAuthenticated;
   private boolean isProcessing;
   private boolean isMoving;
   private boolean isClosing;
 
-  HttpConnection(HttpServer server, SocketChannel channel, HttpLoops loops, LoadShedder shedder) {
+  HttpConnection(
+      HttpServer server,
+      SocketChannel channel,
+      RequestDecoder decoder,
+      HttpLoops loops,
+      LoadShedder shedder) {
     this.shedder = shedder;
     this.loops = loops;
     seenRefusalCount = shedder.refusalCount.get();
@@ -75,6 +85,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     requiredLoop = loop;
     this.server = server;
     this.channel = channel;
+    this.decoder = decoder;
+    inputUsage = server.inputBudget.createUsage(channel);
+    channel.closeFuture().addListener(_ -> releaseInputMemory());
   }
 
   EventLoop getLoop() {
@@ -82,9 +95,41 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   /** Takes a request slot of {@code workClass}, or throws status 503. */
-  RequestResources acquireResources(WorkClass workClass) {
+  RequestResources acquireResources(WorkClass workClass, MemoryPool requestPool) {
     return new RequestResources(
-        loop, workClass, server.requestSlots.get(workClass.getIndex()), server.batchSizeEstimates);
+        loop,
+        workClass,
+        requestPool,
+        server.getRequestSlots(requestPool, workClass),
+        server.batchSizeEstimates);
+  }
+
+  /** Exempts the connection from replacement by new ones. */
+  void markAuthenticated() {
+    if (!isAuthenticated) {
+      isAuthenticated = true;
+      server.connections.markAuthenticated(channel);
+    }
+  }
+
+  /** Exempts the head from eviction until the exchange is complete, or throws status 503. */
+  void pinInputMemory() {
+    recordInputSize(0);
+    if (!inputUsage.tryPinMemory()) {
+      throw DatabaseException.createUnavailable(
+          "The node's memory for large request heads is in use.");
+    }
+  }
+
+  private void recordInputSize(long queuedBytes) {
+    if (channel.isOpen()) {
+      inputUsage.recordSize(decoder.estimateRetainedBytes() + queuedBytes);
+    }
+  }
+
+  private void releaseInputMemory() {
+    inputUsage.unpinMemory();
+    inputUsage.recordSize(0);
   }
 
   Client getClient() {
@@ -163,6 +208,16 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    long queuedBytes = exchange == null ? 0 : exchange.getUnreservedBodyBytes();
+    for (Object message : inbound) {
+      queuedBytes += RequestDecoder.estimateMessageBytes(message);
+    }
+    recordInputSize(queuedBytes + decoder.getUndecodedBytes());
+    context.fireChannelReadComplete();
+  }
+
+  @Override
   public void channelInactive(ChannelHandlerContext context) {
     discardInbound();
     if (idleTimer != null) {
@@ -204,6 +259,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (exchange != null && exchange.isComplete()) {
       // An idle connection must not retain the bodies of its last request.
       exchange = null;
+      inputUsage.unpinMemory();
+      recordInputSize(0);
       if (shedder.refusalCount.get() != seenRefusalCount) {
         seenRefusalCount = shedder.refusalCount.get();
         requireLoop(loops.overflow());
@@ -296,7 +353,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     return progressCount;
   }
 
-  private boolean isWaitingForInput() {
+  boolean isWaitingForInput() {
     return exchange == null || exchange.isComplete() || exchange.acceptsContent();
   }
 

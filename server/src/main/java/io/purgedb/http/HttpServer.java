@@ -13,18 +13,15 @@ import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
-import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.purgedb.runtime.linux.EpollEventLoop;
+import io.purgedb.runtime.memory.MemoryPool;
 import io.purgedb.runtime.scheduler.WorkClass;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -34,12 +31,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Accepts HTTP connections and assigns them to the workers' {@link HttpLoops} in rotation. */
 public final class HttpServer implements AutoCloseable {
-  /** The request line can hold a change token, which grows with the number of shards. */
-  private static final int MAX_REQUEST_LINE_BYTES = 64 << 10;
-
-  private static final int MAX_HEADER_BYTES = 32 << 10;
-  private static final int MAX_READ_BYTES = 64 << 10;
-
   /**
    * Without this limit, one write copies several MiB into the kernel, outside the memory budget,
    * for each client that does not read.
@@ -52,13 +43,20 @@ public final class HttpServer implements AutoCloseable {
   private static final long DRAIN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final long DRAIN_POLL_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+  private static final List<MemoryPool> REQUEST_POOLS =
+      List.of(
+          MemoryPool.REQUEST, MemoryPool.DATABASE_ADMIN_REQUEST, MemoryPool.SERVER_ADMIN_REQUEST);
+
   final Authorizer authorizer;
   final HttpLimits limits;
   final RequestSlots feedSlots;
   final BatchSizeEstimates batchSizeEstimates = new BatchSizeEstimates();
 
-  /** By the index of the work class. */
-  final List<RequestSlots> requestSlots;
+  final ConnectionTable connections = new ConnectionTable();
+  final InputBudget inputBudget;
+
+  /** For each of {@link #REQUEST_POOLS}, by the index of the work class. */
+  private final List<RequestSlots> requestSlots;
 
   /** Runs the handlers of large bodies. The memory budget bounds its queue. */
   final ExecutorService backgroundExecutor;
@@ -71,7 +69,7 @@ public final class HttpServer implements AutoCloseable {
   private final List<ReadStartQueue> readStartQueues;
 
   private final @Nullable SslContext tls;
-  private final Set<Channel> connections = ConcurrentHashMap.newKeySet();
+  private final DescriptorLimit descriptorLimit = DescriptorLimit.createForProcess();
   private final ChannelFuture binding;
 
   /** On a busy worker, a new connection would wait for seconds behind a burst of others. */
@@ -96,8 +94,10 @@ public final class HttpServer implements AutoCloseable {
     this.authorizer = authorizer;
     this.limits = limits;
     feedSlots = new RequestSlots(limits.getMaxFeedCount(), "open change feeds");
+    inputBudget = new InputBudget(loops.getFirst().worker().getMemoryBudget().getMaxHeapBytes());
     requestSlots =
-        Arrays.stream(WorkClass.values())
+        REQUEST_POOLS.stream()
+            .flatMap(_ -> Arrays.stream(WorkClass.values()))
             .map(
                 each ->
                     new RequestSlots(
@@ -172,19 +172,27 @@ public final class HttpServer implements AutoCloseable {
     long deadlineNanos = System.nanoTime() + DRAIN_TIMEOUT_NANOS;
     do {
       // The first delay lets busy clients learn of the stop from a response, not from a reset.
-      LockSupport.parkNanos(connections.isEmpty() ? 0 : DRAIN_POLL_PERIOD_NANOS);
-      connections.forEach(
-          socket -> socket.pipeline().fireUserEventTriggered(HttpConnection.CLOSE_IF_IDLE));
-    } while (!connections.isEmpty() && System.nanoTime() - deadlineNanos < 0);
-    for (Channel connection : connections) {
+      LockSupport.parkNanos(connections.getCount() == 0 ? 0 : DRAIN_POLL_PERIOD_NANOS);
+      connections
+          .listChannels()
+          .forEach(
+              socket -> socket.pipeline().fireUserEventTriggered(HttpConnection.CLOSE_IF_IDLE));
+    } while (connections.getCount() > 0 && System.nanoTime() - deadlineNanos < 0);
+    for (Channel connection : connections.listChannels()) {
       connection.close().awaitUninterruptibly();
     }
     loops.forEach(HttpLoops::closeOwnLoops);
     backgroundExecutor.shutdown();
   }
 
+  RequestSlots getRequestSlots(MemoryPool requestPool, WorkClass workClass) {
+    int classCount = requestSlots.size() / REQUEST_POOLS.size();
+    return requestSlots.get(REQUEST_POOLS.indexOf(requestPool) * classCount + workClass.getIndex());
+  }
+
   private void registerConnection(SocketChannel socket) {
-    if (connections.size() >= limits.maxConnectionCount()) {
+    long maxCount = descriptorLimit.computeMaxConnectionCount(connections.getCount());
+    if (!connections.tryEnsureCapacity(Math.clamp(maxCount, 0, limits.maxConnectionCount()))) {
       socket.unsafe().closeForcibly();
       return;
     }
@@ -193,27 +201,23 @@ public final class HttpServer implements AutoCloseable {
         .setKeepAlive(true)
         .setAutoRead(false)
         .setRecvByteBufAllocator(
-            new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES));
+            new AdaptiveRecvByteBufAllocator(
+                MIN_READ_BYTES, MIN_READ_BYTES, RequestDecoder.MAX_READ_BYTES));
     socket.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_SOCKET_BYTES);
     nextLoopIndex = (nextLoopIndex + 1) % loops.size();
     EpollEventLoop loop = loops.get(nextLoopIndex).worker();
-    HttpDecoderConfig decoderConfig =
-        new HttpDecoderConfig()
-            .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
-            .setMaxHeaderSize(MAX_HEADER_BYTES)
-            .setMaxChunkSize(MAX_READ_BYTES);
+    RequestDecoder decoder = new RequestDecoder();
     socket
         .pipeline()
         .addLast(
-            new HttpRequestDecoder(decoderConfig),
+            decoder,
             new HttpConnection(
-                this, socket, loops.get(nextLoopIndex), shedders.get(nextLoopIndex)));
+                this, socket, decoder, loops.get(nextLoopIndex), shedders.get(nextLoopIndex)));
     if (tls != null) {
       socket.pipeline().addFirst(tls.newHandler(socket.alloc()));
     }
     ReadStartQueue readStartQueue = readStartQueues.get(nextLoopIndex);
     loop.getNettyLoop().register(socket).addListener(_ -> readStartQueue.addChannel(socket));
-    connections.add(socket);
-    socket.closeFuture().addListener(_ -> connections.remove(socket));
+    connections.addChannel(socket);
   }
 }

@@ -20,25 +20,36 @@ import org.jspecify.annotations.Nullable;
 public final class RequestResources implements Executor {
 
   /** The request slots bound the total of smaller buffers. */
-  private static final int MAX_UNRESERVED_BYTES = 8 << 10;
+  static final int MAX_UNRESERVED_BYTES = 8 << 10;
 
   private final EventLoop loop;
   private final WorkClass workClass;
   private final BatchSizeEstimates estimates;
   private int estimateKey;
   private RequestSlots slots;
+  private MemoryPool bufferPool;
   private MemoryPool resultPool = MemoryPool.RESULT;
   private long bufferSizeBytes;
+
+  /** The part of {@link #bufferSizeBytes} for the body and its parsed form. */
+  private long bodySizeBytes;
+
+  private long feedStateBytes;
   private @Nullable Reservation buffers;
   private @Nullable Reservation batch;
   private @Nullable Reservation output;
 
   /** Takes one of {@code slots}, or throws status 503. */
   RequestResources(
-      EventLoop loop, WorkClass workClass, RequestSlots slots, BatchSizeEstimates estimates) {
+      EventLoop loop,
+      WorkClass workClass,
+      MemoryPool bufferPool,
+      RequestSlots slots,
+      BatchSizeEstimates estimates) {
     slots.acquireSlot();
     this.loop = loop;
     this.workClass = workClass;
+    this.bufferPool = bufferPool;
     this.slots = slots;
     this.estimates = estimates;
   }
@@ -123,19 +134,40 @@ public final class RequestResources implements Executor {
     return output;
   }
 
-  /** Counts the request as a change feed, which reserves each batch, or throws status 503. */
+  /** Reports that further buffers belong to the handler. */
+  void finishBody() {
+    bodySizeBytes = bufferSizeBytes;
+  }
+
+  /** Declares the memory that the request retains if it becomes a waiting change feed. */
+  public void setFeedStateBytes(long sizeBytes) {
+    feedStateBytes = sizeBytes;
+  }
+
+  boolean usesDatabaseAdminPool() {
+    return bufferPool == MemoryPool.DATABASE_ADMIN_REQUEST;
+  }
+
+  /**
+   * Counts the request as a change feed, which reserves its state instead of its body, and each
+   * batch. Throws status 503 at a limit.
+   */
   void convertToFeed(RequestSlots feedSlots) {
     feedSlots.acquireSlot();
     slots.releaseSlot();
     slots = feedSlots;
-    releaseBatch();
+    releaseInput();
     resultPool = MemoryPool.FEED;
+    long retainedBytes = Math.max(0, bufferSizeBytes - bodySizeBytes) + feedStateBytes;
+    bufferPool = MemoryPool.FEED_STATE;
+    bufferSizeBytes = 0;
+    reserveBytes(retainedBytes);
   }
 
   /** Returns the share in which a client that neither sends nor reads holds memory. */
   MemoryShare getClientShare() {
-    return getShare(
-        output != null && (buffers == null || batch != null) ? resultPool : MemoryPool.REQUEST);
+    boolean holdsResults = buffers == null || batch != null || resultPool == MemoryPool.FEED;
+    return getShare(output != null && holdsResults ? resultPool : bufferPool);
   }
 
   DatabaseException createMemoryError() {

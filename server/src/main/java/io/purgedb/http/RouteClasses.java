@@ -1,6 +1,7 @@
 package io.purgedb.http;
 
 import io.netty.handler.codec.http.HttpMethod;
+import io.purgedb.runtime.memory.MemoryPool;
 import io.purgedb.runtime.scheduler.WorkClass;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -30,6 +31,16 @@ final class RouteClasses {
             || (route.workClass() == WorkClass.WRITE && !PURGE_PATTERNS.contains(route.pattern()))
         ? DOCUMENT_EXPANSION_FACTOR
         : TREE_EXPANSION_FACTOR;
+  }
+
+  /** No caller can exhaust the pool in which one with more rights revokes access or purges. */
+  static MemoryPool selectRequestPool(Route route, Request request) {
+    if (!request.isAdmin || route.isSheddable() || loadsBatches(route)) {
+      return MemoryPool.REQUEST;
+    }
+    return request.caller.isServerAdmin()
+        ? MemoryPool.SERVER_ADMIN_REQUEST
+        : MemoryPool.DATABASE_ADMIN_REQUEST;
   }
 
   /** Returns whether the handler loads rows whose size the request body does not bound. */

@@ -12,12 +12,16 @@ final class StalledClientMonitor {
   /** The limit of the seconds without progress, multiplied by the requests that need memory. */
   private static final int MAX_BLOCKED_REQUEST_SECONDS = 5;
 
+  /** How long one database admin's body may take while another's purge or revocation waits. */
+  private static final int MAX_ADMIN_TRANSFER_SECONDS = 5;
+
   private final HttpConnection connection;
   private final RequestResources resources;
   private final Future<?> timer;
   private long progressCount;
   private long exhaustionCount;
   private long stalledSeconds;
+  private long elapsedSeconds;
 
   StalledClientMonitor(HttpConnection connection, RequestResources resources) {
     this.connection = connection;
@@ -40,7 +44,12 @@ final class StalledClientMonitor {
     long blockedCount = Math.max(share.waitingCount(), share.exhaustionCount() - exhaustionCount);
     progressCount = connection.getProgressCount();
     exhaustionCount = share.exhaustionCount();
-    if (stalledSeconds * blockedCount >= MAX_BLOCKED_REQUEST_SECONDS) {
+    boolean isOverdue =
+        ++elapsedSeconds >= MAX_ADMIN_TRANSFER_SECONDS
+            && blockedCount > 0
+            && resources.usesDatabaseAdminPool()
+            && connection.isWaitingForInput();
+    if (isOverdue || stalledSeconds * blockedCount >= MAX_BLOCKED_REQUEST_SECONDS) {
       connection.closeImmediately();
     }
   }

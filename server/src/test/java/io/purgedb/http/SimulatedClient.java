@@ -8,6 +8,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpVersion;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.runtime.memory.MemoryPool;
 import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.testing.Scheduler;
 import java.io.ByteArrayOutputStream;
@@ -43,6 +44,7 @@ public record SimulatedClient(
         new RequestResources(
             scheduler.createProcess("http").createLoop(),
             WorkClass.QUERY,
+            MemoryPool.REQUEST,
             new RequestSlots(1, "requests"),
             new BatchSizeEstimates());
     request.body = body.getBytes(UTF_8);

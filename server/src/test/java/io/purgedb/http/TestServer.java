@@ -55,6 +55,10 @@ public final class TestServer implements AutoCloseable {
     return connection;
   }
 
+  int getPort() {
+    return server.getAddress().getPort();
+  }
+
   /** Stops the server while its clients stay connected. */
   void stopServer() {
     server.close();

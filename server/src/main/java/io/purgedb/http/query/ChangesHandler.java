@@ -33,6 +33,13 @@ final class ChangesHandler implements Handler {
   private static final long MIN_HEARTBEAT_MILLIS = 10;
   private static final int MAX_DOC_ID_COUNT = 100_000;
 
+  private static final long STATE_BYTES_PER_SHARD = 104;
+  private static final long STATE_BYTES_PER_KEY = 40;
+  private static final long STATE_BYTES_PER_JSON_CHARACTER = 32;
+
+  /** The patterns of one selector at their limit of instructions. */
+  private static final long MAX_COMPILED_PATTERN_BYTES = 96 << 10;
+
   private static final Selector DESIGN_SELECTOR =
       Selector.parse("{\"_id\":{\"$beginsWith\":\"_design/\"}}".getBytes(StandardCharsets.UTF_8));
 
@@ -64,6 +71,9 @@ final class ChangesHandler implements Handler {
             isDescending);
     TimedFeedStream.Policy policy =
         parsePolicy(parameters, feedType, isDescending ? 0 : options.limit());
+    request
+        .getResources()
+        .setFeedStateBytes(estimateStateBytes(request.getDatabase(), options.filter(), parameters));
     return queries
         .openChanges(request.getDatabase(), options)
         .thenCompose(
@@ -73,6 +83,21 @@ final class ChangesHandler implements Handler {
                     : renderer.createStream(
                         new TimedFeedStream(
                             request.getLoop(), request.getResources(), feed, format, policy)));
+  }
+
+  private static long estimateStateBytes(
+      DatabaseInfo database, ChangeFilter filter, Parameters parameters) {
+    long sizeBytes = STATE_BYTES_PER_SHARD * database.getShardCount();
+    if (filter.keys() != null) {
+      sizeBytes += STATE_BYTES_PER_KEY * filter.keys().size();
+    }
+    if (filter.selector() != null) {
+      String selector = new String(filter.selector().getJson(), StandardCharsets.UTF_8);
+      String fields = Objects.requireNonNullElse(parameters.findString("fields"), "");
+      sizeBytes += STATE_BYTES_PER_JSON_CHARACTER * (selector.length() + fields.length());
+      sizeBytes += selector.contains("$regex") ? MAX_COMPILED_PATTERN_BYTES : 0;
+    }
+    return sizeBytes;
   }
 
   /** As in CouchDB, {@code fields} belongs to the selector filter. */

@@ -14,6 +14,7 @@ import java.util.function.BooleanSupplier;
  */
 public final class MemoryBudget {
   private final Map<MemoryPool, List<MemoryShare>> sharesByPool = new EnumMap<>(MemoryPool.class);
+  private final long maxHeapBytes;
 
   /** Creates a budget that ignores the actual usage of the heap. */
   public MemoryBudget(long maxHeapBytes) {
@@ -22,6 +23,7 @@ public final class MemoryBudget {
 
   /** Once {@code hasHeapHeadroom} has returned false, a call of {@link #grantWaiters} is due. */
   public MemoryBudget(long maxHeapBytes, BooleanSupplier hasHeapHeadroom) {
+    this.maxHeapBytes = maxHeapBytes;
     for (MemoryPool pool : MemoryPool.values()) {
       // Every query reserves a batch of results. If its rows are large, their loads wait instead.
       BooleanSupplier mayAllocate = pool == MemoryPool.RESULT ? () -> true : hasHeapHeadroom;
@@ -39,6 +41,10 @@ public final class MemoryBudget {
   /** Resumes the reservations that wait for headroom in the heap. */
   public void grantWaiters() {
     sharesByPool.values().forEach(shares -> shares.forEach(MemoryShare::grantWaiters));
+  }
+
+  public long getMaxHeapBytes() {
+    return maxHeapBytes;
   }
 
   public MemoryShare getShare(MemoryPool pool, WorkClass workClass) {

@@ -10,6 +10,12 @@ import java.util.Locale;
 public enum MemoryPool {
   /** Request bodies, their parsed form, and the buffers of attachment transfers. */
   REQUEST,
+  /** As {@link #REQUEST}, for the purges and control requests of a database's admins. */
+  DATABASE_ADMIN_REQUEST,
+  /** As {@link #REQUEST}, for the purges and control requests of the server administrator. */
+  SERVER_ADMIN_REQUEST,
+  /** The positions and filters of waiting change feeds. */
+  FEED_STATE,
   /** Results that a coordinator collects and renders, until the client has received them. */
   RESULT,
   /** As {@link #RESULT}, for waiting change feeds, thousands of which one write can wake. */
@@ -33,6 +39,13 @@ public enum MemoryPool {
             case READ, WRITE, QUERY, BULK -> 8;
             case CATCH_UP, MAINTENANCE -> 0;
           };
+      case DATABASE_ADMIN_REQUEST, SERVER_ADMIN_REQUEST ->
+          switch (workClass) {
+            case CONTROL -> 1;
+            case WRITE -> 4;
+            case READ, QUERY, BULK, CATCH_UP, MAINTENANCE -> 0;
+          };
+      case FEED_STATE -> workClass == WorkClass.BULK ? 16 : 0;
       case RESULT ->
           switch (workClass) {
             case CONTROL, WRITE -> 1;
