@@ -100,6 +100,11 @@ public final class DocumentCodec {
   }
 
   public static void writeKeyedDocument(ByteBuf buffer, Document document) {
+    if (document.leaves().size() > 1 && document.hasFullHistory()) {
+      // A buffer grows in steps of 4 MiB, each of which copies it.
+      buffer.ensureWritable(
+          (int) Math.min(DocumentSizes.estimateEncodedBytes(document), buffer.maxWritableBytes()));
+    }
     writeKey(buffer, document.key());
     writeDocument(buffer, document);
   }

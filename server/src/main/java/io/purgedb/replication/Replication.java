@@ -29,8 +29,10 @@ import io.purgedb.replication.quorum.RestoreProtocol;
 import io.purgedb.replication.sync.AntiEntropy;
 import io.purgedb.replication.sync.Barrier;
 import io.purgedb.replication.sync.BarrierService;
+import io.purgedb.replication.sync.ChangeConfirmation;
 import io.purgedb.replication.sync.ChangeCursors;
 import io.purgedb.replication.sync.CheckpointExpiry;
+import io.purgedb.replication.sync.ConfirmationReplica;
 import io.purgedb.replication.sync.CopyRecovery;
 import io.purgedb.replication.sync.MoveDriver;
 import io.purgedb.replication.sync.SyncDelayMonitor;
@@ -79,6 +81,7 @@ public final class Replication implements ChangeCursors {
   private final AntiEntropy antiEntropy;
   private final CopyRecovery recovery;
   private final Barrier barrier;
+  private final ChangeConfirmation changeConfirmation;
   private final SyncProbe syncProbe;
   private final CheckpointExpiry expiry;
   private final EditAdmission.Services admissionServices;
@@ -113,12 +116,14 @@ public final class Replication implements ChangeCursors {
     loop.scheduleRepeatedly(
         periodNanos, new MoveDriver(context, store, metadataService, copies, target)::checkMoves);
     barrier = new BarrierService(context, copies, target, antiEntropy);
+    changeConfirmation = new ChangeConfirmation(context, copies, antiEntropy);
     syncProbe = new SyncProbe(context, copies, target, antiEntropy);
     expiry = new CheckpointExpiry(loop, copies, config.expiry());
     ProposalLocks locks = new ProposalLocks(loop);
     admissionServices = new EditAdmission.Services(context, writer, locks);
     new QuorumReplica(copies, writer, locks, editGate).registerMethods(rpc);
     new SyncSource(copies, writer, syncDelay).registerMethods(rpc);
+    new ConfirmationReplica(context, copies, writer).registerMethods(rpc);
     new ChunkReplica(copies, writer).registerMethods(rpc);
     chunkMaintenance = new ChunkMaintenance(context, copies, writer.getChunkFetcher());
     loop.runAs(
@@ -158,6 +163,10 @@ public final class Replication implements ChangeCursors {
 
   public Barrier getBarrier() {
     return barrier;
+  }
+
+  public ChangeConfirmation getChangeConfirmation() {
+    return changeConfirmation;
   }
 
   /** Returns those of {@code shards} whose local copy is serving. */

@@ -140,6 +140,11 @@ public final class ChangesEvaluator
   }
 
   @Override
+  public boolean requiresSavedState(Parameters parameters) {
+    return true;
+  }
+
+  @Override
   public CompletableFuture<List<ShardChanges>> evaluate(
       Evaluation evaluation, Parameters parameters) {
     List<ShardStore> copies = evaluation.getCopies();

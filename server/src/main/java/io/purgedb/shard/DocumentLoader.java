@@ -5,6 +5,7 @@ import io.purgedb.model.Content;
 import io.purgedb.model.Covers;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
+import io.purgedb.model.DocumentSizes;
 import io.purgedb.model.Leaf;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
@@ -171,8 +172,7 @@ public final class DocumentLoader {
           return;
         }
       }
-      visitedBytes +=
-          loadedBytes - loadedDocuments.stream().mapToLong(Document::getContentSizeBytes).sum();
+      visitedBytes += loadedBytes - loadedDocuments.stream().mapToLong(this::getSizeBytes).sum();
       completion.complete(null);
     }
 
@@ -181,17 +181,28 @@ public final class DocumentLoader {
       int groupSize =
           loadedCount == 0 ? FIRST_GROUP_SIZE : Math.clamp(fittingCount, 1, MAX_GROUP_SIZE);
       List<CompletableFuture<Document>> loads = new ArrayList<>(groupSize);
+      long recordBytes = 0;
       for (Target target :
           targets.subList(loadedCount, Math.min(targets.size(), loadedCount + groupSize))) {
         loads.add(target.copy().load(target.key(), needsFullHistory));
+        recordBytes += target.copy().getRecordSizeBytes(target.key());
+        if (recordBytes >= MAX_GROUP_BYTES) {
+          break;
+        }
       }
       loadedCount += loads.size();
       return Futures.collectAll(loads)
           .thenAccept(
               documents -> {
-                documents.forEach(document -> loadedBytes += document.getContentSizeBytes());
+                documents.forEach(document -> loadedBytes += getSizeBytes(document));
                 loadedDocuments.addAll(documents);
               });
+    }
+
+    private long getSizeBytes(Document document) {
+      return needsFullHistory
+          ? DocumentSizes.estimateEncodedBytes(document)
+          : document.getContentSizeBytes();
     }
 
     private CompletableFuture<?> visitGroup() {

@@ -46,6 +46,10 @@ public final class Evaluation {
     return copies;
   }
 
+  EventLoop getLoop() {
+    return loop;
+  }
+
   DocumentLoader getLoader() {
     return loader;
   }

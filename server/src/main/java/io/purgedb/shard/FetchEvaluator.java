@@ -32,6 +32,11 @@ public final class FetchEvaluator
           Codec.createForList(DocumentCodec::writeKeyedDocument, DocumentCodec::readKeyedDocument));
 
   @Override
+  public boolean requiresSavedState(Parameters parameters) {
+    return true;
+  }
+
+  @Override
   public CompletableFuture<List<Document>> evaluate(Evaluation evaluation, Parameters parameters) {
     List<ShardStore> copies = evaluation.getCopies();
     Int2ObjectMap<ShardStore> copiesByShard = new Int2ObjectOpenHashMap<>(copies.size());

@@ -29,6 +29,11 @@ public final class IdScanEvaluator
   }
 
   @Override
+  public boolean requiresSavedState(Parameters parameters) {
+    return true;
+  }
+
+  @Override
   public CompletableFuture<MergedIdPage> evaluate(Evaluation evaluation, Parameters parameters) {
     return evaluation
         .<MergedIdPage>mapCopies(

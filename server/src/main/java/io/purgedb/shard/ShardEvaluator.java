@@ -10,6 +10,14 @@ public interface ShardEvaluator<Q, R> {
    */
   CompletableFuture<R> evaluate(Evaluation evaluation, Q parameters);
 
+  /**
+   * Returns whether the result may reflect only saved changes, because its reader does not return
+   * to a key that it has passed.
+   */
+  default boolean requiresSavedState(Q parameters) {
+    return false;
+  }
+
   /** Returns whether {@link #evaluate} itself waits until everything that it read is synced. */
   default boolean awaitsSync() {
     return false;

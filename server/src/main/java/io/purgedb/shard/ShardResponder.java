@@ -4,6 +4,7 @@ import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.model.ShardId;
 import io.purgedb.replication.sync.Barrier;
+import io.purgedb.replication.sync.ChangeConfirmation;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
 import io.purgedb.runtime.TaskLimiter;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * Divides a request among the workers of the node, and on each runs the steps that let one copy
  * answer alone. The barrier gives it every saved write and purge, the evaluator catches up its
  * indexes and reads, and the final sync keeps state that a crash could undo from leaving the node.
+ * A scan also waits for a {@link ChangeConfirmation}, so that the loss of a disk cannot undo it.
  */
 public final class ShardResponder {
   private record Registration<Q, R>(ShardEvaluator<Q, R> evaluator, Barrier barrier) {}
@@ -41,6 +43,7 @@ public final class ShardResponder {
   private final Rpc rpc;
   private final Store store;
   private final Barrier barrier;
+  private final ChangeConfirmation confirmation;
   private final MetadataService metadata;
   private final Map<Integer, Registration<?, ?>> registrationsByMethodId = new HashMap<>();
 
@@ -51,11 +54,17 @@ public final class ShardResponder {
   private volatile List<ShardResponder> responders = List.of();
 
   public ShardResponder(
-      EventLoop loop, Rpc rpc, Store store, Barrier barrier, MetadataService metadata) {
+      EventLoop loop,
+      Rpc rpc,
+      Store store,
+      Barrier barrier,
+      ChangeConfirmation confirmation,
+      MetadataService metadata) {
     this.loop = loop;
     this.rpc = rpc;
     this.store = store;
     this.barrier = barrier;
+    this.confirmation = confirmation;
     this.metadata = metadata;
   }
 
@@ -171,7 +180,21 @@ public final class ShardResponder {
                             _ ->
                                 new WorkerResult<>(
                                     new Answer<>(evaluation.getAnsweredShards(), result),
-                                    loader.getVisitedBytes())));
+                                    loader.getVisitedBytes())))
+        .thenCompose(
+            result ->
+                result.answer == null || !evaluator.requiresSavedState(request.parameters())
+                    ? CompletableFuture.completedFuture(result)
+                    : confirmation
+                        .confirmChanges(
+                            shards.stream()
+                                .filter(shard -> evaluation.getAnsweredShards().get(shard.index()))
+                                .toList())
+                        .thenCompose(
+                            isSaved ->
+                                isSaved
+                                    ? CompletableFuture.completedFuture(result)
+                                    : declineShards()));
   }
 
   /** A copy that finds a damaged record forgets its key, so a concurrent result may lack a row. */

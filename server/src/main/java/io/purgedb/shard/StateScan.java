@@ -6,9 +6,9 @@ import io.netty.buffer.ByteBuf;
 import io.purgedb.model.Covers;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentCodec;
+import io.purgedb.model.DocumentSizes;
 import io.purgedb.model.Encoding;
 import io.purgedb.model.HiddenIds;
-import io.purgedb.model.Leaf;
 import io.purgedb.model.RegistryRecords;
 import io.purgedb.replication.copy.ChunkTable;
 import io.purgedb.storage.ColdEntry;
@@ -94,9 +94,12 @@ public final class StateScan implements ShardEvaluator<StateScan.Request, StateS
   private static final int MAX_DOCUMENT_COUNT = 512;
   private static final int MAX_ORDINAL_COUNT = 1 << 17;
 
-  private static final int REVISION_BYTES = 16;
-
   public StateScan() {}
+
+  @Override
+  public boolean requiresSavedState(Request request) {
+    return request.scope() == Scope.ALL;
+  }
 
   @Override
   public CompletableFuture<Page> evaluate(Evaluation evaluation, Request request) {
@@ -152,7 +155,7 @@ public final class StateScan implements ShardEvaluator<StateScan.Request, StateS
             targets,
             document -> {
               documents.add(document);
-              sizeBytes[0] += estimateSizeBytes(document);
+              sizeBytes[0] += DocumentSizes.estimateEncodedBytes(document);
               return sizeBytes[0] < loader.getMaxResponseBytes();
             })
         .thenApply(
@@ -207,14 +210,6 @@ public final class StateScan implements ShardEvaluator<StateScan.Request, StateS
             || (scope == Scope.REGISTRY_AND_HIDDEN && HiddenIds.isHidden(document.id()))
         ? document
         : createRegistryEntry(document);
-  }
-
-  private static long estimateSizeBytes(Document document) {
-    long revisionCount = document.covers().getExactCount();
-    for (Leaf leaf : document.leaves()) {
-      revisionCount += leaf.getAncestorCount();
-    }
-    return document.getContentSizeBytes() + revisionCount * REVISION_BYTES;
   }
 
   private static void writeCursor(ByteBuf buffer, Cursor cursor) {

@@ -54,6 +54,11 @@ public final class SummaryEvaluator
   }
 
   @Override
+  public boolean requiresSavedState(Parameters parameters) {
+    return true;
+  }
+
+  @Override
   public CompletableFuture<List<ShardSummary>> evaluate(
       Evaluation evaluation, Parameters parameters) {
     List<ShardStore> copies = evaluation.getCopies();

@@ -23,6 +23,13 @@ public interface PurgeLog {
    */
   CompletableFuture<List<PurgeRecord>> read(long afterSequence, int maxCount);
 
+  /**
+   * Returns the {@code maxCount} for a {@link #read} after {@code afterSequence} that exceeds
+   * {@code maxBytes} by one record at most. Only a read of fewer records than the result proves the
+   * end of the log. Memory only.
+   */
+  int limitRecordCount(long afterSequence, int maxCount, long maxBytes);
+
   /** Returns the number of retained records after {@code afterSequence}. */
   long getRecordCount(long afterSequence);
 

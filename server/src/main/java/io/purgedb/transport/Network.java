@@ -36,6 +36,14 @@ public interface Network {
    */
   boolean send(int targetNodeId, WorkClass workClass, Consumer<ByteBuf> encoder);
 
+  /**
+   * Returns a counter that rises at least twice a second while a large message to or from {@code
+   * nodeId} makes progress.
+   */
+  default long getTransferProgress(int nodeId) {
+    return 0;
+  }
+
   /** Returns how often the whole node has written messages to a socket. Thread-safe. */
   default long countSocketWrites() {
     return 0;

@@ -30,7 +30,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A message is a kind byte and a 64-bit call id, whose highest byte is the caller's worker
  * index. A request adds the method id, the work class, the timeout in milliseconds, the caller's
- * worker count and its body, a response its body, and a failure its status, error and reason.
+ * worker count and its body, a response its body, and a failure its status, error and reason. Two
+ * notices without a body control the {@link CallTimeout} of a call with a large message.
  */
 public final class Rpc implements Network.Listener {
   /** Serves one method. {@code sendInterim} sends a response ahead of the final one. */
@@ -47,7 +48,7 @@ public final class Rpc implements Network.Listener {
       Codec<R> responseCodec,
       CompletableFuture<R> future,
       Consumer<R> onInterim,
-      long deadlineNanos) {
+      CallTimeout timeout) {
     Runnable decodeCompletion(ByteBuf message, boolean isFinal) {
       R response = responseCodec.reader().apply(message);
       return isFinal ? () -> future.complete(response) : () -> onInterim.accept(response);
@@ -65,6 +66,8 @@ public final class Rpc implements Network.Listener {
   private static final int FAILURE = 3;
   private static final int PING = 4;
   private static final int PONG = 5;
+  private static final int LARGE_REQUEST_RECEIVED = 6;
+  private static final int LARGE_RESPONSE_SENT = 7;
   private static final int WORKER_INDEX_SHIFT = 56;
   private static final long SWEEP_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
@@ -82,6 +85,7 @@ public final class Rpc implements Network.Listener {
   private Set<Integer> fencedNodeIds = Set.of();
   private long nextCallId;
   private boolean isSweepScheduled;
+  private boolean wasLastMessageLarge;
 
   public Rpc(EventLoop loop, Network network) {
     this(loop, network, 0, 1);
@@ -173,12 +177,23 @@ public final class Rpc implements Network.Listener {
     if (!isQueued) {
       return CompletableFuture.failedFuture(createNoResponseError(nodeId));
     }
-    CompletableFuture<R> future = new CompletableFuture<>();
-    pendingCalls.put(
-        callId,
+    PendingCall<R> call =
         new PendingCall<>(
-            nodeId, workClass, method.responseCodec(), future, onInterim, nowNanos + timeoutNanos));
-    return future;
+            nodeId,
+            workClass,
+            method.responseCodec(),
+            new CompletableFuture<>(),
+            onInterim,
+            new CallTimeout(timeoutNanos, nowNanos));
+    if (wasLastMessageLarge) {
+      startTransfer(call);
+    }
+    pendingCalls.put(callId, call);
+    return call.future();
+  }
+
+  private void startTransfer(PendingCall<?> call) {
+    call.timeout().startTransfer(() -> network.getTransferProgress(call.nodeId()));
   }
 
   /**
@@ -228,6 +243,9 @@ public final class Rpc implements Network.Listener {
       case REQUEST -> {
         int methodId = message.readUnsignedByte();
         WorkClass workClass = WorkClass.fromIndex(message.readByte());
+        if (isLarge) {
+          sendEmpty(sourceNodeId, LARGE_REQUEST_RECEIVED, callId);
+        }
         if (peer.admitRequest(workClass, callId, isLarge)) {
           serve(
               getRegistration(methodId),
@@ -251,21 +269,23 @@ public final class Rpc implements Network.Listener {
 
   private void receiveResponse(int kind, long callId, ByteBuf message) {
     PendingCall<?> call =
-        kind == INTERIM_RESPONSE ? pendingCalls.get(callId) : pendingCalls.remove(callId);
+        kind == RESPONSE || kind == FAILURE
+            ? pendingCalls.remove(callId)
+            : pendingCalls.get(callId);
     if (call == null) {
       return;
     }
-    if (kind == FAILURE) {
-      int status = message.readShort();
-      failCall(
-          call,
-          new DatabaseException(
-              status, Encoding.readString(message), Encoding.readString(message)));
-    } else if (kind == INTERIM_RESPONSE) {
+    switch (kind) {
+      case FAILURE ->
+          failCall(
+              call,
+              new DatabaseException(
+                  message.readShort(), Encoding.readString(message), Encoding.readString(message)));
+      case LARGE_REQUEST_RECEIVED -> call.timeout().finishTransfer(loop.getNanos());
+      case LARGE_RESPONSE_SENT -> startTransfer(call);
       // Until a proposer has applied its change, reads of that document need a repair.
-      loop.runAs(call.workClass(), call.decodeCompletion(message, false));
-    } else {
-      dispatchTask(call.workClass(), call.decodeCompletion(message, true));
+      case INTERIM_RESPONSE -> loop.runAs(call.workClass(), call.decodeCompletion(message, false));
+      default -> dispatchTask(call.workClass(), call.decodeCompletion(message, true));
     }
   }
 
@@ -360,11 +380,23 @@ public final class Rpc implements Network.Listener {
   }
 
   private <R> void sendResponse(IncomingCall call, int kind, Codec<R> codec, R response) {
-    sendMessage(
-        call.peer().nodeId,
-        call.methodId(),
-        call.workClass(),
-        buffer -> codec.writer().accept(buffer.writeByte(kind).writeLong(call.callId()), response));
+    boolean isQueued =
+        sendMessage(
+            call.peer().nodeId,
+            call.methodId(),
+            call.workClass(),
+            buffer ->
+                codec.writer().accept(buffer.writeByte(kind).writeLong(call.callId()), response));
+    if (kind == RESPONSE && !isQueued) {
+      sendFailure(
+          call,
+          DatabaseException.createUnavailable(
+              "Node "
+                  + localNodeId
+                  + " could not send its response: the queue is full, or the response is too large."));
+    } else if (kind == RESPONSE && wasLastMessageLarge) {
+      sendEmpty(call.peer().nodeId, LARGE_RESPONSE_SENT, call.callId());
+    }
   }
 
   private void sendFailure(IncomingCall call, Throwable failure) {
@@ -400,7 +432,9 @@ public final class Rpc implements Network.Listener {
         buffer -> {
           int startIndex = buffer.writerIndex();
           encoder.accept(buffer);
-          counters.recordMessage(methodId, buffer.writerIndex() - startIndex);
+          int sizeBytes = buffer.writerIndex() - startIndex;
+          counters.recordMessage(methodId, sizeBytes);
+          wasLastMessageLarge = sizeBytes >= Network.LARGE_MESSAGE_BYTES;
         });
   }
 
@@ -441,7 +475,7 @@ public final class Rpc implements Network.Listener {
     if (hasSilentPeer || !pendingCalls.isEmpty()) {
       scheduleSweep();
     }
-    failCalls(call -> nowNanos - call.deadlineNanos() >= 0);
+    failCalls(call -> call.timeout().checkExpiry(nowNanos));
   }
 
   private void failCalls(Predicate<PendingCall<?>> predicate) {

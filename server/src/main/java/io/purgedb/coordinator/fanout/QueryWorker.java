@@ -56,7 +56,9 @@ public final class QueryWorker {
     this.localNodeId = rpc.getLocalNodeId();
     this.router = new ShardRouter(loop, rpc, nodeId -> isInLocalZone(metadata, nodeId));
     this.compactions = new CompactionService(rpc, store, barrier, indexes);
-    this.responder = new ShardResponder(loop, rpc, store, barrier, metadata);
+    this.responder =
+        new ShardResponder(
+            loop, rpc, store, barrier, replication.getChangeConfirmation(), metadata);
     responder.register(PurgeLogEvaluator.METHOD, new PurgeLogEvaluator());
     responder.register(StateScan.METHOD, new StateScan());
     responder.register(LateLeafScan.METHOD, new LateLeafScan(cursors));

@@ -33,6 +33,9 @@ public final class FeedSource {
   private static final long REPLICATION_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final int MAX_REPLICATION_POLL_COUNT = 150;
 
+  /** The size of the records that one request loads, plus one record for each shard. */
+  private static final int MAX_READ_BYTES = 8 << 20;
+
   private final WorkerParts parts;
 
   public FeedSource(WorkerParts parts) {
@@ -127,8 +130,11 @@ public final class FeedSource {
     // Both values describe the records that exist at the start of the read.
     List<Long> peerCursors =
         Arrays.stream(parts.replication().getPeerPurgeCursors(copy.getShard())).boxed().toList();
-    boolean reachesHead = log.getRecordCount(start) <= request.maxCount();
-    return log.read(start, request.maxCount())
+    int maxCount =
+        log.limitRecordCount(
+            start, request.maxCount(), MAX_READ_BYTES / request.positions().size());
+    boolean reachesHead = log.getRecordCount(start) <= maxCount;
+    return log.read(start, maxCount)
         .thenCompose(
             records -> {
               long end = records.isEmpty() ? start : records.getLast().sequence();

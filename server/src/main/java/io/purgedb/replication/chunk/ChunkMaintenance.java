@@ -8,6 +8,7 @@ import io.purgedb.model.DocumentKey;
 import io.purgedb.replication.copy.ChunkFetcher;
 import io.purgedb.replication.copy.CopyWriter;
 import io.purgedb.replication.copy.LocalCopies;
+import io.purgedb.replication.copy.MergePolicy;
 import io.purgedb.replication.copy.QuorumContext;
 import io.purgedb.replication.copy.ShardCopy;
 import io.purgedb.runtime.Futures;
@@ -145,7 +146,11 @@ public final class ChunkMaintenance {
 
   private CompletableFuture<Void> repairOwner(ShardCopy copy, Document owner) {
     return fetcher
-        .fetchChunks(copy, owner, copy.chunks.findMissingIds(owner.key(), Chunks.collectIds(owner)))
+        .fetchChunks(
+            copy,
+            owner,
+            copy.chunks.findMissingIds(owner.key(), Chunks.collectIds(owner)),
+            MergePolicy.DEFAULT)
         .thenAccept(
             isComplete -> {
               if (!isComplete) {

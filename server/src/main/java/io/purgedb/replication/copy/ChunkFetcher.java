@@ -15,6 +15,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** Copies the chunks that a local copy needs from its peers, one at a time. */
 public final class ChunkFetcher {
+  /** This much of a chunk counts as one document in the rate of catch-up. */
+  private static final int BYTES_PER_PERMIT = 4 << 10;
+
   private final Rpc rpc;
   private final CopyWriter writer;
 
@@ -29,7 +32,8 @@ public final class ChunkFetcher {
    * @param owner the local state of the document
    * @return false if a chunk is lost: every peer lacks it, although one has a leaf that uses it
    */
-  public CompletableFuture<Boolean> fetchChunks(ShardCopy copy, Document owner, LongList chunkIds) {
+  public CompletableFuture<Boolean> fetchChunks(
+      ShardCopy copy, Document owner, LongList chunkIds, MergePolicy policy) {
     Document entry = owner.toRegistryEntry();
     // The requests carry the covers without the id, so the local record must not be lost in a
     // crash.
@@ -39,13 +43,27 @@ public final class ChunkFetcher {
       isComplete =
           isComplete.thenCompose(
               hasEarlier ->
-                  fetchChunk(copy, address).thenApply(isStored -> hasEarlier && isStored));
+                  fetchChunkWithinRate(copy, address, policy)
+                      .thenApply(isStored -> hasEarlier && isStored));
     }
     return isComplete;
   }
 
   public static DatabaseException createMissingError() {
     return Refusals.createCopyUnavailable("No reachable copy has the data of an attachment.");
+  }
+
+  /** The size of a chunk is known only after its fetch, so it delays the next one. */
+  private CompletableFuture<Boolean> fetchChunkWithinRate(
+      ShardCopy copy, ChunkAddress address, MergePolicy policy) {
+    DocumentKey key = Chunks.getKey(address.owner().key(), address.chunkId());
+    return fetchChunk(copy, address)
+        .thenCompose(
+            isStored -> {
+              int permitCount =
+                  (int) Math.ceilDiv(copy.store.getRecordSizeBytes(key), BYTES_PER_PERMIT);
+              return policy.acquirePermits(copy, permitCount).thenApply(_ -> isStored);
+            });
   }
 
   private CompletableFuture<Boolean> fetchChunk(ShardCopy copy, ChunkAddress address) {

@@ -91,8 +91,7 @@ public final class ChunkTable {
       markComplete(store.getIntegrityId());
     }
     for (int ordinal = 0; !idsByHigh.isEmpty() && ordinal < store.getOrdinalCount(); ordinal++) {
-      if ((store.getFlags(ordinal) & (ShardStore.HAS_LEAVES | ShardStore.IS_LOCAL))
-          == ShardStore.HAS_LEAVES) {
+      if ((store.getFlags(ordinal) & ShardStore.HAS_LEAVES) != 0 && !isChunk(store, ordinal)) {
         addOwner(store.getKey(ordinal));
       }
     }
@@ -100,6 +99,16 @@ public final class ChunkTable {
     pendingOwners.keySet().stream()
         .filter(owner -> !listCollidingOwners(owner).isEmpty())
         .forEach(deferredOwners::add);
+    idsByHigh.forEach((high, ids) -> ids.forEach(id -> deferErasureIfOrphaned(high, id)));
+  }
+
+  /** Assigns a chunk without any owner to an absent key, whose chunks are then erased as unused. */
+  private void deferErasureIfOrphaned(long high, long chunkId) {
+    DocumentKey absentOwner = new DocumentKey(high, chunkId ^ 1);
+    if (listCollidingOwners(absentOwner).isEmpty() && store.findOrdinal(absentOwner) < 0) {
+      addOwner(absentOwner);
+      deferredOwners.add(absentOwner);
+    }
   }
 
   /** Returns whether {@code ordinal} holds a chunk. Memory only. */

@@ -3,6 +3,7 @@ package io.purgedb.replication.copy;
 import io.purgedb.model.Chunks;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
+import io.purgedb.model.DocumentSizes;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.Mutation;
 import io.purgedb.storage.Store;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 public final class CopyWriter {
   private static final int FORMER_DIGEST_COUNT = 1 << 15;
 
+  /** What {@link MergePolicy#mayUseReserve} admits, plus one document, while the disk is full. */
+  private static final long MAX_RESERVE_USE_BYTES = 1 << 20;
+
   private final Store store;
   private final int localNodeId;
   private final LongSupplier clock;
@@ -24,6 +28,8 @@ public final class CopyWriter {
 
   /** A direct-mapped cache of recently replaced states, which anti-entropy need not fetch. */
   private final long[] formerDigests = new long[FORMER_DIGEST_COUNT];
+
+  private long reserveUseBytes;
 
   public CopyWriter(Store store, QuorumContext context) {
     this.store = store;
@@ -100,7 +106,7 @@ public final class CopyWriter {
     return missingIds.isEmpty()
         ? null
         : chunkFetcher
-            .fetchChunks(copy, document, missingIds)
+            .fetchChunks(copy, document, missingIds, MergePolicy.DEFAULT)
             .thenAccept(
                 isComplete -> {
                   if (!isComplete) {
@@ -190,12 +196,17 @@ public final class CopyWriter {
    * @return the state before the merge
    */
   public CompletableFuture<Document> merge(ShardCopy copy, Document incoming, byte[] id) {
-    return merge(copy, incoming, id.length > 0 ? id : incoming.id(), true);
+    return merge(copy, incoming, id, MergePolicy.DEFAULT);
+  }
+
+  public CompletableFuture<Document> merge(
+      ShardCopy copy, Document incoming, byte[] id, MergePolicy policy) {
+    return merge(copy, incoming, id.length > 0 ? id : incoming.id(), policy, true);
   }
 
   /** A chunk that every copy has lost must not stop anti-entropy, so it is then not required. */
   private CompletableFuture<Document> merge(
-      ShardCopy copy, Document incoming, byte[] id, boolean requiresChunks) {
+      ShardCopy copy, Document incoming, byte[] id, MergePolicy policy, boolean requiresChunks) {
     return copy.store
         .load(incoming.key(), true)
         .thenCompose(
@@ -206,7 +217,7 @@ public final class CopyWriter {
                 LongList missingIds = new LongArrayList();
                 for (Leaf leaf : merged.leaves()) {
                   if (previous.findLeaf(leaf.revision()) == null) {
-                    checkSpace();
+                    checkSpace(policy);
                     missingIds.addAll(copy.chunks.findMissingIds(previous, leaf.content()));
                   }
                 }
@@ -214,10 +225,13 @@ public final class CopyWriter {
                   // A purge does not wait for the chunks of another leaf.
                   return previous.covers().merge(incoming.covers()).equals(previous.covers())
                       ? chunkFetcher
-                          .fetchChunks(copy, previous, missingIds)
-                          .thenCompose(isComplete -> merge(copy, incoming, id, isComplete))
+                          .fetchChunks(copy, previous, missingIds, policy)
+                          .thenCompose(isComplete -> merge(copy, incoming, id, policy, isComplete))
                       : merge(copy, incoming.toRegistryEntry(), id)
-                          .thenCompose(_ -> merge(copy, incoming, id));
+                          .thenCompose(_ -> merge(copy, incoming, id, policy));
+                }
+                if (policy.mayUseReserve() && !store.hasSpaceForWrites()) {
+                  reserveUseBytes += DocumentSizes.estimateEncodedBytes(merged);
                 }
                 // The merge may be a recovery's, before which the synced state was not current.
                 copy.syncedStates.remove(previous.key());
@@ -259,7 +273,13 @@ public final class CopyWriter {
   }
 
   private void checkSpace() {
-    if (!store.hasSpaceForWrites()) {
+    checkSpace(MergePolicy.DEFAULT);
+  }
+
+  private void checkSpace(MergePolicy policy) {
+    if (store.hasSpaceForWrites()) {
+      reserveUseBytes = 0;
+    } else if (!policy.mayUseReserve() || reserveUseBytes >= MAX_RESERVE_USE_BYTES) {
       throw Refusals.createDiskFull(localNodeId);
     }
   }

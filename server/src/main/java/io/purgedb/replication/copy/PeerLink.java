@@ -82,6 +82,16 @@ public final class PeerLink {
    */
   public long acknowledgedPurgeSequence;
 
+  /** A value of {@link #updateCursor} through which the peer's changes are synced on this copy. */
+  private long durableUpdateCursor;
+
+  /**
+   * The peer's latest {@link #durableUpdateCursor}, and the local incarnation that it belongs to.
+   */
+  private long acknowledgedUpdateSequence;
+
+  private int acknowledgedIncarnation;
+
   /** Increases when the cursors are reset, which voids the round in flight. */
   public int resetCount;
 
@@ -96,7 +106,7 @@ public final class PeerLink {
   /** Whether the other peer expired this copy, and this peer's next answer is outstanding. */
   boolean isExpiryUnconfirmed;
 
-  /** When the copy stops waiting for that answer. */
+  /** The earliest time at which the copy stops waiting for that answer. */
   private long confirmationDeadlineNanos;
 
   /** The peer's estimate of the changes and purge records after the cursors. */
@@ -187,7 +197,7 @@ public final class PeerLink {
     if (state == State.CURRENT
         && isPeerCurrent()
         && page.isFullySynced()
-        && page.cursor() == position.updateCursor()
+        && page.cursor() == position.durableUpdateCursor()
         && position.checkpoint() == purgeCursor
         && copy.isServing()
         && !copy.role.hasMove()) {
@@ -240,7 +250,7 @@ public final class PeerLink {
     recordFailure(nowNanos);
   }
 
-  /** Takes the copy out of service until the peer answers a pull, or for one pull's timeout. */
+  /** Takes the copy out of service until the peer answers a pull; see {@link #recordFailure}. */
   void awaitConfirmation(long nowNanos) {
     resumeRounds();
     isExpiryUnconfirmed = true;
@@ -249,17 +259,58 @@ public final class PeerLink {
 
   /**
    * Stops waiting for the peer, so that the copy can still serve with its other peer. A pending
-   * confirmation lasts until its deadline, because the failure may predate the end of a partition.
+   * confirmation lasts until its deadline, because the failure may predate the end of a partition,
+   * and until the copy has reseeded and caught up from its other peer.
    */
   public void recordFailure(long nowNanos) {
     copy.markBusy();
-    isExpiryUnconfirmed &= nowNanos - confirmationDeadlineNanos < 0;
+    isExpiryUnconfirmed &=
+        nowNanos - confirmationDeadlineNanos < 0
+            || copy.links.stream()
+                .noneMatch(
+                    link ->
+                        !link.equals(this) && link.state == State.CURRENT && !link.isReseeding());
     peerService = PeerService.UNAVAILABLE;
     state = state == State.UNCONFIRMED ? state : State.INTERRUPTED;
     hasPendingPurges = false;
     pendingCount = 0;
     pullDurationNanos = 0;
     copy.updateStaleness();
+  }
+
+  /** Sets the cursors after the changes and purges of {@code page} are applied. */
+  public void advanceCursors(SyncProtocol.Page page) {
+    long cursor = page.cursor();
+    if (updateCursor != cursor || purgeCursor != page.purgeCursor()) {
+      updateCursor = cursor;
+      purgeCursor = page.purgeCursor();
+      copy.markDirty();
+    }
+    if (durableUpdateCursor != cursor) {
+      int expectedResetCount = resetCount;
+      copy.store
+          .awaitSync()
+          .thenRun(
+              () -> {
+                if (resetCount == expectedResetCount) {
+                  durableUpdateCursor = cursor;
+                }
+              });
+    }
+  }
+
+  /** Records the durable progress that the peer reports in {@code position}. */
+  public void recordAcknowledgement(SyncProtocol.Position position) {
+    acknowledgedPurgeSequence = position.checkpoint();
+    acknowledgedUpdateSequence = position.durableUpdateCursor();
+    acknowledgedIncarnation = position.sourceIncarnation();
+  }
+
+  /** Returns a sequence such that the peer has synced each local key that has not changed since. */
+  public long getAcknowledgedUpdateSequence() {
+    return acknowledgedIncarnation == copy.getIncarnation().number()
+        ? acknowledgedUpdateSequence
+        : 0;
   }
 
   public SyncProtocol.Position getPosition() {
@@ -270,6 +321,7 @@ public final class PeerLink {
         copy.getIncarnation(),
         incarnation,
         updateCursor,
+        durableUpdateCursor,
         purgeCursor,
         durablePurgeCursor,
         registryCursor,
@@ -316,11 +368,13 @@ public final class PeerLink {
     registryCursor = readVarLong(buffer) - 1;
     isSyncRequired = buffer.readBoolean();
     durablePurgeCursor = purgeCursor;
+    durableUpdateCursor = updateCursor;
     state = State.UNCONFIRMED;
   }
 
   void voidRound() {
     durablePurgeCursor = Math.min(durablePurgeCursor, purgeCursor);
+    durableUpdateCursor = Math.min(durableUpdateCursor, updateCursor);
     resetCount++;
     resumeRounds();
   }

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 public final class SyncProtocol {
   public static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  /** A page of documents, covers or purge records exceeds this size by one item at most. */
+  public static final int MAX_PAGE_BYTES = 1 << 20;
+
   /** The words of one change in {@link Page#changes}: the two of the key, then the digest. */
   public static final int WORDS_PER_CHANGE = 3;
 
@@ -34,6 +37,7 @@ public final class SyncProtocol {
    *
    * @param generation that of the target's placement; a source with another one is unavailable
    * @param sourceIncarnation the latest that the target knows, to which the cursors belong
+   * @param durableUpdateCursor the value of {@code updateCursor} that the target has synced
    * @param checkpoint the purge sequence through which the target has durably applied the log
    * @param registryCursor see {@link PeerLink#registryCursor}
    * @param fenceNumber that of the target's {@link CopyFence}, which the source syncs before it
@@ -46,6 +50,7 @@ public final class SyncProtocol {
       Incarnation incarnation,
       int sourceIncarnation,
       long updateCursor,
+      long durableUpdateCursor,
       long purgeCursor,
       long checkpoint,
       long registryCursor,
@@ -193,7 +198,8 @@ public final class SyncProtocol {
     writeVarLong(buffer.writeByte(position.copyIndex()), position.generation());
     Incarnation.write(buffer, position.incarnation());
     writeVarLong(buffer, position.sourceIncarnation());
-    buffer.writeLong(position.updateCursor()).writeLong(position.purgeCursor());
+    buffer.writeLong(position.updateCursor()).writeLong(position.durableUpdateCursor());
+    buffer.writeLong(position.purgeCursor());
     buffer.writeLong(position.checkpoint()).writeLong(position.registryCursor());
     writeVarLong(buffer, position.fenceNumber());
   }
@@ -205,6 +211,7 @@ public final class SyncProtocol {
         readVarInt(buffer),
         Incarnation.read(buffer),
         readVarInt(buffer),
+        buffer.readLong(),
         buffer.readLong(),
         buffer.readLong(),
         buffer.readLong(),

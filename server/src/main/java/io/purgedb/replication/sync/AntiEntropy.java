@@ -1,5 +1,6 @@
 package io.purgedb.replication.sync;
 
+import io.purgedb.replication.copy.CopyRole;
 import io.purgedb.replication.copy.LocalCopies;
 import io.purgedb.replication.copy.PeerLink;
 import io.purgedb.replication.copy.QuorumContext;
@@ -129,8 +130,15 @@ public final class AntiEntropy {
     startSteps();
   }
 
-  /** Queries wait for a copy that passes no barrier, unless they can turn to a current peer. */
+  /**
+   * Queries wait for a copy that passes no barrier, unless they can turn to a current peer. A
+   * holder that refuses service gets no proposals, so its steps must outpace the writes, and its
+   * shard has no spare copy until they do.
+   */
   private static WorkClass selectWorkClass(ShardCopy copy) {
+    if (!copy.isServing() && copy.role.getKind() == CopyRole.Kind.HOLDER) {
+      return WorkClass.QUERY;
+    }
     boolean blocksQueries =
         copy.isServing()
             && copy.links.stream().noneMatch(PeerLink::isCurrentWithServingPeer)

@@ -1,9 +1,16 @@
 package io.purgedb.replication.sync;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
+import io.purgedb.replication.copy.ChunkTable;
+import io.purgedb.replication.copy.SyncProtocol;
 import io.purgedb.storage.ColdEntry;
 import io.purgedb.storage.ColdPage;
 import io.purgedb.storage.ShardStore;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 
@@ -33,6 +40,32 @@ final class ChangeMerger {
 
   static long estimateCount(ShardStore store, long afterSequence) {
     return store.estimateChangeCount(afterSequence) + store.estimateColdCount(afterSequence);
+  }
+
+  static CompletableFuture<ColdPage> readColdPage(
+      ShardStore store, long afterSequence, int maxCount) {
+    return afterSequence >= store.getColdSequence()
+        ? completedFuture(ColdPage.EMPTY)
+        : store.readColdEntries(afterSequence, maxCount);
+  }
+
+  /** Appends one of {@link SyncProtocol.Page#changes}, and returns the new number of changes. */
+  static int addChange(LongArrayList words, DocumentKey key, long digest) {
+    words.add(key.high());
+    words.add(key.low());
+    words.add(digest);
+    return words.size() / SyncProtocol.WORDS_PER_CHANGE;
+  }
+
+  /**
+   * Appends up to {@code maxCount} changes to {@code words}. Chunks follow their owners instead.
+   */
+  ScanResult listDigests(LongArrayList words, int maxCount) {
+    return scanChanges(
+        ordinal ->
+            ChunkTable.isChunk(store, ordinal)
+                || addChange(words, store.getKey(ordinal), store.getDigest(ordinal)) < maxCount,
+        state -> addChange(words, state.key(), state.computeDigest()) < maxCount);
   }
 
   /** Passes each change to one of the visitors, until that returns false. */

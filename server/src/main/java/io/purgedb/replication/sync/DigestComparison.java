@@ -3,6 +3,7 @@ package io.purgedb.replication.sync;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.replication.copy.CopyWriter;
 import io.purgedb.replication.copy.ShardCopy;
+import io.purgedb.replication.copy.SyncProtocol;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -25,6 +26,29 @@ final class DigestComparison {
   DigestComparison(CopyWriter writer, ShardCopy copy) {
     this.writer = writer;
     this.copy = copy;
+  }
+
+  /**
+   * Completes with the indexes of those {@link SyncProtocol.Page#changes} that {@code copy} may
+   * lack.
+   */
+  static CompletableFuture<BitSet> findMissingChanges(
+      CopyWriter writer, ShardCopy copy, long[] changes) {
+    DigestComparison comparison = new DigestComparison(writer, copy);
+    for (int offset = 0; offset < changes.length; offset += SyncProtocol.WORDS_PER_CHANGE) {
+      comparison.addState(getKey(changes, offset), changes[offset + 2]);
+    }
+    return comparison.findMissingIndexes();
+  }
+
+  static List<DocumentKey> listKeys(long[] changes, BitSet indexes) {
+    return indexes.stream()
+        .mapToObj(index -> getKey(changes, index * SyncProtocol.WORDS_PER_CHANGE))
+        .toList();
+  }
+
+  private static DocumentKey getKey(long[] changes, int offset) {
+    return new DocumentKey(changes[offset], changes[offset + 1]);
   }
 
   void addState(DocumentKey key, long peerDigest) {

@@ -2,11 +2,11 @@ package io.purgedb.replication.sync;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Chunks;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
+import io.purgedb.model.DocumentSizes;
 import io.purgedb.model.ShardId;
-import io.purgedb.replication.copy.ChunkTable;
 import io.purgedb.replication.copy.CopyProgress;
 import io.purgedb.replication.copy.CopyWriter;
 import io.purgedb.replication.copy.Incarnation;
@@ -32,7 +32,6 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -42,6 +41,9 @@ import java.util.function.BooleanSupplier;
  */
 public final class SyncSource {
   private static final int MAX_FETCH_BYTES = 512 << 10;
+
+  /** The least share of one position in a response, which holds hundreds of usual records. */
+  private static final int MIN_PAGE_BYTES = 32 << 10;
 
   /** A reseed page examines at most this many keys for each entry that it may return. */
   private static final int REGISTRY_SCAN_FACTOR = 16;
@@ -160,23 +162,27 @@ public final class SyncSource {
         || !log.advanceCheckpoint(link.consumer, position.checkpoint())) {
       return completedFuture(new SyncProtocol.ReseedRequired(copy.getIncarnation()));
     }
-    link.acknowledgedPurgeSequence = position.checkpoint();
+    link.recordAcknowledgement(position);
     Incarnation incarnation = copy.getIncarnation();
+    boolean isAtHead = position.purgeCursor() >= log.getSequence();
+    int maxBytes =
+        Math.max(MIN_PAGE_BYTES, SyncProtocol.MAX_PAGE_BYTES / request.positions().size());
+    int maxPurgeCount =
+        isAtHead
+            ? request.maxPurgeCount()
+            : log.limitRecordCount(position.purgeCursor(), request.maxPurgeCount(), maxBytes);
     CompletableFuture<List<PurgeRecord>> purgeRead =
-        position.purgeCursor() >= log.getSequence()
-            ? completedFuture(List.of())
-            : log.read(position.purgeCursor(), request.maxPurgeCount());
+        isAtHead ? completedFuture(List.of()) : log.read(position.purgeCursor(), maxPurgeCount);
     return purgeRead.thenCompose(
         records -> {
           List<PurgeRecord> purges = selectSyncedRecords(copy, records);
           long pendingPurgeCount =
-              purges.size() < request.maxPurgeCount()
-                  ? 0
-                  : log.getRecordCount(purges.getLast().sequence());
+              purges.size() < maxPurgeCount ? 0 : log.getRecordCount(purges.getLast().sequence());
           CompletableFuture<ColdPage> coldRead =
-              pendingPurgeCount > 0 || position.updateCursor() >= copy.store.getColdSequence()
+              pendingPurgeCount > 0
                   ? completedFuture(ColdPage.EMPTY)
-                  : copy.store.readColdEntries(position.updateCursor(), request.maxChangeCount());
+                  : ChangeMerger.readColdPage(
+                      copy.store, position.updateCursor(), request.maxChangeCount());
           return coldRead.thenApply(
               coldPage ->
                   copy.isActive() && copy.getIncarnation().equals(incarnation)
@@ -213,18 +219,14 @@ public final class SyncSource {
       scan = new ScanResult(position.updateCursor(), 0);
     } else {
       LongArrayList words = new LongArrayList();
-      int maxWordCount = request.maxChangeCount() * SyncProtocol.WORDS_PER_CHANGE;
+
       scan =
           new ChangeMerger(store, position.updateCursor(), synced.updateSequence(), coldPage)
-              .scanChanges(
-                  ordinal ->
-                      ChunkTable.isChunk(store, ordinal)
-                          || addChange(words, store.getKey(ordinal), store.getDigest(ordinal))
-                              < maxWordCount,
-                  state -> addChange(words, state.key(), state.computeDigest()) < maxWordCount);
+              .listDigests(words, request.maxChangeCount());
       for (SyncedState.ReplacedState state : synced.replacedStates()) {
-        if (state.sequence() > position.updateCursor()) {
-          addChange(words, state.key(), state.digest());
+        if (state.sequence() > position.updateCursor()
+            && !Chunks.isChunk(state.key(), state.digest())) {
+          ChangeMerger.addChange(words, state.key(), state.digest());
         }
       }
       changes = words.toLongArray();
@@ -269,7 +271,7 @@ public final class SyncSource {
                               link.copy.lossGuard.hasLostState(),
                               false,
                               loaded.stream()
-                                  .map(state -> new PurgeRecord(0, NO_ID, state.toRegistryEntry()))
+                                  .map(state -> new PurgeRecord(0, NO_ID, state))
                                   .toList(),
                               NO_CHANGES,
                               scan.cursor(),
@@ -279,7 +281,10 @@ public final class SyncSource {
             });
   }
 
-  /** Adds up to {@code maxCount} states with covers after {@code cursor} to {@code states}. */
+  /**
+   * Adds the registry entries after {@code cursor} to {@code states}, up to {@code maxCount} and
+   * until their records fill a page.
+   */
   private ScanResult scanRegistry(
       ShardStore store,
       long cursor,
@@ -288,9 +293,11 @@ public final class SyncSource {
       List<CompletableFuture<Document>> states) {
     List<DocumentKey> keys = new ArrayList<>();
     int[] scannedCount = {0};
+    long[] recordBytes = {0};
     BooleanSupplier hasCapacity =
         () ->
             keys.size() + states.size() < maxCount
+                && recordBytes[0] < SyncProtocol.MAX_PAGE_BYTES
                 && ++scannedCount[0] < maxCount * REGISTRY_SCAN_FACTOR;
     ScanResult scan =
         new ChangeMerger(store, cursor, store.getUpdateSequence(), coldPage)
@@ -298,24 +305,18 @@ public final class SyncSource {
                 ordinal -> {
                   if ((store.getFlags(ordinal) & ShardStore.HAS_COVERS) != 0) {
                     keys.add(store.getKey(ordinal));
+                    recordBytes[0] += store.getRecordSizeBytes(keys.getLast());
                   }
                   return hasCapacity.getAsBoolean();
                 },
                 state -> {
                   states.add(completedFuture(state));
+                  recordBytes[0] += DocumentSizes.estimateEncodedBytes(state);
                   return hasCapacity.getAsBoolean();
                 });
-    keys.forEach(key -> states.add(store.load(key, false)));
+    keys.forEach(key -> states.add(store.load(key, false).thenApply(Document::toRegistryEntry)));
 
     return scan;
-  }
-
-  /** Returns the new size of {@code words}. */
-  private static int addChange(LongArrayList words, DocumentKey key, long digest) {
-    words.add(key.high());
-    words.add(key.low());
-    words.add(digest);
-    return words.size();
   }
 
   private CompletableFuture<List<Document>> fetch(FetchRequest request) {
@@ -335,7 +336,7 @@ public final class SyncSource {
 
   /** Loads the requested documents after those in {@code documents}, up to the size limit. */
   private CompletableFuture<List<Document>> loadDocuments(
-      ShardCopy copy, FetchRequest request, List<Document> documents, int sizeBytes) {
+      ShardCopy copy, FetchRequest request, List<Document> documents, long sizeBytes) {
     if (documents.size() == request.registryEntries().size() || sizeBytes >= MAX_FETCH_BYTES) {
 
       return completedFuture(documents);
@@ -347,17 +348,21 @@ public final class SyncSource {
         .thenCompose(_ -> copy.store.load(entry.key(), true))
         .thenCompose(
             document -> {
-              documents.add(document);
+              // A chunk is no document: only the fetch of its owner may store it.
+              documents.add(
+                  Chunks.isChunkDocumentId(document.id())
+                      ? Document.createAbsent(entry.key())
+                      : document);
               return loadDocuments(
-                  copy, request, documents, sizeBytes + document.getContentSizeBytes());
+                  copy,
+                  request,
+                  documents,
+                  sizeBytes + DocumentSizes.estimateEncodedBytes(document));
             });
   }
 
   /** One copy's damaged record or truncated log must not fail the other shards of a pull. */
   private static PullResult toUnavailable(Throwable failure) {
-    if (DatabaseException.unwrap(failure) instanceof DatabaseException) {
-      return SyncProtocol.UNAVAILABLE;
-    }
-    throw new CompletionException(failure);
+    return ConfirmationReplica.replaceRefusal(failure, SyncProtocol.UNAVAILABLE);
   }
 }

@@ -1,31 +1,25 @@
 package io.purgedb.replication.sync;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
-import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.replication.copy.CopyWriter;
 import io.purgedb.replication.copy.Incarnation;
+import io.purgedb.replication.copy.MergePolicy;
 import io.purgedb.replication.copy.PeerLink;
 import io.purgedb.replication.copy.QuorumContext;
 import io.purgedb.replication.copy.Refusals;
 import io.purgedb.replication.copy.ReplicationConfig;
 import io.purgedb.replication.copy.ShardCopy;
 import io.purgedb.replication.copy.SyncProtocol;
-import io.purgedb.replication.copy.SyncProtocol.FetchRequest;
 import io.purgedb.replication.copy.SyncProtocol.Page;
 import io.purgedb.replication.copy.SyncProtocol.Position;
 import io.purgedb.replication.copy.SyncProtocol.PullRequest;
 import io.purgedb.replication.copy.SyncProtocol.PullResult;
-import io.purgedb.runtime.Futures;
 import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.storage.PurgeRecord;
-import io.purgedb.storage.ShardStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 
 /**
  * Runs anti-entropy rounds: it pulls a peer's purges and applies them, compares the digests of the
@@ -62,12 +56,11 @@ public final class SyncTarget {
   /** The first round after a gap is this much smaller, since it runs in the class of queries. */
   private static final int PROBE_DIVISOR = 16;
 
-  private static final int MAX_FETCH_COUNT = 64;
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-  private static final byte[] NO_ID = {};
 
   private final QuorumContext context;
   private final CopyWriter writer;
+  private final DocumentPuller puller;
   private final long nanosPerDocument;
   private final int batchCount;
   private long logicalClock;
@@ -76,6 +69,7 @@ public final class SyncTarget {
   public SyncTarget(QuorumContext context, CopyWriter writer, ReplicationConfig config) {
     this.context = context;
     this.writer = writer;
+    puller = new DocumentPuller(context, writer);
     nanosPerDocument = TimeUnit.SECONDS.toNanos(1) / config.maxCatchUpRate();
     batchCount = config.syncBatchCount();
     nextFetchNanos = context.loop().getNanos();
@@ -277,24 +271,17 @@ public final class SyncTarget {
           .findMissingIndexes()
           .thenCompose(
               indexes ->
-                  mergeInSlices(
+                  puller
+                      .mergeInSlices(
                           indexes.stream().mapToObj(records::get).toList(),
-                          record -> writer.merge(copy, record.state(), record.id()))
+                          record -> writer.merge(copy, record.state(), record.id()),
+                          workClass)
                       .thenApply(_ -> indexes.cardinality()));
     }
 
     private CompletableFuture<List<DocumentKey>> findMissingKeys(ShardCopy copy, long[] changes) {
-      DigestComparison comparison = new DigestComparison(writer, copy);
-      for (int offset = 0; offset < changes.length; offset += SyncProtocol.WORDS_PER_CHANGE) {
-        comparison.addState(getKey(changes, offset), changes[offset + 2]);
-      }
-      return comparison
-          .findMissingIndexes()
-          .thenApply(
-              indexes ->
-                  indexes.stream()
-                      .mapToObj(index -> getKey(changes, index * SyncProtocol.WORDS_PER_CHANGE))
-                      .toList());
+      return DigestComparison.findMissingChanges(writer, copy, changes)
+          .thenApply(indexes -> DigestComparison.listKeys(changes, indexes));
     }
 
     private void applyChanges(
@@ -313,7 +300,10 @@ public final class SyncTarget {
         return;
       }
       context.handleOutcome(
-          fetchDocuments(link, missingKeys),
+          puller.pullDocuments(
+              link,
+              missingKeys,
+              isCatchUp ? new MergePolicy(false, this::acquirePermits) : MergePolicy.DEFAULT),
           _ -> {
             if (link.resetCount == resetCount && link.copy.isActive()) {
               advanceCursors(link, page, appliedPurgeCount + missingKeys.size());
@@ -341,59 +331,9 @@ public final class SyncTarget {
       return Math.ceilDiv(Math.min(maxCount, batchCount), REGULAR_FETCH_DIVISOR);
     }
 
-    private CompletableFuture<Void> fetchDocuments(PeerLink link, List<DocumentKey> keys) {
-      if (keys.isEmpty()) {
-        return completedFuture(null);
-      }
-      ShardCopy copy = link.copy;
-      int fetchCount = Math.min(keys.size(), MAX_FETCH_COUNT);
-      int sourceIncarnation = link.incarnation;
-      // Waiting for the previous batch bounds what catch-up adds to a commit.
-      return (isCatchUp
-              ? copy.store
-                  .awaitSync()
-                  .thenCompose(_ -> awaitNextTask(reserveDelayNanos(fetchCount)))
-              : completedFuture(null))
-          .thenCompose(_ -> loadRegistryEntries(copy.store, keys))
-          .thenCompose(
-              entries ->
-                  context
-                      .rpc()
-                      .call(
-                          link.nodeId,
-                          SyncProtocol.FETCH,
-                          new FetchRequest(copy.getShard(), entries),
-                          SyncProtocol.TIMEOUT_NANOS))
-          .thenCompose(
-              documents -> {
-                // A lost disk may have held an unsaved write that no erasure order can find.
-                if (link.incarnation != sourceIncarnation) {
-                  throw Refusals.createCopyUnavailable(
-                      "The source took a new incarnation during a fetch.");
-                }
-                return storeDocuments(copy, documents);
-              })
-          .thenCompose(stored -> fetchDocuments(link, keys.subList(stored.size(), keys.size())));
-    }
-
-    private CompletableFuture<List<Document>> storeDocuments(
-        ShardCopy copy, List<Document> documents) {
-      return mergeInSlices(documents, document -> writer.merge(copy, document, NO_ID))
-          .thenApply(_ -> documents);
-    }
-
-    private <T> CompletableFuture<?> mergeInSlices(
-        List<T> items, Function<T, CompletableFuture<?>> merge) {
-      List<CompletableFuture<?>> merges = new ArrayList<>();
-      for (T item : items) {
-        if (!merges.isEmpty() && context.loop().shouldYield()) {
-          List<T> remaining = items.subList(merges.size(), items.size());
-          merges.add(awaitNextTask(0).thenCompose(_ -> mergeInSlices(remaining, merge)));
-          break;
-        }
-        merges.add(merge.apply(item));
-      }
-      return CompletableFuture.allOf(merges.toArray(CompletableFuture[]::new));
+    /** Waiting for the previous batch bounds what catch-up adds to a commit. */
+    private CompletableFuture<Void> acquirePermits(ShardCopy copy, int itemCount) {
+      return copy.store.awaitSync().thenCompose(_ -> awaitNextTask(reserveDelayNanos(itemCount)));
     }
 
     private CompletableFuture<Void> awaitNextTask(long delayNanos) {
@@ -417,11 +357,7 @@ public final class SyncTarget {
         link.copy.reseed.advanceReseed(link, page.cursor(), page.purgeCursor(), isComplete);
         return;
       }
-      if (link.updateCursor != page.cursor() || link.purgeCursor != page.purgeCursor()) {
-        link.updateCursor = page.cursor();
-        link.purgeCursor = page.purgeCursor();
-        link.copy.markDirty();
-      }
+      link.advanceCursors(page);
 
       if (isComplete) {
         link.copy.lastCompleteRoundNanos = nowNanos;
@@ -455,31 +391,5 @@ public final class SyncTarget {
         onFinish.run();
       }
     }
-  }
-
-  private static DocumentKey getKey(long[] changes, int offset) {
-    return new DocumentKey(changes[offset], changes[offset + 1]);
-  }
-
-  private static CompletableFuture<List<Document>> loadRegistryEntries(
-      ShardStore store, List<DocumentKey> keys) {
-    List<CompletableFuture<Document>> entries = new ArrayList<>();
-    for (DocumentKey key : keys.subList(0, Math.min(keys.size(), MAX_FETCH_COUNT))) {
-      int ordinal = store.findOrdinal(key);
-      entries.add(
-          ordinal < 0 || (store.getFlags(ordinal) & ShardStore.HAS_COVERS) != 0
-              ? store.load(key, false).thenApply(Document::toRegistryEntry)
-              : completedFuture(Document.createAbsent(key)));
-    }
-    // A peer must not get covers by key alone whose record, with the id, a crash can still remove.
-    return Futures.collectAll(entries)
-        .thenCompose(
-            loaded ->
-                Futures.collectAll(
-                        loaded.stream()
-                            .filter(entry -> !entry.covers().isEmpty())
-                            .map(entry -> store.awaitSync(entry.key()))
-                            .toList())
-                    .thenApply(_ -> loaded));
   }
 }

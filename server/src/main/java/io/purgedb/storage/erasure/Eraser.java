@@ -35,6 +35,9 @@ public final class Eraser {
   /** After an overdue round, the unerased purges may take this long at its rate. */
   private static final long MAX_BACKLOG_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+  /** The limit outlasts the retries of the purges that it refused, or they would arrive at once. */
+  private static final long LIMIT_DURATION_NANOS = TimeUnit.SECONDS.toNanos(15);
+
   private static final long UNLIMITED_COUNT = Long.MAX_VALUE;
 
   /** The store whose records are erased. */
@@ -65,6 +68,7 @@ public final class Eraser {
 
   private long roundDeadlineNanos;
   private long maxBacklogCount = UNLIMITED_COUNT;
+  private long limitEndNanos;
 
   public Eraser(EventLoop loop, Log log, Owner store, long periodNanos) {
     this.loop = loop;
@@ -77,12 +81,15 @@ public final class Eraser {
 
   /** Runs once in each maintenance period. */
   public void startPeriod() {
+    if (loop.getNanos() - limitEndNanos >= 0) {
+      maxBacklogCount = UNLIMITED_COUNT;
+    }
     elapsedPeriodCount = Math.min(MAX_PERIODS_PER_ROUND, elapsedPeriodCount + 1);
     startRound();
   }
 
   /**
-   * Returns whether the running round is overdue, or the previous one was and the unerased purges
+   * Returns whether the running round is overdue, or a recent one was and the unerased purges
    * exceed {@code maxBacklogCount}. Waits for compaction are not part of a round.
    */
   public boolean isOverdue() {
@@ -183,7 +190,6 @@ public final class Eraser {
       }
     }
     if (groups.isEmpty()) {
-      maxBacklogCount = UNLIMITED_COUNT;
       return CompletableFuture.completedFuture(false);
     }
     // A round spreads its writes over half of the time in which its purges arrived.
@@ -202,12 +208,21 @@ public final class Eraser {
         .thenApply(_ -> finishRound() || result);
   }
 
-  /** Returns whether the round was overdue, in which case the next one is immediate and unpaced. */
+  /**
+   * Returns whether the round was overdue, in which case the next one is immediate. While the
+   * backlog is limited, each period has an unpaced round, whose duration shows the rate of the
+   * disk.
+   */
   private boolean finishRound() {
     boolean wasOverdue = isRoundOverdue();
-    maxBacklogCount = UNLIMITED_COUNT;
     if (wasOverdue) {
-      maxBacklogCount = roundPurgeCount * MAX_BACKLOG_NANOS / (loop.getNanos() - lastRoundNanos);
+      maxBacklogCount = 0;
+      limitEndNanos = loop.getNanos() + LIMIT_DURATION_NANOS;
+    }
+    if (maxBacklogCount != UNLIMITED_COUNT) {
+      long durationNanos = Math.max(1, loop.getNanos() - lastRoundNanos);
+      maxBacklogCount =
+          Math.max(maxBacklogCount, roundPurgeCount * MAX_BACKLOG_NANOS / durationNanos);
       elapsedPeriodCount = MAX_PERIODS_PER_ROUND;
       hadBacklog = true;
     }

@@ -21,7 +21,7 @@ final class LargeRecordLoader {
       EventLoop loop,
       SegmentShard shard,
       DocumentKey key,
-      int sizeBytes,
+      long sizeBytes,
       Supplier<CompletableFuture<Document>> load) {
     Reservation reservation =
         loop.getMemoryBudget().getShare(MemoryPool.LOAD, loop.getWorkClass()).createReservation();

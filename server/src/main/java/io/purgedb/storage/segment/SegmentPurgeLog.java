@@ -45,6 +45,21 @@ final class SegmentPurgeLog extends ErasablePurgeLog {
   }
 
   @Override
+  public int limitRecordCount(long afterSequence, int maxCount, long maxBytes) {
+    IntArrayList sizes = new IntArrayList();
+    state.purges.scan(
+        afterSequence, state.purgeSequence, maxCount, (_, _, sizeBytes) -> sizes.add(sizeBytes));
+    long totalBytes = 0;
+    for (int index = 0; index < sizes.size(); index++) {
+      totalBytes += sizes.getInt(index);
+      if (totalBytes >= maxBytes) {
+        return index + 1;
+      }
+    }
+    return maxCount;
+  }
+
+  @Override
   public long getRecordCount(long afterSequence) {
     return state.purges.computeTotals(Math.max(afterSequence, state.purgeFloor)).recordCount();
   }

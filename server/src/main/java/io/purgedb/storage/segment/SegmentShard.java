@@ -122,15 +122,19 @@ final class SegmentShard implements ShardStore {
     if (keys.getDigest(ordinal) == Document.ABSENT_DIGEST) {
       return CompletableFuture.completedFuture(Document.createAbsent(key));
     }
-    if (!isReserved && state.getStateSizeBytes(ordinal) >= LARGE_RECORD_BYTES) {
+    List<ArchiveTable.Entry> parts = getNeededParts(ordinal, needsFullHistory);
+    long sizeBytes = keys.getSizeBytes(ordinal);
+    for (ArchiveTable.Entry part : parts) {
+      sizeBytes += part.sizeBytes();
+    }
+    if (!isReserved && sizeBytes >= LARGE_RECORD_BYTES) {
       return LargeRecordLoader.loadDocument(
           store.loop,
           this,
           key,
-          state.getStateSizeBytes(ordinal),
+          sizeBytes,
           () -> loadDocument(key, needsFullHistory, /* isReserved= */ true));
     }
-    List<ArchiveTable.Entry> parts = getNeededParts(ordinal, needsFullHistory);
     long position = keys.getPosition(ordinal);
     if (parts.isEmpty()) {
       LogRecord record = log.tryRead(position, keys.getSizeBytes(ordinal));

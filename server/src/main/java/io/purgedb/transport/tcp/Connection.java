@@ -74,6 +74,7 @@ final class Connection extends ByteToMessageDecoder {
 
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unusedOutput) {
+    peer.recordRead();
     isAwaitingResponse = false;
     unansweredCheckCount = 0;
     if (!socket.isOpen()) {

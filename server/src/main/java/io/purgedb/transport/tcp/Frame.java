@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class Frame {
-  static final int MAX_MESSAGE_BYTES = 128 << 20;
+  /** Senders bound their pages in bytes, so only a single document can come near this size. */
+  static final int MAX_MESSAGE_BYTES = 1 << 30;
 
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
   private static final int INITIAL_CAPACITY_BYTES = 16 << 10;

@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The outbound queue and the connections of one lane to one other node. Other threads may only send
- * and read the counter.
+ * and read the counters.
  *
  * <ul>
  *   <li>Without a connection, the first message starts a connection attempt and waits for it.
@@ -36,6 +36,7 @@ final class Peer {
   final int nodeId;
   private final Queue<ByteBuf> frames = new ConcurrentLinkedQueue<>();
   private final AtomicLong queuedBytes = new AtomicLong();
+  private final AtomicLong readCount = new AtomicLong();
   private final AtomicBoolean isFlushRequested = new AtomicBoolean();
   private volatile @Nullable Connection openedConnection;
   private volatile @Nullable Connection acceptedConnection;
@@ -63,6 +64,14 @@ final class Peer {
     if (isFlushRequested.compareAndSet(false, true)) {
       lane.requestFlush(this);
     }
+  }
+
+  void recordRead() {
+    readCount.incrementAndGet();
+  }
+
+  long getReadCount() {
+    return readCount.get();
   }
 
   long getSocketWriteCount() {

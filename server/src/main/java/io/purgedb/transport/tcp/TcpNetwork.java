@@ -10,6 +10,8 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One channel of a node. The messages of a loop iteration form one frame per node and lane. */
 final class TcpNetwork implements Network {
@@ -30,6 +32,8 @@ final class TcpNetwork implements Network {
       }
     }
   }
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(TcpNetwork.class);
 
   final EpollEventLoop loop;
   private final TcpTransport transport;
@@ -71,7 +75,12 @@ final class TcpNetwork implements Network {
     }
     int lengthIndex = frame.writerIndex();
     boolean isAppended = Frame.appendMessage(frame, encoder);
-    if (isAppended && frame.getInt(lengthIndex) >= LARGE_MESSAGE_BYTES) {
+    if (!isAppended) {
+      LOGGER.error(
+          "A message to node {} exceeds {} bytes and was not sent",
+          targetNodeId,
+          Frame.MAX_MESSAGE_BYTES);
+    } else if (frame.getInt(lengthIndex) >= LARGE_MESSAGE_BYTES) {
       outbox.frame = frame.copy(0, lengthIndex);
       outbox.submitFrame();
       return sendLargeFrame(targetNodeId, workClass, Frame.sliceLastMessage(frame, lengthIndex));
@@ -90,6 +99,13 @@ final class TcpNetwork implements Network {
     }
     outbox.peer.sendFrame(Frame.finish(frame));
     return true;
+  }
+
+  /** The receiver of a frame sends heartbeats, so reads show the progress of both directions. */
+  @Override
+  public long getTransferProgress(int nodeId) {
+    Outbox outbox = findOutbox(nodeId, WorkClass.CONTROL, true);
+    return outbox == null ? 0 : outbox.peer.getReadCount();
   }
 
   @Override

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.CorruptedFrameException;
+import java.util.Collections;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -32,6 +34,21 @@ class FrameTest {
   void rejectsALengthAboveTheLimit() {
     frame.setInt(0, Integer.MAX_VALUE);
     assertThatThrownBy(() -> Frame.readPayload(frame)).hasMessageContaining("payload length");
+  }
+
+  @Test
+  void acceptsTheLargestMessageAndRefusesALargerOne() {
+    byte[] block = new byte[1 << 20];
+    ByteBuf largeFrame =
+        Unpooled.wrappedBuffer(
+                Collections.nCopies(Frame.MAX_MESSAGE_BYTES / block.length + 1, block)
+                    .toArray(byte[][]::new))
+            .clear();
+    int maxEndIndex = Integer.BYTES + Frame.MAX_MESSAGE_BYTES;
+    assertThat(Frame.appendMessage(largeFrame, buffer -> buffer.writerIndex(maxEndIndex + 1)))
+        .isFalse();
+    assertThat(largeFrame.writerIndex()).isZero();
+    assertThat(Frame.appendMessage(largeFrame, buffer -> buffer.writerIndex(maxEndIndex))).isTrue();
   }
 
   @Test

@@ -226,14 +226,16 @@ class TcpTransportTest {
   }
 
   @Test
-  void deliversTheLargestMessageAndRefusesALargerOne() throws Exception {
+  void deliversAMessageAboveTheQueueLimitAndReportsProgress() throws Exception {
     TestNode server = startNode(0);
     TestNode client = startClientOf(server);
-    assertThat(client.send(0, 0, new byte[Frame.MAX_MESSAGE_BYTES + 1])).isFalse();
-    byte[] bytes = new byte[Frame.MAX_MESSAGE_BYTES];
+    byte[] bytes = new byte[129 << 20];
     new Random(1).nextBytes(bytes);
     assertThat(client.send(0, 0, bytes)).isTrue();
     assertThat(Arrays.mismatch(server.messages.take().bytes(), bytes)).isEqualTo(-1);
+    long progress =
+        server.callOnLoop(0, () -> server.getNetwork(0).getTransferProgress(client.nodeId));
+    assertThat(progress).isGreaterThan(100);
   }
 
   @Test

@@ -37,7 +37,8 @@ public enum RemovedRule {
       new Patch(
           "replication/sync/BarrierService",
           "lastWaiter = new Waiter(shards);",
-          "if (true) { return CompletableFuture.completedFuture(shards); }")),
+          "if (true) { return CompletableFuture.completedFuture(shards); }"),
+      Patch.NO_CHANGE_CONFIRMATION),
   SYNC_FROM_BOTH_PEERS(
       "DiskFaultTest#emptyDiskWaitsForTheOnlyHolderOfASavedWrite",
       new Patch(
@@ -106,9 +107,8 @@ public enum RemovedRule {
   DAMAGE_DURING_QUERY(
       "DiskFaultTest#changeFeedSkipsNoWriteWhenItsCopyFindsDamageDuringTheQuery",
       new Patch(
-          "shard/ShardResponder",
-          "!Arrays.equals(integrityIds, getIntegrityIds(copies))",
-          "false")),
+          "shard/ShardResponder", "!Arrays.equals(integrityIds, getIntegrityIds(copies))", "false"),
+      Patch.NO_CHANGE_CONFIRMATION),
   EXPIRY_CONFIRMATION(
       "CheckpointTest#copyToldOfOneExpiryWaitsForItsOtherPeer",
       new Patch("replication/copy/PeerLink", "nowNanos - confirmationDeadlineNanos < 0", "false")),
@@ -139,7 +139,11 @@ public enum RemovedRule {
       new Patch("replication/quorum/QuorumReplica", "copy.getVote()::voidsVote", "_ -> false")),
   SAVED_SCAN_ROWS(
       "LateWriteTest#scanDoesNotPassAMatchThatOnlyItsCopyHolds",
-      new Patch("model/Document", "return findDescendant(revision) != null", "return true")),
+      new Patch("model/Document", "return findDescendant(revision) != null", "return true"),
+      Patch.NO_CHANGE_CONFIRMATION),
+  CHANGE_CONFIRMATION(
+      "UnsavedChangeTest#deletionThatAFilterRejectedSurvivesTheLossOfItsCopy",
+      Patch.NO_CHANGE_CONFIRMATION),
   HISTORY_GAP(
       "SuppressionTest#documentWhoseTombstoneARestoreDiscardedStaysErased",
       new Patch("coordinator/suppression/HistoryGap", "!fields.isEmpty()", "false")),
@@ -151,7 +155,12 @@ public enum RemovedRule {
           ""));
 
   /** Replaces the only occurrence of {@code text} in a source file below {@code io/purgedb}. */
-  record Patch(String sourceName, String text, String replacement) {}
+  record Patch(String sourceName, String text, String replacement) {
+    /** The confirmation also declines some of the answers that other rules exist for. */
+    static final Patch NO_CHANGE_CONFIRMATION =
+        new Patch(
+            "shard/ShardResponder", "evaluator.requiresSavedState(request.parameters())", "false");
+  }
 
   final String testName;
 

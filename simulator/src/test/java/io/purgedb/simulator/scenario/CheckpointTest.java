@@ -13,6 +13,7 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.node.Worker;
 import io.purgedb.replication.copy.CopyStatus.State;
 import io.purgedb.replication.copy.ReplicationConfig;
+import io.purgedb.replication.copy.SyncProtocol;
 import io.purgedb.simulator.cluster.ClusterConfig;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.simulator.history.KnownRevision;
@@ -96,6 +97,24 @@ class CheckpointTest {
     scenario.scheduler.runUntil(() -> isAvailable(scenario.third));
     scenario.second.crashProcess();
     assertThat(scenario.readLeaves(scenario.third)).containsExactly(revision);
+  }
+
+  @SeededTest
+  void copyToldOfOneExpiryIsUnavailableUntilItHasReseededFromThatPeer(long seed) {
+    Scenario scenario = new Scenario(seed);
+    scenario.network.isolate(scenario.third.id);
+    KnownRevision revision = scenario.saveUpdate(scenario.first, null);
+    reconnectExpiredThirdToFirst(scenario);
+    scenario.network.setFilter(
+        (_, _, message) -> Scenario.getMethodId(message) != SyncProtocol.FETCH.id());
+    scenario.scheduler.runUntil(() -> getState(scenario.third) == State.RESEEDING);
+    for (int seconds = 0; seconds < 15; seconds++) {
+      scenario.runForSeconds(1);
+      assertThat(getState(scenario.third)).isEqualTo(State.RESEEDING);
+    }
+    scenario.network.setFilter((_, _, _) -> true);
+    scenario.scheduler.runUntil(() -> isAvailable(scenario.third));
+    scenario.assertConvergesTo(revision);
   }
 
   @SeededTest

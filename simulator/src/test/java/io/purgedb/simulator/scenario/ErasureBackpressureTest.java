@@ -24,8 +24,12 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Clients purge at a constant rate, and the disks' bandwidth limits the eraser's writes. */
+@ParameterizedClass
+@MethodSource("io.purgedb.simulator.scenario.Seeds#getSeeds")
 class ErasureBackpressureTest {
   private static final int BODY_BYTES = 16_000;
   private static final int PURGES_PER_SECOND = 10;
@@ -36,20 +40,18 @@ class ErasureBackpressureTest {
       new Content(
           false, ("{\"a\":\"" + "x".repeat(BODY_BYTES) + "\"}").getBytes(UTF_8), new byte[0]);
 
-  private final Scheduler scheduler = new Scheduler(1);
-  private final SimulatedCluster cluster =
-      new SimulatedCluster(
-          scheduler,
-          new ClusterConfig(
-              3,
-              1,
-              1,
-              4,
-              WriteRouting.LOCAL_COPY,
-              new Worker.Config(
-                  createStoreConfig(), ReplicationConfig.DEFAULT, IndexConfig.DEFAULT)),
-          null);
+  private final Scheduler scheduler;
+  private final SimulatedCluster cluster;
   private final List<CompletableFuture<EditResult>> purges = new ArrayList<>();
+
+  ErasureBackpressureTest(long seed) {
+    scheduler = new Scheduler(seed);
+    Worker.Config worker =
+        new Worker.Config(createStoreConfig(), ReplicationConfig.DEFAULT, IndexConfig.DEFAULT);
+    cluster =
+        new SimulatedCluster(
+            scheduler, new ClusterConfig(3, 1, 1, 4, WriteRouting.LOCAL_COPY, worker), null);
+  }
 
   @Test
   void purgesAboveTheDiskBandwidthAreErasedWithinTheDeadline() {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.purgedb.coordinator.feed.PurgeFeed;
 import io.purgedb.model.Edit;
+import io.purgedb.replication.sync.ConfirmationProtocol;
 import io.purgedb.simulator.cluster.SimulatedCopy;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.storage.PurgeLog;
@@ -172,6 +173,9 @@ class PurgeFeedTest {
     SimulatedNode proposer = fixture.getNode(nodeIds.get(1));
     storeProposalOnOneCopy(holder.id, proposer, "qzonly");
     fixture.expireCheckpoints(holder.id, "peer/1");
+    // A background scan of the holder would make the proposer store the purge.
+    fixture.network.setFilter(
+        (_, _, message) -> Scenario.getMethodId(message) != ConfirmationProtocol.CONFIRM.id());
     fixture.network.heal();
     fixture.network.isolate(nodeIds.getLast());
     PurgeLog log = Scenario.getPurgeLog(holder);

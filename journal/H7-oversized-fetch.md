@@ -1,0 +1,15 @@
+# An oversized fetch blocks catch-up
+
+**Found by** independent stress and history tests, run by a model.
+
+**Symptom.** 64 documents with 150 conflicts each, or one with 73 leaves on 100,000 revisions, kept a node from catching up or recovering.
+
+**Cause.** A fetch counted only content, and no message could exceed 128 MiB.
+
+**Fix.** `DocumentSizes` counts histories and covers, for fetches and backup pages. A message may have 1 GiB, which only a single document can approach.
+
+**Rejected or failed.** An admission limit alone cannot bound merged or stored documents. Splitting a message would save no memory, because the receiver needs the whole document to merge it.
+
+**Cost** (reasoned, not measured). A very large document occupies the connection for large messages while it is sent. A document above 1 GiB, or above the free heap, still cannot be transferred.
+
+**Test.** `CatchUpSizeTest.fetchCountsHistories` and `TcpTransportTest.deliversAMessageAboveTheQueueLimitAndReportsProgress`.

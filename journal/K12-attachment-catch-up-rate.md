@@ -1,0 +1,13 @@
+# The catch-up of attachments has no rate limit
+
+**Found by** a review of the journal, run by a model.
+
+**Symptom.** A copy fetched chunks as fast as its peer sent them: 23 per second in the simulator, with a limit of 5.
+
+**Cause.** Only the fetches of documents were charged to `catch_up.max_rate`.
+
+**Fix.** Each 4 KiB of a chunk counts as one document, and the next chunk is fetched in the step's work class.
+
+**Cost** (reasoned, not measured). At the default rate, a worker fetches at most 780 MiB of chunks per second.
+
+**Test.** `ChunkSyncTest.catchUpOfChunksKeepsTheRateLimit`.

@@ -1,0 +1,20 @@
+package io.purgedb.model;
+
+/** The cost of a document in a message or in memory, which includes its histories and covers. */
+public final class DocumentSizes {
+  private static final int DOCUMENT_BYTES = 48;
+  private static final int LEAF_BYTES = 64;
+  private static final int ANCESTOR_BYTES = 16;
+  private static final int COVER_BYTES = 24;
+
+  private DocumentSizes() {}
+
+  /** Returns the approximate size of {@code document} with its full history. */
+  public static long estimateEncodedBytes(Document document) {
+    long sizeBytes = DOCUMENT_BYTES + (long) document.covers().getExactCount() * COVER_BYTES;
+    for (Leaf leaf : document.leaves()) {
+      sizeBytes += LEAF_BYTES + (long) leaf.getAncestorCount() * ANCESTOR_BYTES;
+    }
+    return sizeBytes + document.getContentSizeBytes();
+  }
+}

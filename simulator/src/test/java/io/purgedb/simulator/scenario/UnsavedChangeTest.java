@@ -1,0 +1,133 @@
+package io.purgedb.simulator.scenario;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.coordinator.changes.ChangeFeed;
+import io.purgedb.coordinator.query.QueryService;
+import io.purgedb.index.search.IdRange;
+import io.purgedb.model.Content;
+import io.purgedb.model.Document;
+import io.purgedb.model.Edit;
+import io.purgedb.model.Revision;
+import io.purgedb.replication.copy.SyncProtocol;
+import io.purgedb.selector.Selector;
+import io.purgedb.shard.ChangeFilter;
+import io.purgedb.shard.DocumentLoader;
+import io.purgedb.shard.StateScan;
+import io.purgedb.simulator.cluster.SimulatedNode;
+import io.purgedb.testing.SimulatedFileSystem;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** A scan passes a change only after a second copy has synced it. */
+class UnsavedChangeTest {
+  private static final byte[] ID = Scenario.ID.getBytes(UTF_8);
+
+  private Scenario scenario;
+  private SimulatedNode holder;
+  private DatabaseInfo database;
+
+  @SeededTest
+  void deletionThatAFeedListedSurvivesTheLossOfItsCopy(long seed) {
+    storeUnsavedDeletion(seed);
+    assertThat(readFeed(ChangeFilter.NONE)).singleElement().matches(row -> !isLive(row.document()));
+    assertRemovedAfterDiskLoss();
+  }
+
+  @SeededTest
+  void deletionThatAFilterRejectedSurvivesTheLossOfItsCopy(long seed) {
+    storeUnsavedDeletion(seed);
+    Selector selector =
+        Selector.parseLazily("{\"_deleted\":{\"$exists\":false}}".getBytes(UTF_8), false);
+    assertThat(readFeed(new ChangeFilter(null, selector, true))).isEmpty();
+    assertRemovedAfterDiskLoss();
+  }
+
+  @SeededTest
+  void purgeThatHidARowSurvivesTheLossOfItsCopy(long seed) {
+    storeUnsavedEdit(seed, _ -> new Edit.PurgeAll(ID, 0));
+    assertThat(readFeed(ChangeFilter.NONE)).isEmpty();
+    assertRemovedAfterDiskLoss();
+  }
+
+  @SeededTest
+  void deletionInABackupSurvivesTheLossOfItsCopy(long seed) {
+    storeUnsavedDeletion(seed);
+    StateScan.Request request = new StateScan.Request(StateScan.Scope.ALL, StateScan.Cursor.START);
+    assertThat(runQuery(queries -> queries.readStates(database, 0, request)).documents())
+        .isNotEmpty()
+        .noneMatch(UnsavedChangeTest::isLive);
+    assertRemovedAfterDiskLoss();
+  }
+
+  @SeededTest
+  void deletionThatAnExportOmittedSurvivesTheLossOfItsCopy(long seed) {
+    storeUnsavedDeletion(seed);
+    List<Document> rows =
+        runQuery(queries -> queries.openRange(database, IdRange.ALL, 0, 10, true).readBatch());
+    assertThat(rows).noneMatch(UnsavedChangeTest::isLive);
+    assertRemovedAfterDiskLoss();
+  }
+
+  @SeededTest
+  void solePeerStoresTheDeletionBelowItsDiskReserve(long seed) {
+    storeUnsavedDeletion(seed);
+    scenario.first.crashProcess();
+    long reserveBytes = scenario.simulation.cluster.config.worker().store().minFreeBytes();
+    scenario.second.disk.setCapacityBytes(scenario.second.disk.getUsedBytes() + reserveBytes - 1);
+    scenario.runForSeconds(3);
+    assertThat(readFeed(ChangeFilter.NONE)).hasSize(1);
+    scenario.second.disk.setCapacityBytes(SimulatedFileSystem.UNLIMITED_CAPACITY_BYTES);
+    scenario.startNode(scenario.first);
+    assertRemovedAfterDiskLoss();
+  }
+
+  private void storeUnsavedDeletion(long seed) {
+    storeUnsavedEdit(seed, revision -> new Edit.Update(ID, revision, Content.TOMBSTONE));
+  }
+
+  /** Leaves an edit on the third copy alone. It passes barriers, but its peers cannot pull. */
+  private void storeUnsavedEdit(long seed, Function<Revision, Edit> createEdit) {
+    scenario = new Scenario(seed);
+    holder = scenario.third;
+    database = scenario.simulation.cluster.getDatabase();
+    scenario.storeOnThirdOnly(createEdit.apply(scenario.saveUpdate(scenario.first, null).revision));
+    scenario.network.setFilter(
+        (_, targetId, message) ->
+            targetId != holder.id || Scenario.getMethodId(message) != SyncProtocol.PULL.id());
+    scenario.network.heal();
+    scenario.runForSeconds(6);
+  }
+
+  private List<ChangeFeed.Row> readFeed(ChangeFilter filter) {
+    ChangeFeed.Options options = new ChangeFeed.Options("0", 10, 1, false, filter);
+    return runQuery(
+            queries -> queries.openChanges(database, options).thenCompose(ChangeFeed::readBatch))
+        .stream()
+        .filter(row -> Arrays.equals(row.document().id(), ID))
+        .toList();
+  }
+
+  private <T> T runQuery(Function<QueryService, CompletableFuture<T>> query) {
+    return scenario.scheduler.await(holder.call(() -> query.apply(holder.getQueries())));
+  }
+
+  private void assertRemovedAfterDiskLoss() {
+    holder.crashProcess();
+    holder.eraseDisk();
+    scenario.runForSeconds(2);
+    SimulatedNode reader = scenario.second;
+    Document document =
+        scenario.scheduler.await(
+            reader.call(() -> reader.getDocuments().read(database, ID, false)));
+    assertThat(isLive(document)).as("the document is live on the other copies").isFalse();
+  }
+
+  private static boolean isLive(Document document) {
+    return Arrays.equals(document.id(), ID) && DocumentLoader.hasLiveWinner(document);
+  }
+}
