@@ -6,8 +6,8 @@
 
 **Cause.** The connection limit ignored `RLIMIT_NOFILE`, and storage halts if it cannot open a file.
 
-**Fix.** `DescriptorLimit` counts the open descriptors at most once a second, and leaves an eighth of the free ones, at least 256, to the rest of the node. It logs a warning when it first limits the connections.
+**Fix.** `DescriptorLimit` counts the open descriptors at most once a second, and leaves an eighth of the free ones, at least 256, to the rest of the node. It logs a warning when it first limits the connections. The cluster port keeps the newest 256 unfinished handshakes.
 
 **Cost** (reasoned, not measured). Fewer than 16,384 connections under a low limit, and one listing of `/proc/self/fd` for each second with new connections.
 
-**Test.** `DescriptorLimitTest`.
+**Test.** `DescriptorLimitTest`. The bound of the cluster port has no test.

@@ -2,13 +2,14 @@ package io.purgedb.http;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.purgedb.coordinator.attachment.AttachmentUpload;
 import io.purgedb.model.DatabaseException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
-import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** Collects a request body in one array, and reserves its growth beyond the expected size. */
@@ -59,7 +60,12 @@ final class BufferedBody extends BodyReceiver {
   }
 
   /** Returns the decompressed body. Call it once, after the last content. */
-  byte[] decode() {
+  byte[] decode(@Nullable String expectedMd5) {
+    if (expectedMd5 != null) {
+      MessageDigest digest = AttachmentUpload.createMd5();
+      digest.update(bytes, 0, size);
+      ContentMd5.checkDigest(expectedMd5, digest);
+    }
     if (isCompressed && size > 0) {
       decompressBody();
     }
@@ -71,7 +77,7 @@ final class BufferedBody extends BodyReceiver {
     bytes = NO_BYTES;
     size = 0;
     byte[] buffer = new byte[INFLATE_BUFFER_BYTES];
-    try (InputStream input = new GZIPInputStream(compressed, INFLATE_BUFFER_BYTES)) {
+    try (InputStream input = StrictGzipStream.openStream(compressed)) {
       for (int length = input.read(buffer); length >= 0; length = input.read(buffer)) {
         checkSize((long) size + length, maxSizeBytes);
         consume(Unpooled.wrappedBuffer(buffer, 0, length), false);

@@ -466,7 +466,7 @@ final class Exchange {
     try {
       Request admitted = Objects.requireNonNull(request);
       if (body != null) {
-        admitted.body = body.decode();
+        admitted.body = body.decode(admitted.findHeader(HttpHeaderNames.CONTENT_MD5));
         admitted.getResources().finishBody();
       }
       result = Objects.requireNonNull(route).handler().handle(admitted);

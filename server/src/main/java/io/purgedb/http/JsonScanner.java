@@ -103,6 +103,22 @@ public final class JsonScanner {
     return name;
   }
 
+  /** As {@link #readName}, but skips a name that is not valid Unicode, and returns "" for it. */
+  public String readNameIfValid() {
+    int start = offset;
+    try {
+      return readName();
+    } catch (DatabaseException error) {
+      offset = start;
+      if (peekByte() != '"') {
+        throw error;
+      }
+      skipValueUnchecked();
+      expectByte(':');
+      return "";
+    }
+  }
+
   public void skipName() {
     skipString();
     expectByte(':');

@@ -1,5 +1,7 @@
 package io.purgedb.http;
 
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
@@ -107,6 +109,18 @@ public final class Request {
 
   public @Nullable String findHeader(CharSequence name) {
     return head.headers().get(name);
+  }
+
+  /** Decodes a header as UTF-8, or as ISO 8859-1, which browsers send, if it is not valid UTF-8. */
+  public @Nullable String findTextHeader(CharSequence name) {
+    String value = findHeader(name);
+    if (value == null) {
+      return null;
+    }
+    byte[] bytes = value.getBytes(StandardCharsets.ISO_8859_1);
+    return ByteBufUtil.isText(Unpooled.wrappedBuffer(bytes), StandardCharsets.UTF_8)
+        ? new String(bytes, StandardCharsets.UTF_8)
+        : value;
   }
 
   /** Returns the event loop of the connection, for timers. */

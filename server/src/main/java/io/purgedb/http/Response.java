@@ -2,6 +2,7 @@ package io.purgedb.http;
 
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Revision;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -41,7 +42,7 @@ public final class Response {
   }
 
   public static Response create(int status, String contentType, byte[] body) {
-    return new Response(status, checkHeaderValue(contentType), body, body.length, null);
+    return new Response(status, encodeHeaderValue(contentType), body, body.length, null);
   }
 
   /** Takes ownership of {@code writer}. */
@@ -81,7 +82,7 @@ public final class Response {
    * that error response; a later failure closes the connection without the terminating chunk.
    */
   public static Response createStream(int status, String contentType, BodySource source) {
-    return new Response(status, checkHeaderValue(contentType), NO_BYTES, 0, source);
+    return new Response(status, encodeHeaderValue(contentType), NO_BYTES, 0, source);
   }
 
   /** As {@link #createStream}, with {@code Content-Length} instead of chunks. */
@@ -98,20 +99,22 @@ public final class Response {
     return this;
   }
 
-  /** Adds a header whose {@code value} has only printable ASCII characters. */
+  /** Adds a header whose {@code value} has no control character. */
   public Response addHeader(String name, String value) {
     headers.add(name);
-    headers.add(checkHeaderValue(value));
+    headers.add(encodeHeaderValue(value));
     return this;
   }
 
-  /** Keeps a client's text from ending the header. */
-  private static String checkHeaderValue(String value) {
+  /**
+   * Returns one character for each UTF-8 byte, and keeps a client's text from ending the header.
+   */
+  private static String encodeHeaderValue(String value) {
     for (int index = 0; index < value.length(); index++) {
-      if (value.charAt(index) < ' ' || value.charAt(index) > '~') {
+      if (Character.isISOControl(value.charAt(index))) {
         throw new IllegalArgumentException("unprintable character at header index " + index);
       }
     }
-    return value;
+    return new String(value.getBytes(StandardCharsets.UTF_8), StandardCharsets.ISO_8859_1);
   }
 }

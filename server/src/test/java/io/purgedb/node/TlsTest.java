@@ -114,6 +114,13 @@ final class TlsTest {
   }
 
   @Test
+  void certificateMustNameTheHostOfTheConnectingNode() throws Exception {
+    cluster.writeCertificate(0, cluster.authority, "127.0.0.2");
+
+    assertThat(isMessageDelivered(0, 1)).isFalse();
+  }
+
+  @Test
   void plaintextBeyondLoopbackNeedsAnExplicitSetting() throws Exception {
     editConfig("http: \\{", "http: {host: 0.0.0.0, ");
     editConfig("  worker_count", "  listen: {host: 0.0.0.0}\n$0");
@@ -188,6 +195,11 @@ final class TlsTest {
       InetSocketAddress address =
           new InetSocketAddress(
               InetAddress.getLoopbackAddress(), cluster.getClusterPort(targetNodeId));
+      target.setAddresses(
+          Map.of(
+              sourceNodeId,
+              InetSocketAddress.createUnresolved(
+                  NodeConfig.LOOPBACK_HOST, cluster.getClusterPort(sourceNodeId))));
       source.setAddresses(Map.of(targetNodeId, target.listen(address)));
       loop.execute(
           () -> {

@@ -62,11 +62,11 @@ final class AttachmentParser {
     return checkLength("name", name);
   }
 
-  /** The value becomes a header of downloads, so it must be printable ASCII. */
+  /** The value becomes a header of downloads, so it must have no control character. */
   static String checkContentType(String contentType) {
-    if (contentType.chars().anyMatch(next -> next < ' ' || next > '~')) {
+    if (contentType.chars().anyMatch(Character::isISOControl)) {
       throw DatabaseException.createBadRequest(
-          "The content type of an attachment must be printable ASCII.");
+          "The content type of an attachment must have no control character.");
     }
     return checkLength("content type", contentType);
   }

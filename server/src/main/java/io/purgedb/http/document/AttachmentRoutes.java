@@ -157,7 +157,7 @@ final class AttachmentRoutes {
     byte[] id = getId(request);
     String contentType =
         Objects.requireNonNullElse(
-            request.findHeader(HttpHeaderNames.CONTENT_TYPE),
+            request.findTextHeader(HttpHeaderNames.CONTENT_TYPE),
             AttachmentParser.DEFAULT_CONTENT_TYPE);
     Attachment declared =
         new Attachment(
@@ -187,6 +187,7 @@ final class AttachmentRoutes {
                       : new ArrayList<>(Attachment.inheritAll(parent));
               next.removeIf(inherited -> inherited.name().equals(declared.name()));
               next.add(UploadStream.storeAttachment(attachments, database, owner, declared, body));
+              UploadStream.checkNoPurgeOverlap(attachments, database, id, owner, body);
               return AttachmentService.withAttachments(edit, next);
             })
         .thenCompose(edit -> DocumentResponses.saveEdit(documents, request, edit, 201));

@@ -42,7 +42,7 @@ record InvalidDocument(String id, @Nullable String revision, DatabaseException e
     String id = null;
     String revision = null;
     for (boolean hasNext = scanner.beginObject(); hasNext; hasNext = scanner.continueObject()) {
-      String name = scanner.readName();
+      String name = scanner.readNameIfValid();
       boolean isString = scanner.peekByte() == '"';
       if (isString && name.equals("_id")) {
         id = scanner.readString();

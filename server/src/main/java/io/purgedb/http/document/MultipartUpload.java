@@ -104,6 +104,7 @@ final class MultipartUpload {
     if (advanceToNextPart()) {
       throw createPartCountError();
     }
+    UploadStream.checkNoPurgeOverlap(attachments, database, edit.id(), owner, body);
     return AttachmentService.withAttachments(edit, stored);
   }
 
@@ -158,11 +159,28 @@ final class MultipartUpload {
           tokens.setRecursionMode(RecursionMode.M_FLAT);
         } else if (state == EntityState.T_BODY) {
           return true;
+        } else if (state == EntityState.T_EPILOGUE) {
+          checkEpilogue(tokens.getInputStream());
         }
       }
       return false;
     } catch (MimeException exception) {
       throw new IOException(exception);
+    }
+  }
+
+  /**
+   * The parser also accepts a closing delimiter after a bare line feed, which a part may contain.
+   * That truncates the part, and leaves the sender's closing delimiter in the epilogue.
+   */
+  private static void checkEpilogue(InputStream epilogue) throws IOException {
+    int previous = 0;
+    for (int next = epilogue.read(); next >= 0; next = epilogue.read()) {
+      if (previous == '-' && next == '-') {
+        throw DatabaseException.createBadRequest(
+            "The body has a delimiter after the closing one. Use a `boundary` that no part contains.");
+      }
+      previous = next;
     }
   }
 

@@ -5,7 +5,9 @@ import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.attachment.AttachmentService;
 import io.purgedb.coordinator.attachment.AttachmentUpload;
 import io.purgedb.http.BodySource;
+import io.purgedb.http.ContentMd5;
 import io.purgedb.http.Request;
+import io.purgedb.http.StrictGzipStream;
 import io.purgedb.model.Attachment;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
@@ -15,11 +17,9 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.security.DigestInputStream;
-import java.util.Base64;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadFactory;
-import java.util.zip.GZIPInputStream;
 
 /** A streamed request body as blocking input, for a virtual thread. */
 final class UploadStream extends InputStream {
@@ -30,7 +30,6 @@ final class UploadStream extends InputStream {
   }
 
   private static final ThreadFactory THREADS = Thread.ofVirtual().name("upload").factory();
-  private static final int INFLATE_BUFFER_BYTES = 16 << 10;
 
   private final BodySource source;
   private ByteBuffer buffer = ByteBuffer.allocate(0);
@@ -79,11 +78,8 @@ final class UploadStream extends InputStream {
       T result = reader.readBody(body);
       body.transferTo(OutputStream.nullOutputStream());
       sent.transferTo(OutputStream.nullOutputStream());
-      if (expectedMd5 != null
-          && !expectedMd5.equals(
-              Base64.getEncoder().encodeToString(sent.getMessageDigest().digest()))) {
-        throw new DatabaseException(
-            400, "content_md5_mismatch", "The request body does not match its Content-MD5 header.");
+      if (expectedMd5 != null) {
+        ContentMd5.checkDigest(expectedMd5, sent.getMessageDigest());
       }
       return result;
     } catch (IOException exception) {
@@ -99,7 +95,7 @@ final class UploadStream extends InputStream {
   }
 
   static InputStream decompress(InputStream input, boolean isCompressed) throws IOException {
-    return isCompressed ? new GZIPInputStream(input, INFLATE_BUFFER_BYTES) : input;
+    return isCompressed ? StrictGzipStream.openStream(input) : input;
   }
 
   /** Stores the rest of {@code input} as the bytes of {@code declared}. Blocks. */
@@ -117,6 +113,23 @@ final class UploadStream extends InputStream {
       upload.appendChunk(chunk).join();
     }
     return upload.finishUpload().join();
+  }
+
+  /**
+   * Waits for the end of {@code body}, and throws status 503 if {@code id} was purged since {@code
+   * owner} was read. The copies check that only when they store a chunk. Blocks.
+   */
+  static void checkNoPurgeOverlap(
+      AttachmentService attachments,
+      DatabaseInfo database,
+      byte[] id,
+      Document owner,
+      InputStream body)
+      throws IOException {
+    body.transferTo(OutputStream.nullOutputStream());
+    if (!attachments.read(database, id, false).join().covers().equals(owner.covers())) {
+      throw DatabaseException.createUnavailable("A purge of the document overlapped the upload.");
+    }
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.net.InetSocketAddress;
+import org.apache.hc.client5.http.ssl.DefaultHostnameVerifier;
 
 /** Encrypts the connections between nodes. The {@link Handshake} then runs inside TLS. */
 public record MutualTls(SslContext serverContext, SslContext clientContext) {
@@ -19,6 +20,16 @@ public record MutualTls(SslContext serverContext, SslContext clientContext) {
     addHandler(
         socket,
         clientContext.newHandler(socket.alloc(), address.getHostString(), address.getPort()));
+  }
+
+  /**
+   * Returns whether the peer's certificate names the host of {@code address}. TLS itself checks
+   * that only for a server.
+   */
+  static boolean matchesPeerHost(Channel socket, InetSocketAddress address) {
+    return new DefaultHostnameVerifier()
+        .verify(
+            address.getHostString(), socket.pipeline().get(SslHandler.class).engine().getSession());
   }
 
   private static void addHandler(Channel socket, SslHandler handler) {

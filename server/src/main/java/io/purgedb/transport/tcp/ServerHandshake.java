@@ -2,6 +2,12 @@ package io.purgedb.transport.tcp;
 
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.DecoderException;
+import io.netty.util.AttributeKey;
+import java.net.InetSocketAddress;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -12,6 +18,13 @@ import org.slf4j.LoggerFactory;
 final class ServerHandshake extends Handshake {
   private static final Logger LOGGER = LoggerFactory.getLogger(ServerHandshake.class);
 
+  /** Bounds the file descriptors and buffers of connections that have not proven the secret. */
+  private static final int MAX_PENDING_COUNT = 256;
+
+  /** An attribute of the listening channel, whose loop runs all handshakes. */
+  private static final AttributeKey<SequencedSet<Channel>> PENDING_SOCKETS =
+      AttributeKey.valueOf(ServerHandshake.class, "pendingSockets");
+
   private final TcpTransport transport;
 
   ServerHandshake(TcpTransport transport) {
@@ -20,7 +33,36 @@ final class ServerHandshake extends Handshake {
   }
 
   @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    super.handlerAdded(context);
+    SequencedSet<Channel> pendingSockets = getPendingSockets(context.channel().parent());
+    pendingSockets.add(context.channel());
+    if (pendingSockets.size() > MAX_PENDING_COUNT) {
+      pendingSockets.removeFirst().close();
+    }
+  }
+
+  @Override
+  protected void handlerRemoved0(ChannelHandlerContext context) {
+    super.handlerRemoved0(context);
+    getPendingSockets(context.channel().parent()).remove(context.channel());
+  }
+
+  private static SequencedSet<Channel> getPendingSockets(Channel listener) {
+    listener.attr(PENDING_SOCKETS).setIfAbsent(new LinkedHashSet<>());
+    return listener.attr(PENDING_SOCKETS).get();
+  }
+
+  @Override
   HandshakeMessage handleMessage(Channel socket, HandshakeMessage remote) {
+    InetSocketAddress address = transport.findAddress(remote.nodeId());
+    if (transport.findTls() != null
+        && address != null
+        && !MutualTls.matchesPeerHost(socket, address)) {
+      throw new DecoderException(
+          "the certificate of node %d does not name %s"
+              .formatted(remote.nodeId(), address.getHostString()));
+    }
     // Also sent to an incompatible client, which then logs the difference.
     HandshakeMessage local =
         HandshakeMessage.create(

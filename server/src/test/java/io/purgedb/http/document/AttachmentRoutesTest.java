@@ -19,6 +19,7 @@ import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,7 @@ import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -123,6 +125,95 @@ final class AttachmentRoutesTest implements ChunkService {
     assertThat(client.sendRequest("GET", "/db/a").status()).isEqualTo(404);
     assertThat(client.sendBody("PUT", "/db/a/x", "abc".getBytes(UTF_8), header).status())
         .isEqualTo(201);
+  }
+
+  @Test
+  void jsonBodyMustMatchItsContentMd5() throws IOException {
+    String header = "Content-MD5: mZFLkyvTelC5g8XnyQrpOw==";
+
+    assertThat(client.sendBody("PUT", "/db/a", "{ }".getBytes(UTF_8), header).status())
+        .isEqualTo(400);
+    assertThat(client.sendBody("PUT", "/db/a", "{}".getBytes(UTF_8), header).status())
+        .isEqualTo(201);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"/db/a,1", "/db/a/x,1", "/db/a/x,1000"})
+  void everyGzipMemberMustBeIntact(String target, int chunkSizeBytes) throws IOException {
+    ByteArrayOutputStream members = new ByteArrayOutputStream();
+    int lastMemberOffset = 0;
+    for (String text : List.of("{}", "  ")) {
+      lastMemberOffset = members.size();
+      try (GZIPOutputStream output = new GZIPOutputStream(members)) {
+        output.write(text.getBytes(UTF_8));
+      }
+    }
+    byte[] body = members.toByteArray();
+
+    for (int expectedStatus : List.of(400, 201)) {
+      body[lastMemberOffset] ^= 1;
+      TestConnection uploader = server.connect();
+      uploader.writeText(
+          TestConnection.formatHead(
+              "PUT", target, "Content-Encoding: gzip", "Transfer-Encoding: chunked"));
+      for (int offset = 0; offset < body.length; offset += chunkSizeBytes) {
+        uploader.writeChunk(
+            Arrays.copyOfRange(body, offset, Math.min(body.length, offset + chunkSizeBytes)));
+      }
+      uploader.writeChunk(new byte[0]);
+      assertThat(uploader.readReply().status()).isEqualTo(expectedStatus);
+    }
+  }
+
+  @Test
+  void partWithTheClosingDelimiterAfterABareLineFeedIsNotTruncated() throws IOException {
+    String parts = "\r\n--edge\r\n\r\nfirst\n--edge--\nsecond\r\n--edge--";
+
+    assertThat(sendMultipart("'content_type':'a/b'", parts).status()).isEqualTo(400);
+    assertThat(server.connect().sendRequest("GET", "/db/a").status()).isEqualTo(404);
+  }
+
+  @Test
+  void contentTypeKeepsNonAsciiCharacters() throws IOException {
+    String type = "application/pdf; name=Röntgen-患者.pdf";
+    sendJson(
+        "PUT", "/db/a", "{'_attachments':{'x':{'data':'YQ==','content_type':'" + type + "'}}}");
+    client.sendBody("PUT", "/db/b/x", new byte[1], "Content-Type: " + type);
+
+    for (String target : List.of("/db/a", "/db/b")) {
+      assertThat(client.sendRequest("GET", target).text()).contains(type);
+      assertThat(client.sendRequest("GET", target + "/x").headers())
+          .containsEntry("Content-Type", new String(type.getBytes(UTF_8), ISO_8859_1));
+    }
+  }
+
+  @Test
+  void replicatedDocumentWithAnInvalidMemberNameFailsOnlyItsRow() throws IOException {
+    String revision = "'_rev':'1-" + "a".repeat(32) + "'";
+    String body =
+        "{'new_edits':false,'docs':[{'\\ud83d':1,'_id':'a',%s},{'_id':'b',%<s}]}"
+            .formatted(revision);
+
+    assertThat(sendJson("POST", "/db/_bulk_docs", body).parseJson().findValuesAsString("id"))
+        .containsExactly("a");
+    assertThat(client.sendRequest("GET", "/db/b").status()).isEqualTo(200);
+  }
+
+  @Test
+  @Timeout(120)
+  void purgeThatNoChunkDetectsFailsTheUpload() throws Exception {
+    TestConnection uploader = server.connect();
+    uploader.writeText(TestConnection.formatHead("PUT", "/db/a/x", "Transfer-Encoding: chunked"));
+    uploader.writeChunk(TEXT.getBytes(UTF_8));
+    while (chunksById.isEmpty()) {
+      Thread.sleep(1);
+    }
+
+    assertThat(sendJson("POST", "/db/_purge", "{'a':'*'}").status()).isEqualTo(201);
+    uploader.writeChunk(new byte[0]);
+
+    assertThat(uploader.readReply().status()).isEqualTo(503);
+    assertThat(client.sendRequest("GET", "/db/a").status()).isEqualTo(404);
   }
 
   @Test
