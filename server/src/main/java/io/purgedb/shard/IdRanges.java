@@ -73,7 +73,10 @@ public final class IdRanges {
         readOptionalId(buffer),
         buffer.readBoolean(),
         buffer.readBoolean(),
-        buffer.readBoolean());
+        buffer.readBoolean(),
+        Encoding.readNullable(
+            buffer,
+            input -> new IdRange.Scope(Encoding.readBytes(input), Encoding.readBytes(input))));
   }
 
   static void write(ByteBuf buffer, IdRange range) {
@@ -82,6 +85,13 @@ public final class IdRanges {
     writeOptionalId(buffer, range.endId());
     buffer.writeBoolean(range.isEndInclusive());
     buffer.writeBoolean(range.isDescending()).writeBoolean(range.isLocal());
+    Encoding.writeNullable(
+        buffer,
+        range.scope(),
+        (output, scope) -> {
+          Encoding.writeBytes(output, scope.lowerId());
+          Encoding.writeBytes(output, scope.upperId());
+        });
   }
 
   static byte @Nullable [] readOptionalId(ByteBuf buffer) {

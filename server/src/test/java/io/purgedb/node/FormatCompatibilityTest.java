@@ -30,15 +30,15 @@ final class FormatCompatibilityTest {
   private static final int SAMPLE_COPY_COUNT = 2 * CLUSTER_SIZE;
   private static final Pattern REBUILD_MESSAGE = Pattern.compile("Rebuilding index (\\S+)");
 
-  /** The indexes of each archive that have an earlier term version: its JSON index. */
+  /** The indexes of each archive that have an earlier term version: its text and JSON index. */
   private static final Map<String, List<String>> OUTDATED_INDEX_IDS =
       Map.of(
           "0.1.0.zip",
-          List.of("7000"),
+          List.of("6000", "7000"),
           "0.2.0.zip",
-          List.of("9000"),
+          List.of("8000", "9000"),
           "0.3.0.zip",
-          List.of("18000"));
+          List.of("17000", "18000"));
 
   private static final Path MODULE = Path.of(System.getProperty("purgedb.home"), "server");
 

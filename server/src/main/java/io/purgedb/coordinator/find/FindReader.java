@@ -88,6 +88,18 @@ public final class FindReader {
     if (isFinished()) {
       return CompletableFuture.completedFuture(List.of());
     }
+    return readPage().thenCompose(documents -> checkLastRow().thenApply(_ -> documents));
+  }
+
+  /** Reads past the last row as long as a later match could have the same truncated key. */
+  private CompletableFuture<Void> checkLastRow() {
+    byte[] nextEntry = unscannedRanges.isEmpty() ? null : unscannedRanges.getFirst().startId();
+    return remainingRowCount == 0 && nextEntry != null && sharesTruncatedKey(nextEntry)
+        ? readPage().thenCompose(_ -> checkLastRow())
+        : CompletableFuture.completedFuture(null);
+  }
+
+  private CompletableFuture<List<Document>> readPage() {
     int rangeCount = Math.min(unscannedRanges.size(), MAX_PAGE_RANGE_COUNT);
     FindEvaluator.Parameters parameters =
         new FindEvaluator.Parameters(
@@ -161,12 +173,18 @@ public final class FindReader {
   /** Entries whose truncated keys are equal are in id order, which is not the requested one. */
   private void requireExactOrder(Match match) {
     int maxLength = JsonAnalyzer.MAX_KEY_BYTES;
-    if (isSorted
-        && bookmark != null
-        && match.entry().length - match.document().id().length == maxLength
-        && Arrays.mismatch(bookmark.entry(), match.entry()) >= maxLength) {
+    if (match.entry().length - match.document().id().length == maxLength
+        && sharesTruncatedKey(match.entry())) {
       throw DatabaseException.createBadRequest(
           "Cannot sort documents whose index keys share their first " + maxLength + " bytes.");
     }
+  }
+
+  private boolean sharesTruncatedKey(byte[] entry) {
+    int length = JsonAnalyzer.MAX_KEY_BYTES;
+    return isSorted
+        && bookmark != null
+        && Math.min(bookmark.entry().length, entry.length) >= length
+        && Arrays.equals(bookmark.entry(), 0, length, entry, 0, length);
   }
 }

@@ -62,12 +62,12 @@ public final class RangeReader {
         && (remainingRowCount == 0 || (unscannedRange == null && unfetchedIds.isEmpty()));
   }
 
-  /** Returns the live documents of the whole database, as of the first batch. */
+  /** Returns the live documents of the range's scope, as of the first batch. */
   public long getDocumentCount() {
     return documentCount;
   }
 
-  /** Returns the position of the first row among all live documents, as of the first batch. */
+  /** Returns the position of the first row among those documents, as of the first batch. */
   public long getOffset() {
     return offset;
   }
@@ -78,6 +78,11 @@ public final class RangeReader {
     return unfetchedIds.isEmpty() && range != null
         ? scanPage(range).thenCompose(_ -> fetchRows())
         : fetchRows();
+  }
+
+  /** Reads a batch, and returns {@link #getDocumentCount}. */
+  public CompletableFuture<Long> readDocumentCount() {
+    return readBatch().thenApply(_ -> documentCount);
   }
 
   /** Passes each remaining document to {@code action}, in order. */

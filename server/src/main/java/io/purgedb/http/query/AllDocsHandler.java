@@ -23,8 +23,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** {@code _all_docs}, {@code _design_docs} and {@code _local_docs}. */
@@ -79,47 +77,17 @@ final class AllDocsHandler implements Handler {
     IdRange range = parseRange(parameters);
     List<byte[]> keys = KeyList.findKeys(parameters);
     if (keys == null) {
-      if (partition != null) {
-        IdRange clamped =
-            IdScope.clampRange(range, partition.getLowerBound(), partition.getUpperBound(), false);
-        RangeReader reader =
-            queries
-                .openRange(database, clamped, skipCount, limit, renderer.isIncluded())
-                .restrictToShardOf(partition);
-        CompletableFuture<PartitionScope.Extent> extent =
-            PartitionScope.readExtent(queries, database, partition, range.isDescending());
-        return renderer.createResponse(
-            new RangeRenderer(
-                reader,
-                renderer,
-                changeToken,
-                _ -> extent.thenApply(PartitionScope.Extent::documentCount),
-                _ -> extent.resultNow().offset()));
-      }
+      IdRange restricted =
+          partition == null
+              ? scope.restrict(range)
+              : PartitionScope.restrictRange(range, partition);
       RangeReader reader =
-          queries.openRange(
-              database, scope.restrict(range), skipCount, limit, renderer.isIncluded());
-      boolean startsUnbounded = range.startId() == null && range.endId() == null && skipCount == 0;
-      Function<Integer, CompletableFuture<Long>> countDocuments =
-          firstBatchSize -> {
-            if (scope == IdScope.ALL) {
-              return CompletableFuture.completedFuture(reader.getDocumentCount());
-            }
-            // The reader counts a whole namespace, of which the scope is a part.
-            return startsUnbounded && reader.isFinished() && firstBatchSize < limit
-                ? CompletableFuture.completedFuture((long) firstBatchSize)
-                : scope.countDocuments(queries, database);
-          };
+          queries.openRange(database, restricted, skipCount, limit, renderer.isIncluded());
       return renderer.createResponse(
           new RangeRenderer(
-              reader,
+              partition == null ? reader : reader.restrictToShardOf(partition),
               renderer,
-              changeToken,
-              countDocuments,
-              rowCount ->
-                  scope == IdScope.LOCAL && range.isDescending()
-                      ? reader.getDocumentCount() - rowCount
-                      : 0));
+              changeToken));
     }
     if (range.startId() != null || range.endId() != null) {
       throw createParseError("`keys` is incompatible with `key`, `start_key` and `end_key`");
@@ -133,8 +101,7 @@ final class AllDocsHandler implements Handler {
     CompletableFuture<Long> documentCount =
         partition == null
             ? scope.countDocuments(queries, database)
-            : PartitionScope.readExtent(queries, database, partition, false)
-                .thenApply(PartitionScope.Extent::documentCount);
+            : PartitionScope.countDocuments(queries, database, partition);
     return documentCount.thenCompose(
         count ->
             renderer.createResponse(
@@ -215,21 +182,9 @@ final class AllDocsHandler implements Handler {
     private final RangeReader reader;
     private final RowDocuments renderer;
     private final byte @Nullable [] changeToken;
-    private final Function<Integer, CompletableFuture<Long>> countDocuments;
-
-    /** Maps {@code total_rows} to the number of ids that the reader counts before the scope. */
-    private final LongUnaryOperator countPrecedingIds;
-
     private boolean hasHeader;
 
-    RangeRenderer(
-        RangeReader reader,
-        RowDocuments renderer,
-        byte @Nullable [] changeToken,
-        Function<Integer, CompletableFuture<Long>> countDocuments,
-        LongUnaryOperator countPrecedingIds) {
-      this.countDocuments = countDocuments;
-      this.countPrecedingIds = countPrecedingIds;
+    RangeRenderer(RangeReader reader, RowDocuments renderer, byte @Nullable [] changeToken) {
       this.reader = reader;
       this.renderer = renderer;
       this.changeToken = changeToken;
@@ -239,27 +194,15 @@ final class AllDocsHandler implements Handler {
     public CompletableFuture<Boolean> renderBatch(JsonWriter writer) {
       return reader
           .readBatch()
-          .thenCompose(
-              documents ->
-                  hasHeader
-                      ? CompletableFuture.completedFuture(writeRows(writer, documents))
-                      : countDocuments
-                          .apply(documents.size())
-                          .thenApply(
-                              count -> {
-                                hasHeader = true;
-                                writeHeader(writer, count, computeOffset(count), changeToken);
-                                return writeRows(writer, documents);
-                              }));
-    }
-
-    private long computeOffset(long totalRowCount) {
-      return Math.max(0, reader.getOffset() - countPrecedingIds.applyAsLong(totalRowCount));
-    }
-
-    private boolean writeRows(JsonWriter writer, List<Document> documents) {
-      documents.forEach(document -> writeRow(writer, document, renderer));
-      return writeTrailer(writer, reader.isFinished());
+          .thenApply(
+              documents -> {
+                if (!hasHeader) {
+                  hasHeader = true;
+                  writeHeader(writer, reader.getDocumentCount(), reader.getOffset(), changeToken);
+                }
+                documents.forEach(document -> writeRow(writer, document, renderer));
+                return writeTrailer(writer, reader.isFinished());
+              });
     }
   }
 

@@ -64,27 +64,16 @@ final class PartitionScope {
     return root;
   }
 
-  /**
-   * Returns the position of the partition among the live documents of its shard.
-   *
-   * @return the number of documents before the partition in scan order, and the number in it
-   */
-  static CompletableFuture<Extent> readExtent(
-      QueryService queries, DatabaseInfo database, Partition partition, boolean isDescending) {
-    List<CompletableFuture<Long>> offsets =
-        Stream.of(partition.getLowerBound(), partition.getUpperBound())
-            .map(bound -> new IdRange(bound, true, null, true, isDescending, false))
-            .map(
-                range ->
-                    queries.openRange(database, range, 0, 0, false).restrictToShardOf(partition))
-            .map(reader -> reader.readBatch().thenApply(_ -> reader.getOffset()))
-            .toList();
-    return offsets
-        .getFirst()
-        .thenCombine(
-            offsets.getLast(),
-            (lower, upper) -> new Extent(Math.min(lower, upper), Math.abs(upper - lower)));
+  static IdRange restrictRange(IdRange range, Partition partition) {
+    return range.restrictToScope(
+        new IdRange.Scope(partition.getLowerBound(), partition.getUpperBound()), false);
   }
 
-  record Extent(long offset, long documentCount) {}
+  static CompletableFuture<Long> countDocuments(
+      QueryService queries, DatabaseInfo database, Partition partition) {
+    return queries
+        .openRange(database, restrictRange(IdRange.ALL, partition), 0, 0, false)
+        .restrictToShardOf(partition)
+        .readDocumentCount();
+  }
 }

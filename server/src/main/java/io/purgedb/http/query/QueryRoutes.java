@@ -68,9 +68,9 @@ public final class QueryRoutes {
   private CompletableFuture<Response> getPartitionInfo(Request request) {
     DatabaseInfo database = request.getDatabase();
     Partition partition = Objects.requireNonNull(PartitionScope.findPartition(request));
-    return PartitionScope.readExtent(queries, database, partition, false)
+    return PartitionScope.countDocuments(queries, database, partition)
         .thenApply(
-            extent ->
+            documentCount ->
                 Response.serializeJson(
                     200,
                     Map.of(
@@ -79,7 +79,7 @@ public final class QueryRoutes {
                         "partition",
                         partition.name(),
                         "doc_count",
-                        extent.documentCount())));
+                        documentCount)));
   }
 
   private CompletableFuture<Response> startCompaction(Request request) {

@@ -54,19 +54,19 @@ final class QueryParser {
   private Query parseConjunction(@Nullable String field, int depth) {
     List<Query> clauses = new ArrayList<>();
     do {
-      clauses.add(parseClause(field, depth));
+      clauses.add(parseClause(field, false, depth));
     } while (acceptKeyword("AND") || isAtKeyword("NOT"));
     return combineClauses(clauses, Query.And::new);
   }
 
-  private Query parseClause(@Nullable String field, int depth) {
+  private Query parseClause(@Nullable String field, boolean followsField, int depth) {
     if (depth > MAX_DEPTH) {
       throw createError("the nesting depth exceeds " + MAX_DEPTH);
     }
     if (acceptKeyword("NOT")) {
-      return new Query.Not(parseClause(field, depth + 1));
+      return new Query.Not(parseClause(field, followsField, depth + 1));
     }
-    if (acceptKeyword(MATCH_ALL)) {
+    if (!followsField && acceptKeyword(MATCH_ALL)) {
       countWords(1);
       return new Query.All();
     }
@@ -80,7 +80,10 @@ final class QueryParser {
     boolean isQuoted = acceptCharacter('"');
     String token = isQuoted ? readQuotedText() : readText();
     if (!isQuoted && acceptCharacter(':')) {
-      return parseClause(token, depth + 1);
+      if (followsField) {
+        throw createError("a term has a second ':'; escape it, or quote the value");
+      }
+      return parseClause(token, true, depth + 1);
     }
     boolean isPrefix = acceptCharacter('*');
     if (!isDelimiter(position)) {

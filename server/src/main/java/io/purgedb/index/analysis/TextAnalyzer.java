@@ -14,6 +14,9 @@ public final class TextAnalyzer implements Analyzer {
   /** The Java release that 0.1.0 ran on. */
   private static final int FIRST_JAVA_RELEASE = 25;
 
+  /** Counts the changes of {@link WordTokenizer} that give a text other terms. */
+  private static final long TOKENIZER_REVISION = 1;
+
   private static final int CHUNK_TERM_COUNT = 1024;
 
   private final boolean selectsAll;
@@ -89,7 +92,7 @@ public final class TextAnalyzer implements Analyzer {
   /** Words and their case folding follow the Unicode version of the Java release. */
   @Override
   public long getTermVersion() {
-    return (long) Runtime.version().feature() - FIRST_JAVA_RELEASE;
+    return (TOKENIZER_REVISION << 32) + Runtime.version().feature() - FIRST_JAVA_RELEASE;
   }
 
   @Override

@@ -1,13 +1,18 @@
 package io.purgedb.index.analysis;
 
+import com.ibm.icu.lang.UCharacter;
+import com.ibm.icu.lang.UProperty;
+import com.ibm.icu.text.Normalizer2;
 import io.purgedb.index.postings.Bytes;
+import io.purgedb.selector.NfcTrees;
 import java.nio.charset.StandardCharsets;
-import java.text.Normalizer;
 
 /**
  * Splits a JSON string into terms. A word is a run of letters, digits, combining marks and
- * underscores, or one ideograph or hiragana. It is case-folded, put into normalization form C and
- * truncated to {@link #MAX_WORD_BYTES}. A term is the word, a zero byte and the field path's hash.
+ * underscores, or one ideograph or hiragana with its accents. An accent starts no word, because it
+ * may compose with the separator before it. A word is put into normalization form C, case-folded
+ * and truncated to {@link #MAX_WORD_BYTES}. A term is the word, a zero byte and the field path's
+ * hash.
  */
 public final class WordTokenizer {
   static final int MAX_WORD_BYTES = 255;
@@ -23,6 +28,12 @@ public final class WordTokenizer {
 
   private static final int NEEDS_NORMALIZATION = 1 << 21;
   private static final int IS_WHOLE_WORD = 1 << 22;
+  private static final int IS_NON_STARTER = 1 << 23;
+
+  /** No character of two bytes or more decomposes into over twice as many code points. */
+  private static final int MAX_NORMALIZED_CODE_POINT_COUNT = 4 * MAX_WORD_BYTES;
+
+  private static final int QUICK_CHECK_YES = 1;
   private static final int SHARP_S = 0xDF;
   private static final int[] CHARACTER_CLASSES = new int[0x800];
 
@@ -192,24 +203,27 @@ public final class WordTokenizer {
       end += folded >>> 16;
       position += 1 - continuation;
     }
-    while (json[position] != '"' && (wordFlags & IS_WHOLE_WORD) == 0) {
+    int wordEnd = position;
+    while (json[position] != '"') {
       int decoded = JsonStrings.decodeCharacter(json, position);
       int characterClass = getCharacterClass(JsonStrings.getCodePoint(decoded));
-      if ((characterClass & IS_WHOLE_WORD) != 0 && end > start) {
+      boolean isStarter = (characterClass & IS_NON_STARTER) == 0;
+      if (isStarter && ((characterClass | wordFlags) & IS_WHOLE_WORD) != 0 && end > start) {
         break;
       }
       position += JsonStrings.getEncodedLength(decoded);
-      if (characterClass == 0) {
+      if (characterClass == 0 || (!isStarter && end == start)) {
         break;
       }
       end =
           Math.min(
               writeFolded(output, end, characterClass & CODE_POINT_MASK), start + MAX_WORD_BYTES);
       wordFlags |= characterClass;
+      wordEnd = position;
     }
     if (end > start) {
       if ((wordFlags & NEEDS_NORMALIZATION) != 0) {
-        end = normalizeWord(output, start, end);
+        end = writeNormalizedWord(decodeWord(json, offset, wordEnd), output, start);
       }
       terms.addWord(end - start, fieldHash);
     }
@@ -228,6 +242,18 @@ public final class WordTokenizer {
   }
 
   private static int classifyCharacter(int codePoint) {
+    int characterClass = classifyCategory(codePoint);
+    if (characterClass == 0) {
+      return 0;
+    }
+    boolean isNormalized =
+        UCharacter.getIntPropertyValue(codePoint, UProperty.NFC_QUICK_CHECK) == QUICK_CHECK_YES;
+    return characterClass
+        | (isNormalized ? 0 : NEEDS_NORMALIZATION)
+        | (Normalizer2.getNFDInstance().hasBoundaryBefore(codePoint) ? 0 : IS_NON_STARTER);
+  }
+
+  private static int classifyCategory(int codePoint) {
     int type = Character.getType(codePoint);
     boolean isHangulJamo = codePoint >= 0x1100 && codePoint <= 0x11FF;
     if (type == Character.NON_SPACING_MARK
@@ -269,10 +295,27 @@ public final class WordTokenizer {
     return offset + length;
   }
 
-  private static int normalizeWord(byte[] output, int start, int end) {
-    String word = new String(output, start, end - start, StandardCharsets.UTF_8);
+  private static String decodeWord(byte[] json, int start, int end) {
+    StringBuilder word = new StringBuilder();
+    for (int offset = start, count = 0;
+        offset < end && count < MAX_NORMALIZED_CODE_POINT_COUNT;
+        count++) {
+      int decoded = JsonStrings.decodeCharacter(json, offset);
+      word.appendCodePoint(JsonStrings.getCodePoint(decoded));
+      offset += JsonStrings.getEncodedLength(decoded);
+    }
+    return word.toString();
+  }
+
+  /** Normalizes again after folding, because some accents compose only with a small letter. */
+  private static int writeNormalizedWord(String word, byte[] output, int start) {
+    StringBuilder folded = new StringBuilder();
+    NfcTrees.normalizeText(word)
+        .codePoints()
+        .forEach(next -> folded.appendCodePoint(getCharacterClass(next) & CODE_POINT_MASK));
     byte[] normalized =
-        Normalizer.normalize(word, Normalizer.Form.NFC).getBytes(StandardCharsets.UTF_8);
+        NfcTrees.normalizeText(folded.toString().replace(Character.toString(SHARP_S), "ss"))
+            .getBytes(StandardCharsets.UTF_8);
     int length = Math.min(normalized.length, MAX_WORD_BYTES);
     System.arraycopy(normalized, 0, output, start, length);
     return start + length;

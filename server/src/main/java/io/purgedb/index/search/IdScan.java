@@ -53,9 +53,13 @@ public final class IdScan {
     byte[] upperId = isDescending ? range.startId() : range.endId();
     boolean includesLower = isDescending ? range.isEndInclusive() : range.isStartInclusive();
     boolean includesUpper = isDescending ? range.isStartInclusive() : range.isEndInclusive();
-    bounds[NAMESPACE_START] = createBound(namespace, null, false);
+    IdRange.Scope scope = range.scope();
+    bounds[NAMESPACE_START] = createBound(namespace, scope == null ? null : scope.lowerId(), false);
     bounds[RANGE_START] = createBound(namespace, lowerId, !includesLower);
-    bounds[NAMESPACE_END] = createBound(namespace + 1, null, false);
+    bounds[NAMESPACE_END] =
+        scope == null
+            ? createBound(namespace + 1, null, false)
+            : createBound(namespace, scope.upperId(), false);
     bounds[RANGE_END] =
         upperId == null ? bounds[NAMESPACE_END] : createBound(namespace, upperId, includesUpper);
   }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.InMemoryMetadataService;
+import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.coordinator.admin.AdminService;
 import io.purgedb.coordinator.attachment.AttachmentService;
 import io.purgedb.coordinator.document.ChunkService;
@@ -52,12 +53,18 @@ public final class QueryCluster {
   private final Map<Integer, Node> nodes = new HashMap<>();
 
   public QueryCluster(int nodeCount, int shardCount) {
+    this(nodeCount, shardCount, false);
+  }
+
+  public QueryCluster(int nodeCount, int shardCount, boolean isPartitioned) {
     metadata = new InMemoryMetadataService(nodeCount);
     for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
       startNode(nodeId, createFileSystem());
     }
     scheduler.runFor(Duration.ofMillis(100));
-    metadata.createDatabase("patients", shardCount);
+    metadata
+        .submit(new MetadataCommand.CreateDatabase("patients", shardCount, isPartitioned))
+        .join();
     scheduler.runFor(Duration.ofSeconds(1));
   }
 

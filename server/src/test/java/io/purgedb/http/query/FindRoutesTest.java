@@ -220,6 +220,18 @@ class FindRoutesTest {
   }
 
   @Test
+  void limitHidesNoMatchWithTheSameTruncatedKey() {
+    createIndex("{'index':{'fields':['a','b']}}");
+    for (int number = 0; number < 30; number++) {
+      cluster.write("id" + number, "{\"a\":\"%s\",\"b\":%d}".formatted("xy".repeat(3000), number));
+    }
+    String query = "{'selector':{'b':{'$in':%s}},'sort':['a','b'],'limit':1}";
+
+    assertThat(sendPost("_find", query.formatted("[0,9]")).status()).isEqualTo(400);
+    assertThat(getIds(findDocuments(query.formatted("[10]")))).containsExactly("id10");
+  }
+
+  @Test
   void fieldsSelectNestedValues() {
     cluster.write("a", "{\"n\":{\"x\":1,\"y\":2},\"t\":[5,6],\"z\":0}");
     assertThat(

@@ -3,6 +3,7 @@ package io.purgedb.index.analysis;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -38,6 +39,26 @@ class WordTokenizerTest {
           .as(literal)
           .isEqualTo(listWords(escaped + '"', Integer.MAX_VALUE));
     }
+  }
+
+  @Test
+  void canonicalEquivalentsHaveTheSameWords() {
+    List<String> contexts =
+        List.of("%s", "a%sb", "漢%s\u0323", " %s\u0301 x", "x".repeat(253) + "%sx");
+    for (int codePoint = 0; codePoint <= Character.MAX_CODE_POINT; codePoint++) {
+      String character = Character.toString(codePoint);
+      if (Normalizer.isNormalized(character, Normalizer.Form.NFD)) {
+        continue;
+      }
+      for (String context : contexts) {
+        String text = context.formatted(character) + '"';
+        assertThat(listWords(text, 100))
+            .as("U+%X in %s", codePoint, context)
+            .isEqualTo(listWords(Normalizer.normalize(text, Normalizer.Form.NFD), 100))
+            .isEqualTo(listWords(Normalizer.normalize(text, Normalizer.Form.NFC), 100));
+      }
+    }
+    assertThat(listWords("か\u3099\"", 100)).doesNotContainAnyElementsOf(listWords("か\"", 100));
   }
 
   private static List<String> listWords(String content, int termLimit) {
