@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -22,6 +23,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -43,8 +45,12 @@ record ClusterAudit(
     }
   }
 
-  /** The obligations of each cohort of a round, under the placement of {@code database}. */
-  record Findings(DatabaseInfo database, List<List<Obligation>> obligationsByCohort) {}
+  /**
+   * The obligations of each cohort of a round, under the placement of {@code database} in {@code
+   * cluster}.
+   */
+  record Findings(
+      ClusterMetadata cluster, DatabaseInfo database, List<List<Obligation>> obligationsByCohort) {}
 
   static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -62,28 +68,25 @@ record ClusterAudit(
         new DroppedDatabaseAudit(workers, metadata)
             .collectObligations(cluster, round)
             .thenApply(round::repeatForCohorts));
-    boolean isTopologyStable = cluster.isTopologyStable();
-    for (int nodeId : cluster.listRemainingNodeIds()) {
-      Map<Integer, List<ErasureAuditor.AuditedShard>> shardsByWorker = new TreeMap<>();
-      for (int shard : round.shards()) {
-        boolean isHeld = database.placement().get(shard).contains(nodeId);
-        int generation = database.generations().get(shard);
-        // The metadata does not record which node a finished or cancelled move left.
-        if (isHeld || generation > 0 || !isTopologyStable) {
-          shardsByWorker
-              .computeIfAbsent(
-                  new ShardId(database.id(), shard).getWorkerIndex(workers.size()),
-                  _ -> new ArrayList<>())
-              .add(new ErasureAuditor.AuditedShard(shard, generation, isHeld));
-        }
-      }
-      shardsByWorker.forEach(
-          (workerIndex, shards) -> reports.add(auditWorker(round, nodeId, workerIndex, shards)));
-    }
+    planAudit(cluster, database, round)
+        .forEach(
+            (nodeId, nodeShards) ->
+                nodeShards.stream()
+                    .collect(
+                        Collectors.groupingBy(
+                            shard ->
+                                new ShardId(database.id(), shard.index())
+                                    .getWorkerIndex(workers.size()),
+                            TreeMap::new,
+                            Collectors.toList()))
+                    .forEach(
+                        (workerIndex, shards) ->
+                            reports.add(auditWorker(round, nodeId, workerIndex, shards))));
     return Futures.collectAll(reports)
         .thenApply(
             answers ->
                 new Findings(
+                    cluster,
                     database,
                     IntStream.range(0, round.cohorts().size())
                         .mapToObj(
@@ -95,6 +98,26 @@ record ClusterAudit(
                         .toList()));
   }
 
+  /** Returns the shards of {@code round} of which each node may hold bytes, by node id. */
+  private static Map<Integer, Set<ErasureAuditor.AuditedShard>> planAudit(
+      ClusterMetadata cluster, DatabaseInfo database, Round round) {
+    Map<Integer, Set<ErasureAuditor.AuditedShard>> shardsByNode = new TreeMap<>();
+    boolean isTopologyStable = cluster.isTopologyStable();
+    for (int nodeId : cluster.listRemainingNodeIds()) {
+      for (int shard : round.shards()) {
+        boolean isHeld = database.placement().get(shard).contains(nodeId);
+        int generation = database.generations().get(shard);
+        // The metadata does not record which node a finished or cancelled move left.
+        if (isHeld || generation > 0 || !isTopologyStable) {
+          shardsByNode
+              .computeIfAbsent(nodeId, _ -> new LinkedHashSet<>())
+              .add(new ErasureAuditor.AuditedShard(shard, generation, isHeld));
+        }
+      }
+    }
+    return shardsByNode;
+  }
+
   /** Returns the shards for which {@code findings} are void under the latest metadata. */
   CompletableFuture<BitSet> findChangedShards(Round round, Findings findings) {
     return metadata
@@ -102,17 +125,21 @@ record ClusterAudit(
         .thenApply(
             latest -> {
               DatabaseInfo current = latest.getCurrentState(round.database());
-              boolean hasDroppedDatabase = !RestoreRules.listDroppedDatabases(latest).isEmpty();
               BitSet shards = Obligation.collectShards(listTransfers(latest, current, round));
-              round.shards().stream()
-                  .filter(
-                      shard ->
-                          hasDroppedDatabase
-                              || !current
-                                  .generations()
-                                  .get(shard)
-                                  .equals(findings.database().generations().get(shard)))
-                  .forEach(shards::set);
+              if (!RestoreRules.listDroppedDatabases(findings.cluster())
+                  .entrySet()
+                  .containsAll(RestoreRules.listDroppedDatabases(latest).entrySet())) {
+                round.shards().forEach(shards::set);
+              }
+              Map<Integer, Set<ErasureAuditor.AuditedShard>> audited =
+                  planAudit(findings.cluster(), findings.database(), round);
+              planAudit(latest, current, round)
+                  .forEach(
+                      (nodeId, required) ->
+                          required.stream()
+                              .filter(
+                                  shard -> !audited.getOrDefault(nodeId, Set.of()).contains(shard))
+                              .forEach(shard -> shards.set(shard.index())));
               return shards;
             });
   }

@@ -2,6 +2,7 @@ package io.purgedb.coordinator.erasure;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.erasure.ErasureAuditor.Cohort;
 import io.purgedb.coordinator.suppression.LateLeafPurger;
 import io.purgedb.coordinator.suppression.ScanPosition;
@@ -33,9 +34,9 @@ import org.jspecify.annotations.Nullable;
  * round form a cohort. A later audit also covers an earlier order, so a cohort joins the next one
  * once their ages are similar, and the number of cohorts is logarithmic in the oldest age.
  *
- * <p>An order with a suppression entry first needs the {@link LateLeafPurger}, whose purges only a
- * later cohort covers. While a copy is unavailable for that, a provisional cohort audits the
- * others.
+ * <p>An order first needs the {@link OrderBarrier} and, if it has a suppression entry, the {@link
+ * LateLeafPurger}. Only a later cohort covers the purges that those end with. While they are
+ * blocked, a provisional cohort audits the available copies.
  */
 final class DatabaseAudit {
   private static final class SavedOrder {
@@ -48,19 +49,53 @@ final class DatabaseAudit {
     int storedObligationsHash;
     boolean isWriting;
     final boolean includesSuperseded;
-    boolean needsSearch;
+    final boolean hasEntry;
+
+    /** {@code shards} also has those of the documents of concurrent orders. */
+    final BitSet ownShards = new BitSet();
+
+    /** The placement that the latest search for late leaves covered, or null before the first. */
+    @Nullable DatabaseInfo searchedDatabase;
+
+    boolean hasPassedBarrier;
     boolean hasCohort;
+
+    /** Whether the order joins the next cohort, which voids the findings of its present one. */
+    boolean awaitsNextCohort;
+
     @Nullable String error;
 
     SavedOrder(Receipt receipt) {
       id = receipt.id();
       includesSuperseded = receipt.kind() != Receipt.Kind.IDS;
-      needsSearch = Objects.equals(receipt.leavesOnly(), false) && receipt.error() == null;
-      receipt.shards().forEach(shards::set);
+      hasEntry = Objects.equals(receipt.leavesOnly(), false) && receipt.error() == null;
+      receipt.shards().forEach(ownShards::set);
+      shards.or(ownShards);
     }
 
-    List<Obligation> listObligations() {
-      return Obligation.restrictToShards(Objects.requireNonNull(cohortObligations), shards);
+    /** A move brings a copy into the placement that no earlier or concurrent search has read. */
+    boolean needsSearch(DatabaseInfo database) {
+      return hasEntry
+          && (searchedDatabase == null
+              || !searchedDatabase.moves().isEmpty()
+              || !searchedDatabase.generations().equals(database.generations()));
+    }
+
+    /** Returns what concurrent orders cause only if nothing else is owed. */
+    List<Obligation> listObligations(int localNodeId) {
+      List<Obligation> owed = Objects.requireNonNull(cohortObligations);
+      List<Obligation> own = Obligation.restrictToShards(owed, ownShards);
+      if (!own.isEmpty()) {
+        return own;
+      }
+      return hasPassedBarrier
+          ? Obligation.restrictToShards(owed, shards)
+          : List.of(
+              new Obligation(
+                  localNodeId,
+                  Obligation.Task.AWAIT_ORDERS,
+                  null,
+                  ownShards.stream().boxed().toList()));
     }
   }
 
@@ -80,6 +115,7 @@ final class DatabaseAudit {
   private final EventLoop loop;
   private final OrderRecords records;
   private final ClusterAudit audit;
+  private final OrderBarrier barrier;
   private final long sessionId;
   private final StepLimiter writeLimiter;
   private final SortedMap<String, SavedOrder> ordersById = new TreeMap<>();
@@ -99,6 +135,7 @@ final class DatabaseAudit {
     this.loop = loop;
     this.records = records;
     this.audit = audit;
+    barrier = new OrderBarrier(loop, records);
     sessionId = loop.getRandom().nextLong();
     writeLimiter = new StepLimiter(loop, 16);
   }
@@ -107,14 +144,40 @@ final class DatabaseAudit {
   void addOrder(Receipt receipt) {
     SavedOrder order = new SavedOrder(receipt);
     ordersById.put(order.id, order);
-    if (order.needsSearch) {
+    if (order.hasEntry) {
       requestSearch(order);
-    } else {
+    }
+    barrier
+        .awaitOrders()
+        .thenAccept(
+            orderShards -> {
+              order.hasPassedBarrier = true;
+              if (!order.shards.isEmpty()) {
+                order.shards.or(orderShards);
+              }
+              restartAuditIfReady(order);
+            });
+    loop.schedule(
+        WorkClass.QUERY,
+        MAX_DELAY_NANOS,
+        () -> {
+          if (!order.hasCohort) {
+            addToNextCohort(order);
+          }
+        });
+  }
+
+  private void restartAuditIfReady(SavedOrder order) {
+    if (order.hasPassedBarrier && (!order.hasEntry || order.searchedDatabase != null)) {
       addToNextCohort(order);
     }
   }
 
   private void addToNextCohort(SavedOrder order) {
+    if (order.awaitsNextCohort) {
+      return;
+    }
+    order.awaitsNextCohort = true;
     order.hasCohort = true;
     newOrdersBySupersededFlag
         .computeIfAbsent(order.includesSuperseded, _ -> new ArrayList<>())
@@ -133,7 +196,9 @@ final class DatabaseAudit {
   /** Returns an empty list if the order is absent or has not been audited. */
   List<Obligation> listObligations(String orderId) {
     SavedOrder order = ordersById.get(orderId);
-    return order == null || order.cohortObligations == null ? List.of() : order.listObligations();
+    return order == null || order.cohortObligations == null
+        ? List.of()
+        : order.listObligations(audit.workers().getFirst().rpc().getLocalNodeId());
   }
 
   private void runRound() {
@@ -170,6 +235,10 @@ final class DatabaseAudit {
 
   private void updateCohorts() {
     long nowNanos = loop.getNanos();
+    cohorts.forEach(state -> state.orders.removeIf(order -> order.awaitsNextCohort));
+    newOrdersBySupersededFlag
+        .values()
+        .forEach(orders -> orders.forEach(order -> order.awaitsNextCohort = false));
     newOrdersBySupersededFlag.forEach(
         (includesSuperseded, orders) ->
             cohorts.add(
@@ -208,10 +277,16 @@ final class DatabaseAudit {
               .noneMatch(
                   task -> task == Obligation.Task.RESPOND || task == Obligation.Task.APPLY_PURGES);
       for (SavedOrder order : cohorts.get(index).orders) {
-        if (order.needsSearch && areCopiesAvailable) {
+        boolean needsSearch = order.needsSearch(findings.database());
+        if (needsSearch
+            && areCopiesAvailable
+            && (order.searchedDatabase == null || findings.database().moves().isEmpty())) {
           requestSearch(order);
         }
-        if (order.needsSearch || order.shards.intersects(pendingShards)) {
+        if (needsSearch
+            || !order.hasPassedBarrier
+            || order.awaitsNextCohort
+            || order.shards.intersects(pendingShards)) {
           order.cohortObligations = owed;
         } else if (!order.isWriting) {
           cleanOrders.add(order);
@@ -243,19 +318,13 @@ final class DatabaseAudit {
     List<SavedOrder> orders = List.copyOf(searchQueue);
     purgeLateLeaves(orders)
         .whenCompleteAsync(
-            (_, failure) -> {
+            (database, failure) -> {
               if (failure == null) {
-                orders.forEach(
-                    order -> {
-                      order.needsSearch = false;
-                      order.hasCohort = false;
-                    });
-                Stream.concat(
-                        cohorts.stream().map(CohortState::orders),
-                        newOrdersBySupersededFlag.values().stream())
-                    .forEach(members -> members.removeIf(order -> !order.hasCohort));
+                for (SavedOrder order : orders) {
+                  order.searchedDatabase = database;
+                  restartAuditIfReady(order);
+                }
               }
-              orders.stream().filter(order -> !order.hasCohort).forEach(this::addToNextCohort);
               orders.forEach(searchQueue::remove);
               if (!searchQueue.isEmpty()) {
                 loop.execute(WorkClass.MAINTENANCE, this::runSearch);
@@ -265,35 +334,39 @@ final class DatabaseAudit {
   }
 
   /**
-   * Also sets the error of each element of {@code orders} that must fail instead of becoming
-   * erased.
+   * Returns the placement that it searched. Also sets the error of each element of {@code orders}
+   * that must fail instead of becoming erased.
    */
-  private CompletableFuture<?> purgeLateLeaves(List<SavedOrder> orders) {
+  private CompletableFuture<DatabaseInfo> purgeLateLeaves(List<SavedOrder> orders) {
     Map<SavedOrder, ScanPosition> positions = new LinkedHashMap<>();
     return Futures.collectAll(
             orders.stream()
                 .map(
                     order ->
                         writeLimiter
-                            .submitStep(() -> records.readScanPositions(order.id))
+                            .submitStep(() -> records.readScanPosition(order.id))
                             .thenAccept(
-                                found -> found.forEach(position -> positions.put(order, position))))
+                                found ->
+                                    found.ifPresent(position -> positions.put(order, position))))
                 .toList())
+        .thenApply(_ -> audit.metadata().getCurrent().getCurrentState(records.database()))
         .thenCompose(
-            _ ->
+            database ->
                 new LateLeafPurger(
-                        loop,
-                        records.queries(),
-                        audit.metadata().getCurrent().getCurrentState(records.database()),
-                        List.copyOf(positions.values()))
-                    .purgeLeaves(audit.metadata().listFencedNodeIds()))
-        .thenAcceptAsync(
-            failedPositions ->
-                positions.forEach(
-                    (order, position) ->
-                        order.error =
-                            failedPositions.contains(position) ? LateLeafPurger.ERROR : null),
-            loop);
+                        loop, records.queries(), database, List.copyOf(positions.values()))
+                    .purgeLeaves(audit.metadata().listFencedNodeIds())
+                    .thenApplyAsync(
+                        failedPositions -> {
+                          positions.forEach(
+                              (order, position) -> {
+                                if (failedPositions.contains(position)) {
+                                  order.error = LateLeafPurger.ERROR;
+                                  order.storedObligationsHash = 0;
+                                }
+                              });
+                          return database;
+                        },
+                        loop));
   }
 
   /** Visits the next few orders in a cycle, and stores their obligations if those have changed. */

@@ -179,7 +179,8 @@ public final class ErasureService {
   }
 
   /**
-   * Replaces the stored obligations of saved orders by those of their coordinators' last audits.
+   * Replaces the stored obligations of saved orders by those of their coordinators' last audits,
+   * and applies {@link Receipt#withReportedState}.
    */
   private CompletableFuture<List<Receipt>> refreshObligations(
       DatabaseInfo database, List<Receipt> receipts) {
@@ -197,6 +198,7 @@ public final class ErasureService {
                         receipt ->
                             replaceObligations(
                                 receipt, obligationsByOrder.getOrDefault(receipt.id(), List.of())))
+                    .map(Receipt::withReportedState)
                     .toList());
   }
 
@@ -293,7 +295,9 @@ public final class ErasureService {
                   null,
                   selection.maxMatchCount(),
                   true,
-                  BigInteger.ONE));
+                  BigInteger.ONE,
+                  records.computeDatabaseInstance(),
+                  null));
       case IdScope(List<String> ids) ->
           new TargetFinder(database, queries)
               .readCandidates(ids)
@@ -322,7 +326,9 @@ public final class ErasureService {
                                 null,
                                 null,
                                 false,
-                                key.multiplyIds(BigInteger.ONE, ids));
+                                key.multiplyIds(BigInteger.ONE, ids),
+                                records.computeDatabaseInstance(),
+                                null);
                           }),
                   loop);
     };

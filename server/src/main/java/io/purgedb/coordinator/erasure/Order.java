@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param maxMatchCount the bound on the matches of {@code selector}, or null for none
  * @param isCountPending true until the matches are known to be within the bound; null before 0.3.0
  * @param targetProduct {@link DigestKey#multiplyIds} of all targets so far; null before 0.3.0
+ * @param databaseInstance identifies the database that accepted the order; null before 0.4.0
+ * @param backupNumber the number for the order's suppression entry, once its scan has ended
  */
 record Order(
     Receipt receipt,
@@ -26,7 +28,9 @@ record Order(
     @Nullable String error,
     @Nullable Long maxMatchCount,
     @Nullable Boolean isCountPending,
-    @Nullable BigInteger targetProduct) {
+    @Nullable BigInteger targetProduct,
+    @Nullable String databaseInstance,
+    @Nullable Integer backupNumber) {
   long resolveMatchLimit() {
     return maxMatchCount != null ? maxMatchCount : Long.MAX_VALUE;
   }
@@ -36,7 +40,17 @@ record Order(
   }
 
   Order withFinishedCount() {
-    return new Order(receipt, targets, selector, since, error, maxMatchCount, false, targetProduct);
+    return new Order(
+        receipt,
+        targets,
+        selector,
+        since,
+        error,
+        maxMatchCount,
+        false,
+        targetProduct,
+        databaseInstance,
+        backupNumber);
   }
 
   /** Takes about 20 microseconds for each of {@code nextTargets}. */
@@ -52,12 +66,38 @@ record Order(
         isCountPending,
         targetProduct == null
             ? null
-            : key.multiplyIds(targetProduct, nextTargets.stream().map(Target::id).toList()));
+            : key.multiplyIds(targetProduct, nextTargets.stream().map(Target::id).toList()),
+        databaseInstance,
+        backupNumber);
+  }
+
+  /** Call it once {@code targets} are purged and the scan has reached {@code endToken}. */
+  Order withBackupNumber(int number, String endToken) {
+    return new Order(
+        receipt,
+        List.of(),
+        selector,
+        endToken,
+        error,
+        maxMatchCount,
+        isCountPending,
+        targetProduct,
+        databaseInstance,
+        number);
   }
 
   Order withFinishedScan(@Nullable String scanError) {
     return new Order(
-        receipt, List.of(), null, since, scanError, maxMatchCount, false, targetProduct);
+        receipt,
+        List.of(),
+        null,
+        since,
+        scanError,
+        maxMatchCount,
+        false,
+        targetProduct,
+        databaseInstance,
+        backupNumber);
   }
 
   Receipt createSavedReceipt(String time, DigestKey key) {

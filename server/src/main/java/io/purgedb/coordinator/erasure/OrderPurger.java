@@ -3,6 +3,7 @@ package io.purgedb.coordinator.erasure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.purgedb.cluster.DeletionRules;
 import io.purgedb.coordinator.changes.ChangeFeed;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.coordinator.suppression.FenceRaiser;
@@ -33,7 +34,8 @@ final class OrderPurger {
       StepLimiter smallOrders,
       StepLimiter largeOrders,
       StepLimiter selectorSteps,
-      StepLimiter separateScans) {
+      StepLimiter separateScans,
+      StepLimiter finalScans) {
     Resources(EventLoop loop, MatchCounter counter) {
       this(
           loop,
@@ -42,9 +44,23 @@ final class OrderPurger {
           new StepLimiter(loop, 64),
           new StepLimiter(loop, 4),
           new StepLimiter(loop, 16),
+          new StepLimiter(loop, 2),
           new StepLimiter(loop, 2));
     }
   }
+
+  /** The step after a scan whose matches are purged, and that ended at {@code endToken}. */
+  @FunctionalInterface
+  private interface ScanContinuation {
+    CompletableFuture<Receipt> continueOrder(OrderRecords.StoredOrder stored, String endToken);
+  }
+
+  private static final String COST_ERROR =
+      "The selector exceeds a cost limit on some document, so the scan is incomplete.";
+  private static final String ENTRY_ERROR =
+      "The suppression entry exceeds a limit of the database. Submit the order again with `leaves_only`.";
+  private static final String DATABASE_ERROR =
+      "The database was deleted or restored before the order was saved. Submit the order again.";
 
   /** The receipt is updated after this many purges. */
   private static final int PROGRESS_INTERVAL_COUNT = 4096;
@@ -80,6 +96,12 @@ final class OrderPurger {
           .submitStep(() -> purgeBatch(order, Math.toIntExact(receipt.purgedCount())))
           .thenCompose(_ -> markSaved(order));
     }
+    if (!isOnAcceptingDatabase(order)) {
+      return resources
+          .selectorSteps()
+          .submitStep(
+              () -> purgeBatch(order, 0).thenCompose(_ -> finishScan(stored, DATABASE_ERROR)));
+    }
     return completedFuture(selectorText.getBytes(UTF_8))
         .thenApply(Selector::parseExact)
         .thenCompose(
@@ -87,6 +109,13 @@ final class OrderPurger {
                 Objects.equals(order.isCountPending(), true)
                     ? countMatches(stored, selector)
                     : startPurging(stored, selector));
+  }
+
+  /** A count or scan of another database says nothing about the documents of the accepting one. */
+  private boolean isOnAcceptingDatabase(Order order) {
+    return order.databaseInstance() == null
+        ? !DeletionRules.isHiddenName(records.database().name())
+        : order.databaseInstance().equals(records.computeDatabaseInstance());
   }
 
   /** Reads the order, and continues as {@link #runOrder}. */
@@ -122,6 +151,7 @@ final class OrderPurger {
     return composeOrFailOrder(
         stored,
         resources.counter().countOrder(records.database(), stored.order()),
+        COST_ERROR,
         matches ->
             matches.matchCount() > matchLimit
                 ? finishScan(stored, formatLimitError(matchLimit))
@@ -129,7 +159,7 @@ final class OrderPurger {
                     .selectorSteps()
                     .submitStep(
                         () ->
-                            records.replaceOrder(
+                            replaceRunningOrder(
                                 stored,
                                 matches.applyTo(stored.order(), records.deriveDigestKey(orderId))))
                     .thenCompose(counted -> startPurging(counted, selector)));
@@ -138,91 +168,135 @@ final class OrderPurger {
   /** Runs a selector order whose count is within its bound. No earlier step has an effect. */
   private CompletableFuture<Receipt> startPurging(
       OrderRecords.StoredOrder stored, Selector selector) {
-    Order order = stored.order();
     return resources
         .selectorSteps()
-        .submitStep(
-            () -> {
-              CompletableFuture<?> entry =
-                  order.needsSuppressionEntry()
-                      ? suppression.saveEntry(selector)
-                      : completedFuture(null);
-              return entry.thenCompose(_ -> purgeBatch(order, 0));
-            })
+        .submitStep(() -> purgeBatch(stored.order(), 0))
         .thenCompose(
             _ ->
-                order.since().equals("0")
-                    ? scanSeparately(stored, selector)
-                    : purgeLaterMatches(stored, selector));
+                purgeLaterMatches(
+                    stored,
+                    selector,
+                    resources.separateScans(),
+                    (next, endToken) -> completeScan(next, selector, endToken)));
   }
 
-  /** Purges the matches that were written after the count, which are usually none. */
+  /** Purges the matches after the stored position. After a count there are usually none. */
   private CompletableFuture<Receipt> purgeLaterMatches(
-      OrderRecords.StoredOrder stored, Selector selector) {
+      OrderRecords.StoredOrder stored,
+      Selector selector,
+      StepLimiter limiter,
+      ScanContinuation continuation) {
+    if (stored.order().since().equals("0")) {
+      return scanSeparately(stored, selector, limiter, continuation);
+    }
     return composeOrFailOrder(
         stored,
         resources
             .counter()
             .countMatches(
                 records.database(), selector, stored.order().since(), Matches.MAX_TARGET_COUNT),
+        COST_ERROR,
         matches ->
             matches.matchCount() > Matches.MAX_TARGET_COUNT
-                ? scanSeparately(stored, selector)
+                ? scanSeparately(stored, selector, limiter, continuation)
                 : purgeMatches(
                     stored,
                     matches.targets(),
                     matches.endToken(),
-                    next -> completeScan(next, selector, matches.endToken())));
+                    next -> continuation.continueOrder(next, matches.endToken())));
   }
 
   /** Purges more matches than a shared scan returns, one batch at a time. */
   private CompletableFuture<Receipt> scanSeparately(
-      OrderRecords.StoredOrder stored, Selector selector) {
-    return resources
-        .separateScans()
-        .submitStep(
-            () ->
-                finder
-                    .openScan(selector, stored.order().since())
-                    .thenCompose(scan -> continueScan(stored, scan, selector)));
+      OrderRecords.StoredOrder stored,
+      Selector selector,
+      StepLimiter limiter,
+      ScanContinuation continuation) {
+    return limiter.submitStep(
+        () ->
+            finder
+                .openScan(selector, stored.order().since())
+                .thenCompose(scan -> continueScan(stored, scan, selector, continuation)));
   }
 
   private CompletableFuture<Receipt> continueScan(
-      OrderRecords.StoredOrder stored, ChangeFeed scan, Selector selector) {
+      OrderRecords.StoredOrder stored,
+      ChangeFeed scan,
+      Selector selector,
+      ScanContinuation continuation) {
     return scan.isFinished()
-        ? completeScan(stored, selector, new String(scan.formatToken(), UTF_8))
+        ? continuation.continueOrder(stored, new String(scan.formatToken(), UTF_8))
         : composeOrFailOrder(
             stored,
             finder.readMatches(scan, selector),
+            COST_ERROR,
             targets ->
                 purgeMatches(
                     stored,
                     targets,
                     new String(scan.formatToken(), UTF_8),
-                    next -> continueScan(next, scan, selector)));
+                    next -> continueScan(next, scan, selector, continuation)));
   }
 
-  /** The orders wait for a shared raise of the fences outside the limit on their steps. */
+  /**
+   * Saves the suppression entry, raises the fences, and scans once more. That scan counts and
+   * bounds the writes that were saved below the fence, some without a test against the entry.
+   */
   private CompletableFuture<Receipt> completeScan(
       OrderRecords.StoredOrder stored, Selector selector, String endToken) {
     StepLimiter steps = resources.selectorSteps();
+    ScanContinuation finish = (last, _) -> steps.submitStep(() -> finishScan(last, null));
     if (!stored.order().needsSuppressionEntry()) {
-      return steps.submitStep(() -> finishScan(stored, null));
+      return finish.continueOrder(stored, endToken);
     }
     return steps
-        .submitStep(() -> suppression.renewEntry(selector))
+        .submitStep(
+            () ->
+                suppression
+                    .readBackupNumber()
+                    .thenCompose(
+                        number ->
+                            replaceRunningOrder(
+                                stored, stored.order().withBackupNumber(number, endToken))))
         .thenCompose(
-            _ ->
-                resources
-                    .fences()
-                    .raiseFences(records.queries(), records.database(), selector, endToken))
+            numbered ->
+                composeOrFailOrder(
+                    numbered,
+                    steps.submitStep(
+                        () ->
+                            suppression.saveEntry(
+                                selector, Objects.requireNonNull(numbered.order().backupNumber()))),
+                    ENTRY_ERROR,
+                    _ ->
+                        raiseFences(selector, endToken)
+                            .thenCompose(
+                                _ ->
+                                    purgeLaterMatches(
+                                        numbered, selector, resources.finalScans(), finish))));
+  }
+
+  /** The orders wait for a shared raise of the fences outside the limit on their steps. */
+  private CompletableFuture<?> raiseFences(Selector selector, String endToken) {
+    return resources
+        .fences()
+        .raiseFences(records.queries(), records.database(), selector, endToken)
         .thenCompose(
             position ->
-                steps.submitStep(
-                    () ->
-                        records
-                            .saveScanPosition(orderId, position)
-                            .thenCompose(_ -> finishScan(stored, null))));
+                resources
+                    .selectorSteps()
+                    .submitStep(() -> records.saveScanPosition(orderId, position)));
+  }
+
+  /**
+   * Stores a decision before its effect. The order is still running afterwards, so whatever {@code
+   * next} names was read before the state saved, and the effect may follow at any later time. The
+   * revision alone is no proof, because concurrent updates can both be saved as conflicts.
+   */
+  private CompletableFuture<OrderRecords.StoredOrder> replaceRunningOrder(
+      OrderRecords.StoredOrder stored, Order next) {
+    return records
+        .replaceOrder(stored, next)
+        .thenCompose(replaced -> records.requireRunning(orderId).thenApply(_ -> replaced));
   }
 
   static String formatLimitError(long matchLimit) {
@@ -231,13 +305,16 @@ final class OrderPurger {
         + " documents. Check it with `dry_run`, and raise `max_matches` if it is correct.";
   }
 
-  /** Passes the result of {@code scanStep} on, or ends the order if it failed with status 400. */
+  /**
+   * Passes the result of {@code step} on, or ends the order with {@code error} after status 400 or
+   * 413.
+   */
   private <T> CompletableFuture<Receipt> composeOrFailOrder(
       OrderRecords.StoredOrder stored,
-      CompletableFuture<T> scanStep,
+      CompletableFuture<T> step,
+      String error,
       Function<T, CompletableFuture<Receipt>> continuation) {
-    return scanStep
-        .handle(
+    return step.handle(
             (result, failure) -> {
               if (failure == null) {
                 return continuation.apply(result);
@@ -245,9 +322,8 @@ final class OrderPurger {
               // A retry cannot help. The reason of the failure may quote the selector, so it is not
               // stored.
               return DatabaseException.hasStatus(failure, 400)
-                  ? finishScan(
-                      stored,
-                      "The selector exceeds a cost limit on some document, so the scan is incomplete.")
+                      || DatabaseException.hasStatus(failure, 413)
+                  ? finishScan(stored, error)
                   : CompletableFuture.<Receipt>failedFuture(failure);
             })
         .thenCompose(Function.identity());
@@ -273,8 +349,7 @@ final class OrderPurger {
         .selectorSteps()
         .submitStep(
             () ->
-                records
-                    .replaceOrder(stored, next)
+                replaceRunningOrder(stored, next)
                     .thenCompose(replaced -> purgeBatch(next, 0).thenApply(_ -> replaced)))
         .thenCompose(continuation);
   }

@@ -12,6 +12,7 @@ import io.purgedb.index.search.IdRange;
 import io.purgedb.model.Content;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
 import io.purgedb.model.HiddenIds;
@@ -21,8 +22,10 @@ import io.purgedb.model.Revision;
 import io.purgedb.runtime.Futures;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -45,16 +48,28 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
   /** An order, and the revision that its next version must name. */
   record StoredOrder(Order order, Revision revision) {}
 
+  /** A document of an unfinished order: the {@link Order} itself, or else its marker. */
+  record OpenDocument(String orderId, boolean isOrder) {}
+
   private record Page(List<String> orderIds, List<Receipt> receipts) {}
 
   private static final String OPEN_PREFIX = "erasure/open/";
+  private static final String ORDER_SUFFIX = "/order";
 
   private static final int RECEIPT_PAGE_SIZE = 256;
   private static final Revision FIRST_REVISION = new Revision(1, 0, 1);
 
+  /** Release 0.3.0 stored a scan position as {@link #FIRST_REVISION} of the marker. */
+  private static final Revision EMPTY_MARKER_REVISION = new Revision(1, 0, 2);
+
   /** Returns the index of the shard that holds the order's ids or selector. */
   int getOrderShard(String orderId) {
     return database.computeKey(createOrderId(orderId)).getShardIndex(database.getShardCount());
+  }
+
+  /** Returns a value that differs for a restored database and for a retained registry. */
+  String computeDatabaseInstance() {
+    return queries.computeInstanceStartTime(database);
   }
 
   CompletableFuture<StoredOrder> createOrder(Order order) {
@@ -119,13 +134,32 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
         .thenApply(result -> new StoredOrder(next, result.revisions().getFirst()));
   }
 
-  /** Call it before the order drops its selector. The first saved position stays. */
-  CompletableFuture<?> saveScanPosition(String orderId, ScanPosition position) {
-    return createDocument(createMarkerId(orderId), position);
+  /** Fails with status 409 unless the order was running at some time during the call. */
+  CompletableFuture<Void> requireRunning(String orderId) {
+    return readReceipt(orderId)
+        .thenAccept(
+            receipt -> {
+              if (receipt.state() != Receipt.State.RUNNING) {
+                throw DatabaseException.createConflict();
+              }
+            });
   }
 
-  /** Returns no position unless the order has a suppression entry and is still open. */
-  CompletableFuture<List<ScanPosition>> readScanPositions(String orderId) {
+  /** Call it before the order drops its selector. Each coordinator's position is its own leaf. */
+  CompletableFuture<?> saveScanPosition(String orderId, ScanPosition position) {
+    Content content = createContent(position);
+    DocumentKey hash = DocumentKey.compute(database.hashKey(), content.body());
+    return documents.edit(
+        database,
+        new Edit.Replicate(
+            createMarkerId(orderId), List.of(new Revision(1, hash.high(), hash.low())), content));
+  }
+
+  /**
+   * Returns no position unless the order has a suppression entry and is still open. Only the lowest
+   * fence is known to precede the state saved.
+   */
+  CompletableFuture<Optional<ScanPosition>> readScanPosition(String orderId) {
     return documents
         .read(database, createMarkerId(orderId), false)
         .thenApply(
@@ -133,13 +167,17 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
                 marker.leaves().stream()
                     .filter(leaf -> !parseBody(leaf, Map.class).isEmpty())
                     .map(leaf -> parseBody(leaf, ScanPosition.class))
-                    .toList());
+                    .min(Comparator.comparingInt(ScanPosition::resolveFenceNumber)));
   }
 
   /** Purges the ids and the selector of a saved order, which stays open. */
   CompletableFuture<?> purgeOrder(String orderId) {
     // A restore may combine a purged marker with a receipt that was read before it became final.
-    return createDocument(createMarkerId(orderId), Map.of())
+    return documents
+        .edit(
+            database,
+            new Edit.Replicate(
+                createMarkerId(orderId), List.of(EMPTY_MARKER_REVISION), createContent(Map.of())))
         .exceptionally(
             failure -> {
               DatabaseException.requireStatus(failure, 403);
@@ -215,13 +253,22 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
    * documents.
    */
   CompletableFuture<List<String>> listOpenOrders(@Nullable String beforeId, int limit) {
+    return listOpenDocuments(beforeId, limit)
+        .thenApply(open -> open.stream().map(OpenDocument::orderId).distinct().toList());
+  }
+
+  /** As {@link #listOpenOrders}. An order precedes its marker. */
+  CompletableFuture<List<OpenDocument>> listOpenDocuments(@Nullable String beforeId, int limit) {
     return readRows(OPEN_PREFIX, beforeId, limit, false)
         .thenApply(
             rows ->
                 rows.stream()
                     .map(row -> HiddenIds.getName(row.id()))
-                    .map(name -> name.substring(OPEN_PREFIX.length(), name.lastIndexOf('/')))
-                    .distinct()
+                    .map(
+                        name ->
+                            new OpenDocument(
+                                name.substring(OPEN_PREFIX.length(), name.lastIndexOf('/')),
+                                name.endsWith(ORDER_SUFFIX)))
                     .toList());
   }
 
@@ -313,7 +360,7 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
   }
 
   private static byte[] createOrderId(String orderId) {
-    return HiddenIds.createId(OPEN_PREFIX + orderId + "/order");
+    return HiddenIds.createId(OPEN_PREFIX + orderId + ORDER_SUFFIX);
   }
 
   private static byte[] createMarkerId(String orderId) {

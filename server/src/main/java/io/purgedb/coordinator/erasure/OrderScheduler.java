@@ -152,7 +152,11 @@ final class OrderScheduler {
                   case RUNNING ->
                       CompletableFuture.<Receipt>failedFuture(DatabaseException.createConflict());
                   case SAVED -> records.purgeOrder(orderId).thenApply(_ -> receipt);
-                  case ERASED, FAILED -> records.closeOrder(orderId).thenApply(_ -> receipt);
+                  case ERASED, FAILED ->
+                      records
+                          .purgeOrder(orderId)
+                          .thenCompose(_ -> records.closeOrder(orderId))
+                          .thenApply(_ -> receipt);
                 })
         .whenCompleteAsync(
             (receipt, failure) -> {

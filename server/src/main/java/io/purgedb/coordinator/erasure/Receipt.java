@@ -67,12 +67,40 @@ public record Receipt(
      * no file holds a revision that was superseded before the order was saved.
      */
     ERASED,
-    /** Like {@link #ERASED} for the targets, but the selector may match further documents. */
+    /** The order ended early. Its targets are erased once {@code erasedAt} is set. */
     FAILED
   }
 
   static final Comparator<Receipt> PROGRESS_ORDER =
       Comparator.comparing(Receipt::state).thenComparingLong(Receipt::purgedCount);
+
+  /** An order with an error is stored as saved until its audit ends, but its matches may remain. */
+  State getReportedState() {
+    return error != null ? State.FAILED : state;
+  }
+
+  Receipt withReportedState() {
+    return new Receipt(
+        id,
+        reference,
+        user,
+        kind,
+        leavesOnly,
+        getReportedState(),
+        createdAt,
+        savedAt,
+        erasedAt,
+        targetCount,
+        matchedCount,
+        purgedCount,
+        unknownCount,
+        targetDigest,
+        selectorDigest,
+        shards,
+        owed,
+        unerasedDisks,
+        error);
+  }
 
   Receipt withCounts(long newTargetCount, long newMatchedCount, long newPurgedCount) {
     return new Receipt(

@@ -37,10 +37,13 @@ record TargetFinder(DatabaseInfo database, QueryService queries) {
                 Target.createForDocument(id, document), IdState.describeDocument(id, document)));
   }
 
-  /** Opens a scan. Unlike the id index, the change feed includes tombstones and conflicts. */
+  /**
+   * Opens a scan, or throws status 404 if the database was deleted or replaced. Unlike the id
+   * index, the change feed includes tombstones and conflicts.
+   */
   CompletableFuture<ChangeFeed> openScan(Selector selector, String since) {
     return queries.openChanges(
-        database,
+        queries.getMetadata().getCurrent().getCurrentState(database),
         new ChangeFeed.Options(
             since,
             Long.MAX_VALUE,

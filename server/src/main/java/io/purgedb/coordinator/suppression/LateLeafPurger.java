@@ -60,8 +60,19 @@ public final class LateLeafPurger {
    * @return the positions with such a match
    */
   public CompletableFuture<Set<ScanPosition>> purgeLeaves(Set<Integer> lostNodeIds) {
+    return HistoryGap.readGaps(records)
+        .thenCompose(gaps -> scanAllCopies(lostNodeIds, gaps.size()));
+  }
+
+  private CompletableFuture<Set<ScanPosition>> scanAllCopies(
+      Set<Integer> lostNodeIds, int gapCount) {
+    // A token from before a restore says nothing about the restored leaves.
     List<ChangeToken> tokens =
-        positions.stream().map(ScanPosition::since).distinct().map(this::parseToken).toList();
+        positions.stream()
+            .map(position -> Objects.equals(position.gapCount(), gapCount) ? position.since() : "0")
+            .distinct()
+            .map(this::parseToken)
+            .toList();
     CompletableFuture<?>[] scans =
         new CompletableFuture<?>[tokens.isEmpty() ? 0 : database.placement().getFirst().size()];
     Arrays.setAll(scans, copyIndex -> scanCopies(copyIndex, tokens, lostNodeIds));

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 public record ScanPosition(
     String entryId, String since, @Nullable Integer fenceNumber, @Nullable Integer gapCount) {
   /** Without a number, the position was stored when every leaf had the number 0. */
-  int resolveFenceNumber() {
+  public int resolveFenceNumber() {
     return Objects.requireNonNullElse(fenceNumber, 1);
   }
 }

@@ -36,6 +36,9 @@ public final class SuppressionEntries {
 
   private static final int MAX_TERM_COUNT = 100_000;
 
+  /** Leaves room for the conflicts of concurrent orders. 100,000 values take less than half. */
+  private static final int MAX_ENTRY_BYTES = EditRules.MAX_TOTAL_CONTENT_BYTES / 2;
+
   /** The other half is for the orders that are accepted and have yet to save their entries. */
   private static final int MAX_SET_SIZE = EditRules.MAX_LEAF_COUNT / 2;
 
@@ -54,23 +57,24 @@ public final class SuppressionEntries {
     return hashSelector(selector).thenCompose(hashed -> planIndexUpdate(hashed, MAX_SET_SIZE));
   }
 
+  /** Returns a number at or above that of every backup that began before the call. */
+  public CompletableFuture<Integer> readBackupNumber() {
+    return BackupNumbers.readNumber(records);
+  }
+
   /**
-   * Saves the entry of {@code selector}. Call it before the order's scan, so that the scan finds
-   * every external revision that was saved without a test against the entry.
+   * Saves the entry of {@code selector}, or extends it.
+   *
+   * @param backupNumber a result of {@link #readBackupNumber} from after the order's scan and
+   *     before the order was saved
    */
-  public CompletableFuture<?> saveEntry(Selector selector) {
+  public CompletableFuture<?> saveEntry(Selector selector, int backupNumber) {
     return hashSelector(selector)
         .thenCompose(
             hashed ->
-                CompletableFuture.allOf(
-                    writeEntry(hashed),
-                    planIndexUpdate(hashed, EditRules.MAX_LEAF_COUNT)
-                        .thenCompose(update -> applyIndexUpdate(hashed.entryId(), update))));
-  }
-
-  /** Extends the entry to the backups that began during the order. Call it after the scan. */
-  public CompletableFuture<?> renewEntry(Selector selector) {
-    return hashSelector(selector).thenCompose(this::writeEntry);
+                planIndexUpdate(hashed, EditRules.MAX_LEAF_COUNT)
+                    .thenCompose(update -> applyIndexUpdate(hashed.entryId(), update))
+                    .thenCompose(_ -> writeEntry(hashed, backupNumber)));
   }
 
   /** Returns the id of the entry of {@code selector}. */
@@ -103,6 +107,10 @@ public final class SuppressionEntries {
             throw JsonHasher.createInexpressibleError("more than " + MAX_TERM_COUNT + " values");
           }
 
+          if (json.toString().length() > MAX_ENTRY_BYTES) {
+            throw JsonHasher.createInexpressibleError(
+                "values whose hashes exceed " + MAX_ENTRY_BYTES + " bytes");
+          }
           return new HashedSelector(hashEntry(hashKey, json), json, condition, terms);
         });
   }
@@ -173,14 +181,11 @@ public final class SuppressionEntries {
                 term -> records.addElement(SuppressionRecords.getSetName(term), entryId)));
   }
 
-  private CompletableFuture<?> writeEntry(HashedSelector hashed) {
-    CompletableFuture<Integer> numberRead = BackupNumbers.readNumber(records);
+  private CompletableFuture<?> writeEntry(HashedSelector hashed, int backupNumber) {
     return records
         .readEntryDocument(hashed.entryId())
         .thenCompose(
-            stored ->
-                numberRead.thenCompose(
-                    number -> records.offloadTask(() -> createEntryEdit(hashed, stored, number))))
+            stored -> records.offloadTask(() -> createEntryEdit(hashed, stored, backupNumber)))
         .thenCompose(
             edit ->
                 edit.isEmpty()

@@ -26,6 +26,7 @@ const TASK_DESCRIPTIONS = {
   await_consumer: 'wait for',
   erase_purge_records: 'overwrite the purge records',
   finish_restore: 'finish a restore',
+  await_orders: 'wait for running orders',
 };
 
 let maxRowCount = PAGE_ROW_COUNT;

@@ -307,6 +307,10 @@ class ErasureOrderTest {
     String selector = "{\"notes\":{\"$regex\":\"" + SELECTOR_MARKER + "b{900}c{900}\"}}";
     submitOrder(createBackgroundScope(selector, 1));
     assertThat(waitForState(State.FAILED).error()).contains("cost limit");
+    for (int pollCount = 0; readReceipt().erasedAt() == null && pollCount < 6000; pollCount++) {
+      fixture.scheduler.runFor(Duration.ofMillis(20));
+    }
+    assertThat(readReceipt().erasedAt()).isNotNull();
     assertThat(fixture.findNodesWithMarker(SELECTOR_MARKER)).isEmpty();
   }
 

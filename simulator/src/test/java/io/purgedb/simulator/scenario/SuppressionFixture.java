@@ -3,7 +3,10 @@ package io.purgedb.simulator.scenario;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.coordinator.attachment.AttachmentService;
+import io.purgedb.coordinator.backup.BackupService;
 import io.purgedb.coordinator.document.DocumentCoordinator;
 import io.purgedb.coordinator.erasure.ErasureService;
 import io.purgedb.coordinator.erasure.Receipt;
@@ -16,6 +19,7 @@ import io.purgedb.model.Edit;
 import io.purgedb.model.Revision;
 import io.purgedb.node.Worker;
 import io.purgedb.selector.Selector;
+import io.purgedb.shard.StateScan;
 import io.purgedb.simulator.check.ErasedContentDoesNotReturn;
 import io.purgedb.simulator.cluster.SimulatedCluster;
 import io.purgedb.simulator.cluster.SimulatedNode;
@@ -39,6 +43,9 @@ final class SuppressionFixture {
    * time.
    */
   int submissionCount;
+
+  /** The node that gets no requests, or null. */
+  SimulatedNode excludedNode;
 
   private final ErasedContentDoesNotReturn checker = new ErasedContentDoesNotReturn();
   private final IdentityHashMap<QueryService, ErasureService> erasureServices =
@@ -137,7 +144,7 @@ final class SuppressionFixture {
       cluster.scheduler.runFor(Duration.ofMillis(100));
       Receipt receipt =
           callAnyNode(node -> getErasures(node).readReceipt(cluster.getDatabase(), orderId));
-      if (receipt.state() == Receipt.State.ERASED) {
+      if (receipt.state() == Receipt.State.ERASED && ordersById.containsKey(orderId)) {
         checker.recordErased(ordersById.get(orderId));
       }
       if (receipt.state().compareTo(minState) >= 0) {
@@ -151,7 +158,9 @@ final class SuppressionFixture {
   <T> T callAnyNode(Function<SimulatedNode, CompletableFuture<T>> request) {
     for (int attemptCount = 0; attemptCount < 3000; attemptCount++) {
       SimulatedNode node = cluster.nodes.get(random.nextInt(cluster.nodes.size()));
-      if (node.getQueries() != null && cluster.metadata.getCurrent().nodes().containsKey(node.id)) {
+      if (node != excludedNode
+          && node.getQueries() != null
+          && cluster.metadata.getCurrent().nodes().containsKey(node.id)) {
         CompletableFuture<T> result = node.call(() -> request.apply(node));
         cluster.scheduler.runUntil(result::isDone);
         if (!result.isCompletedExceptionally()) {
@@ -167,6 +176,52 @@ final class SuppressionFixture {
       cluster.scheduler.runFor(Duration.ofMillis(100));
     }
     throw new AssertionError("no node answers");
+  }
+
+  List<Document> scanStates(StateScan.Scope scope) {
+    List<Document> states = new ArrayList<>();
+    StateScan.Cursor cursor = StateScan.Cursor.START;
+    while (!cursor.isFinished()) {
+      StateScan.Request request = new StateScan.Request(scope, cursor);
+      StateScan.Page page =
+          callAnyNode(node -> node.getQueries().readStates(cluster.getDatabase(), 0, request));
+      states.addAll(page.documents());
+      cursor = page.cursor();
+    }
+    return states;
+  }
+
+  void replaceDatabase(int backupNumber, List<Document> backup) {
+    replaceDatabase(backupNumber, backup, StateScan.Scope.REGISTRY);
+  }
+
+  /** Restores {@code backup} with the states of the replaced database that are in {@code scope}. */
+  void replaceDatabase(int backupNumber, List<Document> backup, StateScan.Scope scope) {
+    DatabaseInfo survivor = cluster.getDatabase();
+    MetadataCommand begin =
+        new MetadataCommand.BeginRestore(
+            survivor.name(), 1, survivor.hashKey(), survivor.revsLimit(), Map.of(), true);
+    DatabaseInfo staging =
+        cluster.metadata.submit(begin).join().databases().get("_restore/" + survivor.name());
+    cluster.scheduler.runFor(Duration.ofSeconds(1));
+    List<Document> registry = scanStates(scope);
+    callBackups(backups -> backups.storeDocuments(staging, registry));
+    callBackups(backups -> backups.restoreDocuments(staging, backupNumber, backup));
+    callBackups(backups -> backups.freezeSurvivor(staging));
+    callBackups(backups -> backups.recordHistoryGap(staging, backupNumber));
+    callBackups(backups -> backups.finishRestore(staging));
+    cluster.scheduler.runFor(Duration.ofSeconds(1));
+  }
+
+  <T> T callBackups(Function<BackupService, CompletableFuture<T>> request) {
+    return callAnyNode(node -> request.apply(createBackups(node)));
+  }
+
+  private BackupService createBackups(SimulatedNode node) {
+    return new BackupService(
+        node.getWorkers().stream().map(Worker::getReplication).toList(),
+        createCoordinator(node),
+        cluster.metadata);
   }
 
   ErasureService getErasures(SimulatedNode node) {

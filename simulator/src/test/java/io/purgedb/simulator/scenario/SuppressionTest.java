@@ -5,9 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.purgedb.cluster.DatabaseInfo;
-import io.purgedb.cluster.MetadataCommand;
-import io.purgedb.coordinator.backup.BackupService;
 import io.purgedb.coordinator.erasure.Receipt;
 import io.purgedb.model.Attachment;
 import io.purgedb.model.Content;
@@ -16,19 +13,13 @@ import io.purgedb.model.Edit;
 import io.purgedb.model.HiddenIds;
 import io.purgedb.model.RegistryRecords;
 import io.purgedb.model.Revision;
-import io.purgedb.node.Worker;
 import io.purgedb.shard.LateLeafScan;
 import io.purgedb.shard.StateScan;
 import io.purgedb.simulator.cluster.ClusterConfig;
 import io.purgedb.simulator.cluster.SimulatedCluster;
-import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.testing.Scheduler;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 
 /** Content that was superseded before a selector order does not return. */
 class SuppressionTest {
@@ -128,12 +119,13 @@ class SuppressionTest {
     startCluster(seed);
     Revision old = fixture.pushRevision(ID, MATCHING);
     fixture.pushRevision("retained", createContent("{\"qzfield\":\"other\"}"));
-    int backupNumber = callBackups(backups -> backups.allocateBackupNumber(cluster.getDatabase()));
-    List<Document> backup = scanStates(StateScan.Scope.ALL);
+    int backupNumber =
+        fixture.callBackups(backups -> backups.allocateBackupNumber(cluster.getDatabase()));
+    List<Document> backup = fixture.scanStates(StateScan.Scope.ALL);
     fixture.pushRevision(ID, Content.TOMBSTONE, old);
     fixture.saveOrder(SELECTOR);
 
-    replaceDatabase(backupNumber, backup);
+    fixture.replaceDatabase(backupNumber, backup);
 
     assertThat(fixture.readDocument(ID).leaves()).isEmpty();
     assertThat(fixture.readDocument("retained").leaves()).hasSize(1);
@@ -145,15 +137,16 @@ class SuppressionTest {
     startCluster(seed);
     fixture.saveOrder(SELECTOR);
     Revision revision = fixture.pushRevision(ID, MATCHING);
-    int backupNumber = callBackups(backups -> backups.allocateBackupNumber(cluster.getDatabase()));
-    List<Document> backup = scanStates(StateScan.Scope.ALL);
+    int backupNumber =
+        fixture.callBackups(backups -> backups.allocateBackupNumber(cluster.getDatabase()));
+    List<Document> backup = fixture.scanStates(StateScan.Scope.ALL);
 
-    replaceDatabase(backupNumber, backup);
+    fixture.replaceDatabase(backupNumber, backup);
     assertThat(fixture.readDocument(ID).leaves()).hasSize(1);
 
     fixture.pushRevision(ID, CORRECTED, revision);
     fixture.saveOrder(SELECTOR);
-    replaceDatabase(backupNumber, backup);
+    fixture.replaceDatabase(backupNumber, backup);
     assertThat(fixture.readDocument(ID).leaves()).isEmpty();
   }
 
@@ -161,12 +154,13 @@ class SuppressionTest {
   void documentWhoseTombstoneARestoreDiscardedStaysErased(long seed) {
     startCluster(seed);
     fixture.saveOrder("{\"qzfield\":\"earlier\"}");
-    int backupNumber = callBackups(backups -> backups.allocateBackupNumber(cluster.getDatabase()));
-    List<Document> backup = scanStates(StateScan.Scope.ALL);
+    int backupNumber =
+        fixture.callBackups(backups -> backups.allocateBackupNumber(cluster.getDatabase()));
+    List<Document> backup = fixture.scanStates(StateScan.Scope.ALL);
     Revision old = fixture.pushRevision(ID, MATCHING);
     fixture.pushRevision(ID, Content.TOMBSTONE, old);
     fixture.saveOrder(SELECTOR);
-    replaceDatabase(backupNumber, backup);
+    fixture.replaceDatabase(backupNumber, backup);
     fixture.saveOrder("{\"qzfield\":\"later\"}");
 
     fixture.pushRevision(ID, MATCHING, old);
@@ -184,8 +178,9 @@ class SuppressionTest {
     cluster.network.setFilter(
         (_, _, message) -> Scenario.getMethodId(message) != LateLeafScan.METHOD.method().id());
     String orderId = fixture.saveOrder(SELECTOR);
-    int backupNumber = callBackups(backups -> backups.allocateBackupNumber(cluster.getDatabase()));
-    replaceDatabase(backupNumber, scanStates(StateScan.Scope.ALL));
+    int backupNumber =
+        fixture.callBackups(backups -> backups.allocateBackupNumber(cluster.getDatabase()));
+    fixture.replaceDatabase(backupNumber, fixture.scanStates(StateScan.Scope.ALL));
     Revision later = fixture.pushRevision(ID, MATCHING);
 
     cluster.network.setFilter((_, _, _) -> true);
@@ -211,7 +206,7 @@ class SuppressionTest {
             null,
             createContent(receipt));
     fixture.callAnyNode(node -> node.getDocuments().edit(cluster.getDatabase(), creation));
-    replaceDatabase(0, List.of());
+    fixture.replaceDatabase(0, List.of());
 
     fixture.callAnyNode(
         node -> fixture.getErasures(node).resumeOrder(cluster.getDatabase(), orderId));
@@ -252,47 +247,5 @@ class SuppressionTest {
     Revision old = fixture.pushRevision(ID, MATCHING);
     fixture.pushRevision(ID, seed % 2 == 0 ? Content.TOMBSTONE : CORRECTED, old);
     return old;
-  }
-
-  private List<Document> scanStates(StateScan.Scope scope) {
-    List<Document> states = new ArrayList<>();
-    StateScan.Cursor cursor = StateScan.Cursor.START;
-    while (!cursor.isFinished()) {
-      StateScan.Request request = new StateScan.Request(scope, cursor);
-      StateScan.Page page =
-          fixture.callAnyNode(
-              node -> node.getQueries().readStates(cluster.getDatabase(), 0, request));
-      states.addAll(page.documents());
-      cursor = page.cursor();
-    }
-    return states;
-  }
-
-  private void replaceDatabase(int backupNumber, List<Document> backup) {
-    DatabaseInfo survivor = cluster.getDatabase();
-    MetadataCommand begin =
-        new MetadataCommand.BeginRestore(
-            survivor.name(), 1, survivor.hashKey(), survivor.revsLimit(), Map.of(), true);
-    DatabaseInfo staging =
-        cluster.metadata.submit(begin).join().databases().get("_restore/" + survivor.name());
-    cluster.scheduler.runFor(Duration.ofSeconds(1));
-    List<Document> registry = scanStates(StateScan.Scope.REGISTRY);
-    callBackups(backups -> backups.storeDocuments(staging, registry));
-    callBackups(backups -> backups.restoreDocuments(staging, backupNumber, backup));
-    callBackups(backups -> backups.freezeSurvivor(staging));
-    callBackups(backups -> backups.recordHistoryGap(staging, backupNumber));
-    callBackups(backups -> backups.finishRestore(staging));
-    cluster.scheduler.runFor(Duration.ofSeconds(1));
-  }
-
-  private <T> T callBackups(Function<BackupService, CompletableFuture<T>> request) {
-    return fixture.callAnyNode(node -> request.apply(createBackups(node)));
-  }
-
-  private BackupService createBackups(SimulatedNode node) {
-    return new BackupService(
-        node.getWorkers().stream().map(Worker::getReplication).toList(),
-        fixture.createCoordinator(node),
-        cluster.metadata);
   }
 }

@@ -1,0 +1,37 @@
+# A selector order finished on another database
+
+## Found by
+
+An independent test of combined features on real processes, run by a model.
+
+## Symptom
+
+A database was deleted while a selector order ran, and then restored. The receipt said `erased` with 20,000 live matches. An order with 5,000 matches
+and `max_matches` 1,000 made the restore purge all 5,000.
+
+## Cause
+
+A deletion copies unfinished orders to the retained registry, which has no documents. `OrphanSearch` resumed the order there. It counted 0 matches,
+stored its suppression entry and became `erased`.
+
+## Fix
+
+The order stores the instance of the database that accepted it, which covers the database id and the cluster id. On any other instance it purges the
+targets that it had already stored, and fails without an entry. An order that release 0.3.0 stored has no instance, and fails in a hidden database.
+Orders by ids continue, because their covers do not depend on a scan.
+
+The search for late leaves had the same mistake: it accepted the change token of a lost cluster. It now starts at 0 after any restore.
+
+## Rejected options
+
+- Not resuming orders in a retained registry: a later creation of the name would run the order on unrelated documents, and the selector would stay on
+  disk.
+- Scanning the new database from the start: its count says nothing about the backups of the former one, which the entry applies to.
+
+## Cost
+
+One more member of the stored order. A selector order that is running at the end of a restore must be submitted again.
+
+## Test
+
+`OrderEvidenceTest.orderThatResumesOnAnotherDatabaseFailsWithoutAnEntry`

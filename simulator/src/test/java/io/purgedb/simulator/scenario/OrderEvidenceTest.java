@@ -1,0 +1,378 @@
+package io.purgedb.simulator.scenario;
+
+import static io.purgedb.simulator.scenario.SuppressionFixture.createContent;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.purgedb.cluster.MetadataCommand;
+import io.purgedb.cluster.NodeInfo;
+import io.purgedb.coordinator.erasure.ErasureService;
+import io.purgedb.coordinator.erasure.Obligation;
+import io.purgedb.coordinator.erasure.Receipt;
+import io.purgedb.coordinator.erasure.ReceiptFilter;
+import io.purgedb.model.Content;
+import io.purgedb.model.Document;
+import io.purgedb.model.Edit;
+import io.purgedb.runtime.Futures;
+import io.purgedb.selector.Selector;
+import io.purgedb.shard.ChangesEvaluator;
+import io.purgedb.shard.StateScan;
+import io.purgedb.simulator.cluster.ClusterConfig;
+import io.purgedb.simulator.cluster.SimulatedCluster;
+import io.purgedb.simulator.cluster.SimulatedNode;
+import io.purgedb.testing.Scheduler;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** An order acts and reports only on what its scans, searches and audits have covered. */
+class OrderEvidenceTest {
+  private static final String SELECTOR = "{\"qzfield\":\"qzvalue\"}";
+  private static final Content MATCHING = createContent(SELECTOR);
+  private static final int PROPOSE_METHOD_ID = 1;
+  private static final int AUDIT_METHOD_ID = 104;
+  private static final int COUNT_METHOD_ID = 111;
+
+  private SuppressionFixture fixture;
+  private SimulatedCluster cluster;
+
+  /** The nodes with a copy, by copy index. */
+  private List<SimulatedNode> holders;
+
+  @SeededTest
+  void orderThatResumesOnAnotherDatabaseFailsWithoutAnEntry(long seed) {
+    startCluster(seed, 3, 1);
+    List<String> ids = saveMatches("visit", 2);
+    int backupNumber = allocateBackupNumber();
+    List<Document> backup = fixture.scanStates(StateScan.Scope.ALL);
+    String orderId = submitOrder(holders.getFirst(), createScope(1, Duration.ZERO));
+    restartNode(holders.getFirst());
+
+    fixture.replaceDatabase(0, List.of(), StateScan.Scope.REGISTRY_AND_HIDDEN);
+    Receipt receipt = fixture.waitForState(orderId, Receipt.State.ERASED);
+    fixture.replaceDatabase(backupNumber, backup);
+
+    assertThat(countPurged(ids)).isZero();
+    assertThat(receipt.state()).isEqualTo(Receipt.State.FAILED);
+    assertThat(receipt.error()).contains("deleted or restored");
+  }
+
+  @SeededTest
+  void pausedCoordinatorDoesNotExtendTheEntryOfASavedOrder(long seed) {
+    startCluster(seed, 3, 1);
+    SimulatedNode coordinator = holders.getLast();
+    String orderId = submitOrder(coordinator, createScope(1, Duration.ofSeconds(5)));
+    coordinator.getProcess().pause();
+    fixture.excludedNode = coordinator;
+    fixture.waitForState(orderId, Receipt.State.SAVED);
+    List<String> laterIds = saveMatches("later", 1);
+    int backupNumber = allocateBackupNumber();
+    List<Document> backup = fixture.scanStates(StateScan.Scope.ALL);
+
+    coordinator.getProcess().resume();
+    runForSeconds(20);
+    fixture.replaceDatabase(backupNumber, backup);
+
+    assertThat(countPurged(laterIds)).isZero();
+  }
+
+  @SeededTest
+  void writesThatAreSavedBeforeTheFenceAreCountedAndBounded(long seed) {
+    startCluster(seed, 3, 1);
+    int maxMatchCount = seed % 2 == 0 ? 1 : 10;
+    // The counter is then ahead of the clock, so the order waits one second for its fence.
+    IntStream.range(0, 3).forEach(_ -> allocateBackupNumber());
+    String orderId =
+        submitOrder(holders.getFirst(), createScope(maxMatchCount, Duration.ofSeconds(5)));
+    cluster.scheduler.runFor(Duration.ofMillis(400));
+
+    List<String> ids = saveMatches("visit", 3);
+    runForSeconds(20);
+
+    Receipt receipt = readReceipt(orderId);
+    assertThat(countPurged(ids))
+        .isEqualTo(receipt.purgedCount())
+        .isEqualTo(maxMatchCount == 1 ? 0 : 3);
+    assertThat(receipt.state())
+        .isEqualTo(maxMatchCount == 1 ? Receipt.State.FAILED : Receipt.State.ERASED);
+  }
+
+  @SeededTest
+  void orderAboveItsBoundIsFailedWhileItsAuditWaits(long seed) {
+    startCluster(seed, 3, 1);
+    saveMatches("visit", 2);
+    holders.getLast().crashProcess();
+
+    String orderId = submitOrder(holders.getFirst(), createScope(1, Duration.ZERO));
+    runForSeconds(20);
+
+    Receipt receipt = readReceipt(orderId);
+    assertThat(receipt.state()).isEqualTo(Receipt.State.FAILED);
+    assertThat(receipt.erasedAt()).isNull();
+    assertThat(receipt.owed()).isNotEmpty();
+    assertThat(listOrderIds(Receipt.State.FAILED)).containsExactly(orderId);
+    assertThat(listOrderIds(Receipt.State.SAVED)).isEmpty();
+  }
+
+  @Test
+  void restoreDuringAnOrderPurgesOnlyWhatTheReceiptCounts() {
+    startCluster(1, 3, 1);
+    List<String> ids = saveMatches("visit", 1100);
+    int backupNumber = allocateBackupNumber();
+    List<Document> backup = fixture.scanStates(StateScan.Scope.ALL);
+    SimulatedNode coordinator = holders.getFirst();
+    String orderId = submitOrder(coordinator, createScope(ids.size(), Duration.ZERO));
+    while (callNode(coordinator, service -> service.readReceipt(cluster.getDatabase(), orderId))
+            .purgedCount()
+        == 0) {
+      cluster.scheduler.runFor(Duration.ofMillis(1));
+    }
+    restartNode(coordinator);
+
+    fixture.replaceDatabase(backupNumber, backup, StateScan.Scope.REGISTRY_AND_HIDDEN);
+    readReceipt(orderId);
+    runForSeconds(40);
+
+    assertThat(readReceipt(orderId).erasedAt()).isNotNull();
+    assertThat(readReceipt(orderId).purgedCount()).isEqualTo(countPurged(ids));
+  }
+
+  @SeededTest
+  void orderSearchesTheTargetOfAMove(long seed) {
+    startCluster(seed, 3, 1);
+    SimulatedNode proposer = holders.getFirst();
+    SimulatedNode source = holders.getLast();
+    SimulatedNode target = cluster.nodes.getLast();
+    startMove(List.of(source.id), target);
+    cluster.network.setFilter(
+        (sourceId, targetId, message) ->
+            sourceId != source.id
+                && (targetId == source.id || Scenario.getMethodId(message) != PROPOSE_METHOD_ID));
+    proposer.call(
+        () ->
+            proposer
+                .getDocuments()
+                .edit(
+                    cluster.getDatabase(),
+                    new Edit.Update("late".getBytes(UTF_8), null, MATCHING)));
+    cluster.scheduler.runFor(Duration.ofMillis(100));
+    restartNode(proposer);
+    Set<Integer> isolatedIds = Set.of(source.id, target.id);
+    cluster.network.setFilter(
+        (sourceId, targetId, _) ->
+            isolatedIds.contains(sourceId) == isolatedIds.contains(targetId));
+    runForSeconds(5);
+    assertThat(target.disk.containsText(SELECTOR)).isTrue();
+    source.crashProcess();
+    cluster
+        .metadata
+        .submit(new MetadataCommand.ChangeNodes(List.of(), List.of(source.id), true))
+        .join();
+    fixture.excludedNode = target;
+
+    String orderId = fixture.saveOrder(SELECTOR);
+    runForSeconds(5);
+    cluster.network.setFilter((_, _, _) -> true);
+    target.metadata.setConnected(true);
+    fixture.waitUntilErased(orderId);
+
+    assertThat(fixture.readDocument("late").leaves()).isEmpty();
+    assertThat(target.disk.containsText(SELECTOR)).isFalse();
+  }
+
+  @SeededTest
+  void auditUnderStaleMetadataDoesNotCoverTheTargetOfACancelledMove(long seed) {
+    startCluster(seed, 3, 4);
+    List<String> ids = saveMatches("visit", 20);
+    SimulatedNode coordinator = holders.getFirst();
+    SimulatedNode target = cluster.nodes.getLast();
+    coordinator.metadata.setConnected(false);
+    startMove(List.of(), target);
+    assertThat(target.disk.containsText(SELECTOR)).isTrue();
+    target.crashProcess();
+    cluster
+        .metadata
+        .submit(new MetadataCommand.ChangeNodes(List.of(), List.of(target.id), false))
+        .join();
+    String orderId = submitOrder(coordinator, new ErasureService.IdScope(ids));
+    runForSeconds(20);
+
+    cluster.network.holdMessagesUnless(
+        (_, _, message) -> Scenario.getMethodId(message) != AUDIT_METHOD_ID);
+    cluster.scheduler.runUntil(cluster.network::hasHeldMessages);
+    coordinator.metadata.setConnected(true);
+    cluster.network.releaseHeldMessages();
+    runForSeconds(20);
+
+    assertThat(readReceipt(orderId).state()).isEqualTo(Receipt.State.SAVED);
+    assertThat(readReceipt(orderId).owed()).map(Obligation::node).containsExactly(target.id);
+  }
+
+  @SeededTest
+  void orderWaitsForARunningOrderThatHoldsItsId(long seed) {
+    startCluster(seed, 4, 1);
+    SimulatedNode blocked =
+        cluster.nodes.stream().filter(node -> !holders.contains(node)).findFirst().orElseThrow();
+    Set<Integer> scanMethodIds = Set.of(COUNT_METHOD_ID, ChangesEvaluator.METHOD.method().id());
+    cluster.network.setFilter(
+        (sourceId, _, message) ->
+            sourceId != blocked.id || !scanMethodIds.contains(Scenario.getMethodId(message)));
+    submitOrder(blocked, createScope(1, Duration.ZERO));
+
+    String orderId =
+        submitOrder(holders.getFirst(), new ErasureService.IdScope(List.of("qzvalue")));
+    runForSeconds(15);
+
+    assertThat(holders).anyMatch(node -> node.disk.containsText("qzvalue"));
+    assertThat(readReceipt(orderId).state()).isEqualTo(Receipt.State.SAVED);
+    assertThat(readReceipt(orderId).owed())
+        .map(each -> each.task().name())
+        .containsExactly("AWAIT_ORDERS");
+    cluster.network.setFilter((_, _, _) -> true);
+    fixture.waitUntilErased(orderId);
+    assertThat(holders).noneMatch(node -> node.disk.containsText("qzvalue"));
+  }
+
+  @Test
+  void acceptedOrdersWhoseEntriesExceedTheFieldSetFail() {
+    startCluster(1, 3, 1);
+    List<ErasureService.Scope> scopes =
+        IntStream.range(0, 6)
+            .mapToObj(
+                order ->
+                    IntStream.range(0, 200)
+                        .mapToObj(field -> "\"f%d_%d\":1".formatted(order, field))
+                        .collect(Collectors.joining(",", "{", "}")))
+            .<ErasureService.Scope>map(
+                json -> new ErasureService.SelectorScope(parseSelector(json)))
+            .toList();
+
+    List<Receipt> receipts =
+        callNode(
+            holders.getFirst(),
+            service ->
+                Futures.collectAll(
+                    scopes.stream()
+                        .map(
+                            scope ->
+                                service.submitOrder(
+                                    cluster.getDatabase(), scope, "case 18", "admin"))
+                        .toList()));
+    runForSeconds(90);
+
+    assertThat(receipts)
+        .map(receipt -> readReceipt(receipt.id()))
+        .allMatch(receipt -> receipt.erasedAt() != null)
+        .anySatisfy(receipt -> assertThat(receipt.error()).contains("suppression entry"));
+  }
+
+  @Test
+  void selectorWhoseEntryExceedsADocumentIsRefused() {
+    startCluster(1, 3, 1);
+    Selector selector =
+        parseSelector(
+            "{\"qzfield\":{\"$nin\":" + IntStream.range(0, 700_000).boxed().toList() + "}}");
+
+    assertThatThrownBy(
+            () -> submitOrder(holders.getFirst(), new ErasureService.SelectorScope(selector)))
+        .hasMessageContaining("leaves_only");
+  }
+
+  private void startCluster(long seed, int nodeCount, int shardCount) {
+    Scheduler scheduler = new Scheduler(seed);
+    ClusterConfig base = ClusterConfig.createSingleShard(scheduler.createRandom());
+    cluster =
+        new SimulatedCluster(
+            scheduler,
+            new ClusterConfig(
+                nodeCount, 1, 1, shardCount, base.revsLimit(), base.routing(), base.worker()),
+            null);
+    scheduler.runUntil(() -> cluster.findDivergence() == null);
+    fixture = new SuppressionFixture(cluster);
+    holders =
+        cluster.getDatabase().placement().getFirst().stream().map(cluster.nodes::get).toList();
+  }
+
+  /** Adds {@code target}, which pre-copies, and cannot report that for a cut-over. */
+  private void startMove(List<Integer> removedNodeIds, SimulatedNode target) {
+    cluster.network.holdMessagesUnless((_, targetId, _) -> targetId != target.id);
+    cluster
+        .metadata
+        .submit(
+            new MetadataCommand.ChangeNodes(
+                List.of(new NodeInfo(target.id, "", "target", 1, false)), removedNodeIds, false))
+        .join();
+    cluster.scheduler.runUntil(() -> target.metadata.getCurrent().nodes().containsKey(target.id));
+    target.metadata.setConnected(false);
+    cluster.network.releaseHeldMessages();
+    runForSeconds(5);
+    assertThat(cluster.getDatabase().generations()).containsOnly(0);
+  }
+
+  private List<String> saveMatches(String idPrefix, int count) {
+    List<String> ids = IntStream.range(0, count).mapToObj(index -> idPrefix + index).toList();
+    ids.forEach(id -> assertThat(fixture.pushRevision(id, MATCHING)).isNotNull());
+    return ids;
+  }
+
+  private long countPurged(List<String> ids) {
+    return ids.stream().filter(id -> fixture.readDocument(id).leaves().isEmpty()).count();
+  }
+
+  private int allocateBackupNumber() {
+    return fixture.callBackups(backups -> backups.allocateBackupNumber(cluster.getDatabase()));
+  }
+
+  private static Selector parseSelector(String json) {
+    return Selector.parseExact(json.getBytes(UTF_8));
+  }
+
+  private static ErasureService.Scope createScope(long maxMatchCount, Duration countTimeout) {
+    return new ErasureService.SelectorScope(
+        parseSelector(SELECTOR), maxMatchCount, false, countTimeout);
+  }
+
+  private String submitOrder(SimulatedNode node, ErasureService.Scope scope) {
+    return callNode(
+            node, service -> service.submitOrder(cluster.getDatabase(), scope, "case 18", "admin"))
+        .id();
+  }
+
+  private <T> T callNode(
+      SimulatedNode node, Function<ErasureService, CompletableFuture<T>> request) {
+    CompletableFuture<T> result = node.call(() -> request.apply(fixture.getErasures(node)));
+    cluster.scheduler.runUntil(result::isDone);
+    return result.join();
+  }
+
+  private Receipt readReceipt(String orderId) {
+    return fixture.callAnyNode(
+        node -> fixture.getErasures(node).readReceipt(cluster.getDatabase(), orderId));
+  }
+
+  private List<String> listOrderIds(Receipt.State state) {
+    ReceiptFilter filter = new ReceiptFilter(null, Set.of(state));
+    return fixture
+        .callAnyNode(
+            node -> fixture.getErasures(node).listReceipts(cluster.getDatabase(), null, filter, 10))
+        .stream()
+        .map(Receipt::id)
+        .toList();
+  }
+
+  private void restartNode(SimulatedNode node) {
+    node.crashProcess();
+    node.start();
+    runForSeconds(1);
+  }
+
+  private void runForSeconds(int seconds) {
+    cluster.scheduler.runFor(Duration.ofSeconds(seconds));
+  }
+}
