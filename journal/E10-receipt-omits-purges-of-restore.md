@@ -15,7 +15,7 @@ The order saved its suppression entry before its first purge, so the restore pur
 ## Fix
 
 The entry is saved after the scan has purged and counted the matches. It only has to precede the fence: the scan after the fence finds each revision
-that was saved without a test against it. An order that a restore interrupts [fails](L7-order-resumes-on-another-database.md) with the exact count.
+that was saved without a test against it. An order that a restore interrupts [scans the restored database](L7-order-resumes-on-another-database.md), and counts the rest.
 
 ## Cost
 

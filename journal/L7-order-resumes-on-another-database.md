@@ -16,22 +16,25 @@ stored its suppression entry and became `erased`.
 
 ## Fix
 
-The order stores the instance of the database that accepted it, which covers the database id and the cluster id. On any other instance it purges the
-targets that it had already stored, and fails without an entry. An order that release 0.3.0 stored has no instance, and fails in a hidden database.
-Orders by ids continue, because their covers do not depend on a scan.
+The order stores the instance of the database that it scans, which covers the database id and the cluster id. On any other instance it first purges
+the targets that it had already stored. In a retained registry, or a database created from one, it then fails without an entry. In a restored database
+it counts and scans from the start. An order that release 0.3.0 stored has no instance, and takes the same path. Orders by ids continue, because their
+covers do not depend on a scan.
 
-The search for late leaves had the same mistake: it accepted the change token of a lost cluster. It now starts at 0 after any restore.
+By reading, the search for late leaves had the same mistake: it accepted the change token of a lost cluster. It now starts at 0 after any restore.
 
 ## Rejected options
 
 - Not resuming orders in a retained registry: a later creation of the name would run the order on unrelated documents, and the selector would stay on
   disk.
-- Scanning the new database from the start: its count says nothing about the backups of the former one, which the entry applies to.
+- Failing on every other database was the first fix. `BackupTest.selectorOrdersDuringARestoreApplyToTheLoadedBackup` showed that it fails ordinary
+  orders during a restore.
 
 ## Cost
 
-One more member of the stored order. A selector order that is running at the end of a restore must be submitted again.
+One more member of the stored order, and one hidden record for each re-creation. A selector order that is running during a restore or the upgrade
+repeats its scan.
 
 ## Test
 
-`OrderEvidenceTest.orderThatResumesOnAnotherDatabaseFailsWithoutAnEntry`
+`OrderEvidenceTest.orderThatResumesAfterADeletionFailsWithoutAnEntry`

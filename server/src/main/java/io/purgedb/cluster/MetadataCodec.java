@@ -52,6 +52,8 @@ final class MetadataCodec {
   private static final int BEGIN_DELETION = 32;
   private static final int RETAIN_REGISTRY = 33;
   private static final int FINISH_DELETION = 34;
+  private static final int TRACK_DATABASE = 35;
+  private static final int SET_CONSUMER = 36;
   private static final int CREATE_PARTITIONED_DATABASE = 40;
 
   private MetadataCodec() {}
@@ -97,6 +99,12 @@ final class MetadataCodec {
           buffer.writeByte(RETAIN_REGISTRY).writeLong(databaseId);
       case MetadataCommand.FinishDeletion(long databaseId) ->
           buffer.writeByte(FINISH_DELETION).writeLong(databaseId);
+      case MetadataCommand.TrackDatabase(long databaseId) ->
+          buffer.writeByte(TRACK_DATABASE).writeLong(databaseId);
+      case MetadataCommand.SetConsumer set -> {
+        writeString(buffer.writeByte(SET_CONSUMER).writeLong(set.databaseId()), set.name());
+        buffer.writeLong(set.token()).writeBoolean(set.isRegistered());
+      }
       case DeleteDatabase(String name) -> writeString(buffer.writeByte(DELETE_DATABASE), name);
       case SetRevsLimit(long databaseId, int revsLimit) ->
           buffer.writeByte(SET_REVS_LIMIT).writeLong(databaseId).writeInt(revsLimit);
@@ -151,6 +159,10 @@ final class MetadataCodec {
       case BEGIN_DELETION -> new MetadataCommand.BeginDeletion(readString(buffer));
       case RETAIN_REGISTRY -> new MetadataCommand.RetainRegistry(buffer.readLong());
       case FINISH_DELETION -> new MetadataCommand.FinishDeletion(buffer.readLong());
+      case TRACK_DATABASE -> new MetadataCommand.TrackDatabase(buffer.readLong());
+      case SET_CONSUMER ->
+          new MetadataCommand.SetConsumer(
+              buffer.readLong(), readString(buffer), buffer.readLong(), buffer.readBoolean());
       case DELETE_DATABASE -> new DeleteDatabase(readString(buffer));
       case SET_REVS_LIMIT -> new SetRevsLimit(buffer.readLong(), buffer.readInt());
       case SET_DATABASE_PROPERTY ->

@@ -42,6 +42,22 @@ public sealed interface MetadataCommand {
   /** Drops a database that is being deleted, once its purges are in its retained registry. */
   record FinishDeletion(long databaseId) implements MetadataCommand {}
 
+  /**
+   * Makes erasure orders wait for the files of a database once it is dropped. Submit it before
+   * that.
+   */
+  record TrackDatabase(long databaseId) implements MetadataCommand {}
+
+  /**
+   * Registers a purge consumer if {@code isRegistered}, or else removes the registration with
+   * {@code token}, if it remains. Fails with status 412 if {@code name} is in use.
+   */
+  record SetConsumer(long databaseId, String name, long token, boolean isRegistered)
+      implements MetadataCommand {
+    /** With a consumer's name: the database property that holds its token. */
+    public static final String PROPERTY_PREFIX = "purge_consumer/";
+  }
+
   /** Drops a database at once, with its purge registry. */
   record DeleteDatabase(String name) implements MetadataCommand {}
 

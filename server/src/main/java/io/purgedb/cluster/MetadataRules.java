@@ -35,6 +35,7 @@ final class MetadataRules {
   static final int MAX_STATE_BYTES = 8 << 20;
   static final int DEFAULT_REVS_LIMIT = 1000;
   private static final int MAX_NAME_LENGTH = 238;
+  private static final int MAX_CONSUMER_COUNT = 32;
 
   /** An index id is the version that created it times this limit, plus its index in the command. */
   private static final int MAX_INDEX_COUNT = 1000;
@@ -74,6 +75,7 @@ final class MetadataRules {
         || command instanceof MetadataCommand.BeginDeletion
         || command instanceof MetadataCommand.RetainRegistry
         || command instanceof MetadataCommand.FinishDeletion
+        || command instanceof MetadataCommand.TrackDatabase
         || command instanceof AdvanceMoves)) {
       checkSize("state", Codecs.encode(MetadataCodec::writeState, next).length, MAX_STATE_BYTES);
     }
@@ -101,6 +103,9 @@ final class MetadataRules {
           putDatabase(state, DeletionRules.getOrCreateRetained(state, databaseId));
       case MetadataCommand.FinishDeletion(long databaseId) ->
           finishDeletion(state, getDatabase(state, databaseId));
+      case MetadataCommand.TrackDatabase(long databaseId) ->
+          trackDatabase(state, getDatabase(state, databaseId));
+      case MetadataCommand.SetConsumer set -> setConsumer(state, set);
       case MetadataCommand.BeginRestore begin ->
           putDatabase(state, RestoreRules.createStagingDatabase(state, begin));
       case MetadataCommand.FinishRestore(long databaseId) ->
@@ -199,12 +204,39 @@ final class MetadataRules {
     if (DeletionRules.findRetained(state, DeletionRules.getFormerName(deleting)) == null) {
       return next;
     }
+    return trackDatabase(next, deleting).withVersion(next.version());
+  }
+
+  private static ClusterMetadata trackDatabase(ClusterMetadata state, DatabaseInfo database) {
     Map<String, String> properties =
         replaceEntry(
-            next.properties(),
-            RestoreRules.TRACKED_PREFIX + deleting.id(),
-            Integer.toString(deleting.getShardCount()));
-    return createNext(next, next.databases(), properties).withVersion(next.version());
+            state.properties(),
+            RestoreRules.TRACKED_PREFIX + database.id(),
+            Integer.toString(database.getShardCount()));
+    return createNext(state, state.databases(), properties);
+  }
+
+  private static ClusterMetadata setConsumer(
+      ClusterMetadata state, MetadataCommand.SetConsumer command) {
+    DatabaseInfo database = getDatabase(state, command.databaseId());
+    String prefix = MetadataCommand.SetConsumer.PROPERTY_PREFIX;
+    String token = Long.toString(command.token());
+    SortedMap<String, String> properties = new TreeMap<>(database.properties());
+    if (!command.isRegistered()) {
+      properties.remove(prefix + command.name(), token);
+    } else if (properties.putIfAbsent(prefix + command.name(), token) != null) {
+      throw new DatabaseException(412, "file_exists", "The consumer is already registered.");
+    } else if (properties.keySet().stream().filter(name -> name.startsWith(prefix)).count()
+        > MAX_CONSUMER_COUNT) {
+      throw DatabaseException.createBadRequest(
+          "A database has at most " + MAX_CONSUMER_COUNT + " purge consumers.");
+    }
+    return updateDatabase(
+        state,
+        database,
+        database.revsLimit(),
+        database.indexes(),
+        Collections.unmodifiableSortedMap(properties));
   }
 
   private static ClusterMetadata removeDatabases(

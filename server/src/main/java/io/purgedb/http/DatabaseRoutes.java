@@ -143,7 +143,8 @@ public final class DatabaseRoutes {
     }
     LOGGER.warn("The administrator erases the purge registry of database {}", database.id());
     return metadata
-        .submit(new MetadataCommand.DeleteDatabase(database.name()))
+        .submit(new MetadataCommand.TrackDatabase(database.id()))
+        .thenCompose(_ -> metadata.submit(new MetadataCommand.DeleteDatabase(database.name())))
         .thenCompose(next -> eraseDatabase(next, name, true));
   }
 

@@ -104,6 +104,7 @@ public final class RegistryRetention {
       run =
           freezeCopies(deleting)
               .thenComposeAsync(sources -> retainPurges(deleting, sources), loop)
+              .thenCompose(_ -> metadata.submit(new MetadataCommand.TrackDatabase(deleting.id())))
               .thenCompose(_ -> metadata.submit(new MetadataCommand.FinishDeletion(deleting.id())));
       runsByDatabaseId.put(deleting.id(), run);
       run.whenCompleteAsync((_, _) -> runsByDatabaseId.remove(deleting.id()), loop);

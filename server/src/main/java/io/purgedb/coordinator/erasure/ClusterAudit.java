@@ -66,7 +66,7 @@ record ClusterAudit(
     reports.add(completedFuture(round.repeatForCohorts(listTransfers(cluster, database, round))));
     reports.add(
         new DroppedDatabaseAudit(workers, metadata)
-            .collectObligations(cluster, round)
+            .collectObligations(cluster, round.sessionId(), round.shards())
             .thenApply(round::repeatForCohorts));
     planAudit(cluster, database, round)
         .forEach(

@@ -9,27 +9,55 @@ import io.purgedb.runtime.Futures;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /**
- * Asks every node whether it has erased the databases that restores dropped. They may hold an
- * order's documents, and no purge reaches them. Thread-safe.
+ * Asks every node whether it has erased the databases that deletions and restores dropped. They may
+ * hold an order's documents, and no purge reaches them. Thread-safe.
  */
 record DroppedDatabaseAudit(List<WorkerParts> workers, MetadataService metadata) {
-  /** Returns what the nodes owe to {@code round}, and untracks each database that is erased. */
+  private static final long PERIOD_NANOS = TimeUnit.SECONDS.toNanos(20);
+
+  /** Makes the first member audit without an order too, so tracked databases do not accumulate. */
+  void scheduleAudits() {
+    WorkerParts worker = workers.getFirst();
+    long sessionId = worker.loop().getRandom().nextLong();
+    worker
+        .loop()
+        .scheduleRepeatedly(
+            PERIOD_NANOS,
+            () -> {
+              ClusterMetadata cluster = metadata.getCurrent();
+              if (cluster.listRemainingNodeIds().indexOf(worker.rpc().getLocalNodeId()) == 0) {
+                collectObligations(cluster, sessionId, List.of());
+              }
+            });
+  }
+
+  /**
+   * Returns what the nodes owe to orders on {@code shards}, and untracks each database that is
+   * erased.
+   */
   CompletableFuture<List<Obligation>> collectObligations(
-      ClusterMetadata cluster, ClusterAudit.Round round) {
+      ClusterMetadata cluster, long sessionId, List<Integer> shards) {
     List<CompletableFuture<List<Obligation>>> reports = new ArrayList<>();
     RestoreRules.listDroppedDatabases(cluster)
-        .forEach((id, shardCount) -> reports.add(auditDatabase(cluster, round, id, shardCount)));
+        .forEach(
+            (id, shardCount) ->
+                reports.add(auditDatabase(cluster, sessionId, shards, id, shardCount)));
     return Futures.concatenateAll(reports);
   }
 
   private CompletableFuture<List<Obligation>> auditDatabase(
-      ClusterMetadata cluster, ClusterAudit.Round round, long databaseId, int shardCount) {
+      ClusterMetadata cluster,
+      long sessionId,
+      List<Integer> shards,
+      long databaseId,
+      int shardCount) {
     ErasureAuditor.Request request =
         new ErasureAuditor.Request(
-            new ErasureAuditor.Session(round.sessionId(), databaseId),
+            new ErasureAuditor.Session(sessionId, databaseId),
             List.of(new ErasureAuditor.Cohort(0, false)),
             IntStream.range(0, shardCount)
                 .mapToObj(shard -> new ErasureAuditor.AuditedShard(shard, 0, false))
@@ -37,7 +65,7 @@ record DroppedDatabaseAudit(List<WorkerParts> workers, MetadataService metadata)
     List<CompletableFuture<List<Obligation>>> reports = new ArrayList<>();
     for (int nodeId : cluster.listRemainingNodeIds()) {
       List<Obligation> erasure =
-          List.of(new Obligation(nodeId, Task.ERASE_FORMER_COPY, null, round.shards()));
+          List.of(new Obligation(nodeId, Task.ERASE_FORMER_COPY, null, shards));
       for (WorkerParts worker : workers) {
         reports.add(
             worker
@@ -47,8 +75,7 @@ record DroppedDatabaseAudit(List<WorkerParts> workers, MetadataService metadata)
                         report.obligationsByCohort().getFirst().isEmpty()
                             ? List.<Obligation>of()
                             : erasure)
-                .exceptionally(
-                    _ -> List.of(new Obligation(nodeId, Task.RESPOND, null, round.shards()))));
+                .exceptionally(_ -> List.of(new Obligation(nodeId, Task.RESPOND, null, shards))));
       }
     }
     return Futures.concatenateAll(reports)

@@ -12,6 +12,7 @@ import io.purgedb.coordinator.query.QueryService;
 import io.purgedb.coordinator.suppression.SuppressionEntries;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
+import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.selector.Selector;
 import java.math.BigInteger;
 import java.time.Duration;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -95,8 +97,15 @@ public final class ErasureService {
   /** Returns the first receipt once the order is durable. After status 503 it may still run. */
   public CompletableFuture<Receipt> submitOrder(
       DatabaseInfo database, Scope scope, String reference, String user) {
-    return CompletableFuture.supplyAsync(() -> reserveOrder(database, scope), loop)
-        .thenCompose(orderId -> storeOrder(openRecords(database), orderId, scope, reference, user));
+    // An overloaded copy sheds or delays every other class. The purges run in the write class.
+    return completedFuture(openRecords(database))
+        .thenComposeAsync(
+            records -> storeOrder(records, reserveOrder(database, scope), scope, reference, user),
+            createExecutor(WorkClass.CONTROL));
+  }
+
+  private Executor createExecutor(WorkClass workClass) {
+    return task -> loop.execute(workClass, task);
   }
 
   private String reserveOrder(DatabaseInfo database, Scope scope) {
@@ -110,7 +119,7 @@ public final class ErasureService {
       OrderRecords records, String orderId, Scope scope, String reference, String user) {
     return checkSuppression(records.database(), scope)
         .thenCompose(_ -> planOrder(records, orderId, scope, reference, user))
-        .thenCompose(records::createOrder)
+        .thenComposeAsync(records::createOrder, createExecutor(WorkClass.CONTROL))
         .whenCompleteAsync(
             (stored, failure) -> {
               if (failure == null) {
@@ -119,7 +128,7 @@ public final class ErasureService {
                 scheduler.releaseOrder(orderId);
               }
             },
-            loop)
+            createExecutor(WorkClass.WRITE))
         .thenApply(stored -> stored.order().receipt());
   }
 
@@ -330,7 +339,7 @@ public final class ErasureService {
                                 records.computeDatabaseInstance(),
                                 null);
                           }),
-                  loop);
+                  createExecutor(WorkClass.WRITE));
     };
   }
 

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param maxMatchCount the bound on the matches of {@code selector}, or null for none
  * @param isCountPending true until the matches are known to be within the bound; null before 0.3.0
  * @param targetProduct {@link DigestKey#multiplyIds} of all targets so far; null before 0.3.0
- * @param databaseInstance identifies the database that accepted the order; null before 0.4.0
+ * @param databaseInstance identifies the database that the order counts and scans; null before
+ *     0.4.0
  * @param backupNumber the number for the order's suppression entry, once its scan has ended
  */
 record Order(
@@ -84,6 +85,21 @@ record Order(
         targetProduct,
         databaseInstance,
         number);
+  }
+
+  /** Call it once {@code targets} are purged. The counts and the product keep them. */
+  Order withRestart(String newInstance) {
+    return new Order(
+        receipt,
+        List.of(),
+        selector,
+        "0",
+        error,
+        maxMatchCount,
+        true,
+        targetProduct,
+        newInstance,
+        null);
   }
 
   Order withFinishedScan(@Nullable String scanError) {

@@ -3,10 +3,10 @@ package io.purgedb.coordinator.erasure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.purgedb.cluster.DeletionRules;
 import io.purgedb.coordinator.changes.ChangeFeed;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.coordinator.suppression.FenceRaiser;
+import io.purgedb.coordinator.suppression.HistoryGap;
 import io.purgedb.coordinator.suppression.SuppressionEntries;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
@@ -59,8 +59,8 @@ final class OrderPurger {
       "The selector exceeds a cost limit on some document, so the scan is incomplete.";
   private static final String ENTRY_ERROR =
       "The suppression entry exceeds a limit of the database. Submit the order again with `leaves_only`.";
-  private static final String DATABASE_ERROR =
-      "The database was deleted or restored before the order was saved. Submit the order again.";
+  private static final String DELETION_ERROR =
+      "The database was deleted before the order was saved. Submit the order again.";
 
   /** The receipt is updated after this many purges. */
   private static final int PROGRESS_INTERVAL_COUNT = 4096;
@@ -96,11 +96,8 @@ final class OrderPurger {
           .submitStep(() -> purgeBatch(order, Math.toIntExact(receipt.purgedCount())))
           .thenCompose(_ -> markSaved(order));
     }
-    if (!isOnAcceptingDatabase(order)) {
-      return resources
-          .selectorSteps()
-          .submitStep(
-              () -> purgeBatch(order, 0).thenCompose(_ -> finishScan(stored, DATABASE_ERROR)));
+    if (!records.computeDatabaseInstance().equals(order.databaseInstance())) {
+      return restartOrder(stored, receipt);
     }
     return completedFuture(selectorText.getBytes(UTF_8))
         .thenApply(Selector::parseExact)
@@ -111,11 +108,29 @@ final class OrderPurger {
                     : startPurging(stored, selector));
   }
 
-  /** A count or scan of another database says nothing about the documents of the accepting one. */
-  private boolean isOnAcceptingDatabase(Order order) {
-    return order.databaseInstance() == null
-        ? !DeletionRules.isHiddenName(records.database().name())
-        : order.databaseInstance().equals(records.computeDatabaseInstance());
+  /**
+   * A count or scan says nothing about another database. The order starts again on a restored one,
+   * and fails after a deletion, which leaves nothing to count.
+   */
+  private CompletableFuture<Receipt> restartOrder(
+      OrderRecords.StoredOrder stored, Receipt receipt) {
+    StepLimiter steps = resources.selectorSteps();
+    Order restarted = stored.order().withRestart(records.computeDatabaseInstance());
+    return steps
+        .submitStep(
+            () ->
+                purgeBatch(stored.order(), 0)
+                    .thenCompose(
+                        _ ->
+                            HistoryGap.followsDeletion(
+                                loop, records.documents(), records.database())))
+        .thenCompose(
+            followsDeletion ->
+                followsDeletion
+                    ? steps.submitStep(() -> finishScan(stored, DELETION_ERROR))
+                    : steps
+                        .submitStep(() -> replaceRunningOrder(stored, restarted))
+                        .thenCompose(next -> runOrder(next, receipt)));
   }
 
   /** Reads the order, and continues as {@link #runOrder}. */
@@ -153,7 +168,7 @@ final class OrderPurger {
         resources.counter().countOrder(records.database(), stored.order()),
         COST_ERROR,
         matches ->
-            matches.matchCount() > matchLimit
+            stored.order().receipt().targetCount() + matches.matchCount() > matchLimit
                 ? finishScan(stored, formatLimitError(matchLimit))
                 : resources
                     .selectorSteps()

@@ -47,6 +47,7 @@ final class OrderScheduler {
     clusterAudit = new ClusterAudit(workers, workers.getFirst().metadata());
     resources = new OrderPurger.Resources(loop, counter);
     receiptReads = new StepLimiter(loop, 32);
+    loop.execute(new DroppedDatabaseAudit(workers, workers.getFirst().metadata())::scheduleAudits);
   }
 
   /** Registers an order before it is stored. Throws status 503 if this node has too many. */

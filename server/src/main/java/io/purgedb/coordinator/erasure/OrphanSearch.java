@@ -3,6 +3,7 @@ package io.purgedb.coordinator.erasure;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.RestoreRules;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
 import io.purgedb.runtime.scheduler.WorkClass;
@@ -110,7 +111,8 @@ final class OrphanSearch {
         .forEach(idleDatabaseIds::remove);
     CompletableFuture<?> last = completedFuture(null);
     for (DatabaseInfo database : databases) {
-      if (!idleDatabaseIds.contains(database.id())) {
+      if (!idleDatabaseIds.contains(database.id())
+          && !RestoreRules.isStagingName(database.name())) {
         last =
             last.thenComposeAsync(_ -> searchDatabase(recordsFactory.apply(database)), loop)
                 .exceptionally(_ -> null);

@@ -5,9 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.purgedb.coordinator.changes.ChangeFeed;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
+import io.purgedb.model.Leaf;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.selector.Selector;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +19,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -28,7 +31,11 @@ final class SharedScan {
     final String since;
     final CompletableFuture<Matches> result = new CompletableFuture<>();
     private final long maxMatchCount;
-    private final Set<Target> targets = new LinkedHashSet<>();
+    private final Map<String, Target> targetsById = new LinkedHashMap<>();
+
+    /** A document has another row after each update, and possibly after a change of the copy. */
+    private final LongSet countedKeys = new LongOpenHashSet();
+
     private long matchCount;
 
     Count(Selector selector, String since, long maxMatchCount) {
@@ -36,15 +43,13 @@ final class SharedScan {
       this.since = since;
       this.maxMatchCount = maxMatchCount;
     }
-
-    private void addMatch(Target target) {
-      if (!targets.contains(target) && ++matchCount <= Matches.MAX_TARGET_COUNT) {
-        targets.add(target);
-      }
-    }
   }
 
-  private record MatchedTarget(Target target, List<Count> counts) {}
+  /** {@code keyHash} has 64 bits of the document's key. */
+  private record MatchedTarget(Target target, long keyHash, List<Count> counts) {}
+
+  /** Bounds the sets of one scan to 64 MB. A later match is counted once for each of its rows. */
+  private static final int MAX_COUNTED_KEY_COUNT = 3_000_000;
 
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final int MAX_FAILURE_COUNT = 30;
@@ -58,6 +63,7 @@ final class SharedScan {
   private String token;
 
   private int consecutiveFailureCount;
+  private int countedKeyCount;
 
   private SharedScan(EventLoop loop, TargetFinder finder, List<Count> counts, String since) {
     this.loop = loop;
@@ -89,11 +95,13 @@ final class SharedScan {
             feed,
             (id, document) ->
                 new MatchedTarget(
-                    Target.createForDocument(id, document), selectCounts(current, document))),
+                    Target.createForDocument(id, document),
+                    document.key().low(),
+                    selectCounts(current, document))),
         matches -> {
           consecutiveFailureCount = 0;
           token = new String(feed.formatToken(), UTF_8);
-          matches.forEach(match -> match.counts.forEach(count -> count.addMatch(match.target)));
+          matches.forEach(match -> match.counts.forEach(count -> addMatch(count, match)));
           finishCounts(feed.isFinished());
           if (counts.isEmpty()) {
             completion.complete(null);
@@ -105,10 +113,26 @@ final class SharedScan {
         });
   }
 
+  private void addMatch(Count count, MatchedTarget match) {
+    if (count.countedKeys.contains(match.keyHash)) {
+      count.targetsById.replace(match.target.id(), match.target);
+      return;
+    }
+    boolean isTarget = ++count.matchCount <= Matches.MAX_TARGET_COUNT;
+    if (isTarget) {
+      count.targetsById.put(match.target.id(), match.target);
+    }
+    if (isTarget || countedKeyCount < MAX_COUNTED_KEY_COUNT) {
+      count.countedKeys.add(match.keyHash);
+      countedKeyCount++;
+    }
+  }
+
   private void finishCounts(boolean isAtEnd) {
     for (Count count : counts) {
       if (isAtEnd || count.matchCount > count.maxMatchCount) {
-        count.result.complete(new Matches(count.matchCount, List.copyOf(count.targets), token));
+        count.result.complete(
+            new Matches(count.matchCount, List.copyOf(count.targetsById.values()), token));
       }
     }
     counts = counts.stream().filter(count -> !count.result.isDone()).toList();
@@ -116,20 +140,20 @@ final class SharedScan {
 
   /** Returns those of {@code candidates} whose selector matches a leaf of {@code document}. */
   private static List<Count> selectCounts(List<Count> candidates, Document document) {
-    Map<Set<String>, List<JsonNode>> leavesByMembers = new HashMap<>();
-    Function<Set<String>, List<JsonNode>> parseLeaves =
-        names ->
-            document.leaves().stream()
-                .map(leaf -> Selector.createTree(document, leaf, names))
-                .toList();
-    return candidates.stream()
-        .filter(
-            count ->
-                leavesByMembers
-                    .computeIfAbsent(count.selector.getMemberNames(), parseLeaves)
-                    .stream()
-                    .anyMatch(count.selector::matches))
-        .toList();
+    Set<Count> matching = new LinkedHashSet<>();
+    for (Leaf leaf : document.leaves()) {
+      Map<Set<String>, JsonNode> treesByMembers = new HashMap<>();
+      for (Count count : candidates) {
+        if (!matching.contains(count)
+            && count.selector.matches(
+                treesByMembers.computeIfAbsent(
+                    count.selector.getMemberNames(),
+                    names -> Selector.createTree(document, leaf, names)))) {
+          matching.add(count);
+        }
+      }
+    }
+    return List.copyOf(matching);
   }
 
   private <T> void continueAfter(CompletableFuture<T> step, Consumer<T> continuation) {

@@ -30,7 +30,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Delivers the id of every purge that is saved after a consumer's registration, at least once. A
@@ -44,7 +43,7 @@ public final class PurgeFeed {
   private record Destination(int nodeId, int workerIndex) {}
 
   private static final Pattern CONSUMER_NAME = Pattern.compile("[a-z0-9][a-z0-9_-]{0,63}");
-  private static final int MAX_CONSUMER_COUNT = 32;
+
   private static final long READ_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long COMMIT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -70,30 +69,19 @@ public final class PurgeFeed {
       throw DatabaseException.createBadRequest("A consumer name must match " + CONSUMER_NAME + ".");
     }
     EventLoop loop = workers.getFirst().loop();
-    return metadata
-        .readLatest()
-        .thenComposeAsync(
-            latest -> {
-              List<String> names = listConsumers(latest.getCurrentState(database));
-              if (names.contains(name)) {
-                throw new DatabaseException(
-                    412, "file_exists", "The consumer is already registered.");
-              }
-              if (names.size() >= MAX_CONSUMER_COUNT) {
-                throw DatabaseException.createBadRequest(
-                    "A database has at most " + MAX_CONSUMER_COUNT + " purge consumers.");
-              }
-              Registration registration = new Registration(name, loop.getRandom().nextLong());
-              return setProperty(database, name, Long.toString(registration.token()))
-                  .thenCompose(
-                      next -> createFirstCursor(next.getCurrentState(database), registration));
-            },
-            loop);
+    return CompletableFuture.supplyAsync(
+            () -> new Registration(name, loop.getRandom().nextLong()), loop)
+        .thenCompose(
+            registration ->
+                setConsumer(database, registration, true)
+                    .thenCompose(
+                        next -> createFirstCursor(next.getCurrentState(database), registration)));
   }
 
   /** Removes the consumer's checkpoints, which releases the purge records that they retain. */
   public CompletableFuture<?> unregisterConsumer(DatabaseInfo database, String name) {
-    return resolveRegistration(database, name).thenCompose(_ -> setProperty(database, name, null));
+    return readRegistration(database, name)
+        .thenCompose(registration -> setConsumer(database, registration, false));
   }
 
   /** Returns at most {@code limit} ids, or one for each shard if that is more. */
@@ -204,11 +192,11 @@ public final class PurgeFeed {
     return DatabaseException.createUnavailable("Too few copies of shard " + shard + " can answer.");
   }
 
-  private CompletableFuture<ClusterMetadata> setProperty(
-      DatabaseInfo database, String name, @Nullable String value) {
+  private CompletableFuture<ClusterMetadata> setConsumer(
+      DatabaseInfo database, Registration registration, boolean isRegistered) {
     return metadata.submit(
-        new MetadataCommand.SetDatabaseProperty(
-            database.id(), Registration.formatPropertyName(name), value));
+        new MetadataCommand.SetConsumer(
+            database.id(), registration.name(), registration.token(), isRegistered));
   }
 
   private CompletableFuture<FeedCursor> resolveCursor(
@@ -219,19 +207,21 @@ public final class PurgeFeed {
 
   private CompletableFuture<Registration> resolveRegistration(DatabaseInfo database, String name) {
     Registration cached = Registration.findByName(database, name);
-    return cached != null
-        ? completedFuture(cached)
-        : metadata
-            .readLatest()
-            .thenApply(
-                latest -> {
-                  Registration registration =
-                      Registration.findByName(latest.getCurrentState(database), name);
-                  if (registration == null) {
-                    throw DatabaseException.createNotFound("The consumer is not registered.");
-                  }
-                  return registration;
-                });
+    return cached != null ? completedFuture(cached) : readRegistration(database, name);
+  }
+
+  private CompletableFuture<Registration> readRegistration(DatabaseInfo database, String name) {
+    return metadata
+        .readLatest()
+        .thenApply(
+            latest -> {
+              Registration registration =
+                  Registration.findByName(latest.getCurrentState(database), name);
+              if (registration == null) {
+                throw DatabaseException.createNotFound("The consumer is not registered.");
+              }
+              return registration;
+            });
   }
 
   /** Returns a page for each of {@code positions}, in their order. Never fails. */

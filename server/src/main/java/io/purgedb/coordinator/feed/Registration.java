@@ -1,6 +1,7 @@
 package io.purgedb.coordinator.feed;
 
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.MetadataCommand;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Registration(String name, long token) {
   static final String CHECKPOINT_PREFIX = "external/";
-  private static final String PROPERTY_PREFIX = "purge_consumer/";
+  private static final String PROPERTY_PREFIX = MetadataCommand.SetConsumer.PROPERTY_PREFIX;
 
   /** Returns the consumers of {@code database}, ordered by name. */
   static List<Registration> listAll(DatabaseInfo database) {

@@ -7,6 +7,7 @@ import io.purgedb.model.Revision;
 import io.purgedb.selector.Collation;
 import io.purgedb.selector.Condition;
 import io.purgedb.selector.Selector;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -27,7 +28,8 @@ record EntryMatcher(SuppressionRecords records) {
   record Match(
       Revision entryId, Condition condition, int firstBackupNumber, int lastBackupNumber) {}
 
-  private record HashedRevision(JsonNode tree, Set<Term> terms) {}
+  /** Omits the hashed tree, because those of a whole batch could exhaust the heap. */
+  private record HashedRevision(IncomingRevision source, Set<Term> terms) {}
 
   /** Returns the matches of each element of {@code revisions}, in order. */
   CompletableFuture<List<List<Match>>> findMatches(List<IncomingRevision> revisions) {
@@ -45,11 +47,13 @@ record EntryMatcher(SuppressionRecords records) {
                         .thenCompose(hashed -> lookUpEntries(hashed, fields)));
   }
 
+  private JsonNode hashTree(IncomingRevision revision, Set<Revision> fields) {
+    return new JsonHasher(records.database().hashKey())
+        .hashRevision(revision, name -> fields.contains(SuppressionRecords.getMemberElement(name)));
+  }
+
   private HashedRevision hashRevision(IncomingRevision revision, Set<Revision> fields) {
-    JsonNode tree =
-        new JsonHasher(records.database().hashKey())
-            .hashRevision(
-                revision, name -> fields.contains(SuppressionRecords.getMemberElement(name)));
+    JsonNode tree = hashTree(revision, fields);
     Set<Term> terms = new LinkedHashSet<>();
     Consumer<Term> addIfIndexed =
         term -> {
@@ -59,7 +63,7 @@ record EntryMatcher(SuppressionRecords records) {
         };
     addIfIndexed.accept(Term.UNIVERSAL);
     Term.visitTerms(0, tree, addIfIndexed);
-    return new HashedRevision(tree, terms);
+    return new HashedRevision(revision, terms);
   }
 
   private CompletableFuture<List<List<Match>>> lookUpEntries(
@@ -79,7 +83,8 @@ record EntryMatcher(SuppressionRecords records) {
                                     testEntries(
                                         revisions,
                                         entryIdsByTerm,
-                                        parseEntries(documents, fields)))));
+                                        parseEntries(documents, fields),
+                                        fields))));
   }
 
   /**
@@ -108,20 +113,28 @@ record EntryMatcher(SuppressionRecords records) {
     return entries;
   }
 
-  private static List<List<Match>> testEntries(
+  private List<List<Match>> testEntries(
       List<HashedRevision> revisions,
       Map<Term, List<Revision>> entryIdsByTerm,
-      Map<Revision, Match> entries) {
-    return revisions.stream()
-        .map(
-            revision ->
-                revision.terms().stream()
-                    .flatMap(term -> entryIdsByTerm.getOrDefault(term, List.of()).stream())
-                    .distinct()
-                    .flatMap(entryId -> Stream.ofNullable(entries.get(entryId)))
-                    .filter(
-                        entry -> entry.condition().matches(revision.tree(), Collation.CODE_POINT))
-                    .toList())
-        .toList();
+      Map<Revision, Match> entries,
+      Set<Revision> fields) {
+    List<List<Match>> results = new ArrayList<>();
+    for (HashedRevision revision : revisions) {
+      List<Match> matches =
+          revision.terms().stream()
+              .flatMap(term -> entryIdsByTerm.getOrDefault(term, List.of()).stream())
+              .distinct()
+              .flatMap(entryId -> Stream.ofNullable(entries.get(entryId)))
+              .toList();
+      if (!matches.isEmpty()) {
+        JsonNode tree = hashTree(revision.source(), fields);
+        matches =
+            matches.stream()
+                .filter(entry -> entry.condition().matches(tree, Collation.CODE_POINT))
+                .toList();
+      }
+      results.add(matches);
+    }
+    return results;
   }
 }

@@ -1,6 +1,8 @@
 package io.purgedb.coordinator.suppression;
 
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.DeletionRules;
+import io.purgedb.cluster.RestoreRules;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
@@ -20,6 +22,9 @@ import java.util.concurrent.CompletableFuture;
 public record HistoryGap(long startNumber, long endNumber) {
   private static final String SET_NAME = "history_gaps";
 
+  /** The set of the ids of the retained registries that became new databases. */
+  private static final String RECREATION_SET_NAME = "recreations";
+
   /**
    * Returns the states that record a restore of the backup {@code backupNumber} in {@code staging},
    * which must hold the complete registry. Number 0 precedes every order.
@@ -38,6 +43,11 @@ public record HistoryGap(long startNumber, long endNumber) {
                     SuppressionRecords.createAddition(
                         SET_NAME, new Revision(1, backupNumber, endNumber)));
               }
+              if (!RestoreRules.isStagingName(staging.name())) {
+                edits.add(
+                    SuppressionRecords.createAddition(
+                        RECREATION_SET_NAME, getRecreationElement(staging)));
+              }
               return edits.stream()
                   .map(
                       edit ->
@@ -45,6 +55,20 @@ public record HistoryGap(long startNumber, long endNumber) {
                               Document.createAbsent(staging.computeKey(edit.id())), edit))
                   .toList();
             });
+  }
+
+  /** Returns whether {@code database} is, or was created from, the registry of a deleted one. */
+  public static CompletableFuture<Boolean> followsDeletion(
+      EventLoop loop, DocumentService documents, DatabaseInfo database) {
+    return DeletionRules.isHiddenName(database.name())
+        ? CompletableFuture.completedFuture(true)
+        : new SuppressionRecords(loop, documents, database)
+            .readSet(RECREATION_SET_NAME)
+            .thenApply(elements -> elements.contains(getRecreationElement(database)));
+  }
+
+  private static Revision getRecreationElement(DatabaseInfo database) {
+    return new Revision(1, database.id(), 0);
   }
 
   static CompletableFuture<List<HistoryGap>> readGaps(SuppressionRecords records) {

@@ -34,6 +34,7 @@ import java.util.function.Function;
  *   <li>{@code suppression/fields}: the set of the paths of these terms, and of the top-level
  *       members that any entry reads.
  *   <li>{@code suppression/history_gaps}: the set of each {@link HistoryGap}.
+ *   <li>{@code suppression/recreations}: the set that {@link HistoryGap#followsDeletion} reads.
  *   <li>{@code suppression/backup_number}: the counter of {@link BackupNumbers}.
  * </ul>
  *

@@ -37,6 +37,7 @@ import io.purgedb.testing.SimulatedFileSystem;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -238,11 +239,7 @@ class ErasureOrderTest {
                 nodeWithoutCopies.id,
                 service -> service.submitOrder(fixture.getDatabase(), scope, "case 17", "admin"))
             .id();
-    List<SimulatedEventLoop> loops =
-        fixture.cluster.nodes.subList(0, 3).stream()
-            .flatMap(node -> node.getWorkers().stream())
-            .map(worker -> (SimulatedEventLoop) worker.getReplication().getContext().loop())
-            .toList();
+    List<SimulatedEventLoop> loops = listHolderLoops();
     for (SimulatedEventLoop loop : loops) {
       loop.setTaskCost(Duration.ofMillis(2));
       IntStream.range(0, 10_000).forEach(_ -> loop.execute(WorkClass.WRITE, () -> {}));
@@ -253,6 +250,34 @@ class ErasureOrderTest {
 
     loops.forEach(loop -> loop.setTaskCost(Duration.ZERO));
     assertErased();
+  }
+
+  @SeededTest
+  void orderIsAcceptedWhileTheCopiesShedWrites(long seed) {
+    startCluster(seed);
+    List<SimulatedEventLoop> loops = listHolderLoops();
+    for (SimulatedEventLoop loop : loops) {
+      loop.setTaskCost(Duration.ofMillis(1));
+      IntStream.range(0, 1100).forEach(_ -> repeatEmptyWriteTask(loop));
+    }
+    fixture.runForSeconds(5);
+    assertThat(loops).allMatch(loop -> loop.isOverloaded(WorkClass.WRITE));
+
+    ErasureService service = fixture.callErasures(3, CompletableFuture::completedFuture);
+    CompletableFuture<Receipt> submission =
+        CompletableFuture.completedFuture(new ErasureService.IdScope(ids))
+            .thenComposeAsync(
+                scope -> service.submitOrder(fixture.getDatabase(), scope, "case 17", "admin"),
+                task ->
+                    fixture
+                        .getNode(3)
+                        .getWorkers()
+                        .getFirst()
+                        .getLoop()
+                        .execute(WorkClass.WRITE, task));
+    fixture.scheduler.runUntil(submission::isDone);
+
+    assertThat(submission.join().targetCount()).isEqualTo(ids.size());
   }
 
   @SeededTest
@@ -387,6 +412,17 @@ class ErasureOrderTest {
   private static ErasureService.Scope createBackgroundScope(String selector, long maxMatchCount) {
     return new ErasureService.SelectorScope(
         Selector.parseExact(selector.getBytes(UTF_8)), maxMatchCount, true, Duration.ZERO);
+  }
+
+  private List<SimulatedEventLoop> listHolderLoops() {
+    return fixture.cluster.nodes.subList(0, 3).stream()
+        .flatMap(node -> node.getWorkers().stream())
+        .map(worker -> (SimulatedEventLoop) worker.getReplication().getContext().loop())
+        .toList();
+  }
+
+  private static void repeatEmptyWriteTask(SimulatedEventLoop loop) {
+    loop.execute(WorkClass.WRITE, () -> repeatEmptyWriteTask(loop));
   }
 
   private void startCluster(long seed) {

@@ -5,8 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.NodeInfo;
+import io.purgedb.cluster.RestoreRules;
 import io.purgedb.coordinator.erasure.ErasureService;
 import io.purgedb.coordinator.erasure.Obligation;
 import io.purgedb.coordinator.erasure.Receipt;
@@ -46,7 +48,7 @@ class OrderEvidenceTest {
   private List<SimulatedNode> holders;
 
   @SeededTest
-  void orderThatResumesOnAnotherDatabaseFailsWithoutAnEntry(long seed) {
+  void orderThatResumesAfterADeletionFailsWithoutAnEntry(long seed) {
     startCluster(seed, 3, 1);
     List<String> ids = saveMatches("visit", 2);
     int backupNumber = allocateBackupNumber();
@@ -54,13 +56,19 @@ class OrderEvidenceTest {
     String orderId = submitOrder(holders.getFirst(), createScope(1, Duration.ZERO));
     restartNode(holders.getFirst());
 
-    fixture.replaceDatabase(0, List.of(), StateScan.Scope.REGISTRY_AND_HIDDEN);
+    DatabaseInfo deleted = fixture.deleteDatabase();
+    if (seed % 2 == 0) {
+      // The order resumes in the retained registry.
+      holders.forEach(fixture::getErasures);
+      runForSeconds(30);
+    }
+    fixture.recreateDatabase(deleted);
     Receipt receipt = fixture.waitForState(orderId, Receipt.State.ERASED);
     fixture.replaceDatabase(backupNumber, backup);
 
     assertThat(countPurged(ids)).isZero();
     assertThat(receipt.state()).isEqualTo(Receipt.State.FAILED);
-    assertThat(receipt.error()).contains("deleted or restored");
+    assertThat(receipt.error()).contains("deleted");
   }
 
   @SeededTest
@@ -139,8 +147,10 @@ class OrderEvidenceTest {
     readReceipt(orderId);
     runForSeconds(40);
 
-    assertThat(readReceipt(orderId).erasedAt()).isNotNull();
-    assertThat(readReceipt(orderId).purgedCount()).isEqualTo(countPurged(ids));
+    assertThat(readReceipt(orderId).state()).isEqualTo(Receipt.State.ERASED);
+    assertThat(readReceipt(orderId).purgedCount())
+        .isEqualTo(countPurged(ids))
+        .isEqualTo(ids.size());
   }
 
   @SeededTest
@@ -282,6 +292,63 @@ class OrderEvidenceTest {
     assertThatThrownBy(
             () -> submitOrder(holders.getFirst(), new ErasureService.SelectorScope(selector)))
         .hasMessageContaining("leaves_only");
+  }
+
+  @SeededTest
+  void orderWaitsForAStoppedHolderOfTheFormerDatabase(long seed) {
+    startCluster(seed, 4, 1);
+    saveMatches("visit", 1);
+    runForSeconds(1);
+    SimulatedNode stopped = holders.getLast();
+    stopped.crashProcess();
+    for (int index = 0; cluster.getDatabase().assignsCopiesTo(stopped.id); index++) {
+      assertThat(index).isLessThan(20);
+      DatabaseInfo deleted = fixture.deleteDatabase();
+      cluster.metadata.createDatabase("other" + index, 1);
+      fixture.recreateDatabase(deleted);
+    }
+
+    String orderId =
+        submitOrder(holders.getFirst(), new ErasureService.IdScope(saveMatches("visit", 1)));
+    runForSeconds(30);
+
+    assertThat(stopped.disk.containsText(SELECTOR)).isTrue();
+    assertThat(readReceipt(orderId).owed()).map(Obligation::node).containsOnly(stopped.id);
+    stopped.start();
+    fixture.waitUntilErased(orderId);
+    assertThat(cluster.nodes).noneMatch(node -> node.disk.containsText(SELECTOR));
+  }
+
+  @SeededTest
+  void deletedDatabaseIsUntrackedWithoutAnOrder(long seed) {
+    startCluster(seed, 3, 1);
+    fixture.deleteDatabase();
+    assertThat(RestoreRules.listDroppedDatabases(cluster.metadata.getCurrent())).hasSize(1);
+
+    holders.forEach(fixture::getErasures);
+    runForSeconds(70);
+
+    assertThat(RestoreRules.listDroppedDatabases(cluster.metadata.getCurrent())).isEmpty();
+  }
+
+  @Test
+  void dryRunCountsADocumentThatIsUpdatedDuringItsScanOnce() {
+    startCluster(1, 3, 1);
+    List<String> ids = saveMatches("visit", 3500);
+    cluster.network.setLatency(Duration.ofMillis(5));
+    SimulatedNode node = holders.getFirst();
+
+    CompletableFuture<ErasureService.DryRun> dryRun =
+        node.call(
+            () ->
+                fixture
+                    .getErasures(node)
+                    .previewOrder(cluster.getDatabase(), createScope(1, Duration.ZERO)));
+    for (int index = 1100; !dryRun.isDone(); index++) {
+      fixture.pushRevision(ids.get(index), MATCHING);
+    }
+
+    assertThat(dryRun.join().matchedCount()).isEqualTo(ids.size());
   }
 
   private void startCluster(long seed, int nodeCount, int shardCount) {

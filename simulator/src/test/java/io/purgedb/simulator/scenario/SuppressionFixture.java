@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.DeletionRules;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.coordinator.attachment.AttachmentService;
 import io.purgedb.coordinator.backup.BackupService;
+import io.purgedb.coordinator.backup.RegistryRetention;
 import io.purgedb.coordinator.document.DocumentCoordinator;
 import io.purgedb.coordinator.erasure.ErasureService;
 import io.purgedb.coordinator.erasure.Receipt;
@@ -210,6 +212,37 @@ final class SuppressionFixture {
     callBackups(backups -> backups.freezeSurvivor(staging));
     callBackups(backups -> backups.recordHistoryGap(staging, backupNumber));
     callBackups(backups -> backups.finishRestore(staging));
+    cluster.scheduler.runFor(Duration.ofSeconds(1));
+  }
+
+  /** Returns the deleted database. */
+  DatabaseInfo deleteDatabase() {
+    DatabaseInfo database = cluster.getDatabase();
+    DatabaseInfo deleting =
+        DeletionRules.findDeleting(
+            cluster.metadata.submit(new MetadataCommand.BeginDeletion(database.name())).join(),
+            database.name());
+    callAnyNode(
+        node ->
+            cluster.metadata.getCurrent().databases().containsKey(deleting.name())
+                ? new RegistryRetention(
+                        node.getWorkers().stream().map(Worker::getReplication).toList(),
+                        createBackups(node),
+                        node.getQueries(),
+                        node.metadata)
+                    .finishDeletion(deleting)
+                    .thenApply(_ -> true)
+                : CompletableFuture.completedFuture(true));
+    return database;
+  }
+
+  void recreateDatabase(DatabaseInfo deleted) {
+    DatabaseInfo retained =
+        DeletionRules.findRetained(cluster.metadata.getCurrent(), deleted.name());
+    if (retained != null) {
+      callBackups(backups -> backups.recordHistoryGap(retained, 0));
+    }
+    cluster.metadata.createDatabase(deleted.name(), deleted.getShardCount());
     cluster.scheduler.runFor(Duration.ofSeconds(1));
   }
 
