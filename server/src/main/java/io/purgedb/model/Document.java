@@ -176,14 +176,6 @@ public record Document(
     return computeRemovalDigest(winner != null && winner.isDeleted() ? winner.revision() : null);
   }
 
-  /**
-   * Returns the {@link #computeRemovalDigest} that {@code edit} assumes. A purge ignores
-   * tombstones.
-   */
-  public long computeAssumedDigest(Edit edit) {
-    return edit instanceof Edit.PurgeAll ? computeRemovalDigest(null) : computeRemovalDigest();
-  }
-
   long computeRemovalDigest(@Nullable Revision tombstone) {
     long hash = covers.isEmpty() ? 0 : covers.toPhaseIndependentForm().mixInto(key.low());
     return tombstone != null ? Hashing.mix(hash, tombstone) : hash;

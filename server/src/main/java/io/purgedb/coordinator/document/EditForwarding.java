@@ -3,6 +3,7 @@ package io.purgedb.coordinator.document;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Edit;
+import io.purgedb.model.EditAssumptions;
 import io.purgedb.model.EditResult;
 import io.purgedb.replication.copy.HedgeTimer;
 import io.purgedb.replication.copy.QuorumContext;
@@ -26,11 +27,12 @@ final class EditForwarding implements HedgeTimer.Operation {
   private final ResponseTimes responseTimes;
   private final WriteRouting routing;
   private final DocumentKey key;
-  private final Edit edit;
+  private final long requestId;
   private final long startNanos;
   private final CompletableFuture<EditResult> result = new CompletableFuture<>();
   private EditFence fence;
-  private long removalDigest;
+  private Edit edit;
+  private long assumption;
   private boolean mayBeStored;
 
   /** Identifies the attempt whose response counts. */
@@ -57,6 +59,7 @@ final class EditForwarding implements HedgeTimer.Operation {
     this.responseTimes = context.getForwardingHop().responseTimes();
     this.routing = routing;
     this.key = key;
+    this.requestId = context.loop().getRandom().nextLong();
     this.edit = edit;
     this.fence = fence;
     this.startNanos = context.loop().getNanos();
@@ -110,7 +113,7 @@ final class EditForwarding implements HedgeTimer.Operation {
     }
     EditProtocol.Request request =
         new EditProtocol.Request(
-            replicaSet.getShard(), key, edit, removalDigest, mayBeStored, fence.number());
+            replicaSet.getShard(), key, edit, requestId, assumption, mayBeStored, fence.number());
     context.handleOutcome(
         context.rpc().call(nodeId, EditProtocol.EDIT, request, TIMEOUT_NANOS),
         response -> {
@@ -131,9 +134,13 @@ final class EditForwarding implements HedgeTimer.Operation {
           result.complete(saved);
         }
       }
-      case EditProtocol.Resend(long actualDigest) -> {
+      case EditProtocol.Resend(long currentAssumption) -> {
         if (attempt == attemptNumber && !result.isDone()) {
-          removalDigest = actualDigest;
+          assumption = currentAssumption;
+          if (EditAssumptions.needsEpoch(edit)) {
+            // Every attempt that can have an effect names this epoch.
+            edit = new Edit.PurgeAll(edit.id(), Math.toIntExact(assumption));
+          }
           sendTo(targetIndex);
         }
       }

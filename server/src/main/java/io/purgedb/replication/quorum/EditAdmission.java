@@ -5,9 +5,9 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Edit;
+import io.purgedb.model.EditAssumptions;
 import io.purgedb.model.EditResult;
 import io.purgedb.model.EditRules;
-import io.purgedb.model.Leaf;
 import io.purgedb.model.Mutation;
 import io.purgedb.model.PurgeRules;
 import io.purgedb.model.Revision;
@@ -191,7 +191,8 @@ public final class EditAdmission {
             new Mutation.AddCovers(
                 purge.id(), PurgeRules.computeSecondPhase(mutation.applyTo(document), purge));
       }
-      Proposal proposal = new Proposal(services, replicaSet, copy, document, mutation);
+      Proposal proposal =
+          new Proposal(services, replicaSet, copy, document, request.requestId(), mutation);
       proposal.start(outcome -> handleOutcome(admitted, proposal, outcome));
     }
   }
@@ -255,16 +256,59 @@ public final class EditAdmission {
             context,
             replicaSet,
             new ForwardedRead.Request(request.shard(), request.key(), request.edit().id(), true)),
-        document -> evaluateOnQuorum(document, proposalFailure),
+        document -> checkEarlierAttempts(document, proposalFailure),
         this::fail);
   }
 
-  private void evaluateOnQuorum(Document document, @Nullable DatabaseException proposalFailure) {
-    EditResult stored = mayBeStored ? findStoredResult(document) : null;
-    if (stored != null) {
-      succeed(stored);
+  /** Succeeds if the quorum's {@code document} holds a revision that this request stored. */
+  private void checkEarlierAttempts(
+      Document document, @Nullable DatabaseException proposalFailure) {
+    Revision revision =
+        mayBeStored && request.edit() instanceof Edit.Update update
+            ? EditRules.findStoredRevision(document, update, request.assumption())
+            : null;
+    if (revision == null) {
+      evaluateOnQuorum(document, proposalFailure);
       return;
     }
+    context.handleOutcome(
+        isOwnRevision(revision),
+        isOwn -> {
+          if (isOwn) {
+            succeed(new EditResult(List.of(revision), List.of()));
+          } else {
+            evaluateOnQuorum(document, proposalFailure);
+          }
+        },
+        this::fail);
+  }
+
+  /** Returns whether a reachable copy applied {@code revision} for an attempt of this request. */
+  private CompletableFuture<Boolean> isOwnRevision(Revision revision) {
+    QuorumProtocol.AppliedQuery query =
+        new QuorumProtocol.AppliedQuery(
+            request.shard(), AppliedRequests.computeTag(request.requestId(), revision));
+    CompletableFuture<Boolean> isOwn = new CompletableFuture<>();
+    List<CompletableFuture<Boolean>> calls = new ArrayList<>();
+    for (int copyIndex = 0; copyIndex < replicaSet.getCopyCount(); copyIndex++) {
+      if (replicaSet.isUsable(copyIndex)) {
+        calls.add(
+            context
+                .rpc()
+                .call(
+                    replicaSet.getNodeId(copyIndex),
+                    QuorumProtocol.QUERY_APPLIED,
+                    query,
+                    QuorumProtocol.TIMEOUT_NANOS)
+                .thenApply(isApplied -> isApplied && isOwn.complete(true)));
+      }
+    }
+    CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
+        .whenComplete((_, _) -> isOwn.complete(false));
+    return isOwn;
+  }
+
+  private void evaluateOnQuorum(Document document, @Nullable DatabaseException proposalFailure) {
     Verdict verdict = evaluate(document);
     if (verdict instanceof Verdict.Refused(DatabaseException error)) {
       fail(mayBeStored ? Refusals.createUnknownOutcome(error.getReason()) : error);
@@ -290,34 +334,14 @@ public final class EditAdmission {
     }
   }
 
-  /** A create that may have been stored and then removed must not create the document again. */
+  /** A write that may have been stored and then removed must not be stored again. */
   private void requestResend(Document document) {
-    if (mayBeStored && request.edit() instanceof Edit.Update) {
-      fail(Refusals.createUnknownOutcome("The document was deleted or purged."));
+    if (mayBeStored && !EditAssumptions.needsEpoch(request.edit())) {
+      fail(Refusals.createUnknownOutcome("The revision may have been stored and removed since."));
     } else {
-      response.complete(new EditProtocol.Resend(document.computeAssumedDigest(request.edit())));
+      response.complete(
+          new EditProtocol.Resend(EditAssumptions.computeAssumption(document, request.edit())));
     }
-  }
-
-  /** Returns the result of an earlier attempt that the quorum's {@code document} reflects. */
-  private @Nullable EditResult findStoredResult(Document document) {
-    if (request.edit() instanceof Edit.PurgeAll purge
-        && !unresolvedAttempts.isEmpty()
-        && unresolvedAttempts.getLast().verdict().mutation() instanceof Mutation.AddCovers addCovers
-        && document.covers().watermark() >= addCovers.covers().watermark()) {
-      // The proposal may rest on a stale state, and the covers may be those of an earlier purge.
-      List<Revision> remaining = document.leaves().stream().map(Leaf::revision).toList();
-      boolean needsCurrentEpoch =
-          purge.epoch() == Edit.PurgeAll.CURRENT_EPOCH
-              && (!remaining.isEmpty()
-                  || document.covers().getRootEpoch() != addCovers.covers().getRootEpoch());
-      return needsCurrentEpoch ? null : new EditResult(List.of(), remaining);
-    }
-    Revision revision =
-        request.edit() instanceof Edit.Update update
-            ? EditRules.findStoredRevision(document, update, request.removalDigest())
-            : null;
-    return revision != null ? new EditResult(List.of(revision), List.of()) : null;
   }
 
   private Verdict evaluate(Document document) {
@@ -331,13 +355,8 @@ public final class EditAdmission {
         : verdict;
   }
 
-  /** The other edits name their revisions or their epoch, so running them late is harmless. */
   private boolean isAssumptionValid(Document document) {
-    Edit edit = request.edit();
-    boolean hasAssumption =
-        (edit instanceof Edit.PurgeAll purge && purge.epoch() == Edit.PurgeAll.CURRENT_EPOCH)
-            || (edit instanceof Edit.Update update && update.parent() == null);
-    return !hasAssumption || document.computeAssumedDigest(edit) == request.removalDigest();
+    return EditAssumptions.isAssumptionValid(document, request.edit(), request.assumption());
   }
 
   private void succeed(EditResult result) {

@@ -24,8 +24,9 @@ public final class EditProtocol {
   /**
    * One attempt of an edit.
    *
-   * @param removalDigest the {@link io.purgedb.model.Document#computeAssumedDigest} that a create
-   *     or a purge of all revisions assumes, so that it does nothing if it runs much later
+   * @param requestId random, and equal in all attempts of one client request
+   * @param assumption the state on which the edit was decided, so that it does nothing if it runs
+   *     much later: 0, or a {@link Resend}'s. See {@link io.purgedb.model.EditAssumptions}
    * @param mayBeStored whether an earlier attempt has an unknown outcome
    * @param fenceNumber the latest {@link io.purgedb.model.FenceHistory fence number} that the
    *     coordinator knows
@@ -34,7 +35,8 @@ public final class EditProtocol {
       ShardId shard,
       DocumentKey key,
       Edit edit,
-      long removalDigest,
+      long requestId,
+      long assumption,
       boolean mayBeStored,
       int fenceNumber) {}
 
@@ -45,7 +47,7 @@ public final class EditProtocol {
   public record Saved(EditResult result) implements Response {}
 
   /** The assumption was wrong; the coordinator may send the edit again with this one. */
-  public record Resend(long removalDigest) implements Response {}
+  public record Resend(long assumption) implements Response {}
 
   /**
    * The request's fence number is below {@code fenceNumber}, with which the coordinator may resend.
@@ -76,7 +78,10 @@ public final class EditProtocol {
     writeShard(buffer, request.shard());
     writeKey(buffer, request.key());
     EditCodec.writeEdit(buffer, request.edit());
-    buffer.writeLong(request.removalDigest()).writeBoolean(request.mayBeStored());
+    buffer
+        .writeLong(request.requestId())
+        .writeLong(request.assumption())
+        .writeBoolean(request.mayBeStored());
     Encoding.writeVarLong(buffer, request.fenceNumber());
   }
 
@@ -85,6 +90,7 @@ public final class EditProtocol {
         readShard(buffer),
         readKey(buffer),
         EditCodec.readEdit(buffer),
+        buffer.readLong(),
         buffer.readLong(),
         buffer.readBoolean(),
         Encoding.readVarInt(buffer));
@@ -96,7 +102,7 @@ public final class EditProtocol {
         writeRevisions(buffer.writeByte(SAVED_TAG), result.revisions());
         writeRevisions(buffer, result.remaining());
       }
-      case Resend(long removalDigest) -> buffer.writeByte(RESEND_TAG).writeLong(removalDigest);
+      case Resend(long assumption) -> buffer.writeByte(RESEND_TAG).writeLong(assumption);
       case Fenced(int fenceNumber, boolean mayBeStored) ->
           buffer.writeByte(FENCED_TAG).writeInt(fenceNumber).writeBoolean(mayBeStored);
     }

@@ -40,6 +40,7 @@ final class Proposal implements HedgeTimer.Operation {
   private final DocumentKey key;
   private final Document previous;
   private final long previousDigest;
+  private final long requestId;
   private final Mutation mutation;
   private final Vote localVote;
   private final List<Vote> acknowledgements = new ArrayList<>(2);
@@ -69,6 +70,7 @@ final class Proposal implements HedgeTimer.Operation {
       ReplicaSet replicaSet,
       ShardCopy copy,
       Document previous,
+      long requestId,
       Mutation mutation) {
     this.services = services;
     this.context = services.context();
@@ -77,6 +79,7 @@ final class Proposal implements HedgeTimer.Operation {
     this.key = previous.key();
     this.previous = previous;
     this.previousDigest = previous.computeDigest();
+    this.requestId = requestId;
     this.mutation = mutation;
     this.localVote = copy.getVote();
   }
@@ -96,7 +99,8 @@ final class Proposal implements HedgeTimer.Operation {
         cause = Refusals.createUnresponsive(link.nodeId);
       }
     }
-    ProposeRequest request = new ProposeRequest(copy.getShard(), key, previousDigest, mutation);
+    ProposeRequest request =
+        new ProposeRequest(copy.getShard(), key, previousDigest, requestId, mutation);
     for (PeerLink link : copy.links) {
       if (isPending(link.peerIndex)) {
         sendTo(link, request);

@@ -49,7 +49,11 @@ public final class QuorumProtocol {
   record ReadResponse(Vote vote, boolean isStale, long digest, @Nullable Document document) {}
 
   /** Asks a copy to apply {@code mutation} if its state has {@code expectedDigest}. */
-  record ProposeRequest(ShardId shard, DocumentKey key, long expectedDigest, Mutation mutation) {}
+  record ProposeRequest(
+      ShardId shard, DocumentKey key, long expectedDigest, long requestId, Mutation mutation) {}
+
+  /** Asks whether a copy applied the write with the {@link AppliedRequests#computeTag tag}. */
+  record AppliedQuery(ShardId shard, long tag) {}
 
   /**
    * Asks a copy to merge {@code document}.
@@ -131,7 +135,7 @@ public final class QuorumProtocol {
                   (buffer, request) -> {
                     writeShard(buffer, request.shard());
                     writeKey(buffer, request.key());
-                    buffer.writeLong(request.expectedDigest());
+                    buffer.writeLong(request.expectedDigest()).writeLong(request.requestId());
                     EditCodec.writeMutation(buffer, request.mutation());
                   },
                   buffer ->
@@ -139,9 +143,22 @@ public final class QuorumProtocol {
                           readShard(buffer),
                           readKey(buffer),
                           buffer.readLong(),
+                          buffer.readLong(),
                           EditCodec.readMutation(buffer))),
               STORE_RESPONSE)
           .withRouting(WorkerRouting.toOwner(ProposeRequest::shard));
+
+  static final Method<AppliedQuery, Boolean> QUERY_APPLIED =
+      new Method<AppliedQuery, Boolean>(
+              29,
+              new Codec<>(
+                  (buffer, query) -> {
+                    writeShard(buffer, query.shard());
+                    buffer.writeLong(query.tag());
+                  },
+                  buffer -> new AppliedQuery(readShard(buffer), buffer.readLong())),
+              Codec.BOOLEAN)
+          .withRouting(WorkerRouting.toOwner(AppliedQuery::shard));
 
   /** Makes a copy refuse the proposals for a key that still wait for its disk. */
   static final Method<DocumentKey, Boolean> WITHDRAW =

@@ -33,6 +33,7 @@ public final class QuorumReplica {
   private final CopyWriter writer;
   private final ProposalLocks locks;
   private final EditGate gate;
+  private final AppliedRequests appliedRequests = new AppliedRequests();
 
   /** The unfinished loads of the states that received proposals expect. */
   private final Map<DocumentKey, List<CompletableFuture<Document>>> pendingLoads = new HashMap<>();
@@ -49,6 +50,9 @@ public final class QuorumReplica {
     rpc.register(
         QuorumProtocol.PROPOSE,
         (_, request, sendInterim) -> serveProposeRequest(request, false, sendInterim));
+    rpc.register(
+        QuorumProtocol.QUERY_APPLIED,
+        query -> CompletableFuture.completedFuture(appliedRequests.containsTag(query.tag())));
     rpc.register(QuorumProtocol.WITHDRAW, this::refuseWaitingProposals);
     rpc.register(QuorumProtocol.MERGE, this::serveMergeRequest);
   }
@@ -118,6 +122,10 @@ public final class QuorumReplica {
                     _ -> serveProposeRequest(request, needsFullHistory, sendInterim));
               }
               writer.putEdit(copy, document, mutation.applyTo(document), mutation.id());
+              if (mutation instanceof Mutation.AddLeaf write) {
+                appliedRequests.addTag(
+                    AppliedRequests.computeTag(request.requestId(), write.path().getFirst()));
+              }
               StoreResponse response = createResponse(copy, true);
               sendInterim.accept(response);
               return respondAfterSync(copy, request.key(), response);

@@ -85,7 +85,7 @@ public enum RemovedRule {
       new Patch("model/DocumentMerger", "leaf.version() > other.stemVersion()", "true")),
   ASSUMED_COVERS(
       "ConcurrentEditTest#lateCreateDoesNotRestoreAPurgedDocument",
-      new Patch("replication/quorum/EditAdmission", "return !hasAssumption", "return true")),
+      new Patch("model/EditAssumptions", "update.parent() != null", "true")),
   SECOND_PHASE(
       "TwoPhasePurgeTest#purgeOfEveryLeafCoversUnsavedEditsOnACutOffCopy",
       new Patch("replication/quorum/EditAdmission", "covers.equals(confirmed.covers())", "true")),

@@ -229,7 +229,7 @@ class AttachmentTest extends AttachmentTestBase {
     SimulatedCopy copy = Scenario.getCopy(second);
     EditProtocol.Request purge =
         new EditProtocol.Request(
-            copy.getShard(), collidingKey, new Edit.PurgeAll(new byte[] {'b'}), 0, false, 0);
+            copy.getShard(), collidingKey, new Edit.PurgeAll(new byte[] {'b'}, 0), 0, 0, false, 0);
     scheduler.await(
         copy.worker()
             .getParts()

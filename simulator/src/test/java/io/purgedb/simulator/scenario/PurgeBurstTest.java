@@ -99,7 +99,7 @@ class PurgeBurstTest {
   }
 
   @Test
-  void purgeOfATombstoneNeedsNoQuorumRead() {
+  void purgeOfATombstoneInAKnownEpochNeedsNoQuorumRead() {
     startCluster();
     byte[] id = ID.getBytes(UTF_8);
     Revision tombstone =
@@ -116,7 +116,7 @@ class PurgeBurstTest {
     List<String> messages = new ArrayList<>();
     cluster.network.setFilter((_, _, message) -> messages.add(new String(message, ISO_8859_1)));
 
-    assertThat(scheduler.await(sendEdit(node, new Edit.PurgeAll(id))).revisions())
+    assertThat(scheduler.await(sendEdit(node, new Edit.PurgeAll(id, 0))).revisions())
         .containsExactly(tombstone);
 
     assertThat(messages)

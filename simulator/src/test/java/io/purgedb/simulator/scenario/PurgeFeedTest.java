@@ -314,7 +314,7 @@ class PurgeFeedTest {
   private void storeProposalOnOneCopy(int holderId, SimulatedNode proposer, String id) {
     fixture.network.isolate(3 - holderId - proposer.id);
     fixture.network.blockOneWay(holderId, proposer.id);
-    Edit purge = new Edit.PurgeAll(id.getBytes(UTF_8));
+    Edit purge = new Edit.PurgeAll(id.getBytes(UTF_8), 0);
     CompletableFuture<?> response =
         proposer.call(() -> proposer.getDocuments().edit(fixture.getDatabase(), purge));
     fixture.scheduler.runUntil(response::isDone);
