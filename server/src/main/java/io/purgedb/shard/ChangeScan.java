@@ -42,6 +42,10 @@ final class ChangeScan {
   private ShardPosition start;
   private boolean isDescending;
   private @Nullable Sweep sweep;
+
+  /** The sweep that follows a descending scan. */
+  private @Nullable Sweep nextSweep;
+
   private long startSequence;
   private long startCursor;
   private long lastCursor;
@@ -89,20 +93,41 @@ final class ChangeScan {
     end = reachesHead ? head : null;
   }
 
-  /** Scans from the reader's position downward, or from the head if another copy issued that. */
+  /**
+   * Scans downward from the reader's position, or from the head if another copy issued that. An
+   * update moves its key above that head, so a sweep of those changes follows once the position is
+   * 0.
+   */
   void runDescending(ChangeCursors cursors, int maxHiddenCount) {
     remainingHiddenCount = maxHiddenCount;
     isDescending = true;
-    if (start.getPreferredCopy() != copyIndex) {
+    Sweep requested = range.sweep();
+    if (requested == null
+        || requested.continuityId() != copy.getContinuityId()
+        || requested.end().issuer() != copyIndex) {
       start =
-          ShardPosition.INITIAL.advanceToHead(copyIndex, cursors.getPeerCursors(copy.getShard()));
+          requested == null
+              ? start.advanceToHead(copyIndex, cursors.getPeerCursors(copy.getShard()))
+              : start.advanceTo(copyIndex, copy.getUpdateSequence());
+      requested = Sweep.createUnstarted(copy, start);
+    } else if (start.getIssuerSequence() == 0) {
+      startSequence = requested.end().getIssuerSequence();
+      runSweep(
+          requested.hasStartedOn(copy)
+              ? requested
+              : Sweep.start(copy, startSequence, requested.end()));
+      end = end == null ? null : start;
+      return;
     }
+    nextSweep = requested;
     startCursor = start.getIssuerSequence();
     lastCursor = startCursor;
-    boolean isComplete =
-        copy.scanChangesDescending(
-            startCursor, (sequence, ordinal) -> visitKey(sequence - 1, ordinal));
-    end = isComplete ? start.advanceTo(copyIndex, 0) : null;
+    if (copy.scanChangesDescending(
+        startCursor, (sequence, ordinal) -> visitKey(sequence - 1, ordinal))) {
+      lastCursor = 0;
+      boolean hasLaterChanges = copy.getUpdateSequence() > requested.end().getIssuerSequence();
+      end = hasLaterChanges ? null : start.advanceTo(copyIndex, 0);
+    }
   }
 
   private void runSweep(Sweep current) {
@@ -178,22 +203,24 @@ final class ChangeScan {
   ShardChanges finish(List<Candidate> candidates) {
     int loadedCount =
         Math.clamp((long) candidates.size() - firstTargetIndex, 0, candidateCursors.size());
+    long sweepSequence = isDescending ? 0 : startSequence;
     List<Change> changes = new ArrayList<>();
     int scannedCount = 0;
     for (; scannedCount < loadedCount && changes.size() < range.maxRowCount(); scannedCount++) {
       Candidate candidate = candidates.get(firstTargetIndex + scannedCount);
       if (candidate.hasRow()) {
-        long sequence = sweep == null ? candidateCursors.getLong(scannedCount) : startSequence;
+        long sequence = sweep == null ? candidateCursors.getLong(scannedCount) : sweepSequence;
         changes.add(new Change(sequence, candidate.document(), candidate.rejectedLeaves()));
       }
     }
     if (scannedCount < candidateCursors.size()) {
       lastCursor = scannedCount == 0 ? startCursor : candidateCursors.getLong(scannedCount - 1);
     } else if (end != null) {
-      long pendingCount = sweep == null ? 0 : copy.estimateChangeCount(end.getIssuerSequence());
+      long pendingCount =
+          sweep == null || isDescending ? 0 : copy.estimateChangeCount(end.getIssuerSequence());
       return new ShardChanges(range.shard(), changes, end, pendingCount, scannedCount, true, null);
     }
-    long sequence = sweep == null ? lastCursor : startSequence;
+    long sequence = sweep == null ? lastCursor : sweepSequence;
     return new ShardChanges(
         range.shard(),
         changes,
@@ -201,6 +228,6 @@ final class ChangeScan {
         Math.max(1, copy.estimateChangeCount(isDescending ? 0 : sequence)),
         scannedCount,
         false,
-        sweep == null ? null : sweep.resumeAt((int) lastCursor + 1));
+        sweep == null ? nextSweep : sweep.resumeAt((int) lastCursor + 1));
   }
 }

@@ -74,9 +74,10 @@ public final class PeerPositions
           Codec.createForList(Range::write, Range::read),
           Codec.createForList(Listing::write, Listing::read));
 
-  /** The peers are asked once for this many changes that a reader gets from one worker. */
+  /** The peers are asked once for this many changes that a reader gets from all shards. */
   private static final int INTERVAL_CHANGE_COUNT = 256;
 
+  private static final int MIN_SHARD_INTERVAL_COUNT = 8;
   private static final int MAX_HIDDEN_KEY_COUNT = 1 << 15;
 
   /** A peer that misses this only causes more repeated rows. */
@@ -123,16 +124,18 @@ public final class PeerPositions
         backlogs.stream()
             .mapToLong(next -> ChangeToken.getCounter(next.end().getIssuerSequence()))
             .sum();
-    if (counterSum % INTERVAL_CHANGE_COUNT
-        >= backlogs.stream().mapToInt(ShardChanges::scannedCount).sum()) {
+    DatabaseInfo database = evaluation.getDatabase();
+    int shardIntervalCount =
+        Math.max(MIN_SHARD_INTERVAL_COUNT, INTERVAL_CHANGE_COUNT / database.getShardCount());
+    if (backlogs.isEmpty()
+        || counterSum % ((long) shardIntervalCount * backlogs.size())
+            >= backlogs.stream().mapToInt(ShardChanges::scannedCount).sum()) {
       return CompletableFuture.completedFuture(results);
     }
-    DatabaseInfo database = evaluation.getDatabase();
     Map<Integer, List<Range>> rangesByNode = new TreeMap<>();
     for (ShardChanges backlog : backlogs) {
       List<Integer> nodeIds = database.placement().get(backlog.shard());
-      int maxCount =
-          2 * (backlog.scannedCount() + Math.ceilDiv(INTERVAL_CHANGE_COUNT, backlogs.size()));
+      int maxCount = 2 * (backlog.scannedCount() + shardIntervalCount);
       for (int copyIndex = 0; copyIndex < nodeIds.size(); copyIndex++) {
         if (copyIndex != backlog.end().issuer() && rpc.isResponsive(nodeIds.get(copyIndex))) {
           rangesByNode

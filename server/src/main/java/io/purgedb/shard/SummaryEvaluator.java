@@ -3,6 +3,7 @@ package io.purgedb.shard;
 import io.netty.buffer.ByteBuf;
 import io.purgedb.model.Encoding;
 import io.purgedb.replication.sync.ChangeCursors;
+import io.purgedb.storage.Sequences;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.transport.Codec;
 import java.util.ArrayList;
@@ -74,9 +75,17 @@ public final class SummaryEvaluator
                   copyIndex, cursors.getPeerCursors(copy.getShard())),
               statistics.documentCount(),
               statistics.deletedCount(),
-              ChangeToken.getCounter(copy.getPurgeLog().getSequence()),
+              compressSequence(copy.getPurgeLog().getSequence()),
               statistics.liveBytes()));
     }
     return CompletableFuture.completedFuture(summaries);
+  }
+
+  /**
+   * Keeps the order of sequences, whose counter restarts in each incarnation, in a summable range.
+   */
+  private static long compressSequence(long sequence) {
+    long recoveryCount = Math.max(0, Sequences.getIncarnation(sequence) - 1);
+    return (recoveryCount << Integer.SIZE) + ChangeToken.getCounter(sequence);
   }
 }

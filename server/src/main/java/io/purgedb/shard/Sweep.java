@@ -12,10 +12,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param continuityId identifies the copy and its ordinals; any other copy starts the sweep again
  * @param endOrdinal exceeds the ordinal of every key that had changed when the sweep started
- * @param end the head of the copy when the sweep started
+ * @param end the head of the copy when the sweep, or the descending scan before it, started
  */
 public record Sweep(long continuityId, int nextOrdinal, int endOrdinal, ShardPosition end) {
   public static final Sweep UNSTARTED = new Sweep(0, -1, -1, ShardPosition.INITIAL);
+
+  static Sweep createUnstarted(ShardStore copy, ShardPosition head) {
+    return new Sweep(copy.getContinuityId(), -1, -1, head);
+  }
 
   /** Starts a sweep of the changes after {@code afterSequence}. */
   static Sweep start(ShardStore copy, long afterSequence, ShardPosition head) {

@@ -249,7 +249,7 @@ public final class ChangeFeed {
     unfinishedShards.set(shard, !result.isComplete());
     if (result.isComplete()) {
       sweeps.remove(shard);
-    } else if (scanBudgets[shard] < 0) {
+    } else if (scanBudgets[shard] < 0 || options.isDescending()) {
       sweeps.put(shard, Objects.requireNonNullElse(result.sweep(), Sweep.UNSTARTED));
     }
   }
@@ -260,7 +260,12 @@ public final class ChangeFeed {
     for (int index = 0; index < result.changes().size(); index++) {
       Change change = result.changes().get(index);
       boolean hasToken = ++rowCount % options.tokenInterval() == 0;
-      if (index == result.changes().size() - 1) {
+      boolean isLast = index == result.changes().size() - 1;
+      if (options.isDescending()) {
+        // The row may have any sequence on the other copies.
+        long sequence = isLast ? result.end().getIssuerSequence() : change.sequence();
+        token.setPosition(shard, ShardPosition.INITIAL.advanceTo(result.end().issuer(), sequence));
+      } else if (isLast) {
         token.setPosition(shard, result.end());
       } else if (hasToken) {
         token.setPosition(shard, start.advanceTo(result.end().issuer(), change.sequence()));

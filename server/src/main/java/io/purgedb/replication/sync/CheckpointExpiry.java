@@ -10,7 +10,9 @@ import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.storage.PurgeCheckpoint;
 import io.purgedb.storage.PurgeLog;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,6 +35,9 @@ public final class CheckpointExpiry {
       long sequence, long logSequence, long lagCount, long stalledSinceNanos) {}
 
   private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointExpiry.class);
+
+  /** A stall is stored this often within the maximum silence, so a restart loses one such step. */
+  private static final int STALL_STEP_COUNT = 32;
 
   private final EventLoop loop;
   private final LocalCopies copies;
@@ -80,14 +85,22 @@ public final class CheckpointExpiry {
 
   private void applyPolicy() {
     Map<Consumer, Observation> nextObservations = new HashMap<>();
+    long stepNanos = config.maxSilence().toNanos() / STALL_STEP_COUNT;
     for (ShardCopy copy : copies.activity.listBusyCopies()) {
+      List<CheckpointStall> stalls = new ArrayList<>();
       for (PurgeCheckpoint checkpoint : copy.store.getPurgeLog().getCheckpoints()) {
         if (!checkpoint.isExpired()) {
           Consumer consumer = new Consumer(copy.getShard(), checkpoint.consumer());
-          nextObservations.put(
-              consumer, checkConsumer(copy, checkpoint, observations.get(consumer)));
+          Observation observation = checkConsumer(copy, checkpoint, observations.get(consumer));
+          nextObservations.put(consumer, observation);
+          long stepCount = (loop.getNanos() - observation.stalledSinceNanos()) / stepNanos;
+          if (stepCount > 0) {
+            stalls.add(
+                new CheckpointStall(consumer.name(), checkpoint.sequence(), stepCount * stepNanos));
+          }
         }
       }
+      CheckpointStall.saveStallsIfChanged(copy.store, stalls);
       copy.links.forEach(link -> link.isPeerReseeding = false);
       copy.role.targetLink.isPeerReseeding = false;
     }
@@ -103,8 +116,13 @@ public final class CheckpointExpiry {
         checkpoint.consumer().equals(copy.role.targetLink.consumer)
             ? copy.role.targetLink
             : findLink(copy, checkpoint.consumer());
-    if (previous == null || lagCount == 0 || (link != null && link.isPeerReseeding)) {
+    if (lagCount == 0 || (link != null && link.isPeerReseeding)) {
       return new Observation(checkpoint.sequence(), log.getSequence(), lagCount, nowNanos);
+    }
+    if (previous == null) {
+      long stalledNanos = CheckpointStall.readDurationNanos(copy.store, checkpoint);
+      return new Observation(
+          checkpoint.sequence(), log.getSequence(), lagCount, nowNanos - stalledNanos);
     }
     boolean hasAdvanced = checkpoint.sequence() > previous.sequence();
     boolean isGaining =

@@ -146,6 +146,49 @@ class ChangeFeedTest {
   }
 
   @Test
+  void descendingFeedListsDocumentsThatAreUpdatedMeanwhile() {
+    List<String> ids = createIds("id", 2500);
+    cluster.write(ids, "{}");
+    ChangeFeed feed =
+        openFeed(1, new ChangeFeed.Options("0", NO_LIMIT, 1, false, ChangeFilter.NONE, true));
+    List<Row> rows = new ArrayList<>();
+    for (int step = 0; !feed.isFinished(); step++) {
+      assertThat(step).as("batches of the feed").isLessThan(10);
+      rows.addAll(cluster.await(feed.readBatch()));
+      cluster.write(ids, "{\"step\":" + step + "}");
+    }
+    assertThat(Set.copyOf(new Page(rows, "", 0).getIds())).hasSameSizeAs(ids);
+    assertThat(readPage(1, new String(feed.formatToken(), US_ASCII), NO_LIMIT).rows())
+        .hasSameSizeAs(ids);
+  }
+
+  @Test
+  void descendingTokenResumesAtTheListedRowsOnAnotherCopy() {
+    cluster.write(createIds("id", 200), "{}");
+    cluster.scheduler.runFor(Duration.ofSeconds(2));
+    Page latest = readPage(1, new ChangeFeed.Options("0", 4, 1, false, ChangeFilter.NONE, true));
+    cluster.getNode(1).process().crash();
+    assertThat(readPage(2, latest.lastToken(), NO_LIMIT).getIds())
+        .containsAll(latest.getIds())
+        .hasSizeLessThan(100);
+  }
+
+  @Test
+  void purgeSequenceGrowsAfterAReboot() {
+    List<String> ids = createIds("id", 101);
+    cluster.write(ids, "{}");
+    cluster.purge(ids.subList(1, 101));
+    long earlierSequence = readPurgeSequence(1);
+    SimulatedFileSystem fileSystem = cluster.getNode(1).fileSystem();
+    cluster.getNode(1).process().crash();
+    fileSystem.losePower();
+    cluster.startNode(1, fileSystem);
+    cluster.scheduler.runFor(Duration.ofSeconds(10));
+    cluster.purge(ids.subList(0, 1));
+    assertThat(readPurgeSequence(1)).isGreaterThan(earlierSequence);
+  }
+
+  @Test
   void tokenSkipsNothingAfterItsIssuerReturnsWithAnOldDisk() {
     cluster.write(createIds("a", 50), "{}");
     SimulatedFileSystem fileSystem = cluster.getNode(1).fileSystem();
@@ -188,6 +231,12 @@ class ChangeFeedTest {
     assertThat(rows).hasSizeBetween(1, 6);
     rows.addAll(readRows(feed).rows());
     assertThat(new Page(rows, "", 0).getIds()).containsExactlyInAnyOrderElementsOf(ids);
+  }
+
+  private long readPurgeSequence(int nodeId) {
+    return cluster
+        .await(cluster.getQueries(nodeId).readSummary(cluster.getDatabase()))
+        .purgeCount();
   }
 
   private Page readPage(int nodeId, String since, long limit) {

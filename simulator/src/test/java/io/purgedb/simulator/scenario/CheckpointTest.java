@@ -117,6 +117,42 @@ class CheckpointTest {
     scenario.assertConvergesTo(revision);
   }
 
+  @Test
+  void silenceAccumulatesOverRestartsButNotOverDowntime() {
+    Scenario scenario =
+        new Scenario(
+            1,
+            random -> {
+              Worker.Config worker = ClusterConfig.createSingleShard(random).worker();
+              ReplicationConfig replication =
+                  new ReplicationConfig(
+                      Duration.ofSeconds(2),
+                      Duration.ofMillis(200),
+                      16,
+                      100,
+                      new ReplicationConfig.Expiry(
+                          Duration.ofSeconds(1), Duration.ofSeconds(60), 1 << 30));
+              return new ClusterConfig(
+                  3,
+                  1,
+                  1,
+                  4,
+                  WriteRouting.LOCAL_COPY,
+                  new Worker.Config(worker.store(), replication, worker.index()));
+            });
+    scenario.runForSeconds(100);
+    scenario.third.crashProcess();
+    scenario.savePurges(scenario.first, 1);
+    for (int runCount = 0; runCount < 3; runCount++) {
+      scenario.runForSeconds(28);
+      assertThat(getPurgeLog(scenario.first).findCheckpoint(THIRD_CONSUMER).isExpired())
+          .isEqualTo(runCount == 2);
+      scenario.first.crashProcess();
+      scenario.runForSeconds(100);
+      scenario.startNode(scenario.first);
+    }
+  }
+
   @SeededTest
   void restartedExpiredCopyIsUnavailableUntilItHasReseeded(long seed) {
     Scenario scenario = new Scenario(seed);

@@ -2,6 +2,7 @@ package io.purgedb.simulator.scenario;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.purgedb.coordinator.document.WriteRouting;
 import io.purgedb.index.segment.IndexConfig;
@@ -55,7 +56,7 @@ class ErasureBackpressureTest {
 
   @Test
   void purgesAboveTheDiskBandwidthAreErasedWithinTheDeadline() {
-    assertThat(measureMaxErasureDelay(PURGED_BYTES_PER_SECOND * 2 / 3))
+    assertThat(measureMaxErasureDelay(PURGED_BYTES_PER_SECOND * 2 / 3, 3))
         .isLessThan(ERASURE_DEADLINE);
     assertThat(purges)
         .allMatch(CompletableFuture::isDone)
@@ -72,20 +73,32 @@ class ErasureBackpressureTest {
 
   @Test
   void purgesBelowTheDiskBandwidthAreNotRefused() {
-    assertThat(measureMaxErasureDelay(PURGED_BYTES_PER_SECOND * 2)).isLessThan(ERASURE_DEADLINE);
+    assertThat(measureMaxErasureDelay(PURGED_BYTES_PER_SECOND * 2, 3)).isLessThan(ERASURE_DEADLINE);
     assertThat(purges).allSatisfy(purge -> assertThat(purge).isCompleted());
   }
 
+  /** Expected to fail: the faster copies admit purges at a rate that the slow disk cannot erase. */
+  @Test
+  void expectedFailureOneSlowDiskErasesWithinTheDeadline() {
+    Duration maxDelay = measureMaxErasureDelay(PURGED_BYTES_PER_SECOND * 2 / 3, 1);
+    assertThatThrownBy(() -> assertThat(maxDelay).isLessThan(ERASURE_DEADLINE))
+        .isInstanceOf(AssertionError.class);
+  }
+
   /** Returns the longest time from a purge record to the eraser's checkpoint on the first node. */
-  private Duration measureMaxErasureDelay(long diskBytesPerSecond) {
+  private Duration measureMaxErasureDelay(long diskBytesPerSecond, int slowNodeCount) {
     scheduler.runUntil(() -> cluster.findDivergence() == null);
     // Most documents stay, so that no compaction competes with the eraser.
     for (int index = 0; index < 4 * PURGE_COUNT; index++) {
       scheduler.await(submitEdit(index, new Edit.Update(formatId(index), null, CONTENT)));
     }
     scheduler.runFor(Duration.ofSeconds(5));
-    cluster.nodes.forEach(
-        node -> node.getProcess().limitWriteRate(node.disk::getWrittenBytes, diskBytesPerSecond));
+    cluster
+        .nodes
+        .subList(0, slowNodeCount)
+        .forEach(
+            node ->
+                node.getProcess().limitWriteRate(node.disk::getWrittenBytes, diskBytesPerSecond));
     PurgeLog purgeLog = Scenario.getCopy(cluster.nodes.getFirst()).store().getPurgeLog();
     TreeMap<Long, Long> appliedNanosBySequence = new TreeMap<>();
     long maxDelayNanos = 0;
