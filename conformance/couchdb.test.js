@@ -264,3 +264,11 @@ defineTest('replicated JSON indexes give the same _find results in both directio
   ];
   for (const query of queries) await compareResults('POST', '/_find', query, (result) => result.docs ?? result.error);
 });
+
+defineTest('a pull completes with an empty attachment', async ({ couch, purge }) => {
+  await purge.fetchJson('PUT', '/visit', { _attachments: { notes: { content_type: 'text/plain', data: '' } } });
+
+  await runReplicator(purge, couch);
+
+  assert.equal((await couch.fetchJson('GET', '/visit'))._attachments.notes.length, 0);
+});

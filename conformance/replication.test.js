@@ -4,7 +4,9 @@
 
 const assert = require('node:assert/strict');
 const crypto = require('node:crypto');
+const { once } = require('node:events');
 const { test } = require('node:test');
+const nano = require('nano');
 const PouchDB = require('pouchdb').plugin(require('pouchdb-adapter-memory'));
 const { Database, createDatabase, createLeaf, createRevision, getSortedIds } = require('./client');
 
@@ -242,4 +244,32 @@ defineTest('a regular expression above its cost limit fails the feed with 400', 
   await database.fetchJson('PUT', '/a', { text: 'x'.repeat(1e6) });
   const { status, json } = await database.sendRequest('POST', '/_changes?filter=_selector', { selector: { text: { $regex: 'x{500}y' } } });
   assert.deepEqual([status, json.error], [400, 'bad_arg']);
+});
+
+defineTest("nano's spool reads every row and the last token", async ({ database }) => {
+  await database.fetchJson('POST', '/_bulk_docs', { docs: [{ _id: 'a' }, { _id: 'b' }, { _id: 'c' }] });
+  const ids = [];
+
+  const reader = nano(database.urlWithCredentials).changesReader.spool({ since: 0 });
+  const [token] = await once(reader.on('batch', (rows) => ids.push(...rows.map(({ id }) => id))), 'end');
+
+  assert.deepEqual(ids.sort(), ['a', 'b', 'c']);
+  assert.notEqual(token, '0');
+});
+
+defineTest('a download fails instead of hanging when its document is purged', async ({ database, remote }) => {
+  await remote.putAttachment('visit', 'scan', crypto.randomBytes(30e6), 'image/png');
+  const response = await remote.fetch('visit/scan');
+
+  await database.fetchJson('POST', '/_purge', { visit: '*' });
+
+  await assert.rejects(response.buffer());
+});
+
+defineTest('_bulk_get with attachments=false returns stubs despite atts_since', async ({ database, remote }) => {
+  const { rev } = await remote.putAttachment('visit', 'scan', Buffer.from('scan'), 'image/png');
+
+  const { results } = await database.fetchJson('POST', '/_bulk_get?attachments=false', { docs: [{ id: 'visit', rev, atts_since: [] }] });
+
+  assert.equal(results[0].docs[0].ok._attachments.scan.stub, true);
 });

@@ -18,6 +18,8 @@ async function startMockCluster(context) {
   for (const node of [0, 1, 2]) {
     const server = http.createServer((request, response) => {
       response.setHeader('connection', 'close');
+      if (cluster.pausedNode === node) return undefined;
+      if (request.url === '/_up') return response.end();
       if (request.url.endsWith('/_routing')) return response.end(JSON.stringify({ ...cluster.table, node }));
       cluster.writeCount += request.method === 'PUT' ? 1 : 0;
       return cluster.handlers[node] ? cluster.handlers[node](response) : response.end(String(node));
@@ -28,7 +30,7 @@ async function startMockCluster(context) {
   }
   const urls = cluster.servers.map((server) => `http://127.0.0.1:${server.address().port}`);
   const fetchFromCopy = createShardAwareFetch({ urls, refreshIntervalMs: 20, failoverTimeoutMs: 200 });
-  cluster.sendRequest = (method) => fetchFromCopy(`${urls[0]}/db/doc`, { method, body: method === 'PUT' ? '{}' : undefined });
+  cluster.sendRequest = (method, path = 'doc') => fetchFromCopy(`${urls[0]}/db/${path}`, { method, body: method === 'PUT' ? '{}' : undefined });
   cluster.waitForRoute = async (node) => {
     while ((await (await cluster.sendRequest('GET')).json()) !== node);
   };
@@ -73,6 +75,15 @@ test('routing: a write fails over if its connection is refused', OPTIONS, async 
   assert.equal((await cluster.sendRequest('PUT')).status, 200);
   assert.equal(cluster.writeCount, 1);
 });
+
+for (const path of ['_design/settings', '_all_docs', '_design/search/_nouveau/text?q=a']) {
+  test(`routing: a read of ${path} leaves a paused node`, OPTIONS, async (context) => {
+    const cluster = await startMockCluster(context);
+    cluster.pausedNode = 0;
+
+    assert.notEqual(await (await cluster.sendRequest('GET', path)).json(), 0);
+  });
+}
 
 const FAULTS = {
   'a lost connection': (response) => response.destroy(),

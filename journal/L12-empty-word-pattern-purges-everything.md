@@ -6,8 +6,10 @@
 
 **Cause.** The guard tried the pattern on two sample strings, neither of which has a word boundary.
 
-**Fix.** The guard removes all anchors and word boundaries, and refuses the pattern if the rest matches the empty string.
+**Fix.** The guard assumes that every word boundary holds, and one of the two kinds of anchor. It refuses the pattern if it can then match without a character.
 
-**Cost.** An order with `^$` now gets 400, as the docs already said. `{"$eq":""}` selects empty strings.
+**Rejected.** The first version removed all assertions, and so refused `^$`, which matches only empty strings. `OrderValidationTest` caught that.
 
-**Test.** `OrderSelectorsTest`; four of its cases fail on 0.3.0.
+**Cost.** None.
+
+**Test.** `OrderSelectorsTest`; its cases with `\b\b` fail on 0.3.0.

@@ -25,7 +25,7 @@ const CONNECT_ERROR_CODES = new Set(['ECONNREFUSED', 'ENOTFOUND', 'EAI_AGAIN', '
  * @param {string[] | (() => string[])} options.urls The origins of the nodes. No other host gets a routed request.
  * @param {Fetch} [options.fetch] Sends the requests. PouchDB needs `PouchDB.fetch`.
  * @param {number} [options.refreshIntervalMs] The minimum time between two reads of a routing table.
- * @param {number} [options.failoverTimeoutMs] A node that takes longer to answer for a document is avoided.
+ * @param {number} [options.failoverTimeoutMs] A node that takes longer to answer for a document, or a probe, is avoided.
  * @returns {(input: string | URL | Request, init?: RequestInit) => Promise<Response>}
  */
 function createShardAwareFetch({ urls, fetch = globalThis.fetch, refreshIntervalMs = 5000, failoverTimeoutMs = 1000 }) {
@@ -50,6 +50,16 @@ function createShardAwareFetch({ urls, fetch = globalThis.fetch, refreshInterval
       }
     } catch {
       nodeIdsByOrigin.delete(origin);
+    }
+  }
+
+  /** Returns whether `origin` answers in time, with any status. @param {string} origin */
+  async function probeNode(origin) {
+    try {
+      await fetch(`${origin}/_up`, { method: 'HEAD', signal: AbortSignal.timeout(failoverTimeoutMs) });
+      return true;
+    } catch {
+      return false;
     }
   }
 
@@ -95,7 +105,7 @@ function createShardAwareFetch({ urls, fetch = globalThis.fetch, refreshInterval
 
     const target = parseTarget(url.pathname);
     const routingId = target.partition ?? target.id;
-    const table = routingId === undefined ? undefined : getTable(target.database, origins, init);
+    const table = isDatabaseName(target.database) ? getTable(target.database, origins, init) : undefined;
     const copyNodeIds = table?.salt && routingId ? table.shards[computeShardIndex(table, routingId)] : [];
     const candidates = rankOrigins(origins, url.origin, copyNodeIds);
     const isRead = ['GET', 'HEAD'].includes(init.method?.toUpperCase() ?? 'GET');
@@ -104,7 +114,12 @@ function createShardAwareFetch({ urls, fetch = globalThis.fetch, refreshInterval
       const origin = candidates[index];
       const isLastAttempt = index === candidates.length - 1;
       const timeout = new AbortController();
-      const timer = target.id === undefined ? undefined : setTimeout(() => {
+      let isPending = true;
+      const timer = setTimeout(async () => {
+        // A query or a feed may take any time, as long as its node responds.
+        const isHealthy = target.id === undefined && (await probeNode(origin));
+        if (!isPending) return;
+        if (isHealthy) return void timer.refresh();
         nodeIdsByOrigin.delete(origin);
         if (isRead && !isLastAttempt) timeout.abort();
       }, failoverTimeoutMs);
@@ -119,6 +134,7 @@ function createShardAwareFetch({ urls, fetch = globalThis.fetch, refreshInterval
         nodeIdsByOrigin.delete(origin);
         if (isLastAttempt || !(isRead || (isConnectError(error) && isReplayable(init.body)))) throw error;
       } finally {
+        isPending = false;
         clearTimeout(timer);
       }
     }
@@ -138,13 +154,20 @@ function computeShardIndex(table, id) {
   return Math.floor((hash.readUInt32BE() * table.shards.length) / 2 ** 32);
 }
 
+/** @param {string} segment @returns {boolean} */
+function isDatabaseName(segment) {
+  return segment === '_users' || /^[^_]/.test(segment);
+}
+
 /** @param {string} pathname @returns {Target} */
 function parseTarget(pathname) {
-  const [, database, first, second] = pathname.split('/');
-  if (!first || (database.startsWith('_') && database !== '_users')) return { database };
+  const [, database, first, second, third] = pathname.split('/');
+  if (!first || !isDatabaseName(database)) return { database };
   const name = decodeSegment(first);
-  if (!name.startsWith('_') || name.startsWith('_local/')) return { database, id: name };
-  if (second && name === '_local') return { database, id: `_local/${decodeSegment(second)}` };
+  const isIndexQuery = name.startsWith('_design') && (name === '_design' ? third : second)?.startsWith('_');
+  if (isIndexQuery) return { database };
+  if (!name.startsWith('_') || /^_(local|design)\//.test(name)) return { database, id: name };
+  if (second && ['_local', '_design'].includes(name)) return { database, id: `${name}/${decodeSegment(second)}` };
   if (second && name === '_partition') return { database, partition: decodeSegment(second) };
   return { database };
 }

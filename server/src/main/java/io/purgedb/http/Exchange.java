@@ -484,9 +484,23 @@ final class Exchange {
       respondWithFailure(failure);
     } else if (response.source != null && response.source.isFeed()) {
       respondWithFeed(response, response.source);
+    } else if (response.source != null && !isAborted) {
+      respondWithStream(response);
     } else {
       respond(response);
     }
+  }
+
+  /**
+   * The wait has no timeout, because a replicator starts all downloads of a batch at once, and
+   * discards the batch if one fails. Stalled clients lose their buffers.
+   */
+  private void respondWithStream(Response response) {
+    CompletableFuture<Void> grant = Objects.requireNonNull(resources).awaitDownloadBuffers();
+    if (!grant.isDone()) {
+      leaveLimit();
+    }
+    grant.thenRun(() -> respond(response));
   }
 
   private void respondWithFeed(Response response, BodySource source) {

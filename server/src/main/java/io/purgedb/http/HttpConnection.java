@@ -340,6 +340,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     channel.close();
   }
 
+  /** Closes the connection with a TCP reset, which no client takes for the end of a body. */
+  void resetConnection() {
+    if (channel.isOpen()) {
+      channel.config().setSoLinger(0);
+      // The first handler may be that of TLS, which would announce an orderly end.
+      channel.pipeline().firstContext().close();
+    }
+  }
+
   boolean hasPendingWrite() {
     return pendingWriteCount > 0;
   }

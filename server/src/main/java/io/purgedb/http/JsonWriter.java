@@ -127,10 +127,19 @@ public final class JsonWriter {
     return writeName("reason").writeString(error.getReason());
   }
 
-  /** Writes a line feed after a top-level value; no comma precedes the next value. */
+  /**
+   * Writes a line feed after a top-level value or a container's last value; no comma precedes the
+   * next value.
+   */
   public JsonWriter endLine() {
     append('\n');
     return endValue();
+  }
+
+  /** Starts a new line for the next element or member, after the comma that precedes it. */
+  public JsonWriter beginLine() {
+    appendSeparator();
+    return endLine();
   }
 
   /** Ends a top-level value; no comma precedes the next value. */

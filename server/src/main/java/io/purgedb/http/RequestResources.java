@@ -35,6 +35,7 @@ public final class RequestResources implements Executor {
   private long bodySizeBytes;
 
   private long feedStateBytes;
+  private long downloadBufferBytes;
   private @Nullable Reservation buffers;
   private @Nullable Reservation batch;
   private @Nullable Reservation output;
@@ -108,6 +109,17 @@ public final class RequestResources implements Executor {
     return totalBytes <= MAX_UNRESERVED_BYTES
         ? CompletableFuture.completedFuture(null)
         : getBuffers().awaitResize(totalBytes, loop);
+  }
+
+  /** Declares buffers for which the response waits. Until then it must retain no other memory. */
+  public void setDownloadBufferBytes(long sizeBytes) {
+    downloadBufferBytes = sizeBytes;
+  }
+
+  CompletableFuture<Void> awaitDownloadBuffers() {
+    return downloadBufferBytes == 0
+        ? CompletableFuture.completedFuture(null)
+        : awaitBuffers(bufferSizeBytes + downloadBufferBytes);
   }
 
   /** Reserves {@code sizeBytes} more for the body or a buffer, or throws status 503. */

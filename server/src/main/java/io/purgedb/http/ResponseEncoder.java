@@ -65,6 +65,10 @@ final class ResponseEncoder {
     keepsAlive = mayKeepAlive && !(isHttp10 && response.source != null);
   }
 
+  boolean isSizedStream() {
+    return response.streamSizeBytes >= 0;
+  }
+
   boolean keepsAlive() {
     return keepsAlive;
   }

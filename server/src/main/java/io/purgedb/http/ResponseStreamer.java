@@ -61,7 +61,10 @@ final class ResponseStreamer {
     if (failure != null) {
       DatabaseException error = Failures.toError(failure);
       close();
-      if (isHeadSent) {
+      if (isHeadSent && encoder.isSizedStream()) {
+        // After an orderly close, PouchDB's HTTP client waits for the missing bytes for ever.
+        connection.resetConnection();
+      } else if (isHeadSent) {
         exchange.writeLast(Unpooled.EMPTY_BUFFER, false);
       } else {
         exchange.respond(Response.createError(error));

@@ -26,7 +26,7 @@ public final class TestServer implements AutoCloseable {
   static final String AUTHORIZATION =
       "Basic " + Base64.getEncoder().encodeToString("admin:secret".getBytes(UTF_8));
 
-  final MemoryBudget memoryBudget = new MemoryBudget(256 << 20);
+  public final MemoryBudget memoryBudget = new MemoryBudget(256 << 20);
   private final EpollEventLoop loop =
       new EpollEventLoop("http-test", Throwable::printStackTrace, memoryBudget);
   private final List<TestConnection> connections = new ArrayList<>();

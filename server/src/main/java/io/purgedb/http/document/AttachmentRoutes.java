@@ -137,7 +137,9 @@ final class AttachmentRoutes {
                   "The attachment has " + length + " bytes."))
           .addHeader("Content-Range", "bytes */" + length);
     }
-    request.reserveBytes((int) Math.min(attachments.getBufferSizeBytes(), 2 * length));
+    request
+        .getResources()
+        .setDownloadBufferBytes(Math.min(attachments.getBufferSizeBytes(), 2 * length));
     AttachmentDownload download =
         attachments.startDownload(
             request.getDatabase(), document, leaf, attachment, startOffset, endOffset);

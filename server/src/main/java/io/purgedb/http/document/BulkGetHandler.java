@@ -59,8 +59,12 @@ final class BulkGetHandler implements Handler {
       throw DatabaseException.createBadRequest("Missing JSON list of 'docs'.");
     }
     List<Revision> knownRevisions = LeafWriter.findKnownRevisions(request.getParameters());
+    boolean mayIncludeData = request.getParameters().getBoolean("attachments", true);
     List<Item> items =
-        elements.valueStream().map(element -> parseItem(element, knownRevisions)).toList();
+        elements
+            .valueStream()
+            .map(element -> parseItem(element, knownRevisions, mayIncludeData))
+            .toList();
     DocumentRenderer renderer = DocumentRenderer.create(request);
     boolean followsDescendants = request.getParameters().getBoolean("latest", false);
     LeafWriter output = new LeafWriter(attachments, request, renderer);
@@ -84,18 +88,21 @@ final class BulkGetHandler implements Handler {
     return CompletableFuture.completedFuture(body.toResponse(Response.JSON_CONTENT_TYPE));
   }
 
-  private static Item parseItem(JsonNode source, @Nullable List<Revision> knownRevisions) {
+  private static Item parseItem(
+      JsonNode source, @Nullable List<Revision> defaultRevisions, boolean mayIncludeData) {
     try {
       if (!source.path("id").isString()) {
         throw DocumentIds.createError("Document id must be a string");
       }
+      List<Revision> knownRevisions =
+          source.hasNonNull("atts_since")
+              ? OpenRevisions.parseRevisions(source.path("atts_since"), "`atts_since`")
+              : defaultRevisions;
       return new Item(
           source,
           DocumentIds.encode(source.path("id").stringValue()),
           source.hasNonNull("rev") ? Revision.parse(source.path("rev").stringValue("")) : null,
-          source.hasNonNull("atts_since")
-              ? OpenRevisions.parseRevisions(source.path("atts_since"), "`atts_since`")
-              : knownRevisions,
+          mayIncludeData ? knownRevisions : null,
           null);
     } catch (DatabaseException error) {
       return new Item(source, new byte[0], null, null, error);

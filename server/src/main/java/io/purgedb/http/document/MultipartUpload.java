@@ -77,10 +77,7 @@ final class MultipartUpload {
     try {
       return readParts(body, editFactory);
     } catch (DatabaseException | CompletionException failure) {
-      if (DatabaseException.unwrap(failure) instanceof DatabaseException error
-          && error.getStatus() < 500) {
-        body.transferTo(OutputStream.nullOutputStream());
-      }
+      body.transferTo(OutputStream.nullOutputStream());
       throw failure;
     }
   }

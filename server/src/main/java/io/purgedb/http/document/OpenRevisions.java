@@ -126,12 +126,13 @@ final class OpenRevisions {
     CompositeBody body = output.flushJson();
     body.appendText("--" + boundary);
     for (Leaf leaf : leaves) {
-      List<Attachment> selected =
-          LeafWriter.selectAttachments(
-              leaf, Objects.requireNonNullElse(knownRevisions, LeafWriter.NO_KNOWN_REVISIONS));
-      if (selected.isEmpty()) {
+      List<Revision> known =
+          Objects.requireNonNullElse(knownRevisions, LeafWriter.NO_KNOWN_REVISIONS);
+      List<Attachment> selected = LeafWriter.selectAttachments(leaf, known);
+      // CouchDB's replicator never finishes a document whose parts are all empty.
+      if (selected.stream().allMatch(attachment -> attachment.length() == 0)) {
         beginPart(body, Response.JSON_CONTENT_TYPE);
-        output.writeJson(document, leaf, null);
+        output.writeJson(document, leaf, known);
         output.getJson().endValue();
       } else {
         String innerBoundary = LeafWriter.createBoundary();

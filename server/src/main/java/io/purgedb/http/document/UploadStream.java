@@ -38,18 +38,18 @@ final class UploadStream extends InputStream {
     this.source = source;
   }
 
-  /** Reserves the buffers of an attachment, and runs {@link #consumeBody} on a virtual thread. */
+  /** Waits for the buffers of an attachment, and runs {@link #consumeBody} on a virtual thread. */
   static <T> CompletableFuture<T> readBody(
       Request request, AttachmentService attachments, BodyReader<T> reader) {
     String length = request.findHeader(HttpHeaderNames.CONTENT_LENGTH);
     long bufferSizeBytes = attachments.getBufferSizeBytes();
-    request.reserveBytes(
-        (int)
-            (isCompressed(request) || length == null
+    return request
+        .getResources()
+        .awaitBuffers(
+            isCompressed(request) || length == null
                 ? bufferSizeBytes
-                : Math.min(bufferSizeBytes, 2 * Long.parseLong(length))));
-    return CompletableFuture.supplyAsync(
-        () -> consumeBody(request, reader), UploadStream::startThread);
+                : Math.min(bufferSizeBytes, 2 * Long.parseLong(length)))
+        .thenApplyAsync(_ -> consumeBody(request, reader), UploadStream::startThread);
   }
 
   /** Runs {@code task} on a new virtual thread, in the current work class. */

@@ -6,7 +6,10 @@ import io.purgedb.model.Document;
 import io.purgedb.model.Leaf;
 import java.util.List;
 
-/** Writes the JSON of one change feed. One thread at a time may use it. */
+/**
+ * Writes the JSON of one change feed, with CouchDB's line breaks, by which nano parses it. One
+ * thread at a time may use it.
+ */
 final class ChangesFormat {
   private final boolean isContinuous;
   private final boolean listsAllLeaves;
@@ -42,6 +45,9 @@ final class ChangesFormat {
     Document document = row.document();
     Leaf winner = document.leaves().getFirst();
     byte[] token = row.token();
+    if (!isContinuous) {
+      writer.beginLine();
+    }
     writer.beginObject().writeName("seq");
     if (token == null) {
       writer.writeNull();
@@ -69,7 +75,7 @@ final class ChangesFormat {
     if (isContinuous) {
       writer.beginObject();
     } else {
-      writer.endArray();
+      writer.endLine().endArray().beginLine();
     }
     writer.writeName("last_seq").writeSafeString(feed.formatToken());
     writer.writeName("pending").writeNumber(feed.getPendingCount()).endObject();

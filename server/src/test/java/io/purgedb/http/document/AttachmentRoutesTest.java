@@ -17,6 +17,9 @@ import io.purgedb.http.TestServer;
 import io.purgedb.model.Attachment;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
+import io.purgedb.runtime.memory.MemoryPool;
+import io.purgedb.runtime.memory.MemoryShare;
+import io.purgedb.runtime.scheduler.WorkClass;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;
@@ -25,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.FutureTask;
 import java.util.function.Predicate;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
@@ -33,6 +37,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
@@ -59,11 +64,15 @@ final class AttachmentRoutesTest implements ChunkService {
 
   @BeforeEach
   void startServer() throws IOException {
+    startServer(7);
+  }
+
+  private void startServer(int chunkSizeBytes) throws IOException {
     InMemoryMetadataService metadata = new InMemoryMetadataService(3);
     metadata.createDatabase("db", 8);
     AttachmentService attachments =
         new AttachmentService(
-            new InMemoryDocumentService(), this, new AttachmentService.Sizes(4, 7));
+            new InMemoryDocumentService(), this, new AttachmentService.Sizes(4, chunkSizeBytes));
     RouteTable routes = new RouteTable();
     new DocumentRoutes(attachments, attachments, attachments).addTo(routes);
     server = new TestServer(routes, metadata, HttpLimits.DEFAULT);
@@ -214,6 +223,37 @@ final class AttachmentRoutesTest implements ChunkService {
 
     assertThat(uploader.readReply().status()).isEqualTo(503);
     assertThat(client.sendRequest("GET", "/db/a").status()).isEqualTo(404);
+  }
+
+  @ParameterizedTest
+  @EnumSource(
+      value = WorkClass.class,
+      names = {"READ", "WRITE"})
+  @Timeout(120)
+  void transferWaitsForItsBuffers(WorkClass workClass) throws Exception {
+    server.close();
+    startServer(64 << 10);
+    String text = TEXT.repeat(100);
+    putText("/db/a/x", text);
+    MemoryShare share = server.memoryBudget.getShare(MemoryPool.REQUEST, workClass);
+    MemoryShare.Reservation otherTransfers = share.createReservation();
+    otherTransfers.forceResize(share.getLimitBytes());
+
+    boolean isDownload = workClass == WorkClass.READ;
+    FutureTask<Reply> transfer =
+        new FutureTask<>(
+            () ->
+                isDownload
+                    ? client.sendRequest("GET", "/db/a/x")
+                    : client.sendBody(
+                        "PUT", "/db/b/x", text.getBytes(UTF_8), "Content-Type: text/html"));
+    Thread.startVirtualThread(transfer);
+    while (!transfer.isDone() && share.getStatistics().waitingCount() == 0) {
+      Thread.sleep(1);
+    }
+    otherTransfers.release();
+
+    assertThat(transfer.get().status()).isEqualTo(isDownload ? 200 : 201);
   }
 
   @Test

@@ -10,13 +10,14 @@ import tools.jackson.databind.node.ObjectNode;
 
 class OrderSelectorsTest {
   @ParameterizedTest
-  @ValueSource(strings = {"", "^", "p1|", "\\b\\b", "(?i)\\b()\\b", "^$", "\\A\\s*\\z", "a|\\B"})
+  @ValueSource(strings = {"", "^", "p1|", "\\b\\b", "(?i)\\b()\\b", "^\\b", "^$|\\b$", "a|\\B"})
   void refusesPatternThatRequiresNoCharacter(String pattern) {
     assertThatThrownBy(() -> parseSelector(pattern)).hasMessageContaining("`selector.name.$regex`");
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"\\bAda\\b", "^.", "[$^]", "\\$", "\\p{^Greek}", "\\Q^\\E", "a|\\bb"})
+  @ValueSource(
+      strings = {"\\bAda\\b", "^.", "^$", "[$^]", "\\$", "\\p{^Greek}", "\\Q^\\E", "a|\\bb"})
   void acceptsPatternThatRequiresACharacter(String pattern) {
     assertThatNoException().isThrownBy(() -> parseSelector(pattern));
   }

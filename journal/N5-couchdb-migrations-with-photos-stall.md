@@ -1,0 +1,13 @@
+# N5: concurrent migrations with photos stall
+
+**Found by** an independent test of the clients, run by a model.
+
+**Symptom.** Six CouchDB pushes to one node stored nothing for minutes.
+
+**Cause.** An upload got 503 for its buffers before its body was read, and CouchDB's replicator stalls after an early response.
+
+**Fix.** An upload waits for its buffers. A multipart upload that fails in its handler is read to its end first, now also for a 503.
+
+**Cost.** A waiting upload holds a request slot and a connection. An overloaded node still refuses before the body.
+
+**Test.** `AttachmentRoutesTest.transferWaitsForItsBuffers`.
