@@ -10,4 +10,4 @@
 
 **Cost** (reasoned, not measured). The shares add up to 10% more of the heap. Concurrent purges of one kind of caller have 4% instead of 8%.
 
-**Test.** `ResourceIsolationTest.unfinishedLoginBodiesBlockNeitherRevocationsNorLogins` and `unfinishedWritesOfMembersDoNotBlockPurges`. The 5 s limit has no test.
+**Test.** `ResourceIsolationTest.unfinishedLoginBodiesBlockNeitherRevocationsNorLogins` and `unfinishedWritesOfMembersDoNotBlockPurges`. `AccessControlTest.slowBodyOfADatabaseAdminIsCutOffForAnotherRevocation` shows the 5 s limit.

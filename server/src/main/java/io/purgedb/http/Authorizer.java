@@ -83,9 +83,9 @@ public final class Authorizer {
 
   void addHeaders(Request request, Response response) {
     cors.addHeaders(request, response);
-    Account account = request.caller.account();
-    if (account != null && request.caller.needsNewCookie()) {
-      response.addHeader("Set-Cookie", authenticator.getCookies().formatLoginHeader(account));
+    String renewalHeader = request.caller.renewalHeader();
+    if (renewalHeader != null) {
+      response.addHeader("Set-Cookie", renewalHeader);
     }
   }
 
@@ -107,7 +107,7 @@ public final class Authorizer {
         source.isFeed() && request.caller.usesCookie()
             ? authenticator.getCookies().computeExpiry()
             : null;
-    if (sessionExpiry == null && !isRevocable(route, request)) {
+    if (!isRevocable(route, request)) {
       return source;
     }
     return new BodySource() {
@@ -136,7 +136,7 @@ public final class Authorizer {
     if (!isRevocable(route, request)) {
       return completedFuture(null);
     }
-    DatabaseInfo admitted = request.database;
+    DatabaseInfo admitted = request.caller.isServerAdmin() ? null : request.database;
     return authenticator
         .refreshCaller(request.caller)
         .thenAcceptBoth(
@@ -151,7 +151,8 @@ public final class Authorizer {
   }
 
   private static boolean isRevocable(Route route, Request request) {
-    return route.access() != Access.PUBLIC && !request.caller.isServerAdmin();
+    return route.access() != Access.PUBLIC
+        && (!request.caller.isServerAdmin() || request.caller.usesCookie());
   }
 
   private DatabaseInfo refreshDatabase(DatabaseInfo admitted) {

@@ -406,6 +406,50 @@ final class AccessControlTest {
   }
 
   @Test
+  void logoutVoidsCopiesOfItsCookieAndNoOtherSession() throws Exception {
+    for (String name : List.of("member", "admin")) {
+      String body =
+          "{\"name\":\"%s\",\"password\":\"%s\"}".formatted(name, name.replace("admin", "secret"));
+      List<Map<String, String>> cookies = new ArrayList<>();
+      for (int index = 0; index < 3; index++) {
+        cookies.add(createCookieHeader(cluster.send(0, ANONYMOUS, "POST", "/_session", body)));
+        assertStatusOnEveryNode(200, cookies.getLast());
+      }
+
+      var concurrentLogout =
+          cluster.client.sendAsync(
+              cluster.createRequest(1, cookies.get(1), "DELETE", "/_session", ""),
+              BodyHandlers.ofString());
+      cluster.send(0, cookies.get(0), "DELETE", "/_session", "").expectStatus(200);
+      new Reply(concurrentLogout.join()).expectStatus(200);
+
+      assertStatusOnEveryNode(401, cookies.get(0), cookies.get(1));
+      assertStatusOnEveryNode(200, cookies.get(2));
+    }
+  }
+
+  @Test
+  void slowBodyOfADatabaseAdminIsCutOffForAnotherRevocation() throws Exception {
+    int sizeBytes = 8 << 20;
+    try (Socket slowSocket = sendRequestHead("PUT", "/_security", "Content-Length: " + sizeBytes)) {
+      String body = " ".repeat(sizeBytes - 2) + "{}";
+      var revocation =
+          cluster.client.sendAsync(
+              cluster.createRequest(1, owner, "PUT", path + "/_security", body),
+              BodyHandlers.ofString());
+
+      assertThatThrownBy(
+              () -> {
+                while (!revocation.isDone() || revocation.join().statusCode() == 200) {
+                  slowSocket.getOutputStream().write(' ');
+                  Thread.sleep(50);
+                }
+              })
+          .isInstanceOf(IOException.class);
+    }
+  }
+
+  @Test
   void sessionAcceptsFormsAndReportsTheCaller() throws Exception {
     Map<String, String> form =
         Map.of("Content-Type", "application/x-www-form-urlencoded; charset=utf-8");
@@ -466,8 +510,13 @@ final class AccessControlTest {
     }
   }
 
-  /** Returns once node 1 has admitted the owner's request and waits for its chunked body. */
   private Socket sendRequestHead(String method, String suffix) throws IOException {
+    return sendRequestHead(method, suffix, "Transfer-Encoding: chunked");
+  }
+
+  /** Returns once node 1 has admitted the owner's request and waits for its body. */
+  private Socket sendRequestHead(String method, String suffix, String framingHeader)
+      throws IOException {
     Socket socket =
         cluster
             .client
@@ -477,8 +526,9 @@ final class AccessControlTest {
     String head =
         "%s %s HTTP/1.1\r\nAuthorization: %s\r\n"
                 .formatted(method, path + suffix, owner.get("Authorization"))
-            + "Content-Type: application/json\r\nTransfer-Encoding: chunked\r\n"
-            + "Expect: 100-continue\r\n\r\n";
+            + "Content-Type: application/json\r\n"
+            + framingHeader
+            + "\r\nExpect: 100-continue\r\n\r\n";
     socket.getOutputStream().write(head.getBytes(US_ASCII));
     assertThat(readStatusLine(socket)).contains("100");
     return socket;

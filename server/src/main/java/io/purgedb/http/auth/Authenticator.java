@@ -57,7 +57,7 @@ public final class Authenticator {
     this.users = users;
     this.cookies = cookies;
     this.hashQueue = hashQueue;
-    adminCaller = completedFuture(new Caller(admin, false, false));
+    adminCaller = completedFuture(new Caller(admin));
   }
 
   public static DatabaseException createUnauthorized(String reason) {
@@ -90,7 +90,7 @@ public final class Authenticator {
         .thenCompose(
             current ->
                 current.isPresent()
-                    ? completedFuture(new Caller(current.get(), false, false))
+                    ? completedFuture(new Caller(current.get()))
                     : logIn(client, forwardedFor, header));
   }
 
@@ -114,22 +114,45 @@ public final class Authenticator {
     return findAccount(token.name())
         .thenApply(
             found ->
-                found.map(account -> cookies.verifyToken(token, account)).orElse(Caller.ANONYMOUS));
+                found.map(account -> cookies.verifyToken(token, account)).orElse(Caller.ANONYMOUS))
+        .thenCompose(this::excludeEndedSession);
+  }
+
+  /** Voids every copy of the cookie in a {@code Cookie} header, or fails with status 503. */
+  public CompletableFuture<Void> endSession(@Nullable String header) {
+    return authenticateCookie(header)
+        .thenCompose(
+            caller ->
+                caller.account() == null
+                    ? completedFuture(null)
+                    : users
+                        .getLogouts()
+                        .endSession(caller.account(), caller.sessionId(), cookies.getTime()));
   }
 
   /** Returns {@code caller} with its current roles, or as anonymous if its credentials are void. */
   public CompletableFuture<Caller> refreshCaller(Caller caller) {
     Account admitted = caller.account();
-    return admitted == null
-        ? ANONYMOUS
-        : findUnchangedAccount(admitted)
-            .thenApply(
-                found ->
-                    found
-                        .map(
-                            account ->
-                                new Caller(account, caller.usesCookie(), caller.needsNewCookie()))
-                        .orElse(Caller.ANONYMOUS));
+    if (admitted == null) {
+      return ANONYMOUS;
+    }
+    return findUnchangedAccount(admitted)
+        .thenCompose(
+            found ->
+                found.isEmpty()
+                    ? ANONYMOUS
+                    : excludeEndedSession(
+                        new Caller(found.get(), caller.sessionId(), caller.renewalHeader())));
+  }
+
+  private CompletableFuture<Caller> excludeEndedSession(Caller caller) {
+    if (caller.account() == null || !caller.usesCookie()) {
+      return completedFuture(caller);
+    }
+    return users
+        .getLogouts()
+        .readEndedSessions(caller.account())
+        .thenApply(ended -> ended.containsSession(caller.sessionId()) ? Caller.ANONYMOUS : caller);
   }
 
   /** Returns the current state of {@code account}, unless it was removed or has a new password. */
@@ -175,7 +198,7 @@ public final class Authenticator {
             account -> {
               client.login =
                   new Client.Login(forwardedFor, CredentialDigest.compute(header), account);
-              return new Caller(account, false, false);
+              return new Caller(account);
             });
   }
 

@@ -14,15 +14,16 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Base64;
+import java.util.concurrent.ThreadLocalRandom;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Issues and verifies {@code AuthSession} cookies. The value is the base64url form of an 8-byte
- * expiry time in epoch seconds, a 32-byte signature, and the account's name in UTF-8. The signature
- * is an HMAC-SHA256 of the time, the name and the password hash under the cluster secret, so every
- * node can verify it and a new password voids it.
+ * expiry time in epoch seconds, an 8-byte session id, a 32-byte signature, and the account's name
+ * in UTF-8. The signature is an HMAC-SHA256 of the time, the id, the name and the password hash
+ * under the cluster secret, so every node can verify it and a new password voids it.
  */
 public final class SessionCookies {
   static final Duration LIFETIME = Duration.ofHours(1);
@@ -31,9 +32,13 @@ public final class SessionCookies {
   private static final String COOKIE_NAME = "AuthSession";
   private static final String ALGORITHM = "HmacSHA256";
   private static final int SIGNATURE_BYTES = 32;
+  private static final int PREFIX_BYTES = 2 * Long.BYTES + SIGNATURE_BYTES;
+
+  /** A session id is the time of the login in epoch milliseconds, followed by these bits. */
+  private static final int RANDOM_ID_BITS = 20;
 
   /** An unexpired cookie whose signature has not been verified. */
-  record Token(long expiryEpochSecond, byte[] signature, String name) {}
+  record Token(long expiryEpochSecond, long sessionId, byte[] signature, String name) {}
 
   private final Mac prototypeMac;
   private final boolean usesTls;
@@ -68,10 +73,23 @@ public final class SessionCookies {
 
   /** Returns a {@code Set-Cookie} value that starts a session. */
   public String formatLoginHeader(Account account) {
+    int randomBits = ThreadLocalRandom.current().nextInt(1, 1 << RANDOM_ID_BITS);
+    return formatSessionHeader(account, (clock.millis() << RANDOM_ID_BITS) | randomBits);
+  }
+
+  Instant getTime() {
+    return clock.instant();
+  }
+
+  private String formatSessionHeader(Account account, long sessionId) {
     long expiryEpochSecond = computeExpiry().getEpochSecond();
     byte[] name = account.name().getBytes(UTF_8);
-    ByteBuffer value = ByteBuffer.allocate(Long.BYTES + SIGNATURE_BYTES + name.length);
-    value.putLong(expiryEpochSecond).put(computeSignature(expiryEpochSecond, account)).put(name);
+    ByteBuffer value = ByteBuffer.allocate(PREFIX_BYTES + name.length);
+    value
+        .putLong(expiryEpochSecond)
+        .putLong(sessionId)
+        .put(computeSignature(expiryEpochSecond, sessionId, account))
+        .put(name);
     return formatHeader(
         Base64.getUrlEncoder().withoutPadding().encodeToString(value.array()), LIFETIME);
   }
@@ -95,11 +113,17 @@ public final class SessionCookies {
   /** Returns the caller that {@code token} proves, given the current state of its account. */
   Caller verifyToken(Token token, Account account) {
     long expiryEpochSecond = token.expiryEpochSecond();
-    if (!MessageDigest.isEqual(token.signature(), computeSignature(expiryEpochSecond, account))) {
+    if (!MessageDigest.isEqual(
+        token.signature(), computeSignature(expiryEpochSecond, token.sessionId(), account))) {
       return Caller.ANONYMOUS;
     }
     long ageSeconds = clock.instant().getEpochSecond() - expiryEpochSecond + LIFETIME.toSeconds();
-    return new Caller(account, true, ageSeconds >= RENEWAL_AGE.toSeconds());
+    return new Caller(
+        account,
+        token.sessionId(),
+        ageSeconds >= RENEWAL_AGE.toSeconds()
+            ? formatSessionHeader(account, token.sessionId())
+            : null);
   }
 
   private static @Nullable Token decodeToken(String value) {
@@ -109,19 +133,26 @@ public final class SessionCookies {
     } catch (IllegalArgumentException invalidBase64) {
       return null;
     }
-    if (bytes.remaining() <= Long.BYTES + SIGNATURE_BYTES) {
+    if (bytes.remaining() <= PREFIX_BYTES) {
       return null;
     }
     long expiryEpochSecond = bytes.getLong();
+    long sessionId = bytes.getLong();
     byte[] signature = new byte[SIGNATURE_BYTES];
     bytes.get(signature);
     String name = new String(bytes.array(), bytes.position(), bytes.remaining(), UTF_8);
-    return new Token(expiryEpochSecond, signature, name);
+    return new Token(expiryEpochSecond, sessionId, signature, name);
   }
 
-  private byte[] computeSignature(long expiryEpochSecond, Account account) {
+  private byte[] computeSignature(long expiryEpochSecond, long sessionId, Account account) {
     String message =
-        expiryEpochSecond + ":" + account.name() + ":" + account.passwordHash().derivedKey();
+        expiryEpochSecond
+            + ":"
+            + sessionId
+            + ":"
+            + account.name()
+            + ":"
+            + account.passwordHash().derivedKey();
     try {
       return ((Mac) prototypeMac.clone()).doFinal(message.getBytes(UTF_8));
     } catch (CloneNotSupportedException exception) {

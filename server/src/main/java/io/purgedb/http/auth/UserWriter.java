@@ -15,7 +15,6 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -36,9 +35,7 @@ public final class UserWriter extends DocumentServiceDecorator {
     super(documents);
     deletions = new UserDeletions(documents);
     this.iterationCount = iterationCount;
-    // The margin covers different clock rates of the nodes.
-    long delayNanos = lease.toNanos() + lease.toNanos() / 50;
-    afterLease = CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS, Runnable::run);
+    afterLease = LeasedDocuments.createExpiryExecutor(lease);
   }
 
   @Override

@@ -1,7 +1,6 @@
 package io.purgedb.http.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
@@ -9,6 +8,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.purgedb.http.Access;
 import io.purgedb.http.Authorizer;
+import io.purgedb.http.Failures;
 import io.purgedb.http.Json;
 import io.purgedb.http.JsonWriter;
 import io.purgedb.http.Parameters;
@@ -44,7 +44,7 @@ final class SessionRoutes {
 
   void addTo(RouteTable routes) {
     routes.add(HttpMethod.POST, PATTERN, Access.PUBLIC, this::startSession);
-    routes.add(HttpMethod.DELETE, PATTERN, Access.PUBLIC, _ -> endSession());
+    routes.add(HttpMethod.DELETE, PATTERN, Access.PUBLIC, this::endSession);
     routes.add(HttpMethod.GET, PATTERN, Access.PUBLIC, this::getSession);
   }
 
@@ -88,13 +88,21 @@ final class SessionRoutes {
             });
   }
 
-  private CompletableFuture<Response> endSession() {
-    return completedFuture(
-        Response.createOk(200)
-            .addHeader("Set-Cookie", authenticator.getCookies().formatLogoutHeader()));
+  /** The client discards its cookie even if the logout could not be saved. */
+  private CompletableFuture<Response> endSession(Request request) {
+    return authenticator
+        .endSession(request.findHeader(HttpHeaderNames.COOKIE))
+        .handle(
+            (_, failure) ->
+                failure == null
+                    ? Response.createOk(200)
+                    : Response.createError(Failures.toError(failure)))
+        .thenApply(
+            response ->
+                response.addHeader("Set-Cookie", authenticator.getCookies().formatLogoutHeader()));
   }
 
-  private Response describeSession(Caller caller) {
+  private static Response describeSession(Caller caller) {
     Account account = caller.account();
     JsonWriter writer = new JsonWriter().beginObject().writeName("ok").writeBoolean(true);
     writeNameAndRoles(writer.writeName("userCtx").beginObject(), account).endObject();
@@ -106,9 +114,8 @@ final class SessionRoutes {
       writer.writeName("authenticated").writeString(caller.usesCookie() ? "cookie" : "default");
     }
     Response response = Response.createJson(200, writer.endObject().endObject());
-    return account != null && caller.needsNewCookie()
-        ? response.addHeader("Set-Cookie", authenticator.getCookies().formatLoginHeader(account))
-        : response;
+    String renewalHeader = caller.renewalHeader();
+    return renewalHeader != null ? response.addHeader("Set-Cookie", renewalHeader) : response;
   }
 
   private static JsonWriter writeNameAndRoles(JsonWriter writer, @Nullable Account account) {

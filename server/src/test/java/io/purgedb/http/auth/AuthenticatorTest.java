@@ -349,11 +349,15 @@ final class AuthenticatorTest {
   @Test
   void cookieIsRenewedAndExpires() {
     String cookie = createCookie("admin:pä:ss");
-    assertThat(getCookieCaller("a=b; " + cookie)).isEqualTo(new Caller(admin, true, false));
+    Caller caller = getCookieCaller("a=b; " + cookie);
+    assertThat(caller.usesCookie()).isTrue();
+    assertThat(caller).isEqualTo(new Caller(admin, caller.sessionId(), null));
 
     time = SessionCookies.RENEWAL_AGE;
-    assertThat(getCookieCaller(cookie)).isEqualTo(new Caller(admin, true, true));
+    assertThat(getCookieCaller(cookie).account()).isEqualTo(admin);
+    String renewedCookie = getCookieCaller(cookie).renewalHeader();
     time = SessionCookies.LIFETIME;
+    assertThat(getCookieCaller(renewedCookie).sessionId()).isEqualTo(caller.sessionId());
     assertThat(getCookieCaller(cookie)).isEqualTo(Caller.ANONYMOUS);
   }
 
