@@ -203,7 +203,7 @@ public final class RequestResources implements Executor {
 
   private Reservation getBuffers() {
     if (buffers == null) {
-      buffers = getShare(MemoryPool.REQUEST).createReservation();
+      buffers = getShare(bufferPool).createReservation();
     }
     return buffers;
   }

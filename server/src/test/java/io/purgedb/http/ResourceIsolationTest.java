@@ -10,6 +10,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.InMemoryMetadataService;
 import io.purgedb.cluster.MetadataCommand;
+import io.purgedb.runtime.memory.MemoryPool;
+import io.purgedb.runtime.memory.MemoryShare;
+import io.purgedb.runtime.scheduler.WorkClass;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -92,11 +95,11 @@ final class ResourceIsolationTest {
 
   @Test
   void unfinishedWritesOfMembersDoNotBlockPurges() throws IOException {
-    startServer(100, 10);
-    int sizeBytes = 8 << 20;
-    while (sizeBytes > 8 << 10) {
-      sizeBytes /= startAnonymousBody("/db", sizeBytes) == 100 ? 1 : 2;
-    }
+    startServer(10, 1);
+    MemoryShare share = server.memoryBudget.getShare(MemoryPool.REQUEST, WorkClass.WRITE);
+    share.createReservation().forceResize(share.getLimitBytes());
+    assertThat(startAnonymousBody("/db", 2)).isEqualTo(100);
+    assertThat(startAnonymousBody("/db", 2)).isEqualTo(503);
 
     assertThat(server.connect().sendJson("POST", "/db/_purge", LARGE_BODY).status()).isEqualTo(200);
   }
@@ -120,6 +123,8 @@ final class ResourceIsolationTest {
     assertThat(openFeed(24 << 20)).isEqualTo(200);
     assertThat(openFeed(24 << 20)).isEqualTo(503);
     assertThat(openFeed(1 << 20)).isEqualTo(200);
+    assertThat(server.connect().sendJson("POST", "/db/_bulk_docs", " ".repeat(8 << 20)).status())
+        .isEqualTo(200);
   }
 
   private int openFeed(int stateBytes) throws IOException {
