@@ -28,6 +28,8 @@ defineTest('ids need a partition', async ({ database, db }) => {
   for (const _id of ['plain', ':1', 'a:', 'a:_1', undefined]) {
     await assert.rejects(db.insert({ _id }), { statusCode: 400, error: 'illegal_docid' });
   }
+  await assert.rejects(db.bulk({ docs: [{ _id: 'a:new' }, { _id: 'plain' }] }), { statusCode: 400, error: 'illegal_docid' });
+  await assert.rejects(db.get('a:new'), { statusCode: 404 });
   await db.insert({ _id: '_local/checkpoint' });
   assert.equal((await database.sendRequest('GET', '/_partition/_a/_all_docs')).status, 400);
 });

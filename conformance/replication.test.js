@@ -3,9 +3,13 @@
 // PurgeDB's replication protocol where it goes beyond the tests in api/ or differs from CouchDB.
 
 const assert = require('node:assert/strict');
+const { execFile } = require('node:child_process');
 const crypto = require('node:crypto');
 const { once } = require('node:events');
+const fs = require('node:fs/promises');
+const os = require('node:os');
 const { test } = require('node:test');
+const { promisify } = require('node:util');
 const nano = require('nano');
 const PouchDB = require('pouchdb').plugin(require('pouchdb-adapter-memory'));
 const { Database, createDatabase, createLeaf, createRevision, getSortedIds } = require('./client');
@@ -15,7 +19,7 @@ function defineTest(name, runTest) {
     const database = await createDatabase(context, process.env.COUCH_URL);
     const device = new PouchDB(database.name, { adapter: 'memory' });
     context.after(() => device.destroy());
-    await runTest({ database, device, remote: new PouchDB(database.urlWithCredentials) });
+    await runTest({ context, database, device, remote: new PouchDB(database.urlWithCredentials) });
   });
 }
 
@@ -272,4 +276,20 @@ defineTest('_bulk_get with attachments=false returns stubs despite atts_since', 
   const { results } = await database.fetchJson('POST', '/_bulk_get?attachments=false', { docs: [{ id: 'visit', rev, atts_since: [] }] });
 
   assert.equal(results[0].docs[0].ok._attachments.scan.stub, true);
+});
+
+defineTest('the example consumer applies a batch of over 8 MiB of ids', async ({ context, database }) => {
+  const directory = await fs.mkdtemp(`${os.tmpdir()}/mirror-`);
+  context.after(() => fs.rm(directory, { recursive: true }));
+  const commandArguments = [require.resolve('../examples/purge-consumer.mjs'), database.url, 'mirror', `${directory}/mirror.json`];
+  const runConsumer = async () => (await promisify(execFile)(process.execPath, commandArguments)).stdout;
+  const ids = Array.from({ length: 800 }, (_, index) => index + '\x01'.repeat(2000));
+  await database.fetchJson('POST', '/_bulk_docs', { docs: ids.map((_id) => ({ _id })) });
+  assert.match(await runConsumer(), /^800 documents/m);
+
+  while (ids.length > 0) {
+    await database.fetchJson('POST', '/_purge', Object.fromEntries(ids.splice(0, 50).map((id) => [id, '*'])));
+  }
+
+  assert.match(await runConsumer(), /^0 documents/m);
 });

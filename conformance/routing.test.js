@@ -6,6 +6,8 @@ const assert = require('node:assert/strict');
 const { once } = require('node:events');
 const http = require('node:http');
 const { test } = require('node:test');
+const v8 = require('node:v8');
+const vm = require('node:vm');
 const PouchDB = require('pouchdb').plugin(require('pouchdb-adapter-memory'));
 const { createShardAwareFetch } = require('../clients/node');
 const { createDatabase } = require('./client');
@@ -30,7 +32,7 @@ async function startMockCluster(context) {
   }
   const urls = cluster.servers.map((server) => `http://127.0.0.1:${server.address().port}`);
   const fetchFromCopy = createShardAwareFetch({ urls, refreshIntervalMs: 20, failoverTimeoutMs: 200 });
-  cluster.sendRequest = (method, path = 'doc') => fetchFromCopy(`${urls[0]}/db/${path}`, { method, body: method === 'PUT' ? '{}' : undefined });
+  cluster.sendRequest = (method, path = 'doc', signal = undefined) => fetchFromCopy(`${urls[0]}/db/${path}`, { method, signal, body: method === 'PUT' ? '{}' : undefined });
   cluster.waitForRoute = async (node) => {
     while ((await (await cluster.sendRequest('GET')).json()) !== node);
   };
@@ -84,6 +86,30 @@ for (const path of ['_design/settings', '_all_docs', '_design/search/_nouveau/te
     assert.notEqual(await (await cluster.sendRequest('GET', path)).json(), 0);
   });
 }
+
+test('routing: a slow read succeeds although the last candidate is down', OPTIONS, async (context) => {
+  const cluster = await startMockCluster(context);
+  const slowResponse = new Promise((resolve) => { cluster.handlers[1] = resolve; });
+  cluster.handlers[0] = (response) => response.destroy();
+  cluster.handlers[2] = async (response) => {
+    response.destroy();
+    (await slowResponse).end('1');
+  };
+
+  assert.equal(await (await cluster.sendRequest('GET')).json(), 1);
+});
+
+test("routing: the caller's timeout ends a body after a garbage collection", OPTIONS, async (context) => {
+  const cluster = await startMockCluster(context);
+  cluster.handlers = Array(3).fill((response) => response.write('['));
+  v8.setFlagsFromString('--expose-gc');
+  const collector = setInterval(vm.runInNewContext('gc'), 50);
+  context.after(() => clearInterval(collector));
+
+  const text = cluster.sendRequest('GET', 'doc', AbortSignal.timeout(1000)).then((response) => response.text());
+
+  await assert.rejects(text, { name: 'TimeoutError' });
+});
 
 const FAULTS = {
   'a lost connection': (response) => response.destroy(),

@@ -13,6 +13,8 @@ import {existsSync, readFileSync, renameSync, writeFileSync} from 'node:fs';
  */
 
 const CHANGES_LIMIT = 1000;
+// So many ids of the greatest length, with every byte escaped, still fit one request body.
+const MAX_KEY_COUNT = 500;
 const [databaseUrl, consumerName, mirrorFile] = process.argv.slice(2);
 const {PURGEDB_ADMIN_USER: user = 'admin', PURGEDB_ADMIN_PASSWORD: password} = process.env;
 const consumerPath = `_purge_consumers/${consumerName}`;
@@ -101,9 +103,12 @@ async function applyPurges(mirror) {
   do {
     batch = await sendRequest('GET', `${consumerPath}/purges?cursor=${mirror.cursor}`);
     // An id may repeat, keep other leaves, or have been created anew, so its current state decides.
-    const {rows} = await sendRequest('POST', '_all_docs?include_docs=true', {keys: batch.ids});
-    for (const row of rows) {
-      replaceDocument(mirror, row.key, row.doc);
+    while (batch.ids.length > 0) {
+      const keys = batch.ids.splice(0, MAX_KEY_COUNT);
+      const {rows} = await sendRequest('POST', '_all_docs?include_docs=true', {keys});
+      for (const row of rows) {
+        replaceDocument(mirror, row.key, row.doc);
+      }
     }
     mirror.cursor = batch.cursor;
     saveMirror(mirror);

@@ -18,6 +18,9 @@ const MAX_ATTEMPT_COUNT = 4;
 /** The errors that occur before a connection exists, so the server has received nothing. */
 const CONNECT_ERROR_CODES = new Set(['ECONNREFUSED', 'ENOTFOUND', 'EAI_AGAIN', 'UND_ERR_CONNECT_TIMEOUT']);
 
+/** @type {WeakMap<object, AbortSignal[]>} `AbortSignal.any` does not keep a caller's timeout from being collected. */
+const SIGNALS_BY_BODY = new WeakMap();
+
 /**
  * Returns a `fetch` that sends a request for one document or partition to a node with a copy.
  *
@@ -110,34 +113,52 @@ function createShardAwareFetch({ urls, fetch = globalThis.fetch, refreshInterval
     const candidates = rankOrigins(origins, url.origin, copyNodeIds);
     const isRead = ['GET', 'HEAD'].includes(init.method?.toUpperCase() ?? 'GET');
 
-    for (let index = 0; ; index++) {
-      const origin = candidates[index];
-      const isLastAttempt = index === candidates.length - 1;
-      const timeout = new AbortController();
-      let isPending = true;
-      const timer = setTimeout(async () => {
-        // A query or a feed may take any time, as long as its node responds.
-        const isHealthy = target.id === undefined && (await probeNode(origin));
-        if (!isPending) return;
-        if (isHealthy) return void timer.refresh();
+    return new Promise((resolve, reject) => {
+      /** @type {Set<AbortController>} A slow read continues beside its successor, which may be slower. */
+      const pendingAttempts = new Set();
+      /** @type {Response | undefined} */
+      let refusal;
+
+      async function runNextAttempt() {
+        const origin = candidates.shift();
+        if (origin === undefined) return;
+        const attempt = new AbortController();
+        pendingAttempts.add(attempt);
+        const timer = setTimeout(async () => {
+          // A query or a feed may take any time, as long as its node responds.
+          const isHealthy = target.id === undefined && (await probeNode(origin));
+          if (!pendingAttempts.has(attempt)) return;
+          if (isHealthy) return void timer.refresh();
+          nodeIdsByOrigin.delete(origin);
+          if (isRead) void runNextAttempt();
+        }, failoverTimeoutMs);
+        let failure;
+        try {
+          const signals = init.signal ? [init.signal, attempt.signal] : [attempt.signal];
+          const signal = AbortSignal.any(signals);
+          const response = await fetch(origin + url.pathname + url.search, { ...init, signal });
+          SIGNALS_BY_BODY.set(response.body ?? response, [signal, ...signals]);
+          refusal?.arrayBuffer().catch(() => {});
+          refusal = response.status === 503 ? response : undefined;
+          if (refusal === undefined) {
+            pendingAttempts.delete(attempt);
+            pendingAttempts.forEach((other) => other.abort());
+            return resolve(response);
+          }
+        } catch (error) {
+          if (init.signal?.aborted || attempt.signal.aborted) return reject(error);
+          failure = error;
+        } finally {
+          pendingAttempts.delete(attempt);
+          clearTimeout(timer);
+        }
         nodeIdsByOrigin.delete(origin);
-        if (isRead && !isLastAttempt) timeout.abort();
-      }, failoverTimeoutMs);
-      try {
-        const signal = init.signal ? AbortSignal.any([init.signal, timeout.signal]) : timeout.signal;
-        const response = await fetch(origin + url.pathname + url.search, { ...init, signal });
-        if (response.status === 503) nodeIdsByOrigin.delete(origin);
-        if (response.status !== 503 || !isRead || isLastAttempt) return response;
-        await response.arrayBuffer();
-      } catch (error) {
-        if (init.signal?.aborted) throw error;
-        nodeIdsByOrigin.delete(origin);
-        if (isLastAttempt || !(isRead || (isConnectError(error) && isReplayable(init.body)))) throw error;
-      } finally {
-        isPending = false;
-        clearTimeout(timer);
+        if (isRead || (isConnectError(failure) && isReplayable(init.body))) void runNextAttempt();
+        if (pendingAttempts.size === 0) return refusal ? resolve(refusal) : reject(failure);
       }
-    }
+
+      void runNextAttempt();
+    });
   };
 }
 

@@ -17,6 +17,7 @@ public final class JsonWriter {
 
   private byte[] bytes;
   private int size;
+  private long takenBytes;
   private boolean needsComma;
 
   public JsonWriter() {
@@ -152,8 +153,14 @@ public final class JsonWriter {
     return size;
   }
 
+  /** Includes the bytes that {@link #takeBytes} has removed. */
+  public long getWrittenBytes() {
+    return takenBytes + size;
+  }
+
   /** Removes and returns the bytes written so far. Later writes continue the same JSON text. */
   public byte[] takeBytes() {
+    takenBytes += size;
     byte[] result = Arrays.copyOf(bytes, size);
     if (bytes.length > MAX_RETAINED_BYTES) {
       // A stream that waits for its client must not retain the array of its largest batch.

@@ -67,6 +67,11 @@ public final class Request {
     return segments;
   }
 
+  /** Returns the path from the segment at {@code index}, including the empty segments. */
+  public String getPathSuffix(int index) {
+    return Uris.decodePathSuffix(head.uri(), Objects.checkIndex(index, segments.size()));
+  }
+
   /** Returns the database of a route whose pattern starts with {@code /{db}}. */
   public DatabaseInfo getDatabase() {
     return Objects.requireNonNull(database, "the route's pattern does not start with /{db}");

@@ -33,6 +33,21 @@ final class Uris {
   }
 
   /**
+   * Returns the decoded path after {@code segmentCount} segments and one slash, with all its
+   * slashes.
+   */
+  static String decodePathSuffix(String target, int segmentCount) {
+    int pathEnd = findSeparator(target, '?', 0, target.length());
+    int start = findPathStart(target, pathEnd);
+    for (int skippedCount = 0; skippedCount < segmentCount; ) {
+      int end = findSeparator(target, '/', start, pathEnd);
+      skippedCount += end > start ? 1 : 0;
+      start = end + 1;
+    }
+    return decodeComponent(target, start, pathEnd);
+  }
+
+  /**
    * Returns the decoded query parameters of {@code target}, in order. The last of a repeated name
    * wins.
    */

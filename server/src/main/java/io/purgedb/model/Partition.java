@@ -50,4 +50,9 @@ public record Partition(String name) {
     bound[bound.length - 1] = (byte) 0xFF;
     return bound;
   }
+
+  /** Returns the error for an id that fails {@link #isValidDocumentId}. */
+  public static DatabaseException createIdError() {
+    return new DatabaseException(400, "illegal_docid", "Doc id must be of form partition:id");
+  }
 }

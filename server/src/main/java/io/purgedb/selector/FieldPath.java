@@ -11,7 +11,15 @@ import tools.jackson.databind.JsonNode;
 /** The path of a field: member names, or decimal indexes of array elements. Never empty. */
 public record FieldPath(List<String> names) {
   private static final Pattern SEPARATOR = Pattern.compile("(?<!\\\\)\\.");
-  private static final Pattern ARRAY_INDEX = Pattern.compile("[0-9]{1,9}");
+
+  /**
+   * No document has ten million values. A longer name, such as a DICOM tag, names only a member.
+   */
+  private static final Pattern ARRAY_INDEX = Pattern.compile("[0-9]{1,7}");
+
+  public static boolean isArrayIndex(String name) {
+    return ARRAY_INDEX.matcher(name).matches();
+  }
 
   /** Splits at dots. A backslash escapes a dot or a dollar sign. An empty name gets status 400. */
   public static FieldPath parse(String text) {
@@ -32,7 +40,7 @@ public record FieldPath(List<String> names) {
     for (int index = 0; value != null && index < names.size(); index++) {
       String name = names.get(index);
       value =
-          value.isArray() && ARRAY_INDEX.matcher(name).matches()
+          value.isArray() && isArrayIndex(name)
               ? value.get(Integer.parseInt(name))
               : value.get(name);
     }

@@ -2,6 +2,7 @@ package io.purgedb.coordinator.document;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.model.Document;
+import io.purgedb.model.DocumentSizes;
 import io.purgedb.runtime.Futures;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -56,7 +57,8 @@ public final class ReadWindow {
               .computeIfAbsent(ByteBuffer.wrap(id), _ -> readDocument.apply(id))
               .thenApply(
                   document ->
-                      receivedBytes.addAndGet(document.getContentSizeBytes()) <= MAX_RETAINED_BYTES
+                      receivedBytes.addAndGet(DocumentSizes.estimateEncodedBytes(document))
+                                  <= MAX_RETAINED_BYTES
                               || isFirst
                           ? Optional.of(document)
                           : Optional.empty()));

@@ -14,7 +14,6 @@ import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -28,7 +27,6 @@ import tools.jackson.databind.node.JsonNodeFactory;
 record JsonHasher(byte[] hashKey) {
   private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
   private static final Base64.Encoder BASE_64 = Base64.getUrlEncoder().withoutPadding();
-  private static final Pattern DIGITS = Pattern.compile("[0-9]{1,9}");
   private static final int MAX_INDEX_LENGTH = 3;
   private static final FieldPath VALUE_PATH = FieldPath.parse("value");
 
@@ -37,7 +35,7 @@ record JsonHasher(byte[] hashKey) {
 
   /** Returns whether {@code name} may index an array, and is therefore not hashed. */
   static boolean isArrayIndex(String name) {
-    return name.length() <= MAX_INDEX_LENGTH && DIGITS.matcher(name).matches();
+    return name.length() <= MAX_INDEX_LENGTH && FieldPath.isArrayIndex(name);
   }
 
   /** Returns the first 64 bits of a hashed name. */
@@ -100,7 +98,7 @@ record JsonHasher(byte[] hashKey) {
       throw createInexpressibleError("`_conflicts`");
     }
     if (path.names().stream()
-        .anyMatch(name -> DIGITS.matcher(name).matches() && !isArrayIndex(name))) {
+        .anyMatch(name -> FieldPath.isArrayIndex(name) && !isArrayIndex(name))) {
       throw createInexpressibleError("an array index of more than " + MAX_INDEX_LENGTH + " digits");
     }
     return path.names().stream().map(this::hashName).collect(Collectors.joining("."));

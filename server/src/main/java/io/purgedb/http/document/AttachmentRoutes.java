@@ -229,8 +229,7 @@ final class AttachmentRoutes {
   }
 
   private static String getName(Request request) {
-    List<String> segments = request.getSegments();
-    return String.join("/", segments.subList(getNameIndex(segments), segments.size()));
+    return request.getPathSuffix(getNameIndex(request.getSegments()));
   }
 
   private static int getNameIndex(List<String> segments) {

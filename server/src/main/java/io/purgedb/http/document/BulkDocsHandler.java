@@ -12,6 +12,7 @@ import io.purgedb.http.document.BulkBodySplitter.Group;
 import io.purgedb.http.document.SpoolDirectory.SpoolFile;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Edit;
+import io.purgedb.model.Partition;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -66,7 +67,9 @@ final class BulkDocsHandler implements Handler {
     List<InvalidDocument> invalidDocuments = new ArrayList<>();
     List<Edit> edits =
         createEdits(
-            parseBody(new JsonScanner(request.getBody()), invalidDocuments), invalidDocuments);
+            request,
+            parseBody(new JsonScanner(request.getBody()), invalidDocuments),
+            invalidDocuments);
     JsonWriter rows = new JsonWriter().beginArray();
     return runEdits(request, edits, invalidDocuments, rows)
         .thenApply(_ -> Response.createJson(201, rows.endArray()));
@@ -195,7 +198,8 @@ final class BulkDocsHandler implements Handler {
       documentCount += parsed.size() + invalidDocuments.size();
       offset += sizeBytes + 1;
       visitor.accept(
-          createEdits(new ParsedBody(parsed, isNewEdit), invalidDocuments), invalidDocuments);
+          createEdits(request, new ParsedBody(parsed, isNewEdit), invalidDocuments),
+          invalidDocuments);
     }
   }
 
@@ -240,7 +244,8 @@ final class BulkDocsHandler implements Handler {
   }
 
   /** Adds the documents that cannot become edits to {@code invalidDocuments}. */
-  private static List<Edit> createEdits(ParsedBody body, List<InvalidDocument> invalidDocuments) {
+  private static List<Edit> createEdits(
+      Request request, ParsedBody body, List<InvalidDocument> invalidDocuments) {
     List<ParsedDocument> parsed = body.documents();
     boolean isNewEdit = body.isNewEdit();
     if (isNewEdit && !invalidDocuments.isEmpty()) {
@@ -259,6 +264,11 @@ final class BulkDocsHandler implements Handler {
         invalidDocuments.add(
             new InvalidDocument(new String(id, StandardCharsets.UTF_8), null, error));
       }
+    }
+    if (isNewEdit
+        && request.getDatabase().isPartitioned()
+        && !edits.stream().map(Edit::id).allMatch(Partition::isValidDocumentId)) {
+      throw Partition.createIdError();
     }
     return edits;
   }

@@ -26,6 +26,7 @@ final class ReadBatch implements RowStream.BatchRenderer {
   }
 
   static final int MAX_ID_COUNT = 100_000;
+  private static final int MAX_GROUP_BYTES = 4 << 20;
 
   private final DocumentService documents;
   private final DatabaseInfo database;
@@ -69,7 +70,13 @@ final class ReadBatch implements RowStream.BatchRenderer {
     if (rowCount == 0) {
       format.writeHeader(writer);
     }
-    group.forEach(document -> format.writeRow(writer, rowCount++, document));
+    // A row can be far larger than its document's content. The next group reads the rest again.
+    long maxWrittenBytes = writer.getWrittenBytes() + MAX_GROUP_BYTES;
+    for (int index = 0;
+        index < group.size() && writer.getWrittenBytes() < maxWrittenBytes;
+        index++) {
+      format.writeRow(writer, rowCount++, group.get(index));
+    }
     if (rowCount == ids.size()) {
       format.writeTrailer(writer);
     }

@@ -14,15 +14,21 @@ import io.purgedb.http.RowStream;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.Leaf;
+import io.purgedb.model.Partition;
 import io.purgedb.model.Revision;
 import io.purgedb.shard.Bookmark;
 import io.purgedb.shard.SearchHits;
 import io.purgedb.shard.SearchHits.Hit;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The routes of full-text search. */
 final class SearchRoutes {
+  private interface PageSearch {
+    CompletableFuture<SearchHits> searchAfter(@Nullable Bookmark bookmark);
+  }
+
   private static final int DEFAULT_HIT_COUNT = 25;
   private static final int MAX_HIT_COUNT = 10_000;
 
@@ -84,22 +90,30 @@ final class SearchRoutes {
       throw DatabaseException.createBadRequest("The parameter `q` is required.");
     }
     List<String> segments = request.getSegments();
-    CompletableFuture<SearchHits> search =
-        queries.search(
-            request.getDatabase(),
-            PartitionScope.findPartition(request, parameters.findString("partition")),
-            Document.DESIGN_PREFIX + segments.get(segments.size() - 3),
-            segments.getLast(),
-            text,
-            parameters.getInt("limit", DEFAULT_HIT_COUNT, 0, MAX_HIT_COUNT),
-            Bookmark.parse(parameters.findString("bookmark")));
+    Partition partition = PartitionScope.findPartition(request, parameters.findString("partition"));
+    int limit = parameters.getInt("limit", DEFAULT_HIT_COUNT, 0, MAX_HIT_COUNT);
+    PageSearch search =
+        bookmark ->
+            queries.search(
+                request.getDatabase(),
+                partition,
+                Document.DESIGN_PREFIX + segments.get(segments.size() - 3),
+                segments.getLast(),
+                text,
+                limit,
+                bookmark);
+    CompletableFuture<SearchHits> page =
+        search.searchAfter(Bookmark.parse(parameters.findString("bookmark")));
     return !renderer.isIncluded()
-        ? search.thenApply(SearchRoutes::renderHits)
-        : search.thenCompose(
+        ? page.thenApply(SearchRoutes::renderHits)
+        : page.thenCompose(
             result ->
                 renderer.createResponse(
                     new DocumentHitRenderer(
-                        result, queries.openFetcher(request.getDatabase(), true), renderer)));
+                        search,
+                        result,
+                        queries.openFetcher(request.getDatabase(), true),
+                        renderer)));
   }
 
   private static Response renderHits(SearchHits result) {
@@ -120,36 +134,56 @@ final class SearchRoutes {
     return writer.writeName("rev").writeRevision(revision);
   }
 
-  /** Fetches the documents of the hits in batches, and omits those that no longer match. */
+  /**
+   * Fetches the documents of the hits in batches, and omits those that no longer match. If none
+   * remains it takes the next page, because only the last page may be empty.
+   */
   private static final class DocumentHitRenderer implements RowStream.BatchRenderer {
-    private final SearchHits result;
+    private final PageSearch search;
     private final DocumentFetcher fetcher;
     private final RowDocuments renderer;
-    private final List<byte[]> ids;
+    private SearchHits result;
     private int fetchedCount;
+    private boolean hasHit;
 
-    DocumentHitRenderer(SearchHits result, DocumentFetcher fetcher, RowDocuments renderer) {
+    DocumentHitRenderer(
+        PageSearch search, SearchHits result, DocumentFetcher fetcher, RowDocuments renderer) {
+      this.search = search;
       this.result = result;
       this.fetcher = fetcher;
       this.renderer = renderer;
-      this.ids = result.hits().stream().map(Hit::id).toList();
     }
 
     @Override
     public CompletableFuture<Boolean> renderBatch(JsonWriter writer) {
-      if (fetchedCount == 0) {
-        beginResult(writer, result);
-      }
+      List<Hit> hits = result.hits();
       return fetcher
-          .fetchPrefix(ids.subList(fetchedCount, ids.size()))
-          .thenApply(
+          .fetchPrefix(hits.subList(fetchedCount, hits.size()).stream().map(Hit::id))
+          .thenCompose(
               documents -> {
                 documents.forEach(document -> renderHit(writer, document));
-                if (fetchedCount == ids.size()) {
-                  writer.endArray().endObject();
-                }
-                return fetchedCount == ids.size();
+                return fetchedCount == hits.size()
+                    ? finishPage(writer)
+                    : CompletableFuture.completedFuture(false);
               });
+    }
+
+    private CompletableFuture<Boolean> finishPage(JsonWriter writer) {
+      if (!hasHit && fetchedCount > 0) {
+        return search
+            .searchAfter(result.bookmark())
+            .thenApply(
+                nextPage -> {
+                  result = nextPage;
+                  fetchedCount = 0;
+                  return false;
+                });
+      }
+      if (!hasHit) {
+        beginResult(writer, result);
+      }
+      writer.endArray().endObject();
+      return CompletableFuture.completedFuture(true);
     }
 
     private void renderHit(JsonWriter writer, Document document) {
@@ -157,6 +191,10 @@ final class SearchRoutes {
       Leaf winner = document.getWinner();
       if (winner != null
           && (winner.revision().equals(hitRevision) || result.matcher().test(document))) {
+        if (!hasHit) {
+          hasHit = true;
+          beginResult(writer, result);
+        }
         beginHit(writer, document.id(), winner.revision());
         renderer.writeMember(writer, document, winner);
         writer.endObject();

@@ -27,6 +27,7 @@ final class JsonHasherTest {
   private static final List<String> BODIES =
       List.of(
           "{}",
+          "{'00100020':'p1'}",
           "{'patient':'p1'}",
           "{'patient':'p\u0661'}",
           "{'patient':'p1','kind':'invoice'}",
@@ -49,6 +50,7 @@ final class JsonHasherTest {
         "{'patient':47110.0}",
         "{'patient':null}",
         "{'kind':true}",
+        "{'00100020':'p1'}",
         "{'patient':['p1','p2']}",
         "{'patient':{'$eq':{'name':'p1','0':'p1'}}}",
         "{'patient':{'$in':['p2',47110,[]]}}",

@@ -15,6 +15,7 @@ import io.purgedb.http.TestConnection;
 import io.purgedb.http.TestConnection.Reply;
 import io.purgedb.http.TestServer;
 import io.purgedb.model.Attachment;
+import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.runtime.memory.MemoryPool;
@@ -30,6 +31,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.FutureTask;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -46,12 +49,16 @@ final class AttachmentRoutesTest implements ChunkService {
   private static final String MULTIPART = "Content-Type: multipart/related; boundary=\"edge\"";
 
   private final Map<Long, byte[]> chunksById = new ConcurrentHashMap<>();
+  private volatile boolean refusesChunks;
   private TestServer server;
   private TestConnection client;
 
   @Override
   public CompletableFuture<Void> storeChunk(
       DatabaseInfo database, Document owner, long chunkId, byte[] bytes) {
+    if (refusesChunks) {
+      return CompletableFuture.failedFuture(DatabaseException.createUnavailable("No quorum."));
+    }
     chunksById.put(chunkId, bytes);
     return completedFuture(null);
   }
@@ -254,6 +261,58 @@ final class AttachmentRoutesTest implements ChunkService {
     otherTransfers.release();
 
     assertThat(transfer.get().status()).isEqualTo(isDownload ? 200 : 201);
+  }
+
+  @Test
+  void urlKeepsEverySlashOfAName() throws IOException {
+    List<String> names = List.of("x/y", "/x/y", "x//y", "x/y/");
+    String members =
+        names.stream()
+            .map(name -> "'%s':{'data':'%s'}".formatted(name, encodeBase64(name)))
+            .collect(Collectors.joining(","));
+    sendJson("PUT", "/db/a", "{'_attachments':{" + members + "}}");
+
+    for (String name : names) {
+      assertThat(client.sendRequest("GET", "/db//a/" + name).text()).isEqualTo(name);
+    }
+  }
+
+  @Test
+  void bulkGetBoundsABatchOfLongHistories() throws IOException {
+    String ids =
+        IntStream.range(0, 1000).mapToObj("'%032x'"::formatted).collect(Collectors.joining(","));
+    sendJson("PUT", "/db/a?new_edits=false", "{'_revisions':{'start':1000,'ids':[" + ids + "]}}");
+    String body = "{\"docs\":[" + "{\"id\":\"a\"},".repeat(299) + "{\"id\":\"a\"}]}";
+
+    client.writeText(
+        TestConnection.formatHead(
+                "POST",
+                "/db/_bulk_get?revs=true",
+                "Content-Type: application/json",
+                "Content-Length: " + body.length())
+            + body);
+
+    assertThat(client.readHead().status()).isEqualTo(200);
+    long totalBytes = 0;
+    for (int sizeBytes = client.readChunk().length;
+        sizeBytes > 0;
+        sizeBytes = client.readChunk().length) {
+      assertThat(sizeBytes).isLessThan(5 << 20);
+      totalBytes += sizeBytes;
+    }
+    assertThat(totalBytes).isGreaterThan(300L * ids.length());
+  }
+
+  @Test
+  void failedMultipartUploadIsReadToItsEnd() throws IOException {
+    refusesChunks = true;
+
+    Reply reply =
+        sendMultipart(
+            "'content_type':'a/b'", "\r\n--edge\r\n\r\n" + "x".repeat(2 << 20) + "\r\n--edge--");
+
+    assertThat(reply.status()).isEqualTo(503);
+    assertThat(reply.headers()).doesNotContainEntry("Connection", "close");
   }
 
   @Test

@@ -56,6 +56,26 @@ class QueryRoutesTest {
   }
 
   @Test
+  void searchPageIsNotEmptyWhileAnUnchangedMatchRemains() {
+    cluster.write("_design/paging", "{\"nouveau\":{\"text\":{\"fields\":[\"*\"]}}}");
+    QueryCluster.createIds("changing", 20).forEach(id -> toggleMatch(id, null, true));
+
+    for (int round = 0; round < 30; round++) {
+      Reply page =
+          client.sendGet(
+              "/patients/_design/paging/_nouveau/text?q=asthma&limit=1&include_docs=true");
+      assertThat(getIds(page, "hits")).hasSize(1);
+    }
+  }
+
+  private void toggleMatch(String id, Revision parent, boolean isMatch) {
+    String body = isMatch ? "{\"note\":\"asthma\"}" : "{}";
+    cluster
+        .startEdit(new Edit.Update(id.getBytes(UTF_8), parent, QueryCluster.createContent(body)))
+        .thenAccept(result -> toggleMatch(id, result.revisions().getFirst(), !isMatch));
+  }
+
+  @Test
   void postBodyHoldsParametersAndTheUrlTakesPrecedence() {
     Reply reply =
         client.sendPost(
