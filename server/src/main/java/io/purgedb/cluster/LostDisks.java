@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -25,14 +26,18 @@ import org.slf4j.LoggerFactory;
  * generation, or any later one, after it has cached an earlier one.
  *
  * <p>A declaration needs no Raft majority: it is <em>pending</em> in the {@link StateFile} {@code
- * lost-disks} until it is committed. The value is a list of node ids (4 bytes), each with the
- * generation that was declared lost (8). The local node's id marks this directory as lost.
+ * lost-disks} until it is committed. The value is a list of node ids (4 bytes), each with the last
+ * generation that has ended (8). An even one was declared lost. An odd one means that an empty
+ * directory has since succeeded the declared one. That directory stores the same entry for its own
+ * node and commits it, so a late commit of the declaration does not apply to it. The local entry
+ * {@link #LOST_GENERATION} marks this directory as lost.
  *
  * <p>Only {@link #listNodeIds} may be called from other threads.
  */
 final class LostDisks {
   private static final Logger LOGGER = LoggerFactory.getLogger(LostDisks.class);
   private static final String PROPERTY_PREFIX = "_disk_generation/";
+  private static final long LOST_GENERATION = Long.MAX_VALUE;
   private static final long CHECK_PERIOD_NANOS = Duration.ofMillis(200).toNanos();
 
   private final EventLoop loop;
@@ -52,7 +57,7 @@ final class LostDisks {
     } catch (StateFile.CorruptFileException exception) {
       LOGGER.error("Using only the committed declarations because {}", exception.getMessage());
     }
-    if (pendingGenerations.containsKey(localNodeId)) {
+    if (isLocalDirectoryLost()) {
       throw createLostDirectoryError();
     }
   }
@@ -83,27 +88,37 @@ final class LostDisks {
 
   /** Returns whether this node has a declaration for {@code nodeId} that {@code state} lacks. */
   boolean isPending(ClusterMetadata state, int nodeId) {
-    return getGeneration(state, nodeId) <= pendingGenerations.getOrDefault(nodeId, -1L);
+    long generation = pendingGenerations.getOrDefault(nodeId, -1L);
+    return generation % 2 == 0 && getGeneration(state, nodeId) <= generation;
   }
 
   /** Completes when the declaration is durable on this node. */
   CompletableFuture<Void> addDeclaration(ClusterMetadata state, int nodeId) {
-    if (!isDeclared(state, nodeId)) {
-      setPendingGeneration(nodeId, getGeneration(state, nodeId));
+    long generation = getKnownGeneration(state, nodeId);
+    if (generation % 2 == 0) {
+      setPendingGeneration(nodeId, generation);
     }
-    CompletableFuture<Void> result = new CompletableFuture<>();
-    file.runWhenDurable(() -> result.complete(null));
-    return result;
+    return awaitDurability();
   }
 
-  /** Drops the pending declaration of {@code nodeId}, if there is one. */
-  void removeDeclaration(int nodeId) {
-    if (nodeId != localNodeId && pendingGenerations.containsKey(nodeId)) {
-      Map<Integer, Long> generations = new TreeMap<>(pendingGenerations);
-      generations.remove(nodeId);
-      pendingGenerations = generations;
-      file.write(generations);
+  /**
+   * Records that {@code nodeId} has an empty directory, which ends its pending declaration.
+   *
+   * @return the generation of that directory if {@code state} lacks it, or else 0
+   */
+  long admitEmptyDirectory(ClusterMetadata state, int nodeId) {
+    if (isPending(state, nodeId)) {
+      setPendingGeneration(nodeId, getKnownGeneration(state, nodeId));
     }
+    return hasUncommittedGeneration(state, nodeId) ? getKnownGeneration(state, nodeId) : 0;
+  }
+
+  /** Durably stores another node's result of {@link #admitEmptyDirectory} for this directory. */
+  CompletableFuture<Void> adoptGeneration(long generation) {
+    if (generation - 1 > pendingGenerations.getOrDefault(localNodeId, -1L)) {
+      setPendingGeneration(localNodeId, generation - 1);
+    }
+    return generation == 0 ? CompletableFuture.completedFuture(null) : awaitDurability();
   }
 
   /**
@@ -114,17 +129,18 @@ final class LostDisks {
    * @param isCacheCorrupt whether version 0 of {@code cached} is due to a corrupt file
    */
   boolean stopIfLost(ClusterMetadata state, ClusterMetadata cached, boolean isCacheCorrupt) {
-    if (pendingGenerations.containsKey(localNodeId)) {
+    if (isLocalDirectoryLost()) {
       return true;
     }
     boolean isLost =
         cached.version() == 0
             ? isCacheCorrupt && isDeclared(state, localNodeId)
-            : countDeclarations(state, localNodeId) > countDeclarations(cached, localNodeId);
+            : countDeclarations(state, localNodeId)
+                > Math.ceilDiv(getKnownGeneration(cached, localNodeId), 2);
     if (!isLost || (state.version() > cached.version() && state.hasDeparted(localNodeId))) {
       return false;
     }
-    setPendingGeneration(localNodeId, Long.MAX_VALUE);
+    setPendingGeneration(localNodeId, LOST_GENERATION);
     file.runWhenDurable(() -> loop.halt(createLostDirectoryError()));
     return true;
   }
@@ -138,28 +154,55 @@ final class LostDisks {
 
   private CompletableFuture<?> commitNextChange(MetadataService metadata) {
     ClusterMetadata current = metadata.getCurrent();
-    if (pendingGenerations.containsKey(localNodeId) || current.hasDeparted(localNodeId)) {
+    if (isLocalDirectoryLost() || current.hasDeparted(localNodeId)) {
       return CompletableFuture.completedFuture(null);
     }
     if (isDeclared(current, localNodeId)) {
-      return metadata.submit(createIncrementCommand(current, localNodeId));
+      long generation =
+          Math.max(
+              getGeneration(current, localNodeId) + 1, getKnownGeneration(current, localNodeId));
+      return metadata.submit(createGenerationCommand(current, localNodeId, generation));
     }
-    if (pendingGenerations.isEmpty()) {
+    if (findPendingCommand(current).isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
-    // An empty directory may withdraw the declaration while this read waits for a majority.
-    return metadata.readLatest().thenCompose(latest -> commitDeclaration(metadata, latest));
+    // An empty directory may end the declaration while this read waits for a majority.
+    return metadata
+        .readLatest()
+        .thenCompose(
+            latest ->
+                findPendingCommand(latest)
+                    .map(metadata::submit)
+                    .orElseGet(() -> CompletableFuture.completedFuture(latest)));
   }
 
-  private CompletableFuture<ClusterMetadata> commitDeclaration(
-      MetadataService metadata, ClusterMetadata latest) {
-    for (int nodeId : pendingGenerations.keySet()) {
-      if (nodeId != localNodeId && isPending(latest, nodeId) && !latest.hasDeparted(nodeId)) {
-        return metadata.submit(createIncrementCommand(latest, nodeId));
-      }
-      removeDeclaration(nodeId);
-    }
-    return CompletableFuture.completedFuture(latest);
+  private Optional<MetadataCommand> findPendingCommand(ClusterMetadata state) {
+    return pendingGenerations.keySet().stream()
+        .filter(
+            id -> id == localNodeId ? hasUncommittedGeneration(state, id) : isPending(state, id))
+        .filter(id -> !state.hasDeparted(id))
+        .findFirst()
+        .map(id -> createGenerationCommand(state, id, getKnownGeneration(state, id)));
+  }
+
+  private boolean isLocalDirectoryLost() {
+    return pendingGenerations.getOrDefault(localNodeId, -1L) == LOST_GENERATION;
+  }
+
+  private boolean hasUncommittedGeneration(ClusterMetadata state, int nodeId) {
+    return getKnownGeneration(state, nodeId) > getGeneration(state, nodeId);
+  }
+
+  /** Returns the generation of {@code nodeId} once {@code state} includes the pending entry. */
+  private long getKnownGeneration(ClusterMetadata state, int nodeId) {
+    long ended = pendingGenerations.getOrDefault(nodeId, -1L);
+    return Math.max(getGeneration(state, nodeId), ended == LOST_GENERATION ? 0 : ended + 1);
+  }
+
+  private CompletableFuture<Void> awaitDurability() {
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    file.runWhenDurable(() -> result.complete(null));
+    return result;
   }
 
   private void setPendingGeneration(int nodeId, long generation) {
@@ -173,10 +216,10 @@ final class LostDisks {
     return Math.ceilDiv(getGeneration(state, nodeId), 2);
   }
 
-  private static MetadataCommand createIncrementCommand(ClusterMetadata state, int nodeId) {
+  private static MetadataCommand createGenerationCommand(
+      ClusterMetadata state, int nodeId, long generation) {
     String name = PROPERTY_PREFIX + nodeId;
-    return new SetClusterProperty(
-        name, state.properties().get(name), Long.toString(getGeneration(state, nodeId) + 1));
+    return new SetClusterProperty(name, state.properties().get(name), Long.toString(generation));
   }
 
   private IOException createLostDirectoryError() {

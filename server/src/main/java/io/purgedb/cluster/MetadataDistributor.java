@@ -27,12 +27,17 @@ import java.util.function.IntFunction;
  * also poll the other members in turn, and a node polls any caller that has a newer version.
  */
 final class MetadataDistributor {
-  /** {@code newerState} is empty if the caller's state is as new. See {@link MetadataCache}. */
+  /**
+   * {@code newerState} is empty if the caller's state is as new. See {@link MetadataCache}.
+   *
+   * @param diskGeneration see {@link LostDisks#admitEmptyDirectory}; 0 unless the caller is empty
+   */
   record PollResponse(
       Optional<ClusterMetadata> newerState,
       long publishedVersion,
       boolean isProven,
-      boolean isValidated) {}
+      boolean isValidated,
+      long diskGeneration) {}
 
   /**
    * The result of {@link #collectCaches}.
@@ -56,14 +61,15 @@ final class MetadataDistributor {
               (buffer, response) -> {
                 OPTIONAL_STATE.writer().accept(buffer, response.newerState());
                 buffer.writeLong(response.publishedVersion()).writeBoolean(response.isProven());
-                buffer.writeBoolean(response.isValidated());
+                buffer.writeBoolean(response.isValidated()).writeLong(response.diskGeneration());
               },
               buffer ->
                   new PollResponse(
                       OPTIONAL_STATE.reader().apply(buffer),
                       buffer.readLong(),
                       buffer.readBoolean(),
-                      buffer.readBoolean())));
+                      buffer.readBoolean(),
+                      buffer.readLong())));
 
   private static final long POLL_PERIOD_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long RETRY_DELAY_NANOS = Duration.ofMillis(100).toNanos();
@@ -158,10 +164,8 @@ final class MetadataDistributor {
   }
 
   private CompletableFuture<PollResponse> servePoll(int nodeId, long knownVersion) {
-    if (knownVersion == 0) {
-      lostDisks.removeDeclaration(nodeId);
-    }
     ClusterMetadata current = cache.getCurrent();
+    long diskGeneration = knownVersion == 0 ? lostDisks.admitEmptyDirectory(current, nodeId) : 0;
     if (knownVersion > current.version() && !isPollingCaller) {
       isPollingCaller = true;
       pollNode(nodeId, POLL_PERIOD_NANOS).whenComplete((_, _) -> isPollingCaller = false);
@@ -175,7 +179,8 @@ final class MetadataDistributor {
             Optional.of(current).filter(state -> state.version() > knownVersion || mayBeLost),
             cache.getPublishedVersion(),
             cache.isProven(),
-            cache.isValidated()));
+            cache.isValidated(),
+            diskGeneration));
   }
 
   private CompletableFuture<ClusterMetadata> acceptState(int sourceNodeId, ClusterMetadata state) {
@@ -223,7 +228,10 @@ final class MetadataDistributor {
         .thenCompose(
             response -> {
               publishedVersionsByNodeId.put(nodeId, response.publishedVersion());
-              return acceptState(nodeId, response.newerState().orElseGet(cache::getCurrent))
+              return lostDisks
+                  .adoptGeneration(response.diskGeneration())
+                  .thenCompose(
+                      _ -> acceptState(nodeId, response.newerState().orElseGet(cache::getCurrent)))
                   .thenApply(_ -> response);
             });
   }

@@ -37,9 +37,15 @@ record DecommissionMonitor(
     ClusterMetadata state = metadata.getCurrent();
     NodeInfo node = state.nodes().get(nodeId);
     boolean isLeaving = node != null && node.state() == NodeInfo.State.LEAVING;
-    if (hasOriginalDirectory || FormerDisks.listReplacedNodeIds(state).contains(nodeId)) {
+    boolean isReported = FormerDisks.listReplacedNodeIds(state).contains(nodeId);
+    if (hasOriginalDirectory || isReported) {
       return isLeaving && !state.assignsCopiesTo(nodeId)
-          ? submitIfAllWorkersMatch(Worker::hasErasedAllCopies, new ConfirmErasure(nodeId))
+          ? submitIfAllWorkersMatch(
+              worker ->
+                  isReported || worker.hasOriginalDirectory()
+                      ? worker.hasErasedAllCopies()
+                      : completedFuture(false),
+              new ConfirmErasure(nodeId))
           : completedFuture(state);
     }
     // If the copies refuse service because all nodes have older directories, a commit would make

@@ -4,6 +4,7 @@ import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.IndexDefinition;
 import io.purgedb.cluster.MetadataService;
+import io.purgedb.cluster.StoreIdentity;
 import io.purgedb.coordinator.admin.AdminWorker;
 import io.purgedb.coordinator.admin.WorkerParts;
 import io.purgedb.coordinator.erasure.ErasureWorker;
@@ -67,6 +68,7 @@ public final class Worker {
   private final AdminWorker adminWorker;
   private final WorkerParts parts;
   private final ErasureWorker erasureWorker;
+  private final StoreRegistration registration;
   private Map<ShardStore, ConsumerInput> consumerInputs = Map.of();
 
   /** Opens the worker's files in {@code directory} and starts it. Blocks; call it on the loop. */
@@ -99,6 +101,12 @@ public final class Worker {
     adminWorker = new AdminWorker(parts);
     erasureWorker = new ErasureWorker(parts);
     new FeedSource(parts).registerMethods();
+    registration =
+        new StoreRegistration(
+            loop,
+            store,
+            metadataService,
+            new StoreIdentity(rpc.getLocalNodeId(), workerIndex, store.getStoreId()));
     replication.start(this::updateCopies);
   }
 
@@ -143,6 +151,11 @@ public final class Worker {
         : Optional.of(NOT_A_MEMBER);
   }
 
+  /** Returns whether the metadata names this store, and no other one is known. */
+  boolean hasOriginalDirectory() {
+    return registration.isRegistered() && !ReplacedDirectory.isRecorded(store);
+  }
+
   /** Returns whether the worker has no copy, and no file holds the data of a former one. */
   public CompletableFuture<Boolean> hasErasedAllCopies() {
     if (!store.getShards().isEmpty() || store.isCompacting()) {
@@ -181,5 +194,6 @@ public final class Worker {
     }
     consumerInputs = nextInputs;
     indexManager.setCopies(copies, firstCopies::contains);
+    registration.setAppliedState(metadata);
   }
 }

@@ -34,6 +34,9 @@ public interface Store {
   /** Completes when every earlier change is durable and the marker covers it. */
   CompletableFuture<Void> awaitSync();
 
+  /** Returns a random value that was chosen, durably, when the store was created. */
+  long getStoreId();
+
   /**
    * Returns a durable, random, nonzero value that changes whenever the store opens without proof
    * that its disk is current, or finds that it lost records of an unknown shard.

@@ -95,6 +95,55 @@ final class LostDiskTest {
     assertThat(group.services).allMatch(service -> service.listFencedNodeIds().isEmpty());
   }
 
+  @Test
+  void lateCommitOfADeclarationSparesTheDirectoryThatSucceededIt() {
+    SimulatedFileSystem lostDisk = group.disks[2];
+    replaceDeclaredDiskWithoutAMajority();
+
+    // Node 3 has not heard from the new directory, and commits its declaration first.
+    group.network.isolate(2);
+    group.startNode(1);
+    group.scheduler.runFor(SETTLING_TIME);
+    assertThat(group.services[1].listFencedNodeIds()).containsExactly(2);
+    group.killNode(2);
+    group.network.heal();
+    group.startNode(2);
+    group.scheduler.runFor(SETTLING_TIME);
+
+    assertThat(group.services).allMatch(service -> service.listFencedNodeIds().isEmpty());
+    group.killNode(2);
+    group.disks[2] = lostDisk;
+    assertNodeStops(2);
+  }
+
+  @Test
+  void declarationIsCommittedAlthoughAnEmptyDirectoryCameFirst() {
+    group.createDatabase(0, "first");
+    IntStream.of(1, 2).forEach(group::killNode);
+    declareLost(2);
+    group.replaceDisk(2);
+    group.startNode(2);
+    group.scheduler.runFor(SETTLING_TIME);
+
+    group.startNode(1);
+    group.scheduler.runFor(SETTLING_TIME);
+
+    assertThat(FormerDisks.listDeclaredNodeIds(group.readLatest(0))).containsExactly(2);
+    assertThat(group.services).allMatch(service -> service.listFencedNodeIds().isEmpty());
+  }
+
+  @Test
+  void secondDeclarationWithoutAMajorityStopsTheSecondDirectory() {
+    replaceDeclaredDiskWithoutAMajority();
+    group.killNode(2);
+    declareLost(2);
+
+    group.startNode(1);
+    group.scheduler.runFor(SETTLING_TIME);
+
+    assertNodeStops(2);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
   void logAndCacheOfTheDeclaredVoterNeverReplaceTheNewHistory(int laggingId) {
@@ -159,6 +208,18 @@ final class LostDiskTest {
    */
   private static boolean isQuery(byte[] message) {
     return message[0] == 4 || (message[0] == 0 && (message[9] == 65 || message[9] == 67));
+  }
+
+  /** Leaves node 1 stopped, and node 2 on a new directory that cannot reach node 3. */
+  private void replaceDeclaredDiskWithoutAMajority() {
+    group.createDatabase(0, "first");
+    IntStream.of(1, 2).forEach(group::killNode);
+    declareLost(2);
+    group.replaceDisk(2);
+    group.network.block(2, 3);
+    group.startNode(2);
+    group.scheduler.runFor(SETTLING_TIME);
+    assertThat(group.services[2].getCurrent().databases()).containsOnlyKeys("first");
   }
 
   private void declareLost(int lostId) {

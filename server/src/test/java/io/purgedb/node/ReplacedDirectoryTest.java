@@ -1,10 +1,13 @@
 package io.purgedb.node;
 
 import static io.purgedb.node.LocalCluster.ADMIN;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -69,6 +72,42 @@ final class ReplacedDirectoryTest {
       cluster.startNode(0);
 
       assertThat(eraseAndListDisks(cluster, "patient")).isEqualTo(REPLACED_DISK, 0);
+    }
+  }
+
+  @Test
+  void receiptNamesTheDiskOfANodeThatFinishedLeavingOnAMountPoint() throws Exception {
+    try (LocalCluster cluster = new LocalCluster(directory, 4).startNodes()) {
+      Path data = cluster.getConfigFile(3).resolveSibling("data");
+      while (!hasRegisteredStore(data)) {
+        Thread.sleep(50);
+      }
+      cluster.getNode(3).close();
+      sendRequest(cluster, "POST", "/_cluster/nodes", "{\"remove\":[3]}");
+      Files.move(data, data.resolveSibling("unmounted"));
+      Path markers = NodeConfigFile.read(cluster.getConfigFile(3)).computeMarkerDirectory();
+      try (Stream<Path> paths = Files.walk(markers)) {
+        for (Path path : paths.toList().reversed()) {
+          Files.delete(path);
+        }
+      }
+
+      cluster.startNode(3);
+      while (sendRequest(cluster, "GET", "/_cluster/nodes", "").required("nodes").size() > 3) {
+        Thread.sleep(50);
+      }
+
+      sendRequest(cluster, "PUT", "/records?q=1", "");
+      assertThat(eraseAndListDisks(cluster, "patient")).isEqualTo(REPLACED_DISK, 3);
+    }
+  }
+
+  /** The cache file is absent for a moment while the node replaces it. */
+  private static boolean hasRegisteredStore(Path data) throws IOException {
+    try {
+      return Files.readString(data.resolve("metadata/cache"), ISO_8859_1).contains("_store/3/0");
+    } catch (NoSuchFileException _) {
+      return false;
     }
   }
 

@@ -11,7 +11,6 @@ import io.purgedb.runtime.Futures;
 import io.purgedb.transport.Method;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -141,7 +140,9 @@ public final class AdminService {
         collectReport(
             report ->
                 ShardLoss.listLosses(
-                    report, lostNodeIds, shard -> shard.nodeIds().contains(lostNodeId)));
+                    report,
+                    lostNodeIds,
+                    shard -> ShardLoss.hasHolderAmong(report, shard, List.of(lostNodeId))));
     return expectedLosses.thenCompose(
         losses ->
             callNodes(listNodesExcept(lostNodeId), AdminWorker.PROBE_NODE, lostNodeId)
@@ -170,7 +171,7 @@ public final class AdminService {
     return collectReport(
             report ->
                 ShardLoss.listLosses(
-                    report, lostNodeIds, shard -> !Collections.disjoint(shard.nodeIds(), nodeIds)))
+                    report, lostNodeIds, shard -> ShardLoss.hasHolderAmong(report, shard, nodeIds)))
         .thenAccept(
             losses -> {
               String warning =

@@ -1,7 +1,11 @@
 package io.purgedb.coordinator.admin;
 
+import io.purgedb.cluster.Move;
+import io.purgedb.replication.copy.CopyStatus;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -11,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A shard without a majority of intact copies, so that a saved change may be on no remaining disk.
+ * Until the target of a move has recovered, it is also lost or unknown if its source is.
  *
  * @param lostNodes the nodes whose copies lost saved changes or were declared lost
  * @param unknownNodes the other nodes that reported no copy
@@ -32,9 +37,11 @@ public record ShardLoss(
       for (int nodeId : new TreeSet<>(shard.nodeIds())) {
         Optional<CopyReport> copy =
             shard.copies().stream().filter(each -> each.node() == nodeId).findAny();
-        if (lostNodeIds.contains(nodeId) || copy.filter(CopyReport::hasLostState).isPresent()) {
+        List<Integer> holderIds = listHolderIds(report, shard, nodeId);
+        if (!Collections.disjoint(lostNodeIds, holderIds)
+            || copy.filter(CopyReport::hasLostState).isPresent()) {
           lostNodes.add(nodeId);
-        } else if (copy.isEmpty()) {
+        } else if (copy.isEmpty() || !report.nodes().keySet().containsAll(holderIds)) {
           unknownNodes.add(nodeId);
         }
       }
@@ -43,6 +50,29 @@ public record ShardLoss(
       }
     }
     return losses;
+  }
+
+  /** Returns whether one of {@code nodeIds} may hold a saved change of {@code shard}. */
+  static boolean hasHolderAmong(
+      ClusterReport report, ClusterReport.Shard shard, List<Integer> nodeIds) {
+    return shard.nodeIds().stream()
+        .anyMatch(nodeId -> !Collections.disjoint(listHolderIds(report, shard, nodeId), nodeIds));
+  }
+
+  /** Returns {@code nodeId}, and the source of a move whose handover its copy may still need. */
+  private static List<Integer> listHolderIds(
+      ClusterReport report, ClusterReport.Shard shard, int nodeId) {
+    Move move =
+        Objects.requireNonNull(report.metadata().databases().get(shard.database()))
+            .moves()
+            .get(shard.index());
+    if (move == null || move.targetNodeId() != nodeId) {
+      return List.of(nodeId);
+    }
+    boolean hasRecovered =
+        shard.copies().stream()
+            .anyMatch(copy -> copy.node() == nodeId && copy.state() != CopyStatus.State.RECOVERING);
+    return hasRecovered ? List.of(nodeId) : List.of(nodeId, move.sourceNodeId());
   }
 
   /** Returns what an operator accepts with {@code losses}, or null if there are none. */

@@ -1,9 +1,12 @@
 package io.purgedb.replication.copy;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.Move;
 import io.purgedb.cluster.NodeInfo;
+import io.purgedb.cluster.StoreIdentity;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.ShardId;
 import io.purgedb.runtime.EventLoop;
@@ -11,6 +14,7 @@ import io.purgedb.storage.ReplacedDirectory;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.storage.Store;
 import io.purgedb.transport.Rpc;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.HashMap;
@@ -31,9 +35,14 @@ import org.jspecify.annotations.Nullable;
  * moved. The horizon is unknown after a break in the store's continuity, until the metadata group
  * reports its latest version. The store attribute holds the continuity id, the horizon and the
  * applied metadata version.
+ *
+ * <p>A missing copy has lost state if the metadata names another store of this worker; see {@link
+ * StoreIdentity}. Database ids are unique only within one history of one cluster, so the node stops
+ * if the store has applied the metadata of another.
  */
 public final class LocalCopies {
   private static final String ATTRIBUTE = "placement";
+  private static final String CLUSTER_ATTRIBUTE = "cluster_id";
   private static final long UNKNOWN_HORIZON = Long.MAX_VALUE;
   private static final long PEER_GRACE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -44,6 +53,8 @@ public final class LocalCopies {
   private final Store store;
   private final int workerIndex;
   private final int workerCount;
+  private final StoreIdentity identity;
+  private final long appliedVersionAtOpen;
   private Map<ShardId, ShardCopy> copies = new LinkedHashMap<>();
   private Map<ShardId, ReplicaSet> replicaSets = new HashMap<>();
   private List<Integer> lostNodeIds = List.of();
@@ -66,6 +77,8 @@ public final class LocalCopies {
       horizon = buffer.getLong();
       appliedVersion = buffer.getLong();
     }
+    appliedVersionAtOpen = appliedVersion;
+    identity = new StoreIdentity(rpc.getLocalNodeId(), workerIndex, store.getStoreId());
   }
 
   public Collection<ShardCopy> getCopies() {
@@ -156,6 +169,10 @@ public final class LocalCopies {
 
   /** Sets the horizon to a metadata version that was the latest after the store opened. */
   public void setHorizon(long latestVersion) {
+    if (latestVersion < appliedVersionAtOpen) {
+      haltOnMetadataMismatch("version " + appliedVersionAtOpen, "version " + latestVersion);
+      return;
+    }
     continuityId = store.getContinuityId();
     horizon = Math.max(latestVersion, appliedVersion);
     clearLossesOfIncomingCopies();
@@ -165,15 +182,26 @@ public final class LocalCopies {
   /**
    * Creates, updates and drops copies as {@code metadata} places them.
    *
-   * @return false, without a change, if the store has already applied a later version
+   * @return false, without a change, if the store has already applied a later version, or belongs
+   *     to another cluster
    */
   public boolean applyMetadata(ClusterMetadata metadata) {
+    byte[] savedClusterId = store.getAttribute(CLUSTER_ATTRIBUTE);
+    if (savedClusterId != null && !new String(savedClusterId, UTF_8).equals(metadata.clusterId())) {
+      haltOnMetadataMismatch(
+          "cluster id " + new String(savedClusterId, UTF_8), "cluster id " + metadata.clusterId());
+      return false;
+    }
     if (metadata.version() < appliedVersion) {
       return false;
     }
     clusterId = metadata.clusterId();
+    if (savedClusterId == null) {
+      store.setAttribute(CLUSTER_ATTRIBUTE, clusterId.getBytes(UTF_8));
+    }
+    boolean hasOtherStore = identity.hasOtherStore(metadata);
     long lossProofId = store.getLossProofId(clusterId);
-    if (lossProofId != 0) {
+    if (lossProofId != 0 || hasOtherStore) {
       ReplacedDirectory.recordReplacement(store);
     }
     lostNodeIds =
@@ -193,7 +221,7 @@ public final class LocalCopies {
         ShardCopy copy = null;
         CopyRole.Assignment assignment = findAssignment(database, shardIndex);
         if (assignment != null) {
-          copy = openCopy(database, shard, assignment, lossProofId);
+          copy = openCopy(database, shard, assignment, lossProofId, hasOtherStore);
           nextCopies.put(shard, copy);
         }
         ShardCopy heldCopy = nodeIds.contains(rpc.getLocalNodeId()) ? copy : null;
@@ -263,7 +291,11 @@ public final class LocalCopies {
   }
 
   private ShardCopy openCopy(
-      DatabaseInfo database, ShardId shard, CopyRole.Assignment assignment, long lossProofId) {
+      DatabaseInfo database,
+      ShardId shard,
+      CopyRole.Assignment assignment,
+      long lossProofId,
+      boolean hasOtherStore) {
     List<Integer> nodeIds = database.placement().get(shard.index());
     ShardStore stored = store.findShard(shard);
     if (stored != null && !CopyRole.isReusable(stored, assignment)) {
@@ -274,6 +306,7 @@ public final class LocalCopies {
       ShardStore existing = store.findShard(shard);
       boolean isFresh =
           stored == null
+              && !hasOtherStore
               && hasHorizon()
               && database.id() > horizon
               && assignment.generation() == 0
@@ -288,10 +321,22 @@ public final class LocalCopies {
               lossProofId,
               () -> ReplacedDirectory.recordReplacement(store),
               loop.getNanos());
+      // An outgoing copy served until its cut-over.
+      if (existing == null && (hasOtherStore || assignment.kind() == CopyRole.Kind.OUTGOING)) {
+        copy.recordLoss();
+      }
     }
     copy.revsLimit = database.revsLimit();
     copy.role.assign(assignment, nodeIds, rpc.getLocalNodeId());
     return copy;
+  }
+
+  private void haltOnMetadataMismatch(String applied, String actual) {
+    loop.halt(
+        new IOException(
+            ("worker %d has applied metadata with %s, but the metadata group has %s; start the node"
+                    + " with the metadata directory that belongs to its data, or with an empty data_directory")
+                .formatted(workerIndex, applied, actual)));
   }
 
   /**

@@ -273,7 +273,7 @@ public final class ShardCopy {
             lineage.isEmpty() ? 0 : getHighestOwnIncarnation(),
             store.getUpdateSequence(),
             store.getPurgeLog().getSequence());
-    if (observed.isAheadOf(stored) && role.getKind() == CopyRole.Kind.HOLDER) {
+    if (observed.isAheadOf(stored) && role.getKind() != CopyRole.Kind.INCOMING) {
       rollbackListener.run();
       recordLoss();
       requireIncarnation();

@@ -92,6 +92,10 @@ public final class CopyRecovery {
   }
 
   private static int releaseLinks(ShardCopy copy, List<Integer> nodeIds) {
+    if (copy.role.getPulledLinks().stream()
+        .anyMatch(link -> copy.role.awaitsHandover(link) && nodeIds.contains(link.nodeId))) {
+      copy.recordLoss();
+    }
     if (copy.requiresIntactPeers()
         && copy.links.stream()
             .anyMatch(link -> link.isSyncRequired && nodeIds.contains(link.nodeId))) {

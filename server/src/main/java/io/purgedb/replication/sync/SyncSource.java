@@ -8,6 +8,7 @@ import io.purgedb.model.DocumentKey;
 import io.purgedb.model.DocumentSizes;
 import io.purgedb.model.ShardId;
 import io.purgedb.replication.copy.CopyProgress;
+import io.purgedb.replication.copy.CopyRole;
 import io.purgedb.replication.copy.CopyWriter;
 import io.purgedb.replication.copy.Incarnation;
 import io.purgedb.replication.copy.LocalCopies;
@@ -104,7 +105,9 @@ public final class SyncSource {
           copy != null && copy.isActive()
               ? copy.role.findPullingLink(targetNodeId, position.copyIndex(), position.generation())
               : null;
-      if (link != null && link.copy.links.contains(link)) {
+      if (link != null
+          && (link.copy.links.contains(link)
+              || link.copy.role.getKind() == CopyRole.Kind.OUTGOING)) {
         link.copy.checkObservedProgress(
             new CopyProgress(
                 position.sourceIncarnation(), position.updateCursor(), position.purgeCursor()));

@@ -183,15 +183,26 @@ public final class SegmentView {
     return target;
   }
 
-  /** Fills the start of {@code target} if one file holds the range in the page cache. */
+  /** Fills the start of {@code target} if the page cache holds the range. */
   boolean tryReadCached(long position, byte[] target, int length) {
     int index = findIndex(position);
     if (index < 0) {
       return false;
     }
     LogSegment segment = segments.get(index);
-    return position + length <= segment.getEndPosition()
-        && segment.file().tryReadCached(target, length, segment.toOffset(position));
+    int headBytes = Math.clamp(segment.getEndPosition() - position, 0, length);
+    if (headBytes == 0
+        || !segment.file().tryReadCached(target, headBytes, segment.toOffset(position))) {
+      return false;
+    }
+    if (headBytes < length) {
+      byte[] tail = new byte[length - headBytes];
+      if (!tryReadCached(position + headBytes, tail, tail.length)) {
+        return false;
+      }
+      System.arraycopy(tail, 0, target, headBytes, tail.length);
+    }
+    return true;
   }
 
   /** Returns the last segment that starts at or before {@code position}, or -1. */

@@ -175,6 +175,11 @@ public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner 
   }
 
   @Override
+  public long getStoreId() {
+    return log.getFiles().getSalt();
+  }
+
+  @Override
   public long getContinuityId() {
     return state.continuityId;
   }

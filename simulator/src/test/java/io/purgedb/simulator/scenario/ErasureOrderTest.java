@@ -121,7 +121,8 @@ class ErasureOrderTest {
         .containsExactly(new Obligation(2, Task.ERASE_FORMER_COPY, null, receipt.shards()));
     fixture.getNode(2).metadata.setConnected(true);
     assertErased();
-    assertThat(metadata.getCurrent().properties()).isEmpty();
+    assertThat(metadata.getCurrent().properties().keySet())
+        .allMatch(name -> name.startsWith("_store/"));
   }
 
   @SeededTest

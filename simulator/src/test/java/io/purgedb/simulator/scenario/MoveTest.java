@@ -5,6 +5,7 @@ import static io.purgedb.simulator.scenario.Scenario.getCopy;
 import static io.purgedb.simulator.scenario.Scenario.getState;
 import static io.purgedb.simulator.scenario.Scenario.hasMarker;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
@@ -12,6 +13,7 @@ import io.purgedb.cluster.MetadataCommand.AdvanceMoves;
 import io.purgedb.cluster.MetadataCommand.ChangeNodes;
 import io.purgedb.cluster.Move;
 import io.purgedb.cluster.NodeInfo;
+import io.purgedb.coordinator.admin.AdminService;
 import io.purgedb.model.ShardId;
 import io.purgedb.replication.copy.CopyStatus;
 import io.purgedb.replication.copy.CopyStatus.State;
@@ -23,6 +25,8 @@ import io.purgedb.storage.Sequences;
 import io.purgedb.testing.SimulatedFileSystem;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** The first copy moves to a spare node, the target. */
@@ -353,6 +357,96 @@ class MoveTest {
     scenario.assertConvergesTo(revision);
   }
 
+  @SeededTest
+  void sourceThatRebootsOnAnEmptyDirectoryIsTheSecondLoss(long seed) {
+    purgeOnSourceAndSecondBeforeCutOver(seed);
+
+    scenario.first.unmountDirectory();
+
+    assertRefusalUntilRemount();
+  }
+
+  @SeededTest
+  void sourceThatRebootsOnAnOldDirectoryIsTheSecondLoss(long seed) {
+    SimulatedFileSystem.Snapshot oldDirectory = purgeOnSourceAndSecondBeforeCutOver(seed);
+
+    scenario.first.mountOtherDirectory(oldDirectory);
+
+    assertRefusalUntilRemount();
+  }
+
+  @SeededTest
+  void declaringTheSourceLostAfterAnotherLossNeedsAcceptance(long seed) {
+    KnownRevision revision = stopSourceAndEraseSecondAfterCutOver(seed);
+    int sourceId = scenario.first.id;
+
+    assertThatThrownBy(() -> callAdmin(admin -> admin.declareLost(sourceId, false)))
+        .hasMessageContainingAll("records/0", "--accept-loss");
+    assertThatThrownBy(() -> callAdmin(admin -> admin.checkLossOfNodes(List.of(sourceId))))
+        .hasMessageContainingAll("records/0", "--accept-loss");
+
+    callAdmin(admin -> admin.declareLost(sourceId, true));
+    scenario.scheduler.runUntil(() -> getMove() == null && getCopy(scenario.second).isServing());
+    assertThat(scenario.readLeaves(target)).containsExactly(revision);
+  }
+
+  @SeededTest
+  void targetInheritsTheLossOfASourceThatWasDeclaredLost(long seed) {
+    stopSourceAndEraseSecondAfterCutOver(seed);
+
+    scenario.first.declareLost();
+    scenario.runForSeconds(10);
+
+    assertThat(getTargetStatus().hasUnacceptedLoss()).isTrue();
+    assertThat(scenario.tryRead(scenario.third)).isFalse();
+  }
+
+  private KnownRevision stopSourceAndEraseSecondAfterCutOver(long seed) {
+    createScenario(seed);
+    KnownRevision revision = scenario.saveUpdate(scenario.first, null);
+    preCopyWithoutCutOver();
+    scenario.first.crashProcess();
+    advanceMove();
+    target.metadata.setConnected(true);
+    scenario.second.eraseDisk();
+    scenario.startNode(scenario.second);
+    scenario.runForSeconds(5);
+    return revision;
+  }
+
+  /** Leaves both nodes without power. Returns the source's directory from before any write. */
+  private SimulatedFileSystem.Snapshot purgeOnSourceAndSecondBeforeCutOver(long seed) {
+    createScenario(seed);
+    scenario.runForSeconds(1);
+    SimulatedFileSystem.Snapshot oldDirectory = scenario.first.disk.createSnapshot();
+    KnownRevision revision = scenario.saveUpdate(scenario.first, null);
+    preCopyWithoutCutOver();
+    scenario.network.isolate(scenario.third.id);
+    scenario.network.isolate(target.id);
+    scenario.saveEdit(scenario.first, createPurge(revision));
+    Stream.of(scenario.first, scenario.second).forEach(SimulatedNode::cutPower);
+    advanceMove();
+    target.metadata.setConnected(true);
+    return oldDirectory;
+  }
+
+  private void assertRefusalUntilRemount() {
+    scenario.second.unmountDirectory();
+    scenario.network.heal();
+    Stream.of(scenario.first, scenario.second).forEach(SimulatedNode::start);
+    scenario.runForSeconds(10);
+    assertThat(scenario.tryRead(scenario.third)).isFalse();
+    assertThat(getTargetStatus().hasUnacceptedLoss()).isTrue();
+
+    scenario.second.remountDirectory();
+    scenario.startNode(scenario.second);
+    scenario.assertConvergesTo();
+  }
+
+  private <T> void callAdmin(Function<AdminService, CompletableFuture<T>> request) {
+    scenario.scheduler.await(scenario.third.callAdmin(request));
+  }
+
   /**
    * After the cut-over, the target loses its disk and syncs from both peers. The source is down.
    */
@@ -379,7 +473,11 @@ class MoveTest {
   /** Unlike {@link Scenario#getCopy}, this also finds an incoming copy. */
   private CopyStatus getTargetStatus() {
     ShardId shard = getCopy(scenario.second).getShard();
-    return target.getWorkers().getFirst().getReplication().findCopyStatus(shard);
+    return target
+        .getWorkers()
+        .get(shard.getWorkerIndex(target.getWorkers().size()))
+        .getReplication()
+        .findCopyStatus(shard);
   }
 
   private List<Integer> listAwaitedNodeIds() {

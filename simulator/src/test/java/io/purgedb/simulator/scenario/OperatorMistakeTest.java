@@ -6,18 +6,23 @@ import static io.purgedb.simulator.scenario.Scenario.getState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.coordinator.admin.AcceptedLoss;
 import io.purgedb.coordinator.admin.AdminService;
 import io.purgedb.coordinator.admin.ClusterStatus;
 import io.purgedb.coordinator.admin.CopyReport;
 import io.purgedb.coordinator.admin.ShardLoss;
 import io.purgedb.coordinator.admin.StopSafety;
+import io.purgedb.model.ShardId;
 import io.purgedb.replication.copy.CopyStatus;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.simulator.history.KnownRevision;
+import io.purgedb.storage.ReplacedDirectory;
 import io.purgedb.testing.SimulatedFileSystem;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -94,6 +99,99 @@ class OperatorMistakeTest {
 
     restartNodes(SimulatedNode::remountDirectory, nodes);
     scenario.assertConvergesTo();
+  }
+
+  @SeededTest
+  void databaseCreatedOnTwoMountPointsRefusesServiceAfterTheRemount(long seed) {
+    scenario = new Scenario(seed);
+    scenario.runForSeconds(1);
+    scenario.third.crashProcess();
+    restartNodes(OperatorMistakeTest::rebootWithFailedMount, scenario.first, scenario.second);
+    scenario.runForSeconds(2);
+    ShardId shard =
+        new ShardId(scenario.simulation.cluster.metadata.createDatabase("visits", 1).id(), 0);
+    scenario.runForSeconds(2);
+    assertThat(getCopyStatus(scenario.first, shard).state()).isEqualTo(CopyStatus.State.SERVING);
+
+    restartNodes(SimulatedNode::remountDirectory, scenario.first, scenario.second);
+    scenario.startNode(scenario.third);
+    scenario.runForSeconds(8);
+
+    assertThat(getCopy(scenario.first).isServing()).isTrue();
+    assertThat(getCopyStatus(scenario.first, shard).hasUnacceptedLoss()).isTrue();
+    assertThat(getCopyStatus(scenario.second, shard).hasUnacceptedLoss()).isTrue();
+  }
+
+  @SeededTest
+  void metadataProvesTheLossOfAllWorkerDirectoriesAfterAReboot(long seed) {
+    scenario = new Scenario(seed);
+    SimulatedNode[] nodes = {scenario.first, scenario.second, scenario.third};
+    KnownRevision revision = scenario.saveUpdate(scenario.first, null);
+    scenario.runForSeconds(1);
+
+    restartNodes(OperatorMistakeTest::rebootWithFailedMount, nodes);
+    assertRefusal();
+
+    restartNodes(SimulatedNode::remountDirectory, nodes);
+    scenario.assertConvergesTo(revision);
+  }
+
+  @SeededTest
+  void mountPointWhoseCopiesNeverRecoveredIsRecordedAfterAReboot(long seed) {
+    scenario = new Scenario(seed);
+    scenario.runForSeconds(1);
+    scenario.third.crashProcess();
+    restartNodes(OperatorMistakeTest::rebootWithFailedMount, scenario.first);
+    scenario.runForSeconds(2);
+
+    scenario.first.cutPower();
+    restartNodes(SimulatedNode::remountDirectory, scenario.first);
+
+    assertThat(ReplacedDirectory.isRecorded(getCopy(scenario.first).worker().getStore())).isTrue();
+    assertThat(ReplacedDirectory.isRecorded(getCopy(scenario.second).worker().getStore()))
+        .isFalse();
+  }
+
+  @SeededTest
+  void storeRefusesTheMetadataOfAnotherCluster(long seed) {
+    scenario = new Scenario(seed);
+    KnownRevision revision = scenario.saveUpdate(scenario.first, null);
+    scenario.runForSeconds(1);
+    ClusterMetadata state = scenario.first.metadata.getCurrent();
+    scenario.first.crashProcess();
+    scenario.first.metadata.rollBack(
+        new ClusterMetadata(
+            state.version(), "other", 0, state.nodes(), List.of(), new TreeMap<>(), Map.of()));
+
+    assertThat(startUntilHalt(scenario.first)).hasMessageContaining("has cluster id other");
+
+    scenario.first.metadata.rollBack(state);
+    scenario.startNode(scenario.first);
+    assertThat(Scenario.hasMarker(scenario.first, revision)).isTrue();
+  }
+
+  @SeededTest
+  void storeRefusesAMetadataGroupThatWasRolledBack(long seed) {
+    scenario = new Scenario(seed);
+    ClusterMetadata state = scenario.first.metadata.getCurrent();
+    scenario.first.crashProcess();
+    scenario.first.metadata.rollBack(
+        new ClusterMetadata(
+            state.version() + 1,
+            state.clusterId(),
+            0,
+            state.nodes(),
+            List.of(),
+            state.databases(),
+            state.properties()));
+    scenario.startNode(scenario.first);
+    scenario.runForSeconds(1);
+    scenario.first.cutPower();
+    scenario.first.metadata.rollBack(state);
+    scenario.first.metadata.setConnected(true);
+
+    assertThat(startUntilHalt(scenario.first))
+        .hasMessageContaining("has version " + state.version());
   }
 
   @SeededTest
@@ -254,6 +352,27 @@ class OperatorMistakeTest {
     scenario.runForSeconds(2);
     scenario.network.isolate(scenario.third.id);
     scenario.saveEdit(scenario.first, createPurge(revision));
+  }
+
+  private static void rebootWithFailedMount(SimulatedNode node) {
+    node.cutPower();
+    node.unmountDirectory();
+  }
+
+  private static CopyStatus getCopyStatus(SimulatedNode node, ShardId shard) {
+    return node.getWorkers()
+        .get(shard.getWorkerIndex(node.getWorkers().size()))
+        .getReplication()
+        .findCopyStatus(shard);
+  }
+
+  private Throwable startUntilHalt(SimulatedNode node) {
+    List<Throwable> haltCauses = new ArrayList<>();
+    node.start();
+    node.getProcess().setHaltHandler(haltCauses::add);
+    scenario.runForSeconds(5);
+    assertThat(haltCauses).isNotEmpty();
+    return haltCauses.getFirst();
   }
 
   private void restartNodes(Consumer<SimulatedNode> fault, SimulatedNode... nodes) {
