@@ -16,7 +16,7 @@ import java.util.Arrays;
 public record FenceHistory(int[] runs) {
   public static final FenceHistory EMPTY = new FenceHistory(new int[0]);
 
-  /** A dropped run counts as preceding every order. */
+  /** Beyond these, one more run gives all earlier ones the lowest of their numbers. */
   static final int MAX_RUN_COUNT = 16;
 
   /** Returns the number of the leaf itself. */
@@ -24,7 +24,8 @@ public record FenceHistory(int[] runs) {
     return runs.length == 0 ? 0 : runs[0];
   }
 
-  int getNumber(int generation) {
+  /** Returns a lower bound of the number of the revision with {@code generation}. */
+  public int getNumber(int generation) {
     int offset = findRunOffset(generation);
     return offset == runs.length ? 0 : runs[offset];
   }
@@ -37,10 +38,16 @@ public record FenceHistory(int[] runs) {
     if (getNumber(generation - 1) == number) {
       return offset == 0 ? this : new FenceHistory(Arrays.copyOfRange(runs, offset, runs.length));
     }
-    int[] extended = new int[Math.min(runs.length - offset + 2, 2 * MAX_RUN_COUNT)];
+    int[] extended = new int[runs.length - offset + 2];
     extended[0] = number;
     extended[1] = generation;
     System.arraycopy(runs, offset, extended, 2, extended.length - 2);
+    int oldestOffset = 2 * MAX_RUN_COUNT;
+    if (extended.length > oldestOffset + 2) {
+      extended[oldestOffset] = Math.min(extended[oldestOffset], extended[oldestOffset + 2]);
+      extended[oldestOffset + 1] = extended[oldestOffset + 3];
+      extended = Arrays.copyOf(extended, oldestOffset + 2);
+    }
     return new FenceHistory(extended);
   }
 

@@ -102,7 +102,7 @@ final class HttpApi {
     RegistryRetention retention = new RegistryRetention(replications, backups, queries, metadata);
     new BackupRoutes(backups, retention, queries, metadata).addTo(routes);
     new DatabaseRoutes(
-            metadata, retention::finishDeletion, retained -> backups.recordHistoryGap(retained, 0))
+            metadata, retention::finishDeletion, retained -> retention.prepareDatabase(retained, 0))
         .addTo(routes);
 
     AdminService admin =

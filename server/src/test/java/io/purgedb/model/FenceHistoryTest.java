@@ -25,7 +25,7 @@ class FenceHistoryTest {
     assertThat(decoded.computeDigest()).isEqualTo(document.computeDigest());
     for (int generation = 1; generation < lastGeneration; generation++) {
       assertThat(decoded.computeSupersessionNumber(createRevision(generation)))
-          .isEqualTo(generation < 4 ? 0 : 1000 * (generation + 1));
+          .isEqualTo(generation < 4 ? 1000 : 1000 * (generation + 1));
     }
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -94,6 +95,48 @@ final class DatabaseDeletionTest {
     sendRequest("PUT", "/degraded", "", 201);
     cluster.startNode(2);
     assertThat(pushRevisions("/degraded")).containsExactly("kept");
+  }
+
+  @Test
+  void recreatedDatabaseSuppressesOnlyTheDocumentsFromBeforeAnOrder() throws Exception {
+    sendRequest("PUT", "/suppressed?q=3", "", 201);
+    pushMatch("earlier", 201, "a");
+    sendRequest("DELETE", "/suppressed/earlier?rev=1-" + "a".repeat(32), "", 200);
+    String receiptPath =
+        "/suppressed/_erasures/"
+            + sendRequest(
+                    "POST",
+                    "/suppressed/_erasures",
+                    "{\"selector\":{\"patient\":\"p1\"},\"reference\":\"case\"}",
+                    202)
+                .path("id")
+                .asString();
+    while (sendRequest("GET", receiptPath, "", 200).path("saved_at").isNull()) {
+      Thread.sleep(20);
+    }
+    pushMatch("later", 201, "b", "a");
+
+    for (int round = 0; round < 2; round++) {
+      sendRequest("DELETE", "/suppressed", "", 200);
+      sendRequest("PUT", "/suppressed", "", 201);
+
+      pushMatch("earlier", 403, "b", "a");
+      pushMatch("later", 201, "b", "a");
+      pushMatch("new", 201, "c", "b", "a");
+      // Only the fence of the new database proves that the root was superseded after the order.
+      pushMatch("new", 201, "d", "a");
+    }
+  }
+
+  /** Replicates a revision whose history repeats each of {@code digits} as a hash, newest first. */
+  private static void pushMatch(String id, int expectedStatus, String... digits) throws Exception {
+    List<String> hashes = Stream.of(digits).map(digit -> "\"" + digit.repeat(32) + "\"").toList();
+    String body =
+        """
+        {"patient":"p1","_rev":"%1$d-%2$s","_revisions":{"start":%1$d,"ids":%3$s}}
+        """
+            .formatted(digits.length, digits[0].repeat(32), hashes);
+    sendRequest("PUT", "/suppressed/" + id + "?new_edits=false", body, expectedStatus);
   }
 
   private static void createDatabaseWithPurge(String path) throws Exception {

@@ -9,6 +9,8 @@ import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.coordinator.query.QueryService;
 import io.purgedb.coordinator.suppression.BackupNumbers;
+import io.purgedb.coordinator.suppression.FenceRaiser;
+import io.purgedb.coordinator.suppression.FormerDocuments;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.HiddenIds;
@@ -82,6 +84,16 @@ public final class RegistryRetention {
       }
     }
     return completedFuture(sources).thenComposeAsync(_ -> copyStates(sources, staging), loop);
+  }
+
+  /**
+   * Call it once a staging database or retained registry is complete, and before it serves. Without
+   * a backup, {@code backupNumber} is 0.
+   */
+  public CompletableFuture<?> prepareDatabase(DatabaseInfo database, int backupNumber) {
+    return backups
+        .recordHistoryGap(database, backupNumber)
+        .thenCompose(_ -> new FenceRaiser(loop).raiseFencesToCounter(queries, database));
   }
 
   private void resumeDeletions() {
@@ -160,6 +172,7 @@ public final class RegistryRetention {
   private CompletableFuture<Boolean> retainPurges(DatabaseInfo deleting, List<Source> sources) {
     return scanSources(
             sources,
+            StateScan.Scope.REGISTRY_AND_HIDDEN,
             states ->
                 completedFuture(
                     states.stream()
@@ -173,7 +186,33 @@ public final class RegistryRetention {
                     : metadata
                         .submit(new MetadataCommand.RetainRegistry(deleting.id()))
                         .thenComposeAsync(
-                            state -> copyStates(sources, getRetained(state, deleting)), loop));
+                            state -> fillRetained(sources, getRetained(state, deleting)), loop));
+  }
+
+  private CompletableFuture<Boolean> fillRetained(List<Source> sources, DatabaseInfo retained) {
+    return copyStates(sources, retained)
+        .thenCompose(
+            _ -> FormerDocuments.needsRecords(loop, queries.getDocumentService(), retained))
+        .thenComposeAsync(
+            needsRecords ->
+                needsRecords ? recordFormerDocuments(sources, retained) : completedFuture(true),
+            loop);
+  }
+
+  private CompletableFuture<Boolean> recordFormerDocuments(
+      List<Source> sources, DatabaseInfo retained) {
+    return scanSources(
+            sources,
+            StateScan.Scope.ALL,
+            states ->
+                backups
+                    .storeDocuments(retained, FormerDocuments.createStates(retained, states))
+                    .thenApply(_ -> true))
+        .thenCompose(
+            _ ->
+                backups.storeDocuments(
+                    retained, List.of(FormerDocuments.createCompletionState(retained))))
+        .thenApply(_ -> true);
   }
 
   private static DatabaseInfo getRetained(ClusterMetadata state, DatabaseInfo deleting) {
@@ -193,11 +232,14 @@ public final class RegistryRetention {
 
   private CompletableFuture<Boolean> copyStates(List<Source> sources, DatabaseInfo target) {
     return scanSources(
-        sources, states -> backups.storeDocuments(target, states).thenApply(_ -> true));
+        sources,
+        StateScan.Scope.REGISTRY_AND_HIDDEN,
+        states -> backups.storeDocuments(target, states).thenApply(_ -> true));
   }
 
   /** Returns whether {@code visitor} stopped no scan. */
-  private CompletableFuture<Boolean> scanSources(List<Source> sources, PageVisitor visitor) {
+  private CompletableFuture<Boolean> scanSources(
+      List<Source> sources, StateScan.Scope scope, PageVisitor visitor) {
     TaskLimiter limiter = new TaskLimiter(MAX_CONCURRENT_SCAN_COUNT);
     List<CompletableFuture<Boolean>> scans = new ArrayList<>();
     for (Source source : sources) {
@@ -205,7 +247,11 @@ public final class RegistryRetention {
           limiter.submitTask(
               () -> {
                 CompletableFuture<Boolean> result = new CompletableFuture<>();
-                scanPage(source, StateScan.Cursor.createStart(source.copyIndex()), visitor, result);
+                scanPage(
+                    source,
+                    new StateScan.Request(scope, StateScan.Cursor.createStart(source.copyIndex())),
+                    visitor,
+                    result);
                 return result;
               }));
     }
@@ -214,10 +260,10 @@ public final class RegistryRetention {
 
   private void scanPage(
       Source source,
-      StateScan.Cursor cursor,
+      StateScan.Request request,
       PageVisitor visitor,
       CompletableFuture<Boolean> result) {
-    StateScan.Request request = new StateScan.Request(StateScan.Scope.REGISTRY_AND_HIDDEN, cursor);
+
     CompletableFuture<StateScan.Page> read =
         queries.readStates(source.database(), source.shardIndex(), request);
     read.thenCompose(page -> visitor.visitPage(page.documents()))
@@ -226,7 +272,11 @@ public final class RegistryRetention {
               if (failure != null) {
                 result.completeExceptionally(failure);
               } else if (continuesScan && !read.resultNow().cursor().isFinished()) {
-                scanPage(source, read.resultNow().cursor(), visitor, result);
+                scanPage(
+                    source,
+                    new StateScan.Request(request.scope(), read.resultNow().cursor()),
+                    visitor,
+                    result);
               } else {
                 result.complete(continuesScan);
               }

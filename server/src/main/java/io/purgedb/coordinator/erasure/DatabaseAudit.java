@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.erasure.ErasureAuditor.Cohort;
 import io.purgedb.coordinator.suppression.LateLeafPurger;
-import io.purgedb.coordinator.suppression.ScanPosition;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
@@ -13,11 +12,11 @@ import io.purgedb.runtime.scheduler.WorkClass;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -34,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * round form a cohort. A later audit also covers an earlier order, so a cohort joins the next one
  * once their ages are similar, and the number of cohorts is logarithmic in the oldest age.
  *
- * <p>An order first needs the {@link OrderBarrier} and, if it has a suppression entry, the {@link
+ * <p>An order first needs the {@link OrderBarrier} and, if it has a selector, the {@link
  * LateLeafPurger}. Only a later cohort covers the purges that those end with. While they are
  * blocked, a provisional cohort audits the available copies.
  */
@@ -49,7 +48,7 @@ final class DatabaseAudit {
     int storedObligationsHash;
     boolean isWriting;
     final boolean includesSuperseded;
-    final boolean hasEntry;
+    final boolean hasSearch;
 
     /** {@code shards} also has those of the documents of concurrent orders. */
     final BitSet ownShards = new BitSet();
@@ -57,6 +56,7 @@ final class DatabaseAudit {
     /** The placement that the latest search for late leaves covered, or null before the first. */
     @Nullable DatabaseInfo searchedDatabase;
 
+    boolean retainsSelector;
     boolean hasPassedBarrier;
     boolean hasCohort;
 
@@ -68,14 +68,15 @@ final class DatabaseAudit {
     SavedOrder(Receipt receipt) {
       id = receipt.id();
       includesSuperseded = receipt.kind() != Receipt.Kind.IDS;
-      hasEntry = Objects.equals(receipt.leavesOnly(), false) && receipt.error() == null;
+      hasSearch = receipt.leavesOnly() != null && receipt.error() == null;
+      retainsSelector = receipt.retainsSelector();
       receipt.shards().forEach(ownShards::set);
       shards.or(ownShards);
     }
 
     /** A move brings a copy into the placement that no earlier or concurrent search has read. */
     boolean needsSearch(DatabaseInfo database) {
-      return hasEntry
+      return hasSearch
           && (searchedDatabase == null
               || !searchedDatabase.moves().isEmpty()
               || !searchedDatabase.generations().equals(database.generations()));
@@ -140,11 +141,11 @@ final class DatabaseAudit {
     writeLimiter = new StepLimiter(loop, 16);
   }
 
-  /** The order's own document must be purged already. */
+  /** The order's own document must be purged already, unless {@link Receipt#retainsSelector}. */
   void addOrder(Receipt receipt) {
     SavedOrder order = new SavedOrder(receipt);
     ordersById.put(order.id, order);
-    if (order.hasEntry) {
+    if (order.hasSearch) {
       requestSearch(order);
     }
     barrier
@@ -168,7 +169,7 @@ final class DatabaseAudit {
   }
 
   private void restartAuditIfReady(SavedOrder order) {
-    if (order.hasPassedBarrier && (!order.hasEntry || order.searchedDatabase != null)) {
+    if (order.hasPassedBarrier && (!order.hasSearch || order.searchedDatabase != null)) {
       addToNextCohort(order);
     }
   }
@@ -283,6 +284,9 @@ final class DatabaseAudit {
             && (order.searchedDatabase == null || findings.database().moves().isEmpty())) {
           requestSearch(order);
         }
+        if (!needsSearch) {
+          purgeSelector(order);
+        }
         if (needsSearch
             || !order.hasPassedBarrier
             || order.awaitsNextCohort
@@ -308,6 +312,28 @@ final class DatabaseAudit {
                 task -> loop.execute(WorkClass.QUERY, task));
   }
 
+  /** Purges a retained selector once no further search can need it. The barrier waits for that. */
+  private void purgeSelector(SavedOrder order) {
+    if (!order.retainsSelector) {
+      return;
+    }
+    order.retainsSelector = false;
+    audit
+        .metadata()
+        .readLatest()
+        .thenApply(latest -> latest.getCurrentState(records.database()))
+        .thenComposeAsync(
+            latest ->
+                order.needsSearch(latest) || !latest.moves().isEmpty()
+                    ? completedFuture(false)
+                    : writeLimiter
+                        .submitStep(() -> records.finishSearch(order.id, order.error))
+                        .thenApply(_ -> true),
+            loop)
+        .whenCompleteAsync(
+            (isPurged, failure) -> order.retainsSelector = failure != null || !isPurged, loop);
+  }
+
   private void requestSearch(SavedOrder order) {
     if (searchQueue.add(order) && searchQueue.size() == 1) {
       loop.execute(WorkClass.MAINTENANCE, this::runSearch);
@@ -322,6 +348,7 @@ final class DatabaseAudit {
               if (failure == null) {
                 for (SavedOrder order : orders) {
                   order.searchedDatabase = database;
+                  purgeSelector(order);
                   restartAuditIfReady(order);
                 }
               }
@@ -338,35 +365,33 @@ final class DatabaseAudit {
    * that must fail instead of becoming erased.
    */
   private CompletableFuture<DatabaseInfo> purgeLateLeaves(List<SavedOrder> orders) {
-    Map<SavedOrder, ScanPosition> positions = new LinkedHashMap<>();
     return Futures.collectAll(
             orders.stream()
-                .map(
-                    order ->
-                        writeLimiter
-                            .submitStep(() -> records.readScanPosition(order.id))
-                            .thenAccept(
-                                found ->
-                                    found.ifPresent(position -> positions.put(order, position))))
+                .map(order -> writeLimiter.submitStep(() -> records.readSearch(order.id)))
                 .toList())
-        .thenApply(_ -> audit.metadata().getCurrent().getCurrentState(records.database()))
         .thenCompose(
-            database ->
-                new LateLeafPurger(
-                        loop, records.queries(), database, List.copyOf(positions.values()))
-                    .purgeLeaves(audit.metadata().listFencedNodeIds())
-                    .thenApplyAsync(
-                        failedPositions -> {
-                          positions.forEach(
-                              (order, position) -> {
-                                if (failedPositions.contains(position)) {
-                                  order.error = LateLeafPurger.ERROR;
-                                  order.storedObligationsHash = 0;
-                                }
-                              });
-                          return database;
-                        },
-                        loop));
+            searches -> {
+              DatabaseInfo database =
+                  audit.metadata().getCurrent().getCurrentState(records.database());
+              return new LateLeafPurger(
+                      loop,
+                      records.queries(),
+                      database,
+                      searches.stream().flatMap(Optional::stream).toList(),
+                      records::recordLatePurges)
+                  .purgeLeaves(audit.metadata().listFencedNodeIds())
+                  .thenApplyAsync(
+                      errorsByOrderId -> {
+                        for (SavedOrder order : orders) {
+                          if (errorsByOrderId.containsKey(order.id)) {
+                            order.error = errorsByOrderId.get(order.id);
+                            order.storedObligationsHash = 0;
+                          }
+                        }
+                        return database;
+                      },
+                      loop);
+            });
   }
 
   /** Visits the next few orders in a cycle, and stores their obligations if those have changed. */

@@ -283,6 +283,7 @@ public final class ErasureService {
                 scope instanceof SelectorScope selection
                     ? key.digestSelector(selection.selector())
                     : null,
+                null,
                 IntStream.concat(shards, IntStream.of(records.getOrderShard(orderId)))
                     .distinct()
                     .sorted()
@@ -306,6 +307,7 @@ public final class ErasureService {
                   true,
                   BigInteger.ONE,
                   records.computeDatabaseInstance(),
+                  null,
                   null));
       case IdScope(List<String> ids) ->
           new TargetFinder(database, queries)
@@ -337,6 +339,7 @@ public final class ErasureService {
                                 false,
                                 key.multiplyIds(BigInteger.ONE, ids),
                                 records.computeDatabaseInstance(),
+                                null,
                                 null);
                           }),
                   createExecutor(WorkClass.WRITE));

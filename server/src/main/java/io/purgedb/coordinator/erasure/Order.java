@@ -1,6 +1,9 @@
 package io.purgedb.coordinator.erasure;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.purgedb.coordinator.proof.DigestKey;
+import io.purgedb.selector.Selector;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Objects;
@@ -20,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param databaseInstance identifies the database that the order counts and scans; null before
  *     0.4.0
  * @param backupNumber the number for the order's suppression entry, once its scan has ended
+ * @param searchSelector the selector of a finished scan without a suppression entry, for the search
+ *     for late leaves
  */
 record Order(
     Receipt receipt,
@@ -31,7 +36,22 @@ record Order(
     @Nullable Boolean isCountPending,
     @Nullable BigInteger targetProduct,
     @Nullable String databaseInstance,
-    @Nullable Integer backupNumber) {
+    @Nullable Integer backupNumber,
+    @Nullable String searchSelector) {
+  /**
+   * The releases before 0.3.0 compared strings as {@code _find} does, and counted nothing first.
+   */
+  boolean isExact() {
+    return targetProduct != null;
+  }
+
+  /** The order must have a {@code selector} or a {@code searchSelector}. */
+  Selector parseSelector() {
+    byte[] json =
+        Objects.requireNonNull(selector != null ? selector : searchSelector).getBytes(UTF_8);
+    return isExact() ? Selector.parseExact(json) : Selector.parse(json);
+  }
+
   long resolveMatchLimit() {
     return maxMatchCount != null ? maxMatchCount : Long.MAX_VALUE;
   }
@@ -51,7 +71,8 @@ record Order(
         false,
         targetProduct,
         databaseInstance,
-        backupNumber);
+        backupNumber,
+        null);
   }
 
   /** Takes about 20 microseconds for each of {@code nextTargets}. */
@@ -69,11 +90,12 @@ record Order(
             ? null
             : key.multiplyIds(targetProduct, nextTargets.stream().map(Target::id).toList()),
         databaseInstance,
-        backupNumber);
+        backupNumber,
+        null);
   }
 
   /** Call it once {@code targets} are purged and the scan has reached {@code endToken}. */
-  Order withBackupNumber(int number, String endToken) {
+  Order withScanEnd(String endToken, @Nullable Integer number) {
     return new Order(
         receipt,
         List.of(),
@@ -84,7 +106,8 @@ record Order(
         isCountPending,
         targetProduct,
         databaseInstance,
-        number);
+        number,
+        null);
   }
 
   /** Call it once {@code targets} are purged. The counts and the product keep them. */
@@ -96,9 +119,10 @@ record Order(
         "0",
         error,
         maxMatchCount,
-        true,
+        isExact(),
         targetProduct,
         newInstance,
+        null,
         null);
   }
 
@@ -113,7 +137,8 @@ record Order(
         false,
         targetProduct,
         databaseInstance,
-        backupNumber);
+        backupNumber,
+        needsSuppressionEntry() ? null : selector);
   }
 
   Receipt createSavedReceipt(String time, DigestKey key) {

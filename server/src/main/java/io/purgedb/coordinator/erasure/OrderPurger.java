@@ -57,6 +57,8 @@ final class OrderPurger {
 
   private static final String COST_ERROR =
       "The selector exceeds a cost limit on some document, so the scan is incomplete.";
+  private static final String SYNTAX_ERROR =
+      "This release refuses the selector that an earlier one accepted.";
   private static final String ENTRY_ERROR =
       "The suppression entry exceeds a limit of the database. Submit the order again with `leaves_only`.";
   private static final String DELETION_ERROR =
@@ -86,8 +88,7 @@ final class OrderPurger {
   /** Returns the receipt once it is past the state running. {@code receipt} is its stored state. */
   CompletableFuture<Receipt> runOrder(OrderRecords.StoredOrder stored, Receipt receipt) {
     Order order = stored.order();
-    String selectorText = order.selector();
-    if (selectorText == null) {
+    if (order.selector() == null) {
       StepLimiter limiter =
           order.targets().size() <= MAX_SMALL_TARGET_COUNT
               ? resources.smallOrders()
@@ -99,13 +100,14 @@ final class OrderPurger {
     if (!records.computeDatabaseInstance().equals(order.databaseInstance())) {
       return restartOrder(stored, receipt);
     }
-    return completedFuture(selectorText.getBytes(UTF_8))
-        .thenApply(Selector::parseExact)
-        .thenCompose(
-            selector ->
-                Objects.equals(order.isCountPending(), true)
-                    ? countMatches(stored, selector)
-                    : startPurging(stored, selector));
+    return composeOrFailOrder(
+        stored,
+        completedFuture(order).thenApply(Order::parseSelector),
+        SYNTAX_ERROR,
+        selector ->
+            Objects.equals(order.isCountPending(), true)
+                ? countMatches(stored, selector)
+                : startPurging(stored, selector));
   }
 
   /**
@@ -201,7 +203,7 @@ final class OrderPurger {
       Selector selector,
       StepLimiter limiter,
       ScanContinuation continuation) {
-    if (stored.order().since().equals("0")) {
+    if (stored.order().since().equals("0") || !selector.isExact()) {
       return scanSeparately(stored, selector, limiter, continuation);
     }
     return composeOrFailOrder(
@@ -254,7 +256,7 @@ final class OrderPurger {
   }
 
   /**
-   * Saves the suppression entry, raises the fences, and scans once more. That scan counts and
+   * Saves any suppression entry, raises the fences, and scans once more. That scan counts and
    * bounds the writes that were saved below the fence, some without a test against the entry.
    */
   private CompletableFuture<Receipt> completeScan(
@@ -262,7 +264,15 @@ final class OrderPurger {
     StepLimiter steps = resources.selectorSteps();
     ScanContinuation finish = (last, _) -> steps.submitStep(() -> finishScan(last, null));
     if (!stored.order().needsSuppressionEntry()) {
-      return finish.continueOrder(stored, endToken);
+      return raiseFences(null, endToken, 0)
+          .thenCompose(
+              _ ->
+                  purgeLaterMatches(
+                      new OrderRecords.StoredOrder(
+                          stored.order().withScanEnd(endToken, null), stored.revision()),
+                      selector,
+                      resources.finalScans(),
+                      finish));
     }
     return steps
         .submitStep(
@@ -272,7 +282,7 @@ final class OrderPurger {
                     .thenCompose(
                         number ->
                             replaceRunningOrder(
-                                stored, stored.order().withBackupNumber(number, endToken))))
+                                stored, stored.order().withScanEnd(endToken, number))))
         .thenCompose(
             numbered ->
                 composeOrFailOrder(
@@ -283,7 +293,10 @@ final class OrderPurger {
                                 selector, Objects.requireNonNull(numbered.order().backupNumber()))),
                     ENTRY_ERROR,
                     _ ->
-                        raiseFences(selector, endToken)
+                        raiseFences(
+                                SuppressionEntries.computeEntryId(records.database(), selector),
+                                endToken,
+                                Objects.requireNonNull(numbered.order().backupNumber()))
                             .thenCompose(
                                 _ ->
                                     purgeLaterMatches(
@@ -291,10 +304,11 @@ final class OrderPurger {
   }
 
   /** The orders wait for a shared raise of the fences outside the limit on their steps. */
-  private CompletableFuture<?> raiseFences(Selector selector, String endToken) {
+  private CompletableFuture<?> raiseFences(
+      @Nullable String entryId, String endToken, int entryNumber) {
     return resources
         .fences()
-        .raiseFences(records.queries(), records.database(), selector, endToken)
+        .raiseFences(records.queries(), records.database(), entryId, endToken, entryNumber)
         .thenCompose(
             position ->
                 resources

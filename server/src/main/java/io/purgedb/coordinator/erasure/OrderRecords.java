@@ -7,6 +7,7 @@ import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.coordinator.proof.DigestKey;
 import io.purgedb.coordinator.query.QueryService;
+import io.purgedb.coordinator.suppression.LateLeafPurger;
 import io.purgedb.coordinator.suppression.ScanPosition;
 import io.purgedb.index.search.IdRange;
 import io.purgedb.model.Content;
@@ -20,6 +21,7 @@ import io.purgedb.model.Leaf;
 import io.purgedb.model.RegistryRecords;
 import io.purgedb.model.Revision;
 import io.purgedb.runtime.Futures;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -35,7 +37,8 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe. Each body is the JSON form of a record of this package.
  *
  * <ul>
- *   <li>{@code erasure/open/<id>/order}: the {@link Order}, until it is saved.
+ *   <li>{@code erasure/open/<id>/order}: the {@link Order}, until it is saved or, without a
+ *       suppression entry, has searched for late leaves.
  *   <li>{@code erasure/open/<id>/marker}: a scan position or nothing; keeps a saved order open
  *       until it is erased.
  *   <li>{@code erasure/receipt/<id>}: the {@link Receipt}, for as long as the database exists.
@@ -155,11 +158,54 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
             createMarkerId(orderId), List.of(new Revision(1, hash.high(), hash.low())), content));
   }
 
-  /**
-   * Returns no position unless the order has a suppression entry and is still open. Only the lowest
-   * fence is known to precede the state saved.
-   */
-  CompletableFuture<Optional<ScanPosition>> readScanPosition(String orderId) {
+  /** Returns nothing if the order is closed, or has purged the selector that a search needs. */
+  CompletableFuture<Optional<LateLeafPurger.Search>> readSearch(String orderId) {
+    return readScanPosition(orderId)
+        .thenCompose(
+            position ->
+                position.isPresent() && position.get().entryId() == null
+                    ? readSelectorSearch(orderId, position.get())
+                    : completedFuture(
+                        position.map(
+                            found -> new LateLeafPurger.Search(orderId, found, null, false))));
+  }
+
+  private CompletableFuture<Optional<LateLeafPurger.Search>> readSelectorSearch(
+      String orderId, ScanPosition position) {
+    return readOrder(orderId)
+        .thenApply(StoredOrder::order)
+        .thenApply(
+            order ->
+                Optional.of(
+                    new LateLeafPurger.Search(
+                        orderId,
+                        position,
+                        order.parseSelector(),
+                        !computeDatabaseInstance().equals(order.databaseInstance()))))
+        .exceptionally(
+            failure -> {
+              DatabaseException.requireStatus(failure, 404);
+              return Optional.empty();
+            });
+  }
+
+  /** Stores {@code error} first, because no search can find it again without the selector. */
+  CompletableFuture<?> finishSearch(String orderId, @Nullable String error) {
+    return updateReceipt(orderId, Receipt.State.SAVED, receipt -> receipt.withError(error))
+        .thenCompose(_ -> purgeOrder(orderId));
+  }
+
+  CompletableFuture<Receipt> recordLatePurges(String orderId, List<String> documentIds) {
+    DigestKey key = deriveDigestKey(orderId);
+    List<String> digests =
+        documentIds.stream()
+            .map(id -> key.digestTargets(key.multiplyIds(BigInteger.ONE, List.of(id))))
+            .toList();
+    return updateReceipt(orderId, Receipt.State.SAVED, receipt -> receipt.withLatePurges(digests));
+  }
+
+  /** Only the lowest fence is known to precede the state saved. */
+  private CompletableFuture<Optional<ScanPosition>> readScanPosition(String orderId) {
     return documents
         .read(database, createMarkerId(orderId), false)
         .thenApply(

@@ -152,7 +152,10 @@ final class OrderScheduler {
                 switch (receipt.state()) {
                   case RUNNING ->
                       CompletableFuture.<Receipt>failedFuture(DatabaseException.createConflict());
-                  case SAVED -> records.purgeOrder(orderId).thenApply(_ -> receipt);
+                  case SAVED ->
+                      receipt.retainsSelector()
+                          ? completedFuture(receipt)
+                          : records.purgeOrder(orderId).thenApply(_ -> receipt);
                   case ERASED, FAILED ->
                       records
                           .purgeOrder(orderId)

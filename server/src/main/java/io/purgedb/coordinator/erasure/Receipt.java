@@ -1,9 +1,12 @@
 package io.purgedb.coordinator.erasure;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.purgedb.runtime.EventLoop;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param unknownCount the targets that had no revision and no earlier purge; null before 0.3.0
  * @param targetDigest the keyed digest of the targets, once the order is saved; null before 0.3.0
  * @param selectorDigest the keyed digest of the selector, if there is one
+ * @param latePurgeDigests the keyed digest of each id of which the order purged an unacknowledged
+ *     write after it was saved; null if there is none
  * @param shards the shards that hold the targets or the order itself
  * @param owed what keeps a saved order from being erased, as of the latest audit
  * @param unerasedDisks the disks that the order cannot erase, as of the latest audit; null before
@@ -40,6 +45,7 @@ public record Receipt(
     @Nullable Long unknownCount,
     @Nullable String targetDigest,
     @Nullable String selectorDigest,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> latePurgeDigests,
     List<Integer> shards,
     List<Obligation> owed,
     @Nullable List<UnerasedDisk> unerasedDisks,
@@ -72,7 +78,10 @@ public record Receipt(
   }
 
   static final Comparator<Receipt> PROGRESS_ORDER =
-      Comparator.comparing(Receipt::state).thenComparingLong(Receipt::purgedCount);
+      Comparator.comparing(Receipt::state)
+          .thenComparingLong(Receipt::purgedCount)
+          .thenComparing(receipt -> receipt.error != null)
+          .thenComparingInt(receipt -> receipt.listLatePurgeDigests().size());
 
   /** An order with an error is stored as saved until its audit ends, but its matches may remain. */
   State getReportedState() {
@@ -80,13 +89,22 @@ public record Receipt(
   }
 
   Receipt withReportedState() {
+    return withOutcome(getReportedState(), latePurgeDigests, error);
+  }
+
+  Receipt withError(@Nullable String newError) {
+    return withOutcome(state, latePurgeDigests, error != null ? error : newError);
+  }
+
+  private Receipt withOutcome(
+      State newState, @Nullable List<String> newDigests, @Nullable String newError) {
     return new Receipt(
         id,
         reference,
         user,
         kind,
         leavesOnly,
-        getReportedState(),
+        newState,
         createdAt,
         savedAt,
         erasedAt,
@@ -96,10 +114,32 @@ public record Receipt(
         unknownCount,
         targetDigest,
         selectorDigest,
+        newDigests,
         shards,
         owed,
         unerasedDisks,
+        newError);
+  }
+
+  private List<String> listLatePurgeDigests() {
+    return Objects.requireNonNullElse(latePurgeDigests, List.of());
+  }
+
+  Receipt withLatePurges(List<String> digests) {
+    return withOutcome(
+        state,
+        Stream.concat(listLatePurgeDigests().stream(), digests.stream())
+            .distinct()
+            .sorted()
+            .toList(),
         error);
+  }
+
+  /**
+   * Returns whether the order's document outlasts the state saved, for the search for late leaves.
+   */
+  boolean retainsSelector() {
+    return Objects.equals(leavesOnly, true) && error == null;
   }
 
   Receipt withCounts(long newTargetCount, long newMatchedCount, long newPurgedCount) {
@@ -119,6 +159,7 @@ public record Receipt(
         unknownCount,
         targetDigest,
         selectorDigest,
+        latePurgeDigests,
         shards,
         owed,
         unerasedDisks,
@@ -143,6 +184,7 @@ public record Receipt(
         unknownCount,
         newTargetDigest,
         selectorDigest,
+        latePurgeDigests,
         shards,
         owed,
         unerasedDisks,
@@ -178,6 +220,7 @@ public record Receipt(
         unknownCount,
         targetDigest,
         selectorDigest,
+        latePurgeDigests,
         shards,
         newOwed,
         newDisks,

@@ -54,7 +54,12 @@ public final class QueryWorker {
     ChangeCursors cursors = replication;
     this.loop = loop;
     this.localNodeId = rpc.getLocalNodeId();
-    this.router = new ShardRouter(loop, rpc, nodeId -> isInLocalZone(metadata, nodeId));
+    this.router =
+        new ShardRouter(
+            loop,
+            rpc,
+            nodeId -> isInLocalZone(metadata, nodeId),
+            database -> refreshDatabase(metadata, database));
     this.compactions = new CompactionService(rpc, store, barrier, indexes);
     this.responder =
         new ShardResponder(
@@ -88,6 +93,11 @@ public final class QueryWorker {
   static void connectWorkers(List<QueryWorker> workers) {
     List<ShardResponder> responders = workers.stream().map(worker -> worker.responder).toList();
     responders.forEach(responder -> responder.setResponders(responders));
+  }
+
+  private static DatabaseInfo refreshDatabase(MetadataService metadata, DatabaseInfo database) {
+    DatabaseInfo current = metadata.getCurrent().databases().get(database.name());
+    return current != null && current.id() == database.id() ? current : database;
   }
 
   private boolean isInLocalZone(MetadataService metadata, int nodeId) {

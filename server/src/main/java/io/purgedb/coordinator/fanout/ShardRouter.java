@@ -1,5 +1,6 @@
 package io.purgedb.coordinator.fanout;
 
+import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +50,7 @@ public final class ShardRouter {
   private final EventLoop loop;
   private final Rpc rpc;
   private final IntPredicate isInLocalZone;
+  private final UnaryOperator<DatabaseInfo> refreshDatabase;
   private final List<Call<?, ?>> watchedCalls = new ArrayList<>();
 
   /** By node id, for one hedge delay after each answer that took longer than that. */
@@ -55,7 +58,13 @@ public final class ShardRouter {
 
   private boolean isCheckScheduled;
 
-  public ShardRouter(EventLoop loop, Rpc rpc, IntPredicate isInLocalZone) {
+  /** {@code refreshDatabase} returns the current placement of a database, for each attempt. */
+  public ShardRouter(
+      EventLoop loop,
+      Rpc rpc,
+      IntPredicate isInLocalZone,
+      UnaryOperator<DatabaseInfo> refreshDatabase) {
+    this.refreshDatabase = refreshDatabase;
     this.loop = loop;
     this.rpc = rpc;
     this.isInLocalZone = isInLocalZone;
@@ -124,12 +133,14 @@ public final class ShardRouter {
     long lateDelayNanos = Long.MAX_VALUE;
 
     private final long startNanos = loop.getNanos();
+    private final List<List<Integer>> placement;
     private final CopySelector selector;
     private int answeredShardCount;
 
     Attempt(ShardQuery<Q, R> query, SlowNodes slowNodes) {
       this.query = query;
       this.slowNodes = slowNodes;
+      placement = refreshDatabase.apply(query.database()).placement();
       affinity = query.method().affinity();
       shardCount = query.shards().cardinality();
       int probedNodeId = affinity == CopyAffinity.STRONG ? -1 : slowNodes.acquireProbe(startNanos);
@@ -146,8 +157,7 @@ public final class ShardRouter {
 
     CompletableFuture<List<Answer<R>>> callNodes(BitSet shards, BitSet excludedNodes) {
       Int2ObjectMap<BitSet> assignment =
-          selector.assignShards(
-              query.database().placement(), shards, query.getPreferredCopy(), excludedNodes);
+          selector.assignShards(placement, shards, query.getPreferredCopy(), excludedNodes);
       if (assignment == null) {
         return CompletableFuture.failedFuture(createUnavailableError());
       }

@@ -21,8 +21,10 @@ final class FeedProtocol {
     OK,
     /** The copy cannot answer now. */
     UNAVAILABLE,
-    /** The checkpoint expired, or the copy lacks records after the position. */
-    GONE
+    /** The copy lacks records after the position, or did not issue it. */
+    GONE,
+    /** The checkpoint expired on this copy. */
+    EXPIRED
   }
 
   /**
@@ -42,6 +44,7 @@ final class FeedProtocol {
       List<Long> peerCursors,
       List<Integer> incarnations) {
     static final Page UNAVAILABLE = createEmpty(Status.UNAVAILABLE, 0, List.of());
+    static final Page EXPIRED = createEmpty(Status.EXPIRED, 0, List.of());
     static final Page GONE = createEmpty(Status.GONE, 0, List.of());
 
     static Page createEmpty(Status status, long sequence, List<Integer> incarnations) {

@@ -121,8 +121,10 @@ public final class FeedSource {
       return completedFuture(Page.UNAVAILABLE);
     }
     long start = position.sequence();
-    if (getCheckpoint(request, copy).isExpired()
-        || start < ConsumerCheckpoints.computeMinSequence(copy, request.registration())
+    if (getCheckpoint(request, copy).isExpired()) {
+      return completedFuture(Page.EXPIRED);
+    }
+    if (start < ConsumerCheckpoints.computeMinSequence(copy, request.registration())
         || !isOfThisDisk(copy, start)) {
       return completedFuture(Page.GONE);
     }
@@ -174,7 +176,7 @@ public final class FeedSource {
       Request request, ShardStore copy, Position position, boolean renews) {
     PurgeCheckpoint checkpoint = getCheckpoint(request, copy);
     if (checkpoint.isExpired() && !renews) {
-      return Page.GONE;
+      return Page.EXPIRED;
     }
     PurgeLog log = copy.getPurgeLog();
     long sequence =

@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -172,7 +173,8 @@ public final class PurgeFeed {
                   positions.stream()
                       .filter(
                           position ->
-                              Objects.requireNonNull(pages.get(position)).status() == Status.GONE)
+                              Objects.requireNonNull(pages.get(position)).status()
+                                  == Status.EXPIRED)
                       .toList();
               return callCopies(database, cursor.registration(), FeedProtocol.RENEW, expired, 0)
                   .thenApply(_ -> pages);
@@ -180,7 +182,7 @@ public final class PurgeFeed {
   }
 
   private static void requireMajority(int shard, List<Status> statuses) {
-    if (2 * Collections.frequency(statuses, Status.GONE) > statuses.size()) {
+    if (2 * Collections.frequency(statuses, Status.EXPIRED) > statuses.size()) {
       throw createGoneError("The checkpoint of shard " + shard + " expired.");
     }
     if (2 * Collections.frequency(statuses, Status.OK) <= statuses.size()) {
@@ -199,15 +201,21 @@ public final class PurgeFeed {
             database.id(), registration.name(), registration.token(), isRegistered));
   }
 
+  /** Only the latest metadata can refuse a cursor, because the cached registration may be stale. */
   private CompletableFuture<FeedCursor> resolveCursor(
       DatabaseInfo database, String name, String text) {
-    return resolveRegistration(database, name)
-        .thenApply(registration -> FeedCursor.parse(database, registration, text));
-  }
-
-  private CompletableFuture<Registration> resolveRegistration(DatabaseInfo database, String name) {
+    Function<Registration, FeedCursor> parseCursor =
+        registration -> FeedCursor.parse(database, registration, text);
     Registration cached = Registration.findByName(database, name);
-    return cached != null ? completedFuture(cached) : readRegistration(database, name);
+    return cached == null
+        ? readRegistration(database, name).thenApply(parseCursor)
+        : completedFuture(cached)
+            .thenApply(parseCursor)
+            .exceptionallyCompose(
+                failure -> {
+                  DatabaseException.requireStatus(failure, 410);
+                  return readRegistration(database, name).thenApply(parseCursor);
+                });
   }
 
   private CompletableFuture<Registration> readRegistration(DatabaseInfo database, String name) {
@@ -274,8 +282,10 @@ public final class PurgeFeed {
     private final int maxCount;
     private final List<ShardCursor> ends;
 
-    /** For each shard, one bit for each copy index that answered {@link Status#GONE}. */
+    /** For each shard, one bit for each copy index that can never answer this cursor. */
     private final int[] goneCopies;
+
+    private final int[] expiredCounts;
 
     private final Set<String> ids = new LinkedHashSet<>();
     private boolean hasMore;
@@ -289,6 +299,7 @@ public final class PurgeFeed {
       this.maxCount = maxCount;
       this.ends = new ArrayList<>(start.shards());
       this.goneCopies = new int[ends.size()];
+      this.expiredCounts = new int[ends.size()];
     }
 
     CompletableFuture<Batch> start() {
@@ -311,7 +322,8 @@ public final class PurgeFeed {
         ShardCursor cursor = ends.get(shard);
         int copyCount = cursor.sequences().size();
         if (roundIndex == copyCount) {
-          throw 2 * Integer.bitCount(goneCopies[shard]) > copyCount
+          throw 2 * expiredCounts[shard] > copyCount
+                  || Integer.bitCount(goneCopies[shard]) == copyCount
               ? createTruncatedError(shard)
               : createUnavailableError(shard);
         }
@@ -336,7 +348,8 @@ public final class PurgeFeed {
     private boolean acceptPage(Position position, Page page) {
       int shard = position.shard();
       ShardCursor cursor = ends.get(shard);
-      if (page.status() == Status.GONE) {
+      if (page.status() == Status.GONE || page.status() == Status.EXPIRED) {
+        expiredCounts[shard] += page.status() == Status.EXPIRED ? 1 : 0;
         goneCopies[shard] |= 1 << position.copyIndex();
         if (cursor.dependsOn(goneCopies[shard])) {
           throw createTruncatedError(shard);

@@ -61,6 +61,14 @@ public final class BackupNumbers {
     return Math.max(previous, Math.clamp(second - ORIGIN_SECOND, 0, MAX_CLOCK_NUMBER)) + 1;
   }
 
+  /**
+   * Only the clock orders an entry after the backups that another cluster took of this database.
+   */
+  static CompletableFuture<Integer> readEntryNumber(SuppressionRecords records) {
+    return readNumber(records)
+        .thenApply(number -> Math.max(number, computeSuccessor(records.loop(), 0)));
+  }
+
   static CompletableFuture<Integer> readNumber(SuppressionRecords records) {
     return records
         .documents()

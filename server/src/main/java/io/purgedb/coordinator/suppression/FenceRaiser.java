@@ -3,10 +3,10 @@ package io.purgedb.coordinator.suppression;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.query.QueryService;
 import io.purgedb.runtime.EventLoop;
-import io.purgedb.selector.Selector;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Separates the writes before a selector order from those after it. The order takes a new number
@@ -26,22 +26,30 @@ public final class FenceRaiser {
 
   /**
    * Call it after the scan that ended at {@code since}, and after the last write of the order's
-   * entry, so that each external revision with the new number was tested against that entry.
+   * entry, so that each external revision with the new number was tested against that entry. The
+   * number exceeds {@code entryNumber}.
    */
   public CompletableFuture<ScanPosition> raiseFences(
-      QueryService queries, DatabaseInfo database, Selector selector, String since) {
+      QueryService queries,
+      DatabaseInfo database,
+      @Nullable String entryId,
+      String since,
+      int entryNumber) {
     SuppressionRecords records =
         new SuppressionRecords(loop, queries.getDocumentService(), database);
     return BackupNumbers.readNumber(records)
-        .thenComposeAsync(previous -> joinRaise(queries, records, previous), loop)
+        .thenComposeAsync(
+            previous -> joinRaise(queries, records, Math.max(previous, entryNumber)), loop)
         .thenCombine(
             HistoryGap.readGaps(records),
-            (number, gaps) ->
-                new ScanPosition(
-                    SuppressionEntries.computeEntryId(database, selector),
-                    since,
-                    number,
-                    gaps.size()));
+            (number, gaps) -> new ScanPosition(entryId, since, number, gaps.size()));
+  }
+
+  /** Gives the writes of a restored or re-created database a number above that of every order. */
+  public CompletableFuture<?> raiseFencesToCounter(QueryService queries, DatabaseInfo database) {
+    return BackupNumbers.readNumber(
+            new SuppressionRecords(loop, queries.getDocumentService(), database))
+        .thenCompose(number -> queries.raiseFences(database, number));
   }
 
   private CompletableFuture<Integer> joinRaise(

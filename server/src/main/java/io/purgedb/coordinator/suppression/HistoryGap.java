@@ -32,6 +32,21 @@ public record HistoryGap(long startNumber, long endNumber) {
   public static CompletableFuture<List<Document>> createStates(
       EventLoop loop, DocumentService documents, DatabaseInfo staging, int backupNumber) {
     SuppressionRecords records = new SuppressionRecords(loop, documents, staging);
+    boolean isRecreation = !RestoreRules.isStagingName(staging.name());
+    return FormerDocuments.hasEveryRecord(records)
+        .thenCompose(
+            hasRecords ->
+                createGapStates(
+                    records,
+                    isRecreation && hasRecords
+                        ? FormerDocuments.CREATION_START_NUMBER
+                        : backupNumber,
+                    isRecreation));
+  }
+
+  private static CompletableFuture<List<Document>> createGapStates(
+      SuppressionRecords records, int startNumber, boolean isRecreation) {
+    DatabaseInfo staging = records.database();
     return BackupNumbers.computeNextNumber(records)
         .thenCombine(
             records.readSet(SuppressionRecords.FIELD_SET),
@@ -41,18 +56,15 @@ public record HistoryGap(long startNumber, long endNumber) {
               if (!fields.isEmpty()) {
                 edits.add(
                     SuppressionRecords.createAddition(
-                        SET_NAME, new Revision(1, backupNumber, endNumber)));
+                        SET_NAME, new Revision(1, startNumber, endNumber)));
               }
-              if (!RestoreRules.isStagingName(staging.name())) {
+              if (isRecreation) {
                 edits.add(
                     SuppressionRecords.createAddition(
-                        RECREATION_SET_NAME, getRecreationElement(staging)));
+                        RECREATION_SET_NAME, SuppressionRecords.getDatabaseElement(staging)));
               }
               return edits.stream()
-                  .map(
-                      edit ->
-                          RestoreFilter.applyEdit(
-                              Document.createAbsent(staging.computeKey(edit.id())), edit))
+                  .map(edit -> SuppressionRecords.createState(staging, edit))
                   .toList();
             });
   }
@@ -64,11 +76,8 @@ public record HistoryGap(long startNumber, long endNumber) {
         ? CompletableFuture.completedFuture(true)
         : new SuppressionRecords(loop, documents, database)
             .readSet(RECREATION_SET_NAME)
-            .thenApply(elements -> elements.contains(getRecreationElement(database)));
-  }
-
-  private static Revision getRecreationElement(DatabaseInfo database) {
-    return new Revision(1, database.id(), 0);
+            .thenApply(
+                elements -> elements.contains(SuppressionRecords.getDatabaseElement(database)));
   }
 
   static CompletableFuture<List<HistoryGap>> readGaps(SuppressionRecords records) {

@@ -1,5 +1,6 @@
 package io.purgedb.coordinator.suppression;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.cluster.DatabaseInfo;
@@ -10,6 +11,7 @@ import io.purgedb.model.Edit;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.Revision;
 import io.purgedb.runtime.EventLoop;
+import io.purgedb.selector.Selector;
 import io.purgedb.shard.ChangeToken;
 import io.purgedb.shard.LateLeafScan;
 import java.util.ArrayList;
@@ -21,9 +23,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Purges the matching leaves that were written before a selector order was saved, and that its scan
@@ -34,49 +37,76 @@ import java.util.stream.Collectors;
  * <p>A leaf is purged by revision, so the other leaves of its document remain.
  */
 public final class LateLeafPurger {
-  public static final String ERROR =
+  /**
+   * One order's part in a search.
+   *
+   * @param selector replaces the suppression entry if {@code position} names none
+   * @param isRestored whether the order is known to have scanned another database
+   */
+  public record Search(
+      String orderId, ScanPosition position, @Nullable Selector selector, boolean isRestored) {
+    boolean precedesRestore(int gapCount) {
+      return isRestored || !Objects.equals(position.gapCount(), gapCount);
+    }
+  }
+
+  /** Stores that an order purges leaves of {@code documentIds}, before it does. */
+  @FunctionalInterface
+  public interface PurgeRecorder {
+    CompletableFuture<?> recordPurges(String orderId, List<String> documentIds);
+  }
+
+  private record PurgePlan(List<Edit> purges, Map<String, List<String>> idsByOrderId) {}
+
+  private static final String RESTORE_ERROR =
       "The database was restored before the order was erased, and has a matching document. Check it with `dry_run`, and submit the order again.";
+  private static final String UNDECIDED_ERROR =
+      "A write from before the order may match the selector. Check it with `dry_run`, and submit the order again.";
 
   private final QueryService queries;
   private final DatabaseInfo database;
   private final SuppressionRecords records;
-  private final List<ScanPosition> positions;
-  private final Map<String, List<ScanPosition>> positionsByEntryId;
-  private final Set<ScanPosition> failedPositions = ConcurrentHashMap.newKeySet();
+  private final List<Search> searches;
+  private final PurgeRecorder recorder;
+  private final Map<String, String> errorsByOrderId = new ConcurrentHashMap<>();
 
   public LateLeafPurger(
-      EventLoop loop, QueryService queries, DatabaseInfo database, List<ScanPosition> positions) {
+      EventLoop loop,
+      QueryService queries,
+      DatabaseInfo database,
+      List<Search> searches,
+      PurgeRecorder recorder) {
     this.queries = queries;
     this.database = database;
-    this.positions = positions;
+    this.searches = searches;
+    this.recorder = recorder;
     records = new SuppressionRecords(loop, queries.getDocumentService(), database);
-    positionsByEntryId = positions.stream().collect(Collectors.groupingBy(ScanPosition::entryId));
   }
 
   /**
-   * Searches the copies that are not on {@code lostNodeIds}. A restored database starts without a
-   * fence, so a match of an order from before the restore may be a later write, and is not purged.
+   * Searches the copies that are not on {@code lostNodeIds}. After a restore, a match may be a
+   * saved write that the order never covered, and is not purged.
    *
-   * @return the positions with such a match
+   * @return the errors of the orders that must fail, by order id
    */
-  public CompletableFuture<Set<ScanPosition>> purgeLeaves(Set<Integer> lostNodeIds) {
+  public CompletableFuture<Map<String, String>> purgeLeaves(Set<Integer> lostNodeIds) {
     return HistoryGap.readGaps(records)
-        .thenCompose(gaps -> scanAllCopies(lostNodeIds, gaps.size()));
+        .thenCompose(gaps -> scanAllCopies(lostNodeIds, gaps.size()))
+        .thenApply(_ -> errorsByOrderId);
   }
 
-  private CompletableFuture<Set<ScanPosition>> scanAllCopies(
-      Set<Integer> lostNodeIds, int gapCount) {
+  private CompletableFuture<Void> scanAllCopies(Set<Integer> lostNodeIds, int gapCount) {
     // A token from before a restore says nothing about the restored leaves.
     List<ChangeToken> tokens =
-        positions.stream()
-            .map(position -> Objects.equals(position.gapCount(), gapCount) ? position.since() : "0")
+        searches.stream()
+            .map(search -> search.precedesRestore(gapCount) ? "0" : search.position.since())
             .distinct()
             .map(this::parseToken)
             .toList();
     CompletableFuture<?>[] scans =
         new CompletableFuture<?>[tokens.isEmpty() ? 0 : database.placement().getFirst().size()];
     Arrays.setAll(scans, copyIndex -> scanCopies(copyIndex, tokens, lostNodeIds));
-    return CompletableFuture.allOf(scans).thenApply(_ -> failedPositions);
+    return CompletableFuture.allOf(scans);
   }
 
   /** The token of a database that a restore has replaced is invalid. */
@@ -102,7 +132,8 @@ public final class LateLeafPurger {
     for (int shard = 0; shard < sequences.length; shard++) {
       shards.set(shard, !lostNodeIds.contains(database.placement().get(shard).get(copyIndex)));
     }
-    int fenceNumber = positions.stream().mapToInt(ScanPosition::resolveFenceNumber).max().orElse(0);
+    int fenceNumber =
+        searches.stream().mapToInt(search -> search.position.resolveFenceNumber()).max().orElse(0);
     return readPages(new LateLeafScan.Parameters(copyIndex, fenceNumber, sequences), shards);
   }
 
@@ -143,45 +174,72 @@ public final class LateLeafPurger {
                 .flatMap(
                     each -> each.leaves().stream().map(leaf -> new IncomingRevision(each, leaf)))
                 .toList())
-        .thenCombine(
-            HistoryGap.readGaps(records),
-            (matches, gaps) -> planPurges(candidates, matches.iterator(), gaps.size()))
         .thenCompose(
-            purges ->
-                records.mapConcurrently(
-                    purges, purge -> records.documents().edit(database, purge)));
+            matches ->
+                HistoryGap.readGaps(records)
+                    .thenCompose(
+                        gaps ->
+                            records.offloadTask(
+                                () -> planPurges(candidates, matches.iterator(), gaps.size()))))
+        .thenCompose(
+            plan ->
+                records
+                    .mapConcurrently(
+                        plan.idsByOrderId.entrySet(),
+                        entry -> recorder.recordPurges(entry.getKey(), entry.getValue()))
+                    .thenCompose(
+                        _ ->
+                            records.mapConcurrently(
+                                plan.purges, purge -> records.documents().edit(database, purge))));
   }
 
-  private List<Edit> planPurges(
+  private PurgePlan planPurges(
       List<Document> documents, Iterator<List<EntryMatcher.Match>> matchesByLeaf, int gapCount) {
-    List<Edit> purges = new ArrayList<>();
+    PurgePlan plan = new PurgePlan(new ArrayList<>(), new TreeMap<>());
     for (Document document : documents) {
       Set<Revision> revisions = new LinkedHashSet<>();
       for (Leaf leaf : document.leaves()) {
-        for (ScanPosition position : findLaterPositions(leaf, matchesByLeaf.next())) {
-          if (Objects.equals(position.gapCount(), gapCount)) {
-            revisions.add(leaf.revision());
+        List<String> entryIds =
+            matchesByLeaf.next().stream().map(match -> match.entryId().formatHash()).toList();
+        for (Search search : searches) {
+          if (leaf.fences().getLatestNumber() >= search.position.resolveFenceNumber()
+              || !matchesLeaf(search, document, leaf, entryIds)) {
+            continue;
+          }
+          if (search.precedesRestore(gapCount)) {
+            errorsByOrderId.put(search.orderId, RESTORE_ERROR);
           } else {
-            failedPositions.add(position);
+            revisions.add(leaf.revision());
+            plan.idsByOrderId
+                .computeIfAbsent(search.orderId, _ -> new ArrayList<>())
+                .add(new String(document.id(), UTF_8));
           }
         }
       }
       if (!revisions.isEmpty()) {
-        purges.add(new Edit.Purge(document.id(), List.copyOf(revisions)));
+        plan.purges.add(new Edit.Purge(document.id(), List.copyOf(revisions)));
       }
     }
-    return purges;
+    return plan;
   }
 
-  /**
-   * Returns the positions of the orders of {@code matches} that followed the write of {@code leaf}.
-   */
-  private List<ScanPosition> findLaterPositions(Leaf leaf, List<EntryMatcher.Match> matches) {
-    return matches.stream()
-        .flatMap(
-            match ->
-                positionsByEntryId.getOrDefault(match.entryId().formatHash(), List.of()).stream())
-        .filter(position -> leaf.fences().getLatestNumber() < position.resolveFenceNumber())
-        .toList();
+  /** Returns false, and fails the order, if its selector cannot decide. */
+  private boolean matchesLeaf(
+      Search search, Document document, Leaf leaf, List<String> matchedEntryIds) {
+    Selector selector = search.selector;
+    if (selector == null) {
+      return matchedEntryIds.contains(search.position.entryId());
+    }
+    try {
+      boolean isMatch = selector.matches(document, leaf);
+      // The conflicts of a saved leaf may have changed since the order's scan.
+      if (!isMatch || !selector.getMemberNames().contains("_conflicts")) {
+        return isMatch;
+      }
+    } catch (DatabaseException failure) {
+      DatabaseException.requireStatus(failure, 400);
+    }
+    errorsByOrderId.put(search.orderId, UNDECIDED_ERROR);
+    return false;
   }
 }

@@ -59,7 +59,7 @@ public final class SuppressionEntries {
 
   /** Returns a number at or above that of every backup that began before the call. */
   public CompletableFuture<Integer> readBackupNumber() {
-    return BackupNumbers.readNumber(records);
+    return BackupNumbers.readEntryNumber(records);
   }
 
   /**

@@ -77,7 +77,8 @@ public final class SuppressionGuard extends DocumentServiceDecorator {
     return new EntryMatcher(records)
         .findMatches(revisions)
         .thenCombine(
-            loadGaps(records),
+            loadGaps(records)
+                .thenCompose(gaps -> FormerDocuments.resolveGaps(records, gaps, edit.id())),
             (matches, gaps) ->
                 matches.getFirst().stream()
                     .anyMatch(
@@ -107,11 +108,27 @@ public final class SuppressionGuard extends DocumentServiceDecorator {
     }
     boolean hasLaterChildren =
         !mayLackHistory
-            && document.computeSupersessionNumber(branchPoint) > entry.lastBackupNumber();
+            && computeSupersessionNumber(document, branchPoint) > entry.lastBackupNumber();
     boolean hasMatchingChildren =
         !matchesBySibling.isEmpty()
             && matchesBySibling.stream().allMatch(each -> each.contains(entry));
     return !hasLaterChildren && !hasMatchingChildren;
+  }
+
+  /**
+   * A revision is superseded after it is stored, even if its first child was purged. Once a history
+   * is stemmed, a device can store a former revision again, with a new number.
+   */
+  private static int computeSupersessionNumber(Document document, @Nullable Revision branchPoint) {
+    int storedNumber =
+        branchPoint == null || document.stemVersion() > 0
+            ? 0
+            : document.leaves().stream()
+                .filter(leaf -> leaf.contains(branchPoint))
+                .mapToInt(leaf -> leaf.fences().getNumber(branchPoint.generation()))
+                .min()
+                .orElse(0);
+    return Math.max(storedNumber, document.computeSupersessionNumber(branchPoint));
   }
 
   private CompletableFuture<List<HistoryGap>> loadGaps(SuppressionRecords records) {

@@ -35,6 +35,8 @@ import java.util.function.Function;
  *       members that any entry reads.
  *   <li>{@code suppression/history_gaps}: the set of each {@link HistoryGap}.
  *   <li>{@code suppression/recreations}: the set that {@link HistoryGap#followsDeletion} reads.
+ *   <li>{@code suppression/former_document/<key>} and {@code suppression/former_databases}: see
+ *       {@link FormerDocuments}.
  *   <li>{@code suppression/backup_number}: the counter of {@link BackupNumbers}.
  * </ul>
  *
@@ -62,6 +64,15 @@ record SuppressionRecords(EventLoop loop, DocumentService documents, DatabaseInf
   /** Returns the element of {@link #FIELD_SET} for a top-level member. */
   static Revision getMemberElement(String hashedName) {
     return new Revision(1, Term.extendPath(0, hashedName), 1);
+  }
+
+  static Revision getDatabaseElement(DatabaseInfo database) {
+    return new Revision(1, database.id(), 0);
+  }
+
+  /** Returns the result of {@code edit} on an absent document, for a read-only {@code database}. */
+  static Document createState(DatabaseInfo database, Edit edit) {
+    return RestoreFilter.applyEdit(Document.createAbsent(database.computeKey(edit.id())), edit);
   }
 
   static byte[] createId(String name) {

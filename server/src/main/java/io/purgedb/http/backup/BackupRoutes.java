@@ -95,8 +95,8 @@ public final class BackupRoutes {
         "finish",
         (staging, request) ->
             acknowledgeStep(
-                backups
-                    .recordHistoryGap(staging, getBackupNumber(request))
+                retention
+                    .prepareDatabase(staging, getBackupNumber(request))
                     .thenCompose(_ -> backups.finishRestore(staging))));
     routes.add(
         HttpMethod.PUT,

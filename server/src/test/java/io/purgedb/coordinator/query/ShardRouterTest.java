@@ -69,7 +69,7 @@ class ShardRouterTest {
       if (nodeId == 0) {
         routerLoop = loop;
         routerRpc = rpc;
-        router = new ShardRouter(loop, rpc, zoneNodeIds::contains);
+        router = new ShardRouter(loop, rpc, zoneNodeIds::contains, database -> database);
       }
     }
   }

@@ -3,6 +3,7 @@ package io.purgedb.simulator.scenario;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.erasure.ErasureService;
 import io.purgedb.coordinator.erasure.Obligation;
 import io.purgedb.coordinator.erasure.Receipt;
@@ -85,6 +86,26 @@ class ConcurrentOrderTest {
             IntStream.range(0, ORDER_COUNT)
                 .filter(index -> fixture.readDocument(formatMarker(index)).leaves().isEmpty()))
         .containsExactly(0, 1, 2, 3, 4, 5);
+  }
+
+  @SeededTest
+  void scanAndFenceUseTheCurrentPlacementAfterEveryCopyHasMoved(long seed) {
+    fixture = new ErasureFixture(seed, 1, 3);
+    fixture.saveDocument(formatMarker(0), formatBody(0));
+    DatabaseInfo former = fixture.getDatabase();
+    IntStream.range(0, 3).forEach(nodeId -> fixture.moveCopies(nodeId, nodeId + 3));
+    ErasureService.Scope scope =
+        new ErasureService.SelectorScope(Selector.parseExact(formatBody(0).getBytes(UTF_8)));
+
+    String orderId =
+        fixture
+            .callErasures(3, service -> service.submitOrder(former, scope, "case", "admin"))
+            .id();
+    fixture.runForSeconds(8);
+
+    assertThat(
+            fixture.callErasures(3, service -> service.readReceipt(former, orderId)).purgedCount())
+        .isOne();
   }
 
   private void startCluster(long seed) {

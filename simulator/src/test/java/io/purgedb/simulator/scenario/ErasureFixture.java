@@ -40,6 +40,10 @@ final class ErasureFixture {
   private final Map<Integer, ErasureService> services = new HashMap<>();
 
   ErasureFixture(long seed, int shardCount) {
+    this(seed, shardCount, 1);
+  }
+
+  ErasureFixture(long seed, int shardCount, int spareNodeCount) {
     scheduler = new Scheduler(seed);
     Worker.Config small = ClusterConfig.createSingleShard(scheduler.createRandom()).worker();
     Worker.Config worker =
@@ -50,7 +54,7 @@ final class ErasureFixture {
     cluster =
         new SimulatedCluster(
             scheduler,
-            new ClusterConfig(3, 1, 2, shardCount, 4, WriteRouting.LOCAL_COPY, worker),
+            new ClusterConfig(3, spareNodeCount, 2, shardCount, 4, WriteRouting.LOCAL_COPY, worker),
             null);
     network = cluster.network;
     cluster.nodes.forEach(this::startService);
@@ -146,11 +150,23 @@ final class ErasureFixture {
   }
 
   void replaceNode(int nodeId) {
+    replaceNode(nodeId, 3);
+  }
+
+  /** Replaces a node by a spare one, and waits for the moves. */
+  void moveCopies(int nodeId, int spareNodeId) {
+    replaceNode(nodeId, spareNodeId);
+    waitForEqualCopies();
+  }
+
+  private void replaceNode(int nodeId, int spareNodeId) {
     cluster
         .metadata
         .submit(
             new MetadataCommand.ChangeNodes(
-                List.of(new NodeInfo(3, "", "node3", 1, false)), List.of(nodeId), false))
+                List.of(new NodeInfo(spareNodeId, "", "node" + spareNodeId, 1, false)),
+                List.of(nodeId),
+                false))
         .join();
   }
 

@@ -4,7 +4,11 @@ import static io.purgedb.simulator.scenario.SuppressionFixture.createContent;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.purgedb.coordinator.admin.AdminJson;
+import io.purgedb.coordinator.erasure.Receipt;
+import io.purgedb.coordinator.proof.DigestKey;
 import io.purgedb.coordinator.suppression.SuppressionGuard;
 import io.purgedb.model.Content;
 import io.purgedb.model.Edit;
@@ -14,6 +18,7 @@ import io.purgedb.simulator.cluster.ClusterConfig;
 import io.purgedb.simulator.cluster.SimulatedCluster;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.testing.Scheduler;
+import java.math.BigInteger;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -96,6 +101,57 @@ class LateWriteTest {
         .map(Leaf::revision)
         .containsExactlyInAnyOrder(laterMatch, laterConflict);
     assertThat(fixture.pushRevision(ID, CORRECTED, corrected)).isNotNull();
+  }
+
+  @SeededTest
+  void orderWithoutAnEntryPurgesAnUnsavedMatchAndErasesItsSelector(long seed) {
+    startCluster(seed);
+    storeOnLastHolderOnly(LATE_CREATE);
+
+    String orderId = fixture.saveOrder("{\"qzfield\":{\"$gt\":\"qzbound\"}}", true);
+    Revision laterMatch = fixture.pushRevision("later", MATCHING);
+    cluster.nodes.stream().filter(SimulatedNode::isRunning).forEach(this::restartNode);
+    holders.getLast().start();
+    fixture.waitUntilErased(orderId);
+
+    assertLeaves();
+    assertThat(fixture.readDocument("later").findLeaf(laterMatch)).isNotNull();
+    assertThat(cluster.nodes).noneMatch(node -> node.disk.containsText("qzbound"));
+  }
+
+  @SeededTest
+  void receiptListsADocumentWhoseOnlyLeafWasAnUnsavedMatch(long seed) {
+    startCluster(seed);
+    Revision saved = fixture.pushRevision(ID, CORRECTED);
+    storeOnLastHolderOnly(new Edit.Update(ID.getBytes(UTF_8), saved, LATE));
+
+    String orderId = fixture.saveOrder(SELECTOR, seed % 2 == 0);
+    holders.getLast().start();
+    Receipt receipt = fixture.waitForState(orderId, Receipt.State.ERASED);
+
+    DigestKey key = DigestKey.deriveForOrder(cluster.getDatabase().hashKey(), orderId);
+    assertThat(AdminJson.MAPPER.valueToTree(receipt).path("late_purge_digests").toString())
+        .isEqualTo("[\"%s\"]", key.digestTargets(key.multiplyIds(BigInteger.ONE, List.of(ID))));
+    assertLeaves();
+  }
+
+  /** Expected to fail: no search reads a directory that the receipt lists as unerased. */
+  @SeededTest
+  void unsavedMatchOnARemountedDirectoryStaysErased(long seed) {
+    startCluster(seed);
+    storeOnLastHolderOnly(LATE_CREATE);
+    SimulatedNode holder = holders.getLast();
+    holder.unmountDirectory();
+    holder.start();
+    Receipt receipt = fixture.waitForState(fixture.saveOrder(SELECTOR), Receipt.State.ERASED);
+    assertThat(receipt.unerasedDisks()).anyMatch(disk -> disk.node() == holder.id);
+
+    holder.remountDirectory();
+    holder.start();
+    scheduler.runFor(Duration.ofSeconds(10));
+
+    List<Leaf> leaves = fixture.readDocument(ID).leaves();
+    assertThatThrownBy(() -> assertThat(leaves).isEmpty()).isInstanceOf(AssertionError.class);
   }
 
   @SeededTest

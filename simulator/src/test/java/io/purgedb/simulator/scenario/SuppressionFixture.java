@@ -125,9 +125,15 @@ final class SuppressionFixture {
 
   /** Returns the id of an order with {@code selectorJson} once it is saved. */
   String saveOrder(String selectorJson) {
+    return saveOrder(selectorJson, false);
+  }
+
+  String saveOrder(String selectorJson, boolean isLeavesOnly) {
     Selector selector = Selector.parseExact(selectorJson.getBytes(UTF_8));
     ErasedContentDoesNotReturn.Order order = checker.startOrder(selector);
-    ErasureService.Scope scope = new ErasureService.SelectorScope(selector);
+    ErasureService.Scope scope =
+        new ErasureService.SelectorScope(
+            selector, ErasureService.DEFAULT_MAX_MATCH_COUNT, isLeavesOnly);
     Receipt receipt =
         callAnyNode(
             node -> {

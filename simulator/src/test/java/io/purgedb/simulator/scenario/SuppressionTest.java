@@ -11,6 +11,7 @@ import io.purgedb.model.Content;
 import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
 import io.purgedb.model.HiddenIds;
+import io.purgedb.model.Leaf;
 import io.purgedb.model.RegistryRecords;
 import io.purgedb.model.Revision;
 import io.purgedb.shard.LateLeafScan;
@@ -115,6 +116,68 @@ class SuppressionTest {
   }
 
   @SeededTest
+  void documentFromAfterTheOrderAdmitsABranchAfterAPurgeByRevision(long seed) {
+    startCluster(seed);
+    fixture.saveOrder(SELECTOR);
+    Revision root = fixture.pushRevision(ID, MATCHING);
+    Revision child = fixture.pushRevision(ID, CORRECTED, root);
+    Edit purge =
+        new Edit.Purge(ID.getBytes(UTF_8), List.of(fixture.pushRevision(ID, CORRECTED, root)));
+    fixture.callAnyNode(node -> node.getDocuments().edit(cluster.getDatabase(), purge));
+
+    Revision branch = fixture.pushRevision(ID, MATCHING, root);
+
+    assertThat(fixture.readDocument(ID).leaves())
+        .map(Leaf::revision)
+        .containsExactlyInAnyOrder(child, branch);
+  }
+
+  @SeededTest
+  void restorePurgesTheMatchesOfAnOlderBackupOfAnotherCluster(long seed) {
+    startCluster(seed);
+    Revision old = fixture.pushRevision(ID, MATCHING);
+    int firstNumber =
+        fixture.callBackups(backups -> backups.allocateBackupNumber(cluster.getDatabase()));
+    List<Document> backup = fixture.scanStates(StateScan.Scope.ALL);
+    fixture.pushRevision(ID, Content.TOMBSTONE, old);
+    cluster.scheduler.runFor(Duration.ofSeconds(10));
+    fixture.saveOrder(SELECTOR);
+
+    // The other cluster numbered its backup by the clock, and did not raise this counter.
+    fixture.replaceDatabase(firstNumber + 10, backup);
+
+    assertThat(fixture.readDocument(ID).leaves()).isEmpty();
+  }
+
+  @SeededTest
+  void runningOrderOfTheSecondReleaseKeepsItsCollation(long seed) {
+    startCluster(seed);
+    List<String> names = List.of("Adams", "Álvarez", "Miller");
+    names.forEach(name -> fixture.pushRevision(name, createContent("{\"name\":\"" + name + "\"}")));
+    String orderId = "0".repeat(28);
+    String order =
+        """
+        {"receipt":{"id":"%s", "reference":"case 18", "kind":"selector", "state":"running",
+          "created_at":"", "target_count":0, "matched_count":0, "purged_count":0, "shards":[0], "owed":[]},
+         "targets":[], "since":"0", "selector":"{'name':{'$gte':'A','$lt':'b'}}"}
+        """
+            .formatted(orderId)
+            .replace("'", "\\\"");
+    Edit creation =
+        new Edit.Update(
+            HiddenIds.createId("erasure/open/" + orderId + "/order"), null, createContent(order));
+    fixture.callAnyNode(node -> node.getDocuments().edit(cluster.getDatabase(), creation));
+
+    cluster.nodes.forEach(fixture::getErasures);
+    cluster.scheduler.runFor(Duration.ofSeconds(30));
+    fixture.waitUntilErased(orderId);
+
+    assertThat(names)
+        .filteredOn(name -> fixture.readDocument(name).leaves().isEmpty())
+        .containsExactly("Adams", "Álvarez");
+  }
+
+  @SeededTest
   void restorePurgesTheMatchesOfAnOlderBackup(long seed) {
     startCluster(seed);
     Revision old = fixture.pushRevision(ID, MATCHING);
@@ -189,6 +252,18 @@ class SuppressionTest {
 
     assertThat(fixture.waitForState(orderId, Receipt.State.ERASED).error()).contains("restored");
     assertThat(fixture.readDocument(ID).findLeaf(later)).isNotNull();
+  }
+
+  @SeededTest
+  void deletionWithAStoppedCopyRecordsTheFormerDocuments(long seed) {
+    Revision old = startWithSupersededMatch(seed);
+    fixture.saveOrder(SELECTOR);
+    cluster.nodes.get((int) (seed % 3)).crashProcess();
+
+    fixture.recreateDatabase(fixture.deleteDatabase());
+
+    assertThat(fixture.pushRevision(ID, MATCHING, old)).isNull();
+    assertThat(fixture.pushRevision("new", MATCHING)).isNotNull();
   }
 
   @SeededTest
