@@ -28,11 +28,14 @@ public final class RequestResources implements Executor {
   private int estimateKey;
   private RequestSlots slots;
   private MemoryPool bufferPool;
-  private MemoryPool resultPool = MemoryPool.RESULT;
+  private MemoryPool resultPool;
   private long bufferSizeBytes;
 
   /** The part of {@link #bufferSizeBytes} for the body and its parsed form. */
   private long bodySizeBytes;
+
+  /** A feed's attachment buffers, which it reserves only with a batch. */
+  private long batchBufferBytes;
 
   private long feedStateBytes;
   private long downloadBufferBytes;
@@ -51,6 +54,10 @@ public final class RequestResources implements Executor {
     this.loop = loop;
     this.workClass = workClass;
     this.bufferPool = bufferPool;
+    resultPool =
+        bufferPool != MemoryPool.REQUEST && workClass == WorkClass.QUERY
+            ? MemoryPool.ADMIN_RESULT
+            : MemoryPool.RESULT;
     this.slots = slots;
     this.estimates = estimates;
   }
@@ -70,7 +77,8 @@ public final class RequestResources implements Executor {
     if (batch == null) {
       batch = getShare(resultPool).createReservation();
     }
-    return batch.awaitResize(() -> estimates.getSizeBytes(estimateKey, loop.getNanos()), loop);
+    return batch.awaitResize(
+        () -> estimates.getSizeBytes(estimateKey, loop.getNanos()) + batchBufferBytes, loop);
   }
 
   /** Reserves the first batch of a query of {@code route}. */
@@ -90,10 +98,10 @@ public final class RequestResources implements Executor {
   void finishBatch(int sizeBytes) {
     if (batch != null) {
       estimates.recordChunk(estimateKey, sizeBytes, loop.getNanos());
+      long retainedBytes = BatchSizeEstimates.MIN_SIZE_BYTES + batchBufferBytes;
       // A feed's heartbeat is small, and must not change the reservation of a pending batch.
-      if (sizeBytes > MAX_UNRESERVED_BYTES
-          && batch.getSizeBytes() > BatchSizeEstimates.MIN_SIZE_BYTES) {
-        batch.forceResize(BatchSizeEstimates.MIN_SIZE_BYTES);
+      if (sizeBytes > MAX_UNRESERVED_BYTES && batch.getSizeBytes() > retainedBytes) {
+        batch.forceResize(retainedBytes);
       }
     }
   }
@@ -170,10 +178,10 @@ public final class RequestResources implements Executor {
     slots = feedSlots;
     releaseInput();
     resultPool = MemoryPool.FEED;
-    long retainedBytes = Math.max(0, bufferSizeBytes - bodySizeBytes) + feedStateBytes;
+    batchBufferBytes = Math.max(0, bufferSizeBytes - bodySizeBytes);
     bufferPool = MemoryPool.FEED_STATE;
     bufferSizeBytes = 0;
-    reserveBytes(retainedBytes);
+    reserveBytes(feedStateBytes);
   }
 
   /** Returns the share in which a client that neither sends nor reads holds memory. */

@@ -44,7 +44,13 @@ public record Route(
     return pattern.startsWith("/{db}");
   }
 
+  /** Administration and purges are exempt from the limits of an overload. */
   boolean isSheddable() {
-    return workClass != WorkClass.CONTROL && !RouteClasses.PURGE_PATTERNS.contains(pattern);
+    boolean isAdminQuery =
+        workClass == WorkClass.QUERY
+            && (access == Access.DATABASE_ADMIN || access == Access.SERVER_ADMIN);
+    return workClass != WorkClass.CONTROL
+        && !isAdminQuery
+        && !RouteClasses.PURGE_PATTERNS.contains(pattern);
   }
 }

@@ -35,7 +35,7 @@ final class RouteClasses {
 
   /** No caller can exhaust the pool in which one with more rights revokes access or purges. */
   static MemoryPool selectRequestPool(Route route, Request request) {
-    if (!request.isAdmin || route.isSheddable() || loadsBatches(route)) {
+    if (!request.isAdmin || route.isSheddable()) {
       return MemoryPool.REQUEST;
     }
     return request.caller.isServerAdmin()
@@ -46,7 +46,8 @@ final class RouteClasses {
   /** Returns whether the handler loads rows whose size the request body does not bound. */
   static boolean loadsBatches(Route route) {
     return (route.workClass() == WorkClass.QUERY || route.workClass() == WorkClass.BULK)
-        && !route.pattern().endsWith("/_bulk_docs");
+        && !route.pattern().endsWith("/_bulk_docs")
+        && !route.pattern().endsWith("/_verify");
   }
 
   static WorkClass classifyRoute(HttpMethod method, String pattern) {

@@ -16,6 +16,8 @@ import io.purgedb.runtime.scheduler.WorkClass;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -25,6 +27,7 @@ import org.junit.jupiter.api.Timeout;
 final class ResourceIsolationTest {
   private static final String LARGE_BODY = " ".repeat(16 << 10);
 
+  private final Semaphore startedSteps = new Semaphore(0);
   private TestServer server;
 
   @AfterEach
@@ -127,6 +130,40 @@ final class ResourceIsolationTest {
         .isEqualTo(200);
   }
 
+  @Test
+  void waitingFeedsDoNotHoldTheirAttachmentBuffers() throws IOException {
+    startServer(200, 10);
+
+    for (int index = 0; index < 100; index++) {
+      TestConnection client = server.connect();
+      client.writeText(formatHead("POST", "/db/_changes?buffer=" + (2 << 20)));
+      assertThat(client.readHead().status()).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void queriesThatFillTheirSlotsAndMemoryDoNotBlockAdministration() throws IOException {
+    startServer(10, 1);
+    MemoryShare share = server.memoryBudget.getShare(MemoryPool.RESULT, WorkClass.QUERY);
+    share.createReservation().forceResize(share.getLimitBytes());
+    assertThat(startAnonymousBody("/db/_find", 2)).isEqualTo(100);
+
+    assertThat(server.connect().sendRequest("GET", "/db/_backup").status()).isEqualTo(200);
+    assertThat(server.connect().sendRequest("GET", "/db/_erasures/a").status()).isEqualTo(200);
+  }
+
+  @Test
+  void runningVerificationStepsBlockNeitherQueriesNorBackups() throws Exception {
+    startServer(100, 100);
+    for (int index = 0; index < 20; index++) {
+      server.connect().writeText(formatHead("POST", "/db/_verify"));
+    }
+    assertThat(startedSteps.tryAcquire(20, 1, TimeUnit.MINUTES)).isTrue();
+
+    assertThat(server.connect().sendJson("POST", "/db/_find", "{}").status()).isEqualTo(200);
+    assertThat(server.connect().sendRequest("GET", "/db/_backup").status()).isEqualTo(200);
+  }
+
   private int openFeed(int stateBytes) throws IOException {
     TestConnection client = server.connect();
     client.writeText(
@@ -171,6 +208,17 @@ final class ResourceIsolationTest {
     routes.add(POST, "/{db}/_bulk_docs", Access.MEMBER, handler);
     routes.add(POST, "/{db}/_changes", Access.MEMBER, ResourceIsolationTest::createFeed);
     routes.add(POST, "/{db}/_purge", Access.DATABASE_ADMIN, handler);
+    routes.add(POST, "/{db}/_find", Access.MEMBER, handler);
+    routes.add(GET, "/{db}/_backup", Access.SERVER_ADMIN, handler);
+    routes.add(GET, "/{db}/_erasures/{id}", Access.DATABASE_ADMIN, handler);
+    routes.add(
+        POST,
+        "/{db}/_verify",
+        Access.SERVER_ADMIN,
+        _ -> {
+          startedSteps.release();
+          return new CompletableFuture<>();
+        });
     routes.add(PUT, "/{db}/_security", Access.DATABASE_ADMIN, handler);
     server =
         new TestServer(
@@ -185,6 +233,7 @@ final class ResourceIsolationTest {
     request
         .getResources()
         .setFeedStateBytes(request.getParameters().getInt("state", 0, 0, Integer.MAX_VALUE));
+    request.reserveBytes(request.getParameters().getInt("buffer", 0, 0, Integer.MAX_VALUE));
     BodySource source =
         new BodySource() {
           private int readCount;

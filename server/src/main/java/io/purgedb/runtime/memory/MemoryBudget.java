@@ -26,7 +26,10 @@ public final class MemoryBudget {
     this.maxHeapBytes = maxHeapBytes;
     for (MemoryPool pool : MemoryPool.values()) {
       // Every query reserves a batch of results. If its rows are large, their loads wait instead.
-      BooleanSupplier mayAllocate = pool == MemoryPool.RESULT ? () -> true : hasHeapHeadroom;
+      BooleanSupplier mayAllocate =
+          pool == MemoryPool.RESULT || pool == MemoryPool.ADMIN_RESULT
+              ? () -> true
+              : hasHeapHeadroom;
       sharesByPool.put(
           pool,
           Arrays.stream(WorkClass.values())

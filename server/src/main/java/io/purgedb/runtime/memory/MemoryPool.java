@@ -10,14 +10,16 @@ import java.util.Locale;
 public enum MemoryPool {
   /** Request bodies, their parsed form, and the buffers of attachment transfers. */
   REQUEST,
-  /** As {@link #REQUEST}, for the purges and control requests of a database's admins. */
+  /** As {@link #REQUEST}, for the purges and administration of a database's admins. */
   DATABASE_ADMIN_REQUEST,
-  /** As {@link #REQUEST}, for the purges and control requests of the server administrator. */
+  /** As {@link #REQUEST}, for the purges and administration of the server administrator. */
   SERVER_ADMIN_REQUEST,
   /** The positions and filters of waiting change feeds. */
   FEED_STATE,
   /** Results that a coordinator collects and renders, until the client has received them. */
   RESULT,
+  /** As {@link #RESULT}, for backups, receipts and the other queries that need an admin. */
+  ADMIN_RESULT,
   /** As {@link #RESULT}, for waiting change feeds, thousands of which one write can wake. */
   FEED,
   /** Batches that a copy holds while it evaluates, edits, analyzes or sends them. */
@@ -43,7 +45,8 @@ public enum MemoryPool {
           switch (workClass) {
             case CONTROL -> 1;
             case WRITE -> 4;
-            case READ, QUERY, BULK, CATCH_UP, MAINTENANCE -> 0;
+            case QUERY -> 2;
+            case READ, BULK, CATCH_UP, MAINTENANCE -> 0;
           };
       case FEED_STATE -> workClass == WorkClass.BULK ? 16 : 0;
       case RESULT ->
@@ -54,6 +57,7 @@ public enum MemoryPool {
             case BULK -> 4;
             case CATCH_UP, MAINTENANCE -> 0;
           };
+      case ADMIN_RESULT -> workClass == WorkClass.QUERY ? 6 : 0;
       case FEED -> workClass == WorkClass.BULK ? 4 : 0;
       case BATCH ->
           switch (workClass) {
