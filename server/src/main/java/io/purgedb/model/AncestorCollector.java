@@ -25,7 +25,7 @@ final class AncestorCollector {
   void addPath(Leaf leaf, int startDistance) {
     for (int distance = startDistance; distance <= leaf.getAncestorCount(); distance++) {
       Revision ancestor = leaf.getAncestor(distance);
-      if (visitedRevisions.add(ancestor) && !storedCovers.coversExactly(id, ancestor)) {
+      if (visitedRevisions.add(ancestor) && !storedCovers.removesRevision(id, ancestor)) {
         output.add(ExactCover.create(id, ancestor, leaf.epoch(), Kind.ANCESTOR));
       }
     }

@@ -69,7 +69,7 @@ public record Covers(
    * leaf that a {@link Kind#SUBTREE} cover may include.
    */
   public boolean covers(byte[] id, Leaf leaf) {
-    if (covers(id, leaf.epoch(), leaf.revision())) {
+    if (leaf.getPosition() <= watermark || removesRevision(id, leaf.revision())) {
       return true;
     }
     for (ExactCover cover : exactCovers) {
@@ -85,6 +85,22 @@ public record Covers(
     return false;
   }
 
+  /**
+   * Returns whether {@code leaf} is covered only through a revision that two copies lacked when it
+   * was purged. Such a leaf was never saved, so it supersedes none of its ancestors.
+   */
+  boolean coversAsUnsaved(byte[] id, Leaf leaf) {
+    if (!covers(id, leaf)) {
+      return false;
+    }
+    List<ExactCover> others =
+        exactCovers.stream()
+            .filter(cover -> cover.hasKnownEpoch() || cover.kind() != Kind.SUBTREE)
+            .toList();
+    return !new Covers(watermark, 0, 0, others, legacyRevisions).covers(id, leaf);
+  }
+
+  /** Returns whether no edit may store {@code revision}. */
   boolean covers(byte[] id, int epoch, Revision revision) {
     return toPosition(epoch, revision.generation()) <= watermark || coversExactly(id, revision);
   }
@@ -95,8 +111,21 @@ public record Covers(
   }
 
   boolean coversExactly(byte[] id, Revision revision) {
-    return findExactCover(id, revision) != null
-        || findExactCover(ExactCover.LEGACY_KEY, revision) != null
+    return findExactCover(id, revision) != null || hasLegacyCover(revision);
+  }
+
+  /** As {@link #coversExactly}, without the {@link ExactCover#isProvisional provisional} covers. */
+  boolean removesRevision(byte[] id, Revision revision) {
+    for (ExactCover cover : listExactCovers(id, revision)) {
+      if (!cover.isProvisional()) {
+        return true;
+      }
+    }
+    return hasLegacyCover(revision);
+  }
+
+  private boolean hasLegacyCover(Revision revision) {
+    return findExactCover(ExactCover.LEGACY_KEY, revision) != null
         || Collections.binarySearch(legacyRevisions, revision) >= 0;
   }
 
@@ -104,17 +133,8 @@ public record Covers(
    * Returns the element of {@code exactCovers} for {@code revision} with the last kind, or null.
    */
   @Nullable ExactCover findExactCover(byte[] id, Revision revision) {
-    int index = findFirstIndex(new Revision(revision.generation(), 0, 0));
-    if (index == exactCovers.size()
-        || exactCovers.get(index).keyedHash().generation() != revision.generation()) {
-      return null;
-    }
-    Revision keyedHash = ExactCover.computeKeyedHash(id, revision);
     ExactCover match = null;
-    for (ExactCover cover : exactCovers.subList(findFirstIndex(keyedHash), exactCovers.size())) {
-      if (!cover.keyedHash().equals(keyedHash)) {
-        break;
-      }
+    for (ExactCover cover : listExactCovers(id, revision)) {
       if (match == null || cover.includesKind(match.kind())) {
         match = cover;
       }
@@ -122,10 +142,35 @@ public record Covers(
     return match;
   }
 
+  /** Returns the covers of {@code revision}, which differ in their epoch. */
+  private List<ExactCover> listExactCovers(byte[] id, Revision revision) {
+    if (exactCovers.isEmpty()) {
+      return List.of();
+    }
+    int index = findFirstIndex(new Revision(revision.generation(), 0, 0));
+    if (index == exactCovers.size()
+        || exactCovers.get(index).keyedHash().generation() != revision.generation()) {
+      return List.of();
+    }
+    Revision keyedHash = ExactCover.computeKeyedHash(id, revision);
+    int startIndex = findFirstIndex(keyedHash);
+    int endIndex = startIndex;
+    while (endIndex < exactCovers.size()
+        && exactCovers.get(endIndex).keyedHash().equals(keyedHash)) {
+      endIndex++;
+    }
+    return exactCovers.subList(startIndex, endIndex);
+  }
+
   /** Returns the index of the first exact cover whose hash is not below {@code keyedHash}. */
   private int findFirstIndex(Revision keyedHash) {
     ExactCover lowerBound = new ExactCover(keyedHash, -1, Kind.LEGACY);
     return -Collections.binarySearch(exactCovers, lowerBound, ExactCover.ORDER) - 1;
+  }
+
+  boolean hasExactCoverBelow(int generation) {
+    return (!exactCovers.isEmpty() && exactCovers.getFirst().keyedHash().generation() < generation)
+        || (!legacyRevisions.isEmpty() && legacyRevisions.getFirst().generation() < generation);
   }
 
   /** Returns the epoch that a new root takes. */

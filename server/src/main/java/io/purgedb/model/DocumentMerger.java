@@ -40,6 +40,7 @@ final class DocumentMerger {
         addUnlessStemmed(id, leaf, first, covers, candidates);
       }
     }
+    candidates.removeIf(leaf -> covers.coversAsUnsaved(id, leaf));
     candidates.sort(Comparator.comparingInt(leaf -> -leaf.revision().generation()));
     List<Leaf> leaves = new ArrayList<>();
     for (Leaf leaf : candidates) {
@@ -58,7 +59,7 @@ final class DocumentMerger {
 
   /**
    * Removes the covered elements of {@code leaves} and covers their ancestors, one of which a
-   * lagging copy may hold as its leaf.
+   * lagging copy may hold as its leaf. The ancestors of an unsaved leaf return from the peers.
    */
   static Document removeCovered(
       DocumentKey key,
@@ -76,7 +77,9 @@ final class DocumentMerger {
     List<ExactCover> derivedCovers = new ArrayList<>();
     AncestorCollector ancestors = new AncestorCollector(id, covers, derivedCovers);
     for (Leaf leaf : leaves) {
-      if (leaf.getPosition() > covers.watermark() && covers.covers(id, leaf)) {
+      if (leaf.getPosition() > covers.watermark()
+          && covers.covers(id, leaf)
+          && !covers.coversAsUnsaved(id, leaf)) {
         ancestors.addPath(leaf, 0);
       }
     }

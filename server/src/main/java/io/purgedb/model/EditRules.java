@@ -1,5 +1,6 @@
 package io.purgedb.model;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -68,6 +69,12 @@ public final class EditRules {
     if (named != null ? parent == null : parent != null && !parent.isDeleted()) {
       return new Verdict.Refused(DatabaseException.createConflict());
     }
+    if (parent != null && parent.revision().generation() >= Revision.MAX_GENERATION) {
+      return new Verdict.Refused(
+          DatabaseException.createBadRequest(
+              "The revision has the highest generation, %d, and can only be purged."
+                  .formatted(Revision.MAX_GENERATION)));
+    }
     int epoch = parent != null ? parent.epoch() : document.covers().getRootEpoch();
     Revision parentRevision = parent != null ? parent.revision() : null;
     Revision revision = computeRevision(document, epoch, parentRevision, update);
@@ -109,22 +116,81 @@ public final class EditRules {
         && (attachedLeaf = document.findDescendant(path.get(newCount))) == null) {
       newCount++;
     }
-    if (newCount == 0) {
-      return new Verdict.Unchanged(new EditResult(List.of(path.getFirst()), List.of()));
+    if (newCount == 0 && attachedLeaf != null) {
+      return evaluateStoredRevision(document, attachedLeaf, path, revsLimit);
     }
     int epoch = attachedLeaf != null ? attachedLeaf.epoch() : 0;
     boolean hasPurgedBase =
         attachedLeaf != null
             ? isPurgedByName(covers, edit.id(), path.get(newCount))
-            : covers.getRootEpoch() != 0;
+            : mayDescendFromPurged(document, path.getLast());
     if (hasPurgedBase
         || path.subList(0, newCount).stream()
             .anyMatch(revision -> covers.covers(edit.id(), epoch, revision))) {
       return createPurgedRefusal();
     }
-    List<Revision> newPath = path.subList(0, Math.min(newCount + 1, path.size()));
-    return admitLeaf(
-        document, new Mutation.AddLeaf(edit.id(), newPath, epoch, edit.content(), revsLimit));
+    int pathLength =
+        attachedLeaf == null
+            ? path.size()
+            : Math.max(newCount + 1, computeGraftLength(document, attachedLeaf, path, revsLimit));
+    Mutation.AddLeaf mutation =
+        new Mutation.AddLeaf(
+            edit.id(), path.subList(0, pathLength), epoch, edit.content(), revsLimit);
+    return pathLength > newCount + 1 && isCovered(document, mutation)
+        ? createPurgedRefusal()
+        : admitLeaf(document, mutation);
+  }
+
+  /** A longer history of a stored revision can show that another leaf is its ancestor. */
+  private static Verdict evaluateStoredRevision(
+      Document document, Leaf descendant, List<Revision> path, int revsLimit) {
+    EditResult result = new EditResult(List.of(path.getFirst()), List.of());
+    int graftLength = computeGraftLength(document, descendant, path, 0);
+    if (graftLength == 0) {
+      return new Verdict.Unchanged(result);
+    }
+    List<Revision> joined =
+        new ArrayList<>(
+            descendant.getPath(descendant.revision().generation() - path.getFirst().generation()));
+    joined.addAll(path.subList(0, graftLength));
+    Mutation.AddLeaf mutation =
+        new Mutation.AddLeaf(
+            document.id(), joined, descendant.epoch(), descendant.content(), revsLimit);
+    return isCovered(document, mutation)
+        ? createPurgedRefusal()
+        : new Verdict.Admitted(mutation, result);
+  }
+
+  /**
+   * Returns the length of the prefix of {@code path} that names every stored leaf in it and has
+   * {@code minLength} revisions, or 0 if that does not extend the history of {@code attachedLeaf}.
+   */
+  private static int computeGraftLength(
+      Document document, Leaf attachedLeaf, List<Revision> path, int minLength) {
+    int length = Math.min(minLength, path.size());
+    for (Leaf leaf : document.leaves()) {
+      length = Math.max(length, leaf.revision().findIndex(path) + 1);
+    }
+    int oldestIndex = attachedLeaf.getAncestor(attachedLeaf.getAncestorCount()).findIndex(path);
+    return oldestIndex >= 0 && length > oldestIndex + 1 ? length : 0;
+  }
+
+  private static boolean isCovered(Document document, Mutation.AddLeaf mutation) {
+    return document.covers().getExactCount() > 0
+        && mutation.applyTo(document).leaves().stream()
+            .anyMatch(leaf -> document.covers().covers(mutation.id(), leaf));
+  }
+
+  /**
+   * Returns whether a history that attaches to no stored tree, and ends at {@code oldest}, may
+   * belong to a purged tree or omit a purged ancestor.
+   */
+  private static boolean mayDescendFromPurged(Document document, Revision oldest) {
+    Covers covers = document.covers();
+    return covers.watermark() != 0
+        || (covers.getRootEpoch() != 0
+            && document.leaves().stream().noneMatch(leaf -> leaf.epoch() == 0))
+        || covers.hasExactCoverBelow(oldest.generation());
   }
 
   private static boolean isPurgedByName(Covers covers, byte[] id, Revision revision) {
@@ -133,11 +199,15 @@ public final class EditRules {
   }
 
   private static Verdict admitLeaf(Document document, Mutation.AddLeaf mutation) {
-    Leaf replaced = document.findLeaf(mutation.path().getLast());
-    int growthBytes =
-        mutation.content().getSizeBytes()
-            - (replaced != null ? replaced.content().getSizeBytes() : 0);
-    if ((replaced == null && document.leaves().size() >= MAX_LEAF_COUNT)
+    int growthBytes = mutation.content().getSizeBytes();
+    boolean replacesLeaf = false;
+    for (Leaf leaf : document.leaves()) {
+      if (mutation.replacesLeaf(leaf)) {
+        replacesLeaf = true;
+        growthBytes -= leaf.content().getSizeBytes();
+      }
+    }
+    if ((!replacesLeaf && document.leaves().size() >= MAX_LEAF_COUNT)
         || (growthBytes > 0
             && document.getContentSizeBytes() + growthBytes > MAX_TOTAL_CONTENT_BYTES)) {
       return new Verdict.Refused(

@@ -45,9 +45,18 @@ public record ExactCover(Revision keyedHash, int epoch, Kind kind) {
    * descendants from the {@link Kind#SUBTREE} covers of its ancestors.
    */
   static byte[] toBoundaryKey(byte[] id) {
+    return appendByte(id, 0xFF);
+  }
+
+  /** Returns the hash key of the markers of {@link UnresolvedPurges}. */
+  static byte[] toAbandonmentKey(byte[] id) {
+    return appendByte(id, 0xFE);
+  }
+
+  /** UTF-8 never contains {@code suffix}, so the result differs from every id. */
+  private static byte[] appendByte(byte[] id, int suffix) {
     byte[] key = Arrays.copyOf(id, id.length + 1);
-    // UTF-8 never contains this byte, so the key differs from every id.
-    key[id.length] = (byte) 0xFF;
+    key[id.length] = (byte) suffix;
     return key;
   }
 
@@ -63,6 +72,14 @@ public record ExactCover(Revision keyedHash, int epoch, Kind kind) {
 
   boolean hasKnownEpoch() {
     return epoch != UNKNOWN_EPOCH;
+  }
+
+  /**
+   * Returns whether this is the first phase of a purge of an unknown revision. It refuses edits but
+   * removes no leaf: the revision may have been saved since, and its ancestors are not covered.
+   */
+  boolean isProvisional() {
+    return kind == Kind.NAMED && !hasKnownEpoch();
   }
 
   boolean includesKind(Kind other) {

@@ -24,14 +24,23 @@ public sealed interface Mutation {
 
     @Override
     public Document applyTo(Document document) {
-      return document.applyCovers(covers);
+      Document next = document.applyCovers(covers);
+      if (next.covers().equals(document.covers())
+          || covers.exactCovers().stream().noneMatch(ExactCover::isProvisional)) {
+        return next;
+      }
+      // A copy that drops the unknown revision lacks its parent, which must not count as stemmed.
+      List<Leaf> leaves = new ArrayList<>(next.leaves());
+      leaves.replaceAll(leaf -> leaf.withVersion(next.version()));
+      return next.withLeaves(leaves);
     }
   }
 
   /**
    * Adds a leaf and removes the leaves that are its ancestors.
    *
-   * @param path the new revision, then its ancestors, down to the newest one that the tree holds
+   * @param path the new revision, then its ancestors, down to the newest one that the tree holds,
+   *     or further if they extend its history
    * @param fenceNumber see {@link FenceHistory}
    */
   record AddLeaf(
@@ -57,6 +66,7 @@ public sealed interface Mutation {
       }
       Leaf base = document.findLeaf(path.getLast());
       return base == null
+          || path.size() > 2
           || isArchiveDue(
               base.recentHashes().length / 2 + path.size() - 1,
               base.archive(),
@@ -69,12 +79,12 @@ public sealed interface Mutation {
       Leaf base = document.findLeaf(oldest);
       long[] recentHashes;
       Archive archive = Archive.EMPTY;
-      Leaf relative = base != null || path.size() == 1 ? base : document.findDescendant(oldest);
       if (base != null) {
         recentHashes = concatenate(toAncestorHashes(path), base.recentHashes());
         archive = base.archive();
       } else {
-        recentHashes = toAncestorHashes(extendPath(relative));
+        recentHashes =
+            toAncestorHashes(extendPath(path.size() == 1 ? null : document.findDescendant(oldest)));
       }
       long version = document.version() + 1;
       long stemVersion = document.stemVersion();
@@ -90,13 +100,31 @@ public sealed interface Mutation {
         recentHashes = new long[0];
       }
       List<Leaf> leaves = new ArrayList<>(document.leaves());
-      leaves.removeIf(leaf -> leaf.revision().equals(oldest));
-      FenceHistory fences =
-          relative == null
-              ? FenceHistory.EMPTY.createBranch(1, fenceNumber)
-              : relative.fences().createBranch(oldest.generation() + 1, fenceNumber);
+      leaves.removeIf(this::replacesLeaf);
+      FenceHistory fences = computeFences(document);
       leaves.add(new Leaf(path.getFirst(), epoch, version, recentHashes, archive, fences, content));
       return Document.create(document.key(), id, leaves, document.covers(), version, stemVersion);
+    }
+
+    /** Returns whether {@code path} names {@code leaf}. */
+    boolean replacesLeaf(Leaf leaf) {
+      return leaf.revision().equals(path.getLast()) || leaf.revision().findIndex(path) >= 0;
+    }
+
+    /** The revisions that {@code document} holds keep their numbers. */
+    private FenceHistory computeFences(Document document) {
+      Leaf extended = document.findLeaf(path.getFirst());
+      if (extended != null) {
+        return extended.fences();
+      }
+      for (Revision ancestor : path.subList(1, path.size())) {
+        Leaf leaf = document.findLeaf(ancestor);
+        Leaf relative = leaf != null ? leaf : document.findDescendant(ancestor);
+        if (relative != null) {
+          return relative.fences().createBranch(ancestor.generation() + 1, fenceNumber);
+        }
+      }
+      return FenceHistory.EMPTY.createBranch(1, fenceNumber);
     }
 
     /** Returns {@code path} with the ancestors that it shares with {@code sibling}. */

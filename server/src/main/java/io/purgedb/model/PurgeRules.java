@@ -37,7 +37,11 @@ public final class PurgeRules {
     if (result.remaining().isEmpty()) {
       covers = covers.merge(computeNextRoot(document.covers().merge(covers)));
     } else {
-      covers = covers.merge(computeStemBoundaries(document.applyCovers(covers), purge));
+      Document remaining = document.applyCovers(covers);
+      covers =
+          covers
+              .merge(computeStemBoundaries(remaining, purge))
+              .merge(UnresolvedPurges.computeMarkers(remaining));
     }
     boolean isComplete =
         includesCovers(document, covers)
@@ -124,7 +128,8 @@ public final class PurgeRules {
         ancestors.addPath(
             descendant, descendant.revision().generation() - revision.generation() + 1);
       } else if (stored != null) {
-        exactCovers.add(stored.withKind(Kind.NAMED));
+        // A restored cover of format 1 or 2 has no epoch, and must not become provisional.
+        exactCovers.add(stored.hasKnownEpoch() ? stored.withKind(Kind.NAMED) : stored);
       } else if (!isBelowEveryRoot(document, revision) || Document.isLocalId(id)) {
         exactCovers.add(ExactCover.create(id, revision, ExactCover.UNKNOWN_EPOCH, Kind.NAMED));
       }

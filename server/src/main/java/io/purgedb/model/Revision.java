@@ -3,12 +3,13 @@ package io.purgedb.model;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.HexFormat;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A revision identifier, written {@code <generation>-<32 lowercase hexadecimal digits>}. */
 public record Revision(int generation, long hashHigh, long hashLow)
     implements Comparable<Revision> {
-  /** The highest generation that a client may name. It leaves room for a billion further edits. */
+  /** The highest generation that a client may name, and that an edit may create. */
   public static final int MAX_GENERATION = 999_999_999;
 
   private static final int HASH_DIGIT_COUNT = 32;
@@ -66,6 +67,12 @@ public record Revision(int generation, long hashHigh, long hashLow)
   /** Folds this revision into {@code hash}. */
   public long mixInto(long hash) {
     return Hashing.mix(hash, this);
+  }
+
+  /** Returns the index of this revision in {@code path}, whose generations descend by 1, or -1. */
+  int findIndex(List<Revision> path) {
+    int index = path.getFirst().generation - generation;
+    return index >= 0 && index < path.size() && equals(path.get(index)) ? index : -1;
   }
 
   Revision withGeneration(int newGeneration) {

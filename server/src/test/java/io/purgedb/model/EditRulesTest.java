@@ -13,6 +13,7 @@ import static io.purgedb.model.Documents.getWinningRevision;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -94,11 +95,67 @@ class EditRulesTest {
   }
 
   @Test
-  void removingARevisionThatTheQuorumLackedCoversItsAncestors() {
-    Document merged = applyEdits(ABSENT, createPurge(tip)).merge(updated);
-    assertThat(List.of(root, tip)).allMatch(each -> merged.covers().coversExactly(ID, each));
-    assertThat(merged.covers().getExactCount()).isEqualTo(2);
-    assertThat(merged.merge(created).leaves()).isEmpty();
+  void removingARevisionThatTheQuorumLackedSparesItsAncestors() {
+    Document withPurge = applyEdits(created, createPurge(tip));
+    Document holder = updated.merge(withPurge.toRegistryEntry());
+    assertThat(holder.leaves()).isEmpty();
+    assertThat(getLeafRevisions(withPurge.merge(holder))).containsExactly(root);
+    assertThat(getLeafRevisions(withPurge.merge(updated))).containsExactly(root);
+  }
+
+  @Test
+  void unsavedPurgeOfAnUnknownRevisionDoesNotExposeItsAncestors() {
+    Document firstPhase = Documents.applyMutation(created, createPurge(tip), REVS_LIMIT);
+    assertRefused(firstPhase, createReplicate(tip, root), 403);
+    Document merged = updated.merge(firstPhase);
+    assertThat(getLeafRevisions(merged)).containsExactly(tip);
+    assertThat(applyEdits(merged, createPurge(tip)).merge(created).leaves()).isEmpty();
+  }
+
+  @Test
+  void refusesAHistoryThatEndsAboveAPurgedRevision() {
+    Edit shortHistory = createReplicate(createRevision(4, 1), createRevision(3, 1));
+    Document document = applyEdits(conflicted, createPurge(tip));
+    assertRefused(document, shortHistory, 403);
+    assertRefused(conflicted.applyCovers(new Covers(0, List.of(tip))), shortHistory, 403);
+    assertThat(applyEdits(conflicted, shortHistory).leaves()).hasSize(3);
+    assertThat(applyEdits(document, createReplicate(createRevision(1, 1))).leaves()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5, 6})
+  void longerHistoryJoinsTheLeavesThatItNames(int newestGeneration) {
+    Document split = applyEdits(ABSENT, createChain(1, 1), createChain(5, 4));
+
+    Document joined = applyEdits(split, createChain(newestGeneration, 1));
+
+    int leafGeneration = Math.max(5, newestGeneration);
+    assertThat(getLeafRevisions(joined)).containsExactly(createRevision(leafGeneration, 1));
+    assertThat(joined.getWinner().getPath(REVS_LIMIT)).hasSize(leafGeneration);
+    assertThat(joined.merge(split).computeDigest()).isEqualTo(joined.computeDigest());
+    assertThat(Documents.applyEdit(split, createChain(newestGeneration, 1), 1).leaves()).hasSize(1);
+  }
+
+  @Test
+  void refusesALongerHistoryThatReachesAPurgedSubtree() {
+    Covers covers = applyEdits(ABSENT, createPurge(createRevision(2, 1))).covers();
+    assertRefused(
+        applyEdits(ABSENT, createChain(5, 4)).applyCovers(covers), createChain(6, 1), 403);
+  }
+
+  @Test
+  void historyIsStemmedAlthoughEachReplicatedWriteRepeatsIt() {
+    Document document = ABSENT;
+    for (int generation = 1; generation <= 100; generation++) {
+      document = Documents.applyEdit(document, createChain(generation, 1), 5);
+    }
+    assertThat(document.getWinner().getAncestorCount()).isBetween(5, 10);
+  }
+
+  @Test
+  void issuesNoRevisionAboveTheHighestGeneration() {
+    Revision highest = createRevision(Revision.MAX_GENERATION, 1);
+    assertRefused(applyEdits(ABSENT, createReplicate(highest)), createUpdate(highest, 1), 400);
   }
 
   @Test
@@ -180,6 +237,12 @@ class EditRulesTest {
       })
   void rejectsAMalformedRevision(String text) {
     assertThatThrownBy(() -> Revision.parse(text)).isInstanceOf(DatabaseException.class);
+  }
+
+  private static Edit createChain(int newestGeneration, int oldestGeneration) {
+    Revision[] path = new Revision[newestGeneration - oldestGeneration + 1];
+    Arrays.setAll(path, index -> createRevision(newestGeneration - index, 1));
+    return createReplicate(path);
   }
 
   static void assertRefused(Document document, Edit edit, int expectedStatus) {

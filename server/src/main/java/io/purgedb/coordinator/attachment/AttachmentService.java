@@ -14,6 +14,7 @@ import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
 import io.purgedb.model.EditRules;
 import io.purgedb.model.Leaf;
+import io.purgedb.model.UnresolvedPurges;
 import io.purgedb.model.Verdict;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -121,7 +122,8 @@ public final class AttachmentService extends DocumentServiceDecorator {
     return switch (EditRules.evaluate(
         owner, withAttachments(edit, List.of()), database.revsLimit())) {
       case Verdict.Refused(DatabaseException error) -> throw error;
-      case Verdict.Unchanged(EditResult result) -> result;
+      case Verdict.Unchanged(EditResult result) ->
+          UnresolvedPurges.blocksEdit(owner, edit) ? null : result;
       case Verdict.Admitted _ -> null;
     };
   }

@@ -127,13 +127,7 @@ final class EditForwarding implements HedgeTimer.Operation {
 
   private void receiveResponse(int attempt, EditProtocol.Response response) {
     switch (response) {
-      case EditProtocol.Saved(EditResult saved) -> {
-        if (mayBeStored && edit instanceof Edit.Purge && !saved.remaining().isEmpty()) {
-          result.completeExceptionally(Refusals.createUnresolvedPurge());
-        } else {
-          result.complete(saved);
-        }
-      }
+      case EditProtocol.Saved(EditResult saved) -> result.complete(saved);
       case EditProtocol.Resend(long currentAssumption) -> {
         if (attempt == attemptNumber && !result.isDone()) {
           assumption = currentAssumption;

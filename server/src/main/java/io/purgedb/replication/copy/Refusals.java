@@ -64,12 +64,9 @@ public final class Refusals {
     return isDiskFull(error) || Rpc.isShed(error) || error.getError().equals(COPY_UNAVAILABLE);
   }
 
-  /**
-   * Refuses to promise that leaves remain after a purge. An earlier attempt may have left its
-   * second phase on one copy, which removes the leaves that appeared since then when it spreads.
-   */
+  /** Returns the error for an edit that {@link io.purgedb.model.UnresolvedPurges} blocks. */
   public static DatabaseException createUnresolvedPurge() {
-    return DatabaseException.createUnavailable(
-        "The purge overlapped a failure and other edits, so its outcome is unknown.");
+    return createUnknownOutcome(
+        "A purge of the document was interrupted. Until all its copies are reachable, it accepts only a purge of all its leaves.");
   }
 }

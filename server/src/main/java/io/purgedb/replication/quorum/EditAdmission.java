@@ -11,6 +11,7 @@ import io.purgedb.model.EditRules;
 import io.purgedb.model.Mutation;
 import io.purgedb.model.PurgeRules;
 import io.purgedb.model.Revision;
+import io.purgedb.model.UnresolvedPurges;
 import io.purgedb.model.Verdict;
 import io.purgedb.replication.copy.CopyWriter;
 import io.purgedb.replication.copy.PeerLink;
@@ -140,6 +141,10 @@ public final class EditAdmission {
       fail(
           Refusals.createCopyUnavailable(
               "The copy of shard " + request.shard() + " left service."));
+    } else if (!document.hasFullHistory() && UnresolvedPurges.needsFullHistory(document)) {
+      restart();
+    } else if (isBlocked(document)) {
+      abandonPurge(document);
     } else if (cachedVerdict == null
         && request.edit() instanceof Edit.Update update
         && update.getContentSizeBytes() > MAX_INLINE_CONTENT_BYTES) {
@@ -152,6 +157,27 @@ public final class EditAdmission {
     } else {
       propose(document, admitted);
     }
+  }
+
+  private boolean isBlocked(Document document) {
+    return UnresolvedPurges.blocksEdit(document, request.edit());
+  }
+
+  /** Resolves the leaves of {@code document} if every copy holds it, and then starts again. */
+  private void abandonPurge(Document document) {
+    context.handleOutcome(
+        new CopyPolls(context, replicaSet).isSyncedOnEveryCopy(document),
+        isUnanimous -> {
+          if (!isUnanimous) {
+            readQuorum(null);
+          } else if (services.locks().tryLock(request.key(), this::restart)) {
+            Mutation markers =
+                new Mutation.AddCovers(document.id(), UnresolvedPurges.computeMarkers(document));
+            new Proposal(services, replicaSet, copy, document, request.requestId(), markers)
+                .start(_ -> readQuorum(null));
+          }
+        },
+        this::fail);
   }
 
   /** The state may change meanwhile, so the edit then starts again. */
@@ -256,7 +282,15 @@ public final class EditAdmission {
             context,
             replicaSet,
             new ForwardedRead.Request(request.shard(), request.key(), request.edit().id(), true)),
-        document -> checkEarlierAttempts(document, proposalFailure),
+        document -> {
+          if (!isBlocked(document)) {
+            checkEarlierAttempts(document, proposalFailure);
+          } else if (copy.links.stream().allMatch(link -> context.rpc().isReachable(link.nodeId))) {
+            mergeAndRetry(document, Refusals.createUnresolvedPurge());
+          } else {
+            fail(Refusals.createUnresolvedPurge());
+          }
+        },
         this::fail);
   }
 
@@ -272,7 +306,7 @@ public final class EditAdmission {
       return;
     }
     context.handleOutcome(
-        isOwnRevision(revision),
+        new CopyPolls(context, replicaSet).isAppliedOnAnyCopy(request.requestId(), revision),
         isOwn -> {
           if (isOwn) {
             succeed(new EditResult(List.of(revision), List.of()));
@@ -281,31 +315,6 @@ public final class EditAdmission {
           }
         },
         this::fail);
-  }
-
-  /** Returns whether a reachable copy applied {@code revision} for an attempt of this request. */
-  private CompletableFuture<Boolean> isOwnRevision(Revision revision) {
-    QuorumProtocol.AppliedQuery query =
-        new QuorumProtocol.AppliedQuery(
-            request.shard(), AppliedRequests.computeTag(request.requestId(), revision));
-    CompletableFuture<Boolean> isOwn = new CompletableFuture<>();
-    List<CompletableFuture<Boolean>> calls = new ArrayList<>();
-    for (int copyIndex = 0; copyIndex < replicaSet.getCopyCount(); copyIndex++) {
-      if (replicaSet.isUsable(copyIndex)) {
-        calls.add(
-            context
-                .rpc()
-                .call(
-                    replicaSet.getNodeId(copyIndex),
-                    QuorumProtocol.QUERY_APPLIED,
-                    query,
-                    QuorumProtocol.TIMEOUT_NANOS)
-                .thenApply(isApplied -> isApplied && isOwn.complete(true)));
-      }
-    }
-    CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
-        .whenComplete((_, _) -> isOwn.complete(false));
-    return isOwn;
   }
 
   private void evaluateOnQuorum(Document document, @Nullable DatabaseException proposalFailure) {
@@ -317,21 +326,24 @@ public final class EditAdmission {
     } else if (verdict instanceof Verdict.Unchanged(EditResult result)) {
       succeed(result);
     } else {
-      DatabaseException cause =
-          proposalFailure != null ? proposalFailure : Refusals.createMismatch();
-      context.handleOutcome(
-          services.writer().merge(copy, document, request.edit().id()),
-          _ -> {
-            // The peers may agree without a change that only this copy holds, and would refuse
-            // again.
-            if (copy.store.getDigest(request.key()) != document.computeDigest()) {
-              copy.links.forEach(
-                  link -> services.pushState(link, request.key(), request.edit().id()));
-            }
-            context.retryPolicy().retry(replicaSet, startNanos, cause, response, this::restart);
-          },
-          this::fail);
+      mergeAndRetry(
+          document, proposalFailure != null ? proposalFailure : Refusals.createMismatch());
     }
+  }
+
+  private void mergeAndRetry(Document document, DatabaseException cause) {
+    context.handleOutcome(
+        services.writer().merge(copy, document, request.edit().id()),
+        _ -> {
+          // The peers may agree without a change that only this copy holds, and would refuse again.
+          if (copy.store.getDigest(request.key()) != document.computeDigest()
+              || isBlocked(document)) {
+            copy.links.forEach(
+                link -> services.pushState(link, request.key(), request.edit().id()));
+          }
+          context.retryPolicy().retry(replicaSet, startNanos, cause, response, this::restart);
+        },
+        this::fail);
   }
 
   /** A write that may have been stored and then removed must not be stored again. */

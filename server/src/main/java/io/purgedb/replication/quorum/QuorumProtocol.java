@@ -63,7 +63,12 @@ public final class QuorumProtocol {
    * @param sources the copies from which the leaves of {@code document} were read
    */
   record MergeRequest(
-      ShardId shard, Document document, byte[] id, boolean isUnanimousPurge, List<Vote> sources) {}
+      ShardId shard, Document document, byte[] id, boolean isUnanimousPurge, List<Vote> sources) {
+    /** Returns whether this is the second phase of a purge, which no copy may hold yet. */
+    boolean isSecondPhase() {
+      return sources.isEmpty();
+    }
+  }
 
   /**
    * An interim response means "applied", and a final one with {@code isStored} "synced".

@@ -164,20 +164,47 @@ public final class QuorumReplica {
     if (request.sources().stream().anyMatch(copy.getVote()::voidsVote)) {
       return CompletableFuture.completedFuture(createResponse(copy, false));
     }
+    if (request.isSecondPhase()) {
+      return writer
+          .loadSynced(copy, request.document().key(), true)
+          .thenCompose(current -> storeSecondPhase(copy, current, request))
+          .thenCompose(
+              isStored ->
+                  respondAfterSync(
+                      copy,
+                      request.document().key(),
+                      createResponse(copy, isStored && copy.isServing())));
+    }
     Document incoming = request.document();
     if (!incoming.leaves().isEmpty()) {
       writer.checkBacklog();
     }
-    CompletableFuture<Document> merge =
-        request.isUnanimousPurge()
-            ? writer.mergeUnanimousPurge(copy, incoming, request.id())
-            : writer.merge(copy, incoming, request.id());
-    return merge.thenCompose(
-        previous ->
-            respondAfterSync(
-                copy,
-                incoming.key(),
-                createResponse(copy, copy.isServing() && previous.canAcknowledge(incoming))));
+    return writer
+        .merge(copy, incoming, request.id())
+        .thenCompose(
+            previous ->
+                respondAfterSync(
+                    copy,
+                    incoming.key(),
+                    createResponse(copy, copy.isServing() && previous.canAcknowledge(incoming))));
+  }
+
+  /**
+   * Refuses a second phase that would remove a leaf of {@code current}, because the purge may have
+   * been abandoned. If another copy stored it, it arrives by anti-entropy.
+   */
+  private CompletableFuture<Boolean> storeSecondPhase(
+      ShardCopy copy, Document current, MergeRequest request) {
+    Document entry = request.document();
+    if (request.isUnanimousPurge() && entry.isSecondPhaseOf(current)) {
+      return writer.mergeUnanimousPurge(copy, entry, request.id()).thenApply(_ -> true);
+    }
+    Document next = current.merge(entry);
+    boolean isAccepted = copy.isServing() && next.leaves().size() == current.leaves().size();
+    if (isAccepted) {
+      writer.putEdit(copy, current, next, request.id());
+    }
+    return CompletableFuture.completedFuture(isAccepted);
   }
 
   private static StoreResponse createResponse(ShardCopy copy, boolean isStored) {

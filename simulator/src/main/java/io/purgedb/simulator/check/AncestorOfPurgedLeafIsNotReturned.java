@@ -9,7 +9,7 @@ final class AncestorOfPurgedLeafIsNotReturned implements Checker {
   @Override
   public void onObservation(Observation observation) {
     for (KnownRevision leaf : observation.getReturnedLeaves()) {
-      if (leaf.descendantPurgedTime < observation.startTime() && !leaf.isExternal()) {
+      if (leaf.descendantPurgedTime < observation.startTime()) {
         throw new InvariantViolation(
             "I8",
             observation,

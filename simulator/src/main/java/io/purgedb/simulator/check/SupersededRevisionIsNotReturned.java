@@ -9,7 +9,7 @@ final class SupersededRevisionIsNotReturned implements Checker {
   @Override
   public void onObservation(Observation observation) {
     for (KnownRevision leaf : observation.getReturnedLeaves()) {
-      if (leaf.supersededTime < observation.startTime() && !leaf.isExternal()) {
+      if (leaf.supersededTime < observation.startTime()) {
         boolean isConflict =
             observation.leaves().stream()
                 .anyMatch(other -> other != leaf && other.descendsFrom(leaf));

@@ -31,6 +31,7 @@ public final class Coverage {
     REGISTRY_MERGE,
     COLD_KEY_CHANGE,
     PARTITION,
+    DELAYED_EDIT,
     PAUSE,
     PROCESS_CRASH,
     POWER_LOSS,

@@ -48,6 +48,7 @@ public final class FaultInjector {
             this::isolateNode,
             this::blockLinks,
             this::degradeNetwork,
+            this::delayEditMessages,
             this::pauseNode,
             this::slowDisk,
             this::crashNode,
@@ -90,6 +91,7 @@ public final class FaultInjector {
     topologyFaults.stop();
     cluster.trace("faults stop");
     network.heal();
+    network.releaseHeldMessages();
     restoreNetworkQuality();
     for (SimulatedNode node : cluster.nodes) {
       // A node that refuses its directory would otherwise restart without end at one instant.
@@ -154,6 +156,28 @@ public final class FaultInjector {
     network.setLossRate(0);
     network.setDuplicationRate(0);
     network.setReordering(0, Duration.ZERO);
+  }
+
+  /**
+   * Fails the connections of some edits, proposals and merges. Their senders try again, and half of
+   * these messages arrive after an outage, when the client may long have its response.
+   */
+  private void delayEditMessages(SimulatedNode unused) {
+    int period = 2 << random.nextInt(3);
+    network.holdMessagesUnless(
+        (sourceId, targetId, message) -> {
+          if (!Messages.isStepOfEdit(message) || random.nextInt(period) != 0) {
+            return true;
+          }
+          boolean isHeld = random.nextBoolean();
+          recordFault(
+              Event.DELAYED_EDIT, sourceId, targetId, Messages.getMethodId(message), isHeld);
+          schedule(
+              random.nextLong(Duration.ofMillis(5).toNanos()),
+              () -> network.disconnect(sourceId, targetId));
+          return !isHeld;
+        });
+    scheduleAfterOutage(network::releaseHeldMessages);
   }
 
   private void pauseNode(SimulatedNode node) {

@@ -131,7 +131,11 @@ public final class DocumentHistory {
     for (Revision name : named.revisions()) {
       firstPhaseTime = Math.max(firstPhaseTime, requireNonNull(revisions.get(name)).lastReadTime);
     }
-    boolean overlaps = startedBeforePurgeEnded && revision.savedTime > firstPhaseTime;
+    // A second phase may remove a revision that a read returned, but none whose write got 201.
+    boolean overlaps =
+        startedBeforePurgeEnded
+            && revision.savedTime > firstPhaseTime
+            && revision.request.outcome != EditRequest.Outcome.SAVED;
     for (Revision name : named.revisions()) {
       KnownRevision target = requireNonNull(revisions.get(name));
       if (target.descendsFrom(revision)
@@ -166,8 +170,8 @@ public final class DocumentHistory {
   /** A create yields a root in some epoch, or a child of some tombstone. */
   private @Nullable KnownRevision matchCreate(EditRequest create, Revision revision) {
     Content content = ((Edit.Update) create.edit).content();
-    // The retries of one purge of "*" may each start an epoch.
-    for (int epoch = 0; epoch <= 8 * purges.size(); epoch++) {
+    // A purge starts at most one epoch, however many attempts it has.
+    for (int epoch = 0; epoch <= purges.size(); epoch++) {
       for (int counter = 0; counter < MAX_REHASH_COUNT; counter++) {
         Revision root = computeRevision(key, epoch, null, content, counter);
         if (root.hashHigh() == revision.hashHigh() && root.hashLow() == revision.hashLow()) {

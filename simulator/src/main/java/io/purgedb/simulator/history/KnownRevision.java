@@ -57,10 +57,7 @@ public final class KnownRevision {
     return new String(content.body(), UTF_8).split("\"", 5)[3];
   }
 
-  /**
-   * Returns whether it came with {@code new_edits=false}. Such a request may run again late, and
-   * after stemming that stores the revision anew, as in CouchDB.
-   */
+  /** Returns whether it came with {@code new_edits=false}. */
   public boolean isExternal() {
     return request.edit instanceof Edit.Replicate;
   }

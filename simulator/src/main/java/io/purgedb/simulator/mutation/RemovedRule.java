@@ -11,7 +11,7 @@ public enum RemovedRule {
           "writer.merge(copy, entry, NO_ID)",
           "completedFuture(null)")),
   ANCESTOR_COVERS(
-      "ConcurrentEditTest#purgeOfARevisionThatTheQuorumLacksCoversItsAncestors",
+      "ConcurrentEditTest#purgeOfOneLeafCoversTheParentThatALaggingCopyHolds",
       new Patch("model/AncestorCollector", "distance <= leaf.getAncestorCount()", "distance < 0")),
   REGISTRY_CHECK(
       "LaggingCopyTest#delayedResponseDoesNotRestoreAPurgedRevision",
@@ -103,7 +103,13 @@ public enum RemovedRule {
       new Patch("model/Covers", "cover.kind() == Kind.SUBTREE", "false")),
   UNRESOLVED_WATERMARK(
       "TwoPhasePurgeTest#purgePromisesNoRemainingLeafWhileItsWatermarkMayStillArrive",
-      new Patch("coordinator/document/EditForwarding", "edit instanceof Edit.Purge", "false")),
+      new Patch("model/UnresolvedPurges", "return !leaves.isEmpty()", "return false")),
+  ABANDONED_SECOND_PHASE(
+      "TwoPhasePurgeTest#delayedSecondPhaseOfAnAbandonedPurgeRemovesNothing",
+      new Patch(
+          "replication/quorum/QuorumReplica",
+          "next.leaves().size() == current.leaves().size()",
+          "true")),
   DAMAGE_DURING_QUERY(
       "DiskFaultTest#changeFeedSkipsNoWriteWhenItsCopyFindsDamageDuringTheQuery",
       new Patch(

@@ -31,6 +31,10 @@ public final class Workload implements HistoryListener {
   private final List<DocumentHistory> documents = new ArrayList<>();
   private final Map<DocumentHistory, List<KnownRevision>> lastSeenLeaves = new HashMap<>();
   private final int purgePercent;
+
+  /** Whether most purges are of {@code "*"}, so that an id passes through many epochs. */
+  private final boolean prefersPurgeAll;
+
   private final long meanGapNanos;
   private int remainingCount;
   private int pendingCount;
@@ -40,7 +44,8 @@ public final class Workload implements HistoryListener {
     this.client = client;
     random = cluster.scheduler.createRandom();
     contents = new Contents(random);
-    purgePercent = 2 << random.nextInt(4);
+    purgePercent = 2 << random.nextInt(5);
+    prefersPurgeAll = random.nextInt(4) == 0;
     meanGapNanos = Duration.ofMillis(random.nextInt(15, 50)).toNanos();
     for (int count = 1 + random.nextInt(2 << random.nextInt(4)); count > 0; count--) {
       documents.add(history.getDocument(Long.toString(random.nextLong(1L << 58, 1L << 62), 36)));
@@ -137,7 +142,7 @@ public final class Workload implements HistoryListener {
   private Edit createPurge(DocumentHistory document, List<KnownRevision> revisions) {
     List<KnownRevision> leaves = getLastSeenLeaves(document);
     int choice = random.nextInt(10);
-    if (choice < 2 || revisions.isEmpty()) {
+    if (choice < 2 || revisions.isEmpty() || (prefersPurgeAll && random.nextBoolean())) {
       return new Edit.PurgeAll(document.getIdBytes());
     }
     List<KnownRevision> targets = leaves;

@@ -110,12 +110,34 @@ class ConcurrentEditTest {
   }
 
   @SeededTest
-  void purgeOfARevisionThatTheQuorumLacksCoversItsAncestors(long seed) {
+  void purgeOfARevisionThatTheQuorumLacksSparesItsRemainingParent(long seed) {
+    for (int conflictUpdateCount : List.of(0, 20)) {
+      Scenario scenario = new Scenario(seed);
+      KnownRevision parent = scenario.saveUpdate(scenario.first, null);
+      KnownRevision conflict = scenario.saveEdit(scenario.first, scenario.createBranch(null));
+      for (int index = 0; index < conflictUpdateCount; index++) {
+        conflict = scenario.saveUpdate(scenario.first, conflict);
+      }
+      KnownRevision unsaved = scenario.storeOnThirdOnly(scenario.createUpdate(ID, parent)).revision;
+
+      assertThat(scenario.sendEdit(scenario.first, createPurge(unsaved)).result.remaining())
+          .contains(parent.revision);
+
+      scenario.assertConvergesTo(parent, conflict);
+      scenario.runForSeconds(10);
+      assertThat(hasMarker(scenario.third, unsaved)).isFalse();
+    }
+  }
+
+  @SeededTest
+  void purgeOfOneLeafCoversTheParentThatALaggingCopyHolds(long seed) {
     Scenario scenario = new Scenario(seed);
     KnownRevision parent = scenario.saveUpdate(scenario.first, null);
-    KnownRevision unsaved = scenario.storeOnThirdOnly(scenario.createUpdate(ID, parent)).revision;
-    scenario.saveEdit(scenario.first, createPurge(unsaved));
-    scenario.assertConvergesTo();
+    KnownRevision conflict = scenario.saveEdit(scenario.first, scenario.createBranch(null));
+    scenario.awaitEqualCopies();
+    scenario.network.isolate(scenario.third.id);
+    scenario.saveEdit(scenario.first, createPurge(scenario.saveUpdate(scenario.first, parent)));
+    scenario.assertConvergesTo(conflict);
   }
 
   @SeededTest

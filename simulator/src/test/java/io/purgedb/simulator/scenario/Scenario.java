@@ -9,6 +9,7 @@ import io.purgedb.model.Revision;
 import io.purgedb.replication.copy.CopyStatus;
 import io.purgedb.simulator.Simulation;
 import io.purgedb.simulator.cluster.ClusterConfig;
+import io.purgedb.simulator.cluster.Messages;
 import io.purgedb.simulator.cluster.SimulatedCopy;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.simulator.history.EditRequest;
@@ -159,12 +160,12 @@ final class Scenario implements HistoryListener {
 
   /** Returns whether {@code message} starts a remote call; see {@link io.purgedb.transport.Rpc}. */
   static boolean isRequest(byte[] message) {
-    return message[0] == 0;
+    return Messages.isRequest(message);
   }
 
   /** Returns the id of the method that {@code message} calls, or -1 if it is no request. */
   static int getMethodId(byte[] message) {
-    return isRequest(message) ? message[1 + Long.BYTES] : -1;
+    return Messages.getMethodId(message);
   }
 
   static SimulatedCopy getCopy(SimulatedNode node) {

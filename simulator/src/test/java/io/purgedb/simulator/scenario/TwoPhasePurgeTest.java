@@ -10,10 +10,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.purgedb.model.Covers;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Edit;
+import io.purgedb.model.ExactCover;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.simulator.history.EditRequest;
 import io.purgedb.simulator.history.KnownRevision;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -175,27 +177,93 @@ class TwoPhasePurgeTest {
   @SeededTest
   void purgePromisesNoRemainingLeafWhileItsWatermarkMayStillArrive(long seed) {
     Scenario scenario = Scenario.createWithForwarding(seed);
-    SimulatedNode first = scenario.first;
-    KnownRevision parent = scenario.saveUpdate(first, null);
+    KnownRevision child =
+        storeSecondPhaseOnFirstOnly(scenario, scenario.saveUpdate(scenario.first, null));
+
+    assertThat(scenario.readLeaves(scenario.second)).containsExactly(child);
+    assertThat(scenario.sendEdit(scenario.second, createPurge(child.parent)).status).isEqualTo(503);
+    scenario.assertConvergesTo();
+  }
+
+  @SeededTest
+  void noWriteIsSavedThatAnInterruptedSecondPhaseMayRemove(long seed) {
+    for (int conflictCount : List.of(0, 1)) {
+      Scenario scenario = Scenario.createWithForwarding(seed);
+      KnownRevision parent = scenario.saveUpdate(scenario.first, null);
+      KnownRevision[] conflicts = new KnownRevision[conflictCount];
+      Arrays.setAll(conflicts, _ -> scenario.saveEdit(scenario.first, scenario.createBranch(null)));
+      KnownRevision child = storeSecondPhaseOnFirstOnly(scenario, parent);
+
+      for (Edit edit : List.of(scenario.createUpdate(ID, child), Scenario.createReplay(child))) {
+        assertThat(scenario.sendEdit(scenario.second, edit).status).isEqualTo(503);
+      }
+
+      scenario.saveEdit(scenario.second, createPurge(child));
+      scenario.assertConvergesTo(conflicts);
+    }
+  }
+
+  @SeededTest
+  void delayedSecondPhaseOfAnAbandonedPurgeRemovesNothing(long seed) {
+    Scenario scenario = new Scenario(seed);
+    KnownRevision parent = scenario.saveUpdate(scenario.first, null);
     KnownRevision child = scenario.storeOnThirdOnly(scenario.createUpdate(ID, parent)).revision;
     scenario.runForSeconds(10);
-
-    // Only the first copy stores the second phase. The other two then agree on the unsaved child.
+    // The first copy sends the second phase, and loses power before it has stored that itself.
     scenario.network.holdMessagesUnless(
         (_, _, message) -> Scenario.getMethodId(message) != MERGE_METHOD_ID);
-    CompletableFuture<EditRequest> purge =
-        scenario.client.sendEdit(scenario.second, createPurge(parent));
-    while (loadCovers(scenario, first).watermark() == 0) {
-      assertThat(purge).isNotDone();
-      scenario.scheduler.runFor(Duration.ofNanos(20_000));
-    }
-    scenario.network.heal();
-    scenario.network.isolate(first.id);
-    scenario.network.releaseHeldMessages();
+    scenario.network.setFilter(
+        (_, _, message) -> {
+          if (Scenario.getMethodId(message) == MERGE_METHOD_ID) {
+            scenario.scheduler.schedule(0, scenario.first::cutPower);
+          }
+          return true;
+        });
+    scenario.sendEdit(scenario.first, createPurge(parent));
+    scenario.network.setFilter((_, _, _) -> true);
+    scenario.network.holdMessagesUnless((_, _, _) -> true);
+    scenario.startNode(scenario.first);
+    scenario.assertConvergesTo(child);
+    KnownRevision grandchild = scenario.saveUpdate(scenario.second, child);
 
-    assertThat(scenario.scheduler.await(purge).status).isEqualTo(503);
-    assertThat(scenario.readLeaves(scenario.second)).containsExactly(child);
-    scenario.assertConvergesTo();
+    assertThat(scenario.network.hasHeldMessages()).isTrue();
+    scenario.network.releaseHeldMessages();
+    scenario.runForSeconds(1);
+
+    scenario.assertConvergesTo(grandchild);
+  }
+
+  @SeededTest
+  void documentNeedsOnlyTwoCopiesOnceItsPurgeIsAbandoned(long seed) {
+    Scenario scenario = new Scenario(seed);
+    KnownRevision leaf = scenario.saveUpdate(scenario.first, null);
+    scenario.storeOnThirdOnly(createPurge(leaf));
+    leaf = scenario.saveUpdate(scenario.first, leaf);
+    scenario.assertConvergesTo(leaf);
+
+    KnownRevision conflict = scenario.saveEdit(scenario.first, scenario.createBranch(null));
+    scenario.network.isolate(scenario.third.id);
+    for (int updateCount = 0; updateCount < 20; updateCount++) {
+      leaf = scenario.saveUpdate(scenario.first, leaf);
+    }
+    scenario.saveEdit(scenario.first, createPurge(leaf));
+
+    scenario.assertConvergesTo(scenario.saveUpdate(scenario.first, conflict));
+  }
+
+  @SeededTest
+  void documentNeedsOnlyTwoCopiesAfterAPurgeOfANonLeaf(long seed) {
+    Scenario scenario = new Scenario(seed);
+    scenario.network.isolate(scenario.third.id);
+    KnownRevision root = scenario.saveUpdate(scenario.first, null);
+    KnownRevision parent = scenario.saveUpdate(scenario.first, root);
+    KnownRevision leaf = scenario.saveUpdate(scenario.first, parent);
+
+    scenario.saveEdit(scenario.first, createPurge(root));
+    KnownRevision branch = scenario.saveEdit(scenario.first, scenario.createBranch(parent));
+    scenario.saveEdit(scenario.first, createPurge(scenario.saveUpdate(scenario.first, leaf)));
+
+    scenario.assertConvergesTo(scenario.saveUpdate(scenario.first, branch));
   }
 
   @SeededTest
@@ -214,6 +282,34 @@ class TwoPhasePurgeTest {
     assertThat(healthySequence - startSequence).isLessThan(2L * purgeCount);
     assertThat(getPurgeLog(scenario.first).getSequence() - healthySequence)
         .isEqualTo(2L * purgeCount);
+  }
+
+  /**
+   * Purges {@code parent} with status 503, and isolates the first copy, which alone has the second
+   * phase. Returns an unsaved child of {@code parent}, on which the other two copies then agree.
+   */
+  private static KnownRevision storeSecondPhaseOnFirstOnly(
+      Scenario scenario, KnownRevision parent) {
+    KnownRevision child = scenario.storeOnThirdOnly(scenario.createUpdate(ID, parent)).revision;
+    scenario.runForSeconds(10);
+    scenario.network.holdMessagesUnless(
+        (_, _, message) -> Scenario.getMethodId(message) != MERGE_METHOD_ID);
+    CompletableFuture<EditRequest> purge =
+        scenario.client.sendEdit(scenario.second, createPurge(parent));
+    while (!hasSecondPhase(loadCovers(scenario, scenario.first))) {
+      assertThat(purge).isNotDone();
+      scenario.scheduler.runFor(Duration.ofNanos(20_000));
+    }
+    scenario.network.heal();
+    scenario.network.isolate(scenario.first.id);
+    scenario.network.releaseHeldMessages();
+    assertThat(scenario.scheduler.await(purge).status).isEqualTo(503);
+    return child;
+  }
+
+  private static boolean hasSecondPhase(Covers covers) {
+    return covers.watermark() != 0
+        || covers.exactCovers().stream().anyMatch(cover -> cover.kind() == ExactCover.Kind.SUBTREE);
   }
 
   private static Covers loadCovers(Scenario scenario, SimulatedNode node) {

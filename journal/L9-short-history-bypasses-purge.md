@@ -1,0 +1,14 @@
+# A device with a short history brought a purged leaf back
+
+**Found by** an independent test of the clients, run by a model.
+
+**Symptom.** One conflict of a document was purged. A PouchDB with `revs_limit: 3` edited it three times and pushed: the purged content was the winner again.
+
+**Cause.** Only the revisions in the pushed history were tested against the covers, and that history ended above the purged revision.
+
+**Fix.** A history that attaches to no stored tree gets 403 if any exact cover is below its oldest revision.
+
+**What cannot be fixed.** The same device's edits of a remaining leaf, or of a document that was created again after a purge, also get 403. Their request has the same form as that of
+a descendant of the purged revision, and a revision id does not reveal its ancestors. The device keeps its data. PouchDB's default limit needs 1,000 offline edits of one document to get there.
+
+**Test.** `EditRulesTest.refusesAHistoryThatEndsAboveAPurgedRevision`.

@@ -1,0 +1,126 @@
+package io.purgedb.model;
+
+import io.purgedb.model.ExactCover.Kind;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the leaves that the second phase of an interrupted purge by revision may still remove.
+ *
+ * <p>If a state has the first phase and a leaf that the second would cover, either the leaf was
+ * saved and the second phase never started, or the leaf is unsaved and the third copy may hold the
+ * second phase. Two copies cannot tell which, so the leaf is <em>unresolved</em>, and no edit may
+ * rely on it. Once every copy holds the leaf, none has or accepts that second phase. An
+ * <em>abandonment marker</em>, an exact cover that matches no revision, records this.
+ */
+public final class UnresolvedPurges {
+  private UnresolvedPurges() {}
+
+  /** Returns whether the other methods need the archives of {@code document}. */
+  public static boolean needsFullHistory(Document document) {
+    for (ExactCover cover : document.covers().exactCovers()) {
+      if (cover.kind() == Kind.NAMED) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether {@code document} has an unresolved leaf that {@code edit} does not purge. */
+  public static boolean blocksEdit(Document document, Edit edit) {
+    List<Leaf> leaves = listUnresolvedLeaves(document);
+    return !leaves.isEmpty()
+        && switch (edit) {
+          case Edit.Update _, Edit.Replicate _ -> true;
+          case Edit.Purge purge ->
+              !leaves.stream().map(Leaf::revision).allMatch(purge.revisions()::contains);
+          case Edit.PurgeAll _ -> false;
+        };
+  }
+
+  /**
+   * Returns the markers that resolve every leaf of {@code document}. They may be stored if every
+   * copy holds that state, or with a first phase whose remaining leaves were resolved before it.
+   */
+  public static Covers computeMarkers(Document document) {
+    byte[] markerKey = ExactCover.toAbandonmentKey(document.id());
+    List<ExactCover> markers = new ArrayList<>();
+    for (Leaf leaf : listUnresolvedLeaves(document)) {
+      markers.add(ExactCover.create(markerKey, leaf.revision(), leaf.epoch(), Kind.ANCESTOR));
+      if (leaf.epoch() < document.covers().pendingEpochCount()) {
+        Revision summary = summarizePurges(document.covers(), leaf.epoch());
+        markers.add(ExactCover.create(markerKey, summary, leaf.epoch(), Kind.ANCESTOR));
+      }
+    }
+    return Covers.createExact(markers);
+  }
+
+  private static List<Leaf> listUnresolvedLeaves(Document document) {
+    boolean hasNamedCover = needsFullHistory(document);
+    if (!hasNamedCover && document.covers().pendingEpochCount() == 0) {
+      return List.of();
+    }
+    List<Leaf> unresolved = new ArrayList<>();
+    List<Leaf> resolved = new ArrayList<>();
+    List<Leaf> descendants = new ArrayList<>();
+    for (Leaf leaf : document.leaves()) {
+      if (isEpochUnresolved(document, leaf.epoch())) {
+        unresolved.add(leaf);
+      } else {
+        (hasNamedCover && findNamedAncestor(document, leaf) != null ? descendants : resolved)
+            .add(leaf);
+      }
+    }
+    // A purge covers no subtree that has a remaining leaf, so one marker resolves all its leaves.
+    for (Leaf leaf : descendants) {
+      Revision root = findNamedAncestor(document, leaf);
+      if (root != null && resolved.stream().noneMatch(other -> other.contains(root))) {
+        unresolved.add(leaf);
+      }
+    }
+    return unresolved;
+  }
+
+  private static boolean isEpochUnresolved(Document document, int epoch) {
+    Covers covers = document.covers();
+    return epoch < covers.pendingEpochCount()
+        && covers.findExactCover(
+                ExactCover.toAbandonmentKey(document.id()), summarizePurges(covers, epoch))
+            == null;
+  }
+
+  /** Hashes the named revisions of {@code epoch}, so that its next purge voids its marker. */
+  private static Revision summarizePurges(Covers covers, int epoch) {
+    int generation = 1;
+    long hash = 0;
+    for (ExactCover cover : covers.exactCovers()) {
+      if (cover.epoch() == epoch && cover.includesKind(Kind.NAMED)) {
+        generation = cover.keyedHash().generation();
+        hash = cover.keyedHash().mixInto(hash);
+      }
+    }
+    return new Revision(generation, hash, epoch);
+  }
+
+  /**
+   * Returns the newest revision in the history of {@code leaf} that has only a first phase, or null
+   * if there is none or a marker precedes it. The marker of a purged revision is void.
+   */
+  private static @Nullable Revision findNamedAncestor(Document document, Leaf leaf) {
+    Covers covers = document.covers();
+    byte[] markerKey = ExactCover.toAbandonmentKey(document.id());
+    for (int distance = 0; distance <= leaf.getAncestorCount(); distance++) {
+      Revision revision = leaf.getAncestor(distance);
+      if (covers.findExactCover(markerKey, revision) != null
+          && !covers.removesRevision(document.id(), revision)) {
+        return null;
+      }
+      ExactCover cover = covers.findExactCover(document.id(), revision);
+      if (cover != null && cover.kind() == Kind.NAMED) {
+        return revision;
+      }
+    }
+    return null;
+  }
+}
