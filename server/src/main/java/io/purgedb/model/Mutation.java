@@ -91,9 +91,9 @@ public sealed interface Mutation {
       if (isArchiveDue(recentHashes.length / 2, archive, version)) {
         long[] hashes = concatenate(recentHashes, archive.getLoadedHashes());
         // Only ancestors of the previous archive may go: their versions are below its version.
-        int retainedLength = (int) Math.max(recentHashes.length, 2L * revsLimit);
+        long retainedLength = Math.max(recentHashes.length, 2L * revsLimit);
         if (hashes.length > retainedLength) {
-          hashes = Arrays.copyOf(hashes, retainedLength);
+          hashes = Arrays.copyOf(hashes, (int) retainedLength);
           stemVersion = Math.max(stemVersion, archive.version());
         }
         archive = Archive.create(version, hashes);

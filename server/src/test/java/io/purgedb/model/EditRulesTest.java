@@ -221,6 +221,13 @@ class EditRulesTest {
     assertThat(whollyPurged.toRegistryEntry().merge(updated).leaves()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1 << 30, Integer.MAX_VALUE})
+  void highestRevsLimitsKeepTheWholeHistory(int revsLimit) {
+    assertThat(Documents.updateWinner(created, 100, revsLimit).getWinner().getAncestorCount())
+        .isEqualTo(100);
+  }
+
   @Test
   void parsesItsOwnRevisionFormat() {
     assertThat(Revision.parse(tip.toString())).isEqualTo(tip);

@@ -305,8 +305,16 @@ public final class EditAdmission {
       evaluateOnQuorum(document, proposalFailure);
       return;
     }
+    boolean hasMatch =
+        unresolvedAttempts.stream()
+            .anyMatch(
+                each ->
+                    each.proposal().hasMatch()
+                        && each.verdict().result().revisions().contains(revision));
     context.handleOutcome(
-        new CopyPolls(context, replicaSet).isAppliedOnAnyCopy(request.requestId(), revision),
+        hasMatch
+            ? CompletableFuture.completedFuture(true)
+            : new CopyPolls(context, replicaSet).isAppliedOnAnyCopy(request.requestId(), revision),
         isOwn -> {
           if (isOwn) {
             succeed(new EditResult(List.of(revision), List.of()));

@@ -152,8 +152,9 @@ class TwoPhasePurgeTest {
     scenario.scheduler.await(response);
     scenario.assertConvergesTo(child);
 
-    assertThat(scenario.sendEdit(stale, createPurge(parent)).result.remaining())
-        .containsExactly(child.revision);
+    EditRequest repeated = scenario.sendEdit(stale, createPurge(parent));
+    assertThat(repeated.status).isEqualTo(201);
+    assertThat(repeated.result.remaining()).containsExactly(child.revision);
     scenario.assertConvergesTo(child);
   }
 
