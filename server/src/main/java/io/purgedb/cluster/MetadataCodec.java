@@ -55,6 +55,7 @@ final class MetadataCodec {
   private static final int TRACK_DATABASE = 35;
   private static final int SET_CONSUMER = 36;
   private static final int CREATE_PARTITIONED_DATABASE = 40;
+  private static final int CONDITIONAL = 48;
 
   private MetadataCodec() {}
 
@@ -105,6 +106,10 @@ final class MetadataCodec {
         writeString(buffer.writeByte(SET_CONSUMER).writeLong(set.databaseId()), set.name());
         buffer.writeLong(set.token()).writeBoolean(set.isRegistered());
       }
+      case MetadataCommand.Conditional conditional ->
+          writeCommand(
+              buffer.writeByte(CONDITIONAL).writeLong(conditional.expectedVersion()),
+              conditional.command());
       case DeleteDatabase(String name) -> writeString(buffer.writeByte(DELETE_DATABASE), name);
       case SetRevsLimit(long databaseId, int revsLimit) ->
           buffer.writeByte(SET_REVS_LIMIT).writeLong(databaseId).writeInt(revsLimit);
@@ -163,6 +168,7 @@ final class MetadataCodec {
       case SET_CONSUMER ->
           new MetadataCommand.SetConsumer(
               buffer.readLong(), readString(buffer), buffer.readLong(), buffer.readBoolean());
+      case CONDITIONAL -> new MetadataCommand.Conditional(buffer.readLong(), readCommand(buffer));
       case DELETE_DATABASE -> new DeleteDatabase(readString(buffer));
       case SET_REVS_LIMIT -> new SetRevsLimit(buffer.readLong(), buffer.readInt());
       case SET_DATABASE_PROPERTY ->
@@ -261,7 +267,7 @@ final class MetadataCodec {
         Encoding.readStringMap(buffer));
   }
 
-  private static void writeIndex(ByteBuf buffer, IndexDefinition index) {
+  static void writeIndex(ByteBuf buffer, IndexDefinition index) {
     writeString(buffer.writeLong(index.id()), index.designDocumentId());
     writeString(buffer, index.name());
     writeString(buffer, index.type().name());

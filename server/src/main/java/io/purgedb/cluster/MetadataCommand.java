@@ -58,6 +58,18 @@ public sealed interface MetadataCommand {
     public static final String PROPERTY_PREFIX = "purge_consumer/";
   }
 
+  /**
+   * Applies {@code command} only to the database or setting that its submitter saw, and otherwise
+   * fails with 503. See {@link Preconditions}.
+   *
+   * @param expectedVersion the id of the database to delete, or the version that last wrote the
+   *     setting; 0 if there is none
+   */
+  record Conditional(long expectedVersion, MetadataCommand command) implements MetadataCommand {
+    /** Matches every version. The write still invalidates the commands submitted before it. */
+    public static final long ANY_VERSION = -1;
+  }
+
   /** Drops a database at once, with its purge registry. */
   record DeleteDatabase(String name) implements MetadataCommand {}
 

@@ -10,7 +10,6 @@ import io.purgedb.cluster.MetadataCommand.SetDatabaseProperty;
 import io.purgedb.cluster.MetadataCommand.SetIndexes;
 import io.purgedb.cluster.MetadataCommand.SetRevsLimit;
 import io.purgedb.cluster.MetadataCommand.SetVoters;
-import io.purgedb.cluster.raft.Codecs;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Routing;
 import java.util.ArrayList;
@@ -19,6 +18,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
@@ -31,8 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class MetadataRules {
   static final int HASH_KEY_BYTES = Routing.RANDOM_BYTES;
   static final int MAX_SHARD_COUNT = 1024;
-  static final int MAX_COMMAND_BYTES = 64 << 10;
-  static final int MAX_STATE_BYTES = 8 << 20;
+
   static final int DEFAULT_REVS_LIMIT = 1000;
   private static final int MAX_NAME_LENGTH = 238;
   private static final int MAX_CONSUMER_COUNT = 32;
@@ -68,17 +67,18 @@ final class MetadataRules {
    * @param hashKey the key of the database that {@code command} may create
    */
   static ClusterMetadata apply(ClusterMetadata state, MetadataCommand command, byte[] hashKey) {
-    checkSize(
-        "change", Codecs.encode(MetadataCodec::writeCommand, command).length, MAX_COMMAND_BYTES);
+    MetadataLimits.checkCommand(command);
     ClusterMetadata next = computeNext(state, command, hashKey);
-    if (!(command instanceof DeleteDatabase
-        || command instanceof MetadataCommand.BeginDeletion
-        || command instanceof MetadataCommand.RetainRegistry
-        || command instanceof MetadataCommand.FinishDeletion
-        || command instanceof MetadataCommand.TrackDatabase
-        || command instanceof AdvanceMoves)) {
-      checkSize("state", Codecs.encode(MetadataCodec::writeState, next).length, MAX_STATE_BYTES);
-    }
+    MetadataLimits.checkChange(state, command, next);
+    return next;
+  }
+
+  /** Like {@link #apply}, for a command that a release up to 0.3.0 logged. */
+  static ClusterMetadata applyLegacy(
+      ClusterMetadata state, MetadataCommand command, byte[] hashKey) {
+    MetadataLimits.checkCommand(command);
+    ClusterMetadata next = computeNext(state, command, hashKey);
+    MetadataLimits.checkLegacyChange(command, next);
     return next;
   }
 
@@ -90,6 +90,7 @@ final class MetadataRules {
   private static ClusterMetadata computeNext(
       ClusterMetadata state, MetadataCommand command, byte[] hashKey) {
     return switch (command) {
+      case MetadataCommand.Conditional conditional -> applyConditional(state, conditional, hashKey);
       case CreateDatabase create -> createDatabase(state, create, hashKey);
       case DeleteDatabase(String name) -> {
         if (!state.databases().containsKey(name)) {
@@ -137,6 +138,26 @@ final class MetadataRules {
       case SetVoters set -> new TopologyRules(state).setVoters(set);
       case ConfirmErasure(int nodeId) -> new TopologyRules(state).confirmErasure(nodeId);
     };
+  }
+
+  private static ClusterMetadata applyConditional(
+      ClusterMetadata state, MetadataCommand.Conditional conditional, byte[] hashKey) {
+    // The command's own errors, such as 404, take precedence.
+    ClusterMetadata next = computeNext(state, conditional.command(), hashKey);
+    Preconditions.checkTarget(state, conditional);
+    return Preconditions.findSettingChange(next, conditional.command())
+        .map(
+            change -> {
+              DatabaseInfo database = change.database();
+              Map<String, String> properties =
+                  replaceEntry(
+                      database.properties(),
+                      change.versionProperty(),
+                      Long.toString(next.version()));
+              return updateDatabase(
+                  state, database, database.revsLimit(), database.indexes(), properties);
+            })
+        .orElse(next);
   }
 
   private static ClusterMetadata createDatabase(
@@ -279,10 +300,13 @@ final class MetadataRules {
   }
 
   static DatabaseInfo getDatabase(ClusterMetadata state, long databaseId) {
+    return findDatabase(state, databaseId).orElseThrow(MetadataRules::createNoDatabaseError);
+  }
+
+  static Optional<DatabaseInfo> findDatabase(ClusterMetadata state, long databaseId) {
     return state.databases().values().stream()
         .filter(database -> database.id() == databaseId)
-        .findFirst()
-        .orElseThrow(MetadataRules::createNoDatabaseError);
+        .findFirst();
   }
 
   private static ClusterMetadata updateDatabase(
@@ -339,16 +363,6 @@ final class MetadataRules {
     if (value < min || value > max) {
       throw DatabaseException.createBadRequest(
           name + " is " + value + ", but must be from " + min + " to " + max + ".");
-    }
-  }
-
-  private static void checkSize(String subject, int sizeBytes, int maxBytes) {
-    if (sizeBytes > maxBytes) {
-      throw new DatabaseException(
-          413,
-          "too_large",
-          "The metadata %s needs %d bytes, but the limit is %d."
-              .formatted(subject, sizeBytes, maxBytes));
     }
   }
 

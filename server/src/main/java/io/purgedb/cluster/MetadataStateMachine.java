@@ -33,8 +33,9 @@ final class MetadataStateMachine implements ReplicatedState {
   private static final Logger LOGGER = LoggerFactory.getLogger(MetadataStateMachine.class);
   private static final int NO_OPERATION = 0;
   private static final int INITIALIZE = 1;
-  private static final int PROPOSE = 2;
+  private static final int PROPOSE_LEGACY = 2;
   private static final int RESTORE = 3;
+  private static final int PROPOSE = 4;
   private static final Outcome UNKNOWN_OUTCOME =
       Outcome.createFailure(
           DatabaseException.createUnavailable("The outcome of the metadata change is unknown."));
@@ -91,7 +92,8 @@ final class MetadataStateMachine implements ReplicatedState {
     switch (type) {
       case NO_OPERATION -> {}
       case INITIALIZE -> state = state.version() == 0 ? MetadataCodec.readState(buffer) : state;
-      case PROPOSE -> applyProposal(MetadataProposal.read(buffer));
+      case PROPOSE, PROPOSE_LEGACY ->
+          applyProposal(MetadataProposal.read(buffer), type == PROPOSE_LEGACY);
       case RESTORE -> {
         state = MetadataCodec.readState(buffer);
         outcomes.clear();
@@ -175,7 +177,8 @@ final class MetadataStateMachine implements ReplicatedState {
     ClusterMetadata cached = cachedState.get();
     if (!hasEvidenceOfCommit()
         || cached.version() <= state.version()
-        || cached.voterEpoch() != initialState.voterEpoch()) {
+        || cached.voterEpoch() != initialState.voterEpoch()
+        || !cached.getVoterIds().equals(initialState.getVoterIds())) {
       return null;
     }
     MetadataStateMachine replay = new MetadataStateMachine(initialState, cachedState, () -> {});
@@ -193,13 +196,13 @@ final class MetadataStateMachine implements ReplicatedState {
     return cached.withVersion(Math.max(cached.version(), replay.state.version()) + 1);
   }
 
-  private static boolean hasEqualContent(ClusterMetadata first, ClusterMetadata second) {
+  static boolean hasEqualContent(ClusterMetadata first, ClusterMetadata second) {
     return Arrays.equals(
         Codecs.encode(MetadataCodec::writeState, first),
         Codecs.encode(MetadataCodec::writeState, second));
   }
 
-  private void applyProposal(MetadataProposal proposal) {
+  private void applyProposal(MetadataProposal proposal, boolean isLegacy) {
     boolean mayBeForgotten = proposal.baseVersion() < state.version() - outcomes.size();
     if (hasEpochEnded() || mayBeForgotten || outcomes.containsKey(proposal.id())) {
       // A late attempt may hold the hash key of a database that has since been deleted.
@@ -209,13 +212,12 @@ final class MetadataStateMachine implements ReplicatedState {
       return;
     }
     try {
-      state = MetadataRules.apply(state, proposal.command(), proposal.hashKey());
+      state =
+          isLegacy
+              ? MetadataRules.applyLegacy(state, proposal.command(), proposal.hashKey())
+              : MetadataRules.apply(state, proposal.command(), proposal.hashKey());
       outcomes.put(proposal.id(), Outcome.SUCCESS);
-      needsSnapshot |=
-          proposal.command() instanceof DeleteDatabase
-              || proposal.command() instanceof MetadataCommand.FinishDeletion
-              || proposal.command() instanceof FinishRestore
-              || proposal.command() instanceof SetIndexes;
+      needsSnapshot |= dropsData(proposal.command());
     } catch (DatabaseException exception) {
       state = MetadataRules.incrementVersion(state);
       outcomes.put(proposal.id(), Outcome.createFailure(exception));
@@ -223,5 +225,14 @@ final class MetadataStateMachine implements ReplicatedState {
     if (outcomes.size() > MAX_OUTCOME_COUNT) {
       outcomes.pollFirstEntry();
     }
+  }
+
+  private static boolean dropsData(MetadataCommand command) {
+    return switch (command) {
+      case MetadataCommand.Conditional conditional -> dropsData(conditional.command());
+      case DeleteDatabase _, MetadataCommand.FinishDeletion _, FinishRestore _, SetIndexes _ ->
+          true;
+      default -> false;
+    };
   }
 }

@@ -83,6 +83,9 @@ public final class RaftMetadataService implements MetadataService {
   private volatile Group group;
   private long cleanedEpoch;
 
+  /** The epoch of this process's first linearizable read. Later epochs began while it ran. */
+  private long firstReadEpoch = Long.MAX_VALUE;
+
   /**
    * Loads the cache from {@code directory} and starts the service. Blocks for the disk, never for
    * other nodes. Call it on {@code loop}, or before {@code network} delivers messages.
@@ -140,7 +143,7 @@ public final class RaftMetadataService implements MetadataService {
     String clusterId = HexFormat.of().formatHex(createRandomBytes(CLUSTER_ID_BYTES));
     ClusterMetadata newClusterState = MetadataRules.createEmpty(1, clusterId, nodes);
     lossGuard = new MetadataLossGuard(rpc, cache, distributor, newClusterState, this::attemptRead);
-    group = startGroup(cached.voterEpoch() > 0 ? cached : newClusterState);
+    group = startGroup(cached.version() > 0 ? createInitialState(cached) : newClusterState);
     rpc.register(READ, this::serveRead);
     rpc.register(PROPOSE, this::serveProposal);
   }
@@ -188,8 +191,9 @@ public final class RaftMetadataService implements MetadataService {
 
   @Override
   public CompletableFuture<ClusterMetadata> submit(MetadataCommand command) {
+    MetadataCommand bound = Preconditions.bindToState(getCurrent(), command);
     return runOnLoop(
-        commandPermits, () -> readFromLeader().thenCompose(state -> propose(state, command)));
+        commandPermits, () -> readFromLeader().thenCompose(state -> propose(state, bound)));
   }
 
   @Override
@@ -245,7 +249,10 @@ public final class RaftMetadataService implements MetadataService {
     @Override
     public CompletableFuture<Optional<String>> collectCaches(
         Set<Integer> lostNodeIds, long logVersion) {
-      return lossGuard.collectCaches(lostNodeIds, logVersion);
+      // The collected state may name other voters, which must cancel the recovery before it ends.
+      return lossGuard
+          .collectCaches(lostNodeIds, logVersion)
+          .whenCompleteAsync((_, _) -> followVoterEpoch(), loop);
     }
 
     @Override
@@ -256,9 +263,7 @@ public final class RaftMetadataService implements MetadataService {
     @Override
     public void restartVoter(long epoch) {
       cache.invalidateProof();
-      if (epoch == group.getEpoch()) {
-        replaceGroup(group.initialState());
-      }
+      restartGroup(epoch);
       validateCache();
     }
 
@@ -298,6 +303,7 @@ public final class RaftMetadataService implements MetadataService {
         .thenApply(
             state -> {
               cache.markValidated();
+              firstReadEpoch = Math.min(firstReadEpoch, state.voterEpoch());
               return state;
             });
   }
@@ -320,6 +326,7 @@ public final class RaftMetadataService implements MetadataService {
             reply ->
                 cache
                     .advanceTo(reply.state())
+                    .thenAccept(cached -> checkSameHistory(cached, reply.state()))
                     .thenRun(reply.outcome()::throwIfFailed)
                     .thenCompose(_ -> distributor.broadcastState())
                     .thenCompose(
@@ -327,6 +334,17 @@ public final class RaftMetadataService implements MetadataService {
                             Revocations.awaitEffect(
                                 loop, command, latest, reply.state(), confirmedIds))
                     .thenApply(_ -> reply.state()));
+  }
+
+  /** A cache ignores a state of its own version, so a change in that state would apply nowhere. */
+  private static void checkSameHistory(ClusterMetadata cached, ClusterMetadata committed) {
+    if (cached.version() == committed.version()
+        && !MetadataStateMachine.hasEqualContent(cached, committed)) {
+      throw DatabaseException.createUnavailable(
+          "The cache and the leader have different metadata under version "
+              + cached.version()
+              + ". Repeat the request.");
+    }
   }
 
   private CompletableFuture<Optional<ClusterMetadata>> serveRead(KnownState known) {
@@ -360,15 +378,25 @@ public final class RaftMetadataService implements MetadataService {
     }
   }
 
+  /** Returns the state that starts the group of the epoch and voters of {@code committed}. */
+  private static ClusterMetadata createInitialState(ClusterMetadata committed) {
+    return committed.voterEpoch() > 0
+        ? committed
+        : MetadataRules.createEmpty(1, committed.clusterId(), committed.nodes().values());
+  }
+
   /** Joins the group of the epoch of {@code initialState}. */
   private Group startGroup(ClusterMetadata initialState) throws IOException {
-    long epoch = initialState.voterEpoch();
     MetadataStateMachine stateMachine =
         new MetadataStateMachine(initialState, this::getCurrent, this::publishAppliedState);
+    List<Integer> voterIds = initialState.getVoterIds();
+    boolean areVotersCommitted =
+        getCurrent().version() > 0 && getCurrent().getVoterIds().equals(voterIds);
     return new Group(
         initialState,
         stateMachine,
-        voterHost.startEpoch(epoch, getCurrent().getVoterIds(), stateMachine));
+        voterHost.startEpoch(
+            initialState.voterEpoch(), voterIds, areVotersCommitted, stateMachine));
   }
 
   private void replaceGroup(ClusterMetadata initialState) {
@@ -379,6 +407,14 @@ public final class RaftMetadataService implements MetadataService {
     }
   }
 
+  /** Replaces the stopped voter of {@code epoch}, unless a later epoch has begun. */
+  private void restartGroup(long epoch) {
+    ClusterMetadata current = getCurrent();
+    if (epoch == group.getEpoch()) {
+      replaceGroup(current.version() > 0 ? createInitialState(current) : group.initialState());
+    }
+  }
+
   private void followVoterEpoch() {
     ClusterMetadata current = getCurrent();
     if (current.voterEpoch() > group.getEpoch()) {
@@ -386,6 +422,12 @@ public final class RaftMetadataService implements MetadataService {
         distributor.broadcastState();
       }
       replaceGroup(current);
+      if (group.getEpoch() > firstReadEpoch) {
+        group.voter().markFirstStart();
+      }
+    } else if (!current.getVoterIds().equals(group.initialState().getVoterIds())) {
+      // The node started without a cache, and its configured members selected other voters.
+      group.voter().stopAndRun(() -> restartGroup(current.voterEpoch()));
     }
     if (cleanedEpoch < group.getEpoch() && current.version() > group.getEpoch()) {
       cleanedEpoch = group.getEpoch();

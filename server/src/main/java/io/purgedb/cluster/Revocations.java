@@ -64,6 +64,8 @@ final class Revocations {
   private static @Nullable DatabaseInfo findAffectedDatabase(
       ClusterMetadata state, MetadataCommand command) {
     return switch (command) {
+      case MetadataCommand.Conditional conditional ->
+          findAffectedDatabase(state, conditional.command());
       case MetadataCommand.BeginDeletion(String name) ->
           state.databases().containsKey(name)
               ? state.databases().get(name)

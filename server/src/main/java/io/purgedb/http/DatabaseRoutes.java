@@ -9,6 +9,7 @@ import io.purgedb.cluster.DeletionRules;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.cluster.Placement;
+import io.purgedb.cluster.Preconditions;
 import io.purgedb.model.DatabaseException;
 import java.util.List;
 import java.util.Objects;
@@ -100,7 +101,10 @@ public final class DatabaseRoutes {
       throw DatabaseException.createDatabaseNotFound();
     }
     if (request.getParameters().getBoolean(ERASE_REGISTRY, false)) {
-      return metadata.readLatest().thenCompose(state -> eraseDatabase(state, name, false));
+      ClusterMetadata observed = metadata.getCurrent();
+      return metadata
+          .readLatest()
+          .thenCompose(state -> eraseDatabase(observed, state, name, false));
     }
     return metadata
         .submit(new MetadataCommand.BeginDeletion(name))
@@ -123,9 +127,13 @@ public final class DatabaseRoutes {
             .completeOnTimeout(false, DELETION_TIMEOUT_SECONDS, TimeUnit.SECONDS);
   }
 
-  /** Drops the database, its unfinished deletion and its retained registry, in that order. */
+  /**
+   * Drops the database, its unfinished deletion and its retained registry, in that order.
+   *
+   * @param observed the state when the request arrived; a database created since is not dropped
+   */
   private CompletableFuture<Response> eraseDatabase(
-      ClusterMetadata state, String name, boolean hasDropped) {
+      ClusterMetadata observed, ClusterMetadata state, String name, boolean hasDropped) {
     DatabaseInfo database =
         Stream.of(
                 state.databases().get(name),
@@ -141,11 +149,22 @@ public final class DatabaseRoutes {
       }
       return completedFuture(Response.createOk(200));
     }
+    DatabaseInfo observedRetained = DeletionRules.findRetained(observed, name);
+    // A new database takes the id of the retained registry that it inherits.
+    if (database.id() > observed.version()
+        || (database.name().equals(name)
+            && observedRetained != null
+            && observedRetained.id() == database.id())) {
+      throw Preconditions.createOutdatedError();
+    }
+    MetadataCommand deletion =
+        new MetadataCommand.Conditional(
+            database.id(), new MetadataCommand.DeleteDatabase(database.name()));
     LOGGER.warn("The administrator erases the purge registry of database {}", database.id());
     return metadata
         .submit(new MetadataCommand.TrackDatabase(database.id()))
-        .thenCompose(_ -> metadata.submit(new MetadataCommand.DeleteDatabase(database.name())))
-        .thenCompose(next -> eraseDatabase(next, name, true));
+        .thenCompose(_ -> metadata.submit(deletion))
+        .thenCompose(next -> eraseDatabase(observed, next, name, true));
   }
 
   /** A client that deletes a document sends these requests if its id or database name is empty. */

@@ -10,10 +10,11 @@ import io.microraft.model.message.AppendEntriesRequest.AppendEntriesRequestBuild
 import io.microraft.model.message.AppendEntriesSuccessResponse;
 import io.microraft.model.message.InstallSnapshotRequest;
 import io.microraft.model.message.InstallSnapshotResponse;
+import io.microraft.model.message.PreVoteResponse;
 import io.microraft.model.message.RaftMessage;
 
 /**
- * Corrects four defects of MicroRaft 0.7 at its message boundary. It relies on {@link
+ * Corrects defects of MicroRaft 0.7 at its message boundary. It relies on {@link
  * RaftNodeImpl#handle} running the handler synchronously. See journal/metadata-raft.md.
  */
 final class RaftMessageGuard {
@@ -33,6 +34,14 @@ final class RaftMessageGuard {
         && message.getTerm() == term
         && node.state().preCandidateState() != null) {
       node.toFollower(term);
+    }
+    // A rejection repeats the proposed term unless its sender has a higher one. MicroRaft ignores
+    // that, so the voter with the best log would be refused for its term for ever.
+    if (message instanceof PreVoteResponse response
+        && !response.isGranted()
+        && response.getTerm() > term + 1) {
+      node.toFollower(response.getTerm());
+      return;
     }
     if (message instanceof AppendEntriesRequest request) {
       deliverEntries(node, request);

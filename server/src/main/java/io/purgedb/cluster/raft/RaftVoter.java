@@ -1,5 +1,6 @@
 package io.purgedb.cluster.raft;
 
+import io.microraft.Ordered;
 import io.microraft.QueryPolicy;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftRole;
@@ -10,6 +11,7 @@ import io.microraft.transport.Transport;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
+import io.purgedb.runtime.SingleFlight;
 import io.purgedb.transport.Rpc;
 import java.time.Duration;
 import java.util.Optional;
@@ -40,12 +42,14 @@ public final class RaftVoter {
   private final VoterStore store;
   private final long epoch;
   private final RaftMessageGuard guard = new RaftMessageGuard();
+  private final SingleFlight<RaftNodeImpl, Ordered<Object>> leadershipChecks = new SingleFlight<>();
   private @Nullable RaftNodeImpl node;
   private @Nullable VoterRecovery recovery;
   private volatile boolean isVoting;
   private int pendingOperationCount;
   private boolean isPaddingLog;
   private boolean isStopped;
+  private boolean isFirstStart;
 
   RaftVoter(
       EventLoop loop,
@@ -72,10 +76,35 @@ public final class RaftVoter {
     }
   }
 
+  /** Leaves the group, and runs {@code task} after the last write. Does nothing if stopped. */
+  public void stopAndRun(Runnable task) {
+    if (!isStopped) {
+      stop();
+      store.runWhenDurable(task);
+    }
+  }
+
+  /**
+   * States that this node has never voted in this epoch, on any disk, so that it needs no recovery.
+   * Call it in the task that created the voter.
+   */
+  public void markFirstStart() {
+    isFirstStart = true;
+  }
+
   /** Joins the group if this node is a voter. */
   void start() {
+    if (isStopped) {
+      return;
+    }
     if (store.wasProvenAtOpen()) {
       startNode();
+    } else if (isFirstStart && isVoter()) {
+      // The counter of this incarnation is 0, so that every recovery supersedes it.
+      long incarnation = loop.getRandom().nextLong(1, 1L << Integer.SIZE);
+      store.recordIncarnation(rpc.getLocalNodeId(), incarnation);
+      store.adoptImage(store.getImage(), incarnation);
+      store.runWhenDurable(this::startNode);
     } else if (isVoter()) {
       recovery =
           new VoterRecovery(
@@ -113,10 +142,19 @@ public final class RaftVoter {
    */
   public <T> CompletableFuture<T> read(Supplier<T> query) {
     return queryAfter(
-        leader ->
-            leader.query(
-                NoOp.INSTANCE, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty()),
+        leader -> leadershipChecks.joinNextOperation(leader, () -> confirmLeadership(leader)),
         query);
+  }
+
+  /**
+   * MicroRaft adds a query to the round in flight, whose responses may be older than the query. So
+   * a call must wait for the result of the previous one, whatever its callers' timeouts.
+   */
+  private CompletableFuture<Ordered<Object>> confirmLeadership(RaftNodeImpl leader) {
+    return leader
+        .query(NoOp.INSTANCE, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty())
+        // The next round must start after MicroRaft's handler has closed this one.
+        .whenCompleteAsync((_, _) -> {}, loop);
   }
 
   /**

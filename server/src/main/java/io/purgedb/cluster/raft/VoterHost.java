@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,14 +91,22 @@ public final class VoterHost {
    * in a later task. Blocks.
    *
    * @param voterIds the voters, if the directory names none
+   * @param areVotersCommitted whether to erase a file that contradicts {@code voterIds}
    */
-  public RaftVoter startEpoch(long newEpoch, List<Integer> voterIds, ReplicatedState state)
+  public RaftVoter startEpoch(
+      long newEpoch, List<Integer> voterIds, boolean areVotersCommitted, ReplicatedState state)
       throws IOException {
     if (voter != null) {
       voter.stop();
     }
     epoch = newEpoch;
     VoterStore store = new VoterStore(loop, fileSystem, directory, getFileName(), voterIds);
+    if (areVotersCommitted
+        && !(voterIds.contains(rpc.getLocalNodeId())
+            && voterIds.equals(store.getImage().getVoterIds()))) {
+      eraseFiles(getFileName()::equals);
+      store = new VoterStore(loop, fileSystem, directory, getFileName(), voterIds);
+    }
     voter = new RaftVoter(loop, rpc, store, newEpoch, state, membership);
     loop.execute(voter::start);
     return voter;
@@ -108,15 +117,21 @@ public final class VoterHost {
     long currentEpoch = epoch;
     return loop.offload(
         () -> {
-          for (Path path : fileSystem.list(directory)) {
-            String name = String.valueOf(path.getFileName()).replaceFirst("[.].*", "");
-            if ((name.equals("raft") && currentEpoch > 0)
-                || (name.startsWith("raft-") && Long.parseLong(name.substring(5)) < currentEpoch)) {
-              FileEraser.eraseFile(fileSystem, path);
-            }
-          }
+          eraseFiles(
+              name ->
+                  (name.equals("raft") && currentEpoch > 0)
+                      || (name.startsWith("raft-")
+                          && Long.parseLong(name.substring(5)) < currentEpoch));
           return true;
         });
+  }
+
+  private void eraseFiles(Predicate<String> baseNameFilter) throws IOException {
+    for (Path path : fileSystem.list(directory)) {
+      if (baseNameFilter.test(String.valueOf(path.getFileName()).replaceFirst("[.].*", ""))) {
+        FileEraser.eraseFile(fileSystem, path);
+      }
+    }
   }
 
   private String getFileName() {

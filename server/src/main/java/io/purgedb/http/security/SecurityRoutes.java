@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataCommand;
+import io.purgedb.cluster.MetadataCommand.Conditional;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.cluster.RestoreRules;
 import io.purgedb.coordinator.document.DocumentService;
@@ -61,10 +62,11 @@ public final class SecurityRoutes {
     String json = new String(Json.serialize(object), UTF_8);
     // Serialization can extend a number beyond the parser's limit, so the stored text is validated.
     SecurityObject _ = SecurityObject.parse(Json.parse(json.getBytes(UTF_8)));
+    MetadataCommand change =
+        new MetadataCommand.SetDatabaseProperty(database.id(), SecurityObject.PROPERTY_NAME, json);
+    // An empty object grants nothing, and an admin's concurrent changes must not block it.
     return metadata
-        .submit(
-            new MetadataCommand.SetDatabaseProperty(
-                database.id(), SecurityObject.PROPERTY_NAME, json))
+        .submit(object.isEmpty() ? new Conditional(Conditional.ANY_VERSION, change) : change)
         .thenCompose(
             state ->
                 RestoreRules.copySecurity(metadata, state, database.id())

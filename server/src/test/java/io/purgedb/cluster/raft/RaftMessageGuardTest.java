@@ -100,6 +100,29 @@ final class RaftMessageGuardTest {
     assertThat(node.state().commitIndex()).isEqualTo(2);
   }
 
+  @Test
+  void preCandidateAdoptsHigherTermOfRejection() throws IOException {
+    startNode(EMPTY_IMAGE.withTerm(4, null));
+
+    guard.deliver(node, createPreVoteRejection(5));
+    assertThat(node.getTerm().getTerm()).as("after a rejection of its log").isEqualTo(4);
+    guard.deliver(node, createPreVoteRejection(9));
+    scheduler.runFor(Duration.ofSeconds(10));
+
+    assertThat(sentMessages.getLast()).isInstanceOf(PreVoteRequest.class);
+    assertThat(sentMessages.getLast().getTerm()).isEqualTo(10);
+  }
+
+  private static RaftMessage createPreVoteRejection(int term) {
+    return FACTORY
+        .createPreVoteResponseBuilder()
+        .setGroupId(RaftCodec.GROUP_ID)
+        .setSender(PEER)
+        .setTerm(term)
+        .setGranted(false)
+        .build();
+  }
+
   private void assertAcknowledged(long expectedIndex) {
     assertThat(sentMessages.getLast())
         .isInstanceOfSatisfying(

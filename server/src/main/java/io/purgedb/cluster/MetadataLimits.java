@@ -1,0 +1,128 @@
+package io.purgedb.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.purgedb.cluster.MetadataCommand.SetIndexes;
+import io.purgedb.cluster.raft.Codecs;
+import io.purgedb.model.DatabaseException;
+import java.util.function.ToIntFunction;
+
+/**
+ * The size limits of the metadata. They refuse only growth, and in tiers: first new databases,
+ * indexes and consumers, and then restores and large settings. Small settings, deletions and
+ * changes of nodes always fit. A changed limit needs a new operation type in the Raft log.
+ */
+public final class MetadataLimits {
+  private static final int MAX_COMMAND_BYTES = 64 << 10;
+  private static final int MAX_STATE_BYTES = 8 << 20;
+  private static final int MAX_STATE_BYTES_WITH_RESERVE = 12 << 20;
+  private static final int MAX_SMALL_COMMAND_BYTES = 1 << 10;
+  private static final int MAX_DATABASE_INDEX_COUNT = 256;
+  private static final int MAX_DATABASE_INDEX_BYTES = 256 << 10;
+  private static final int MAX_INDEX_NAME_BYTES = 512;
+
+  private MetadataLimits() {}
+
+  /**
+   * Throws the {@link DatabaseException} with which {@code command} would fail on {@code state}.
+   */
+  public static void checkIndexes(ClusterMetadata state, SetIndexes command) {
+    MetadataRules.apply(state, command, new byte[0]);
+  }
+
+  static void checkCommand(MetadataCommand command) {
+    checkLimit(
+        "The size in bytes of the metadata change", measureCommand(command), MAX_COMMAND_BYTES);
+  }
+
+  /** Throws status 413 if {@code command} may not change {@code previous} into {@code next}. */
+  static void checkChange(ClusterMetadata previous, MetadataCommand command, ClusterMetadata next) {
+    switch (command) {
+      case MetadataCommand.Conditional conditional ->
+          checkChange(previous, conditional.command(), next);
+      case MetadataCommand.CreateDatabase _, MetadataCommand.SetConsumer _ ->
+          checkStateGrowth(previous, next, MAX_STATE_BYTES);
+      case SetIndexes set -> {
+        checkIndexGrowth(
+            MetadataRules.getDatabase(previous, set.databaseId()),
+            MetadataRules.getDatabase(next, set.databaseId()));
+        checkStateGrowth(previous, next, MAX_STATE_BYTES);
+      }
+      case MetadataCommand.BeginRestore _ ->
+          checkStateGrowth(previous, next, MAX_STATE_BYTES_WITH_RESERVE);
+      case MetadataCommand.SetDatabaseProperty _
+          when measureCommand(command) > MAX_SMALL_COMMAND_BYTES ->
+          checkStateGrowth(previous, next, MAX_STATE_BYTES_WITH_RESERVE);
+      default -> {}
+    }
+  }
+
+  /** Applies the single limit under which releases up to 0.3.0 logged their commands. */
+  static void checkLegacyChange(MetadataCommand command, ClusterMetadata next) {
+    if (!(command instanceof MetadataCommand.DeleteDatabase
+        || command instanceof MetadataCommand.BeginDeletion
+        || command instanceof MetadataCommand.RetainRegistry
+        || command instanceof MetadataCommand.FinishDeletion
+        || command instanceof MetadataCommand.AdvanceMoves)) {
+      checkLimit("The size in bytes of the metadata", measureState(next), MAX_STATE_BYTES);
+    }
+  }
+
+  private static void checkStateGrowth(ClusterMetadata previous, ClusterMetadata next, int limit) {
+    checkGrowth(
+        "The size in bytes of the metadata", previous, next, MetadataLimits::measureState, limit);
+  }
+
+  private static void checkIndexGrowth(DatabaseInfo previous, DatabaseInfo next) {
+    checkGrowth(
+        "The number of indexes of the database",
+        previous,
+        next,
+        database -> database.indexes().size(),
+        MAX_DATABASE_INDEX_COUNT);
+    checkGrowth(
+        "The size in bytes of the database's index definitions",
+        previous,
+        next,
+        database ->
+            database.indexes().stream()
+                .mapToInt(index -> Codecs.encode(MetadataCodec::writeIndex, index).length)
+                .sum(),
+        MAX_DATABASE_INDEX_BYTES);
+    for (IndexDefinition index : next.indexes()) {
+      if (!previous.indexes().contains(index)) {
+        checkLimit(
+            "The size in bytes of an index name with its design document id",
+            (index.designDocumentId() + index.name()).getBytes(UTF_8).length,
+            MAX_INDEX_NAME_BYTES);
+      }
+    }
+  }
+
+  private static <T> void checkGrowth(
+      String subject, T previous, T next, ToIntFunction<T> measure, int limit) {
+    int value = measure.applyAsInt(next);
+    if (value > limit && value > measure.applyAsInt(previous)) {
+      throw createLimitError(subject, value, limit);
+    }
+  }
+
+  private static void checkLimit(String subject, int value, int limit) {
+    if (value > limit) {
+      throw createLimitError(subject, value, limit);
+    }
+  }
+
+  private static DatabaseException createLimitError(String subject, int value, int limit) {
+    return new DatabaseException(
+        413, "too_large", "%s would be %d, but the limit is %d.".formatted(subject, value, limit));
+  }
+
+  private static int measureCommand(MetadataCommand command) {
+    return Codecs.encode(MetadataCodec::writeCommand, command).length;
+  }
+
+  private static int measureState(ClusterMetadata state) {
+    return Codecs.encode(MetadataCodec::writeState, state).length;
+  }
+}

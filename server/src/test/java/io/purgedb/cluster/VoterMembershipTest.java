@@ -1,0 +1,94 @@
+package io.purgedb.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.purgedb.cluster.MetadataCommand.ChangeNodes;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The committed metadata, and not a node's configured member list, decides which nodes vote. */
+final class VoterMembershipTest {
+  private static final List<NodeInfo> ZONED_NODES =
+      IntStream.range(0, 4)
+          .mapToObj(id -> new NodeInfo(id, "abac".substring(id, id + 1), "n" + id, 1, false))
+          .toList();
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void joiningNodesWithLowestIdsFormNoGroup(long seed) {
+    SimulatedMetadataGroup group = new SimulatedMetadataGroup(seed, 6);
+    List<NodeInfo> allNodes = group.members;
+    group.members = allNodes.subList(3, 6);
+    IntStream.range(3, 6).forEach(group::startNode);
+    long expectedVersion = group.createDatabase(3, "first").version();
+
+    group.members = allNodes;
+    group.startAllNodes();
+    group.scheduler.runFor(Duration.ofSeconds(20));
+
+    assertThat(group.services)
+        .extracting(service -> service.getCurrent().version())
+        .containsOnly(expectedVersion);
+    group.submit(3, new ChangeNodes(allNodes.subList(0, 3), List.of(), false));
+    group.createDatabase(0, "second");
+    assertThat(group.services)
+        .allSatisfy(service -> assertThat(service.getCurrent().databases()).hasSize(2));
+  }
+
+  @Test
+  void voterOnEmptyDiskVotesAlthoughItsMemberListSelectsOtherVoters() {
+    SimulatedMetadataGroup group = startGroupAndAddZone();
+    group.killNode(2);
+    group.replaceDisk(2);
+    group.startNode(2);
+    group.scheduler.runFor(Duration.ofSeconds(10));
+    group.killNode(1);
+
+    assertThat(group.createDatabase(0, "second").databases()).hasSize(2);
+  }
+
+  @Test
+  void joiningNonVoterKeepsNoLog() {
+    SimulatedMetadataGroup group = startGroupAndAddZone();
+    group.submit(0, new MetadataCommand.DeleteDatabase("patients"));
+    group.scheduler.runFor(Duration.ofSeconds(5));
+
+    assertThat(group.disks[3].findFilesContaining("patients")).isEmpty();
+    assertThat(group.disks[3].listAllFiles())
+        .doesNotContain(SimulatedMetadataGroup.DIRECTORY.resolve("raft"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 4})
+  void voterChangeCompletesWithoutOneOfTheNewVoters(int failedId) {
+    SimulatedMetadataGroup group = SimulatedMetadataGroup.startGroup(5);
+    group.createDatabase(0, "first");
+    group.scheduler.runFor(Duration.ofSeconds(5));
+    group.killNode(failedId);
+    group.services[0].submit(new MetadataCommand.SetVoters(0, List.of(1, 3, 4)));
+    group.scheduler.runFor(Duration.ofSeconds(20));
+
+    assertThat(group.createDatabase(0, "second").getVoterIds()).containsExactly(1, 3, 4);
+
+    group.startNode(failedId);
+    group.scheduler.runFor(Duration.ofSeconds(10));
+    group.killNode(failedId == 3 ? 4 : 3);
+    assertThat(group.createDatabase(0, "third").databases()).hasSize(3);
+  }
+
+  private static SimulatedMetadataGroup startGroupAndAddZone() {
+    SimulatedMetadataGroup group = new SimulatedMetadataGroup(1, 4);
+    group.members = ZONED_NODES.subList(0, 3);
+    IntStream.range(0, 3).forEach(group::startNode);
+    group.createDatabase(0, "patients");
+    group.members = ZONED_NODES;
+    group.startNode(3);
+    group.scheduler.runFor(Duration.ofSeconds(5));
+    group.submit(0, new ChangeNodes(ZONED_NODES.subList(3, 4), List.of(), false));
+    return group;
+  }
+}
