@@ -28,6 +28,12 @@ public final class ReplacedDirectory {
     }
   }
 
+  /** Records a replacement by a directory whose files may have been copied at different times. */
+  public static void recordRollback(Store store) {
+    recordReplacement(store);
+    store.rewriteReplayedRecords();
+  }
+
   /**
    * Records a replacement if {@code store} is a copy of another directory, or if {@code marker}
    * shows that the worker has used another one since.
@@ -37,12 +43,15 @@ public final class ReplacedDirectory {
   public static void checkDirectoryId(Store store, Marker marker, long directoryId) {
     byte[] storedId = store.getAttribute(ID_ATTRIBUTE);
     long lastUsedId = marker.get(ID_FIELD);
-    if (storedId == null) {
+    boolean isCopy = storedId != null && ByteBuffer.wrap(storedId).getLong() != directoryId;
+    if (isCopy) {
+      recordRollback(store);
+    } else if (storedId != null && lastUsedId != 0 && lastUsedId != directoryId) {
+      recordReplacement(store);
+    }
+    if (storedId == null || isCopy) {
       store.setAttribute(
           ID_ATTRIBUTE, ByteBuffer.allocate(Long.BYTES).putLong(directoryId).array());
-    } else if (ByteBuffer.wrap(storedId).getLong() != directoryId
-        || (lastUsedId != 0 && lastUsedId != directoryId)) {
-      recordReplacement(store);
     }
     // Until the flag is durable, the marker is the only evidence.
     store.awaitSync().thenRun(() -> marker.set(ID_FIELD, directoryId));

@@ -43,6 +43,9 @@ public interface Store {
    */
   long getContinuityId();
 
+  /** Returns whether the log had damaged or missing ranges when the store was opened. */
+  boolean hasDamagedLog();
+
   /**
    * Returns a nonzero id if the marker proves that this node acknowledged changes for {@code
    * clusterId} that this directory lacks, or else 0. The id survives restarts, until {@link
@@ -75,6 +78,12 @@ public interface Store {
 
   /** Rewrites the log; completes when no file holds a record that was obsolete at the call. */
   CompletableFuture<Void> compact();
+
+  /**
+   * Rewrites the records that the store was opened with, once. In a copy of a running store's
+   * files, the eraser's checkpoint may be newer than a segment.
+   */
+  void rewriteReplayedRecords();
 
   boolean isCompacting();
 

@@ -201,7 +201,10 @@ public final class LocalCopies {
     }
     boolean hasOtherStore = identity.hasOtherStore(metadata);
     long lossProofId = store.getLossProofId(clusterId);
-    if (lossProofId != 0 || hasOtherStore) {
+    // The marker also proves damage in place, which leaves no other directory behind.
+    if (lossProofId != 0 && !store.hasDamagedLog()) {
+      ReplacedDirectory.recordRollback(store);
+    } else if (hasOtherStore) {
       ReplacedDirectory.recordReplacement(store);
     }
     lostNodeIds =
@@ -319,7 +322,7 @@ public final class LocalCopies {
               nodeIds.size(),
               isFresh,
               lossProofId,
-              () -> ReplacedDirectory.recordReplacement(store),
+              () -> ReplacedDirectory.recordRollback(store),
               loop.getNanos());
       // An outgoing copy served until its cut-over.
       if (existing == null && (hasOtherStore || assignment.kind() == CopyRole.Kind.OUTGOING)) {

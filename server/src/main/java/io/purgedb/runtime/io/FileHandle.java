@@ -37,7 +37,7 @@ public interface FileHandle extends Closeable {
    * class. {@code source} must not change until then.
    *
    * @param flushNanos the time of {@code loop} until which it may wait for commits to other files
-   * @return the number of commits that shared one flush of the device
+   * @return the number of commits that were written back together
    */
   default CompletableFuture<Integer> startCommit(
       EventLoop loop, ByteBuffer source, long offset, long flushNanos) {
@@ -51,9 +51,7 @@ public interface FileHandle extends Closeable {
   /** Makes the content and size durable (fdatasync). Blocks. */
   void sync() throws IOException;
 
-  /**
-   * Syncs this file and {@code others}, with one flush of the device where that suffices. Blocks.
-   */
+  /** Syncs this file and {@code others}, whose write-backs may overlap. Blocks. */
   default void syncWith(List<FileHandle> others) throws IOException {
     sync();
     for (FileHandle other : others) {

@@ -14,7 +14,7 @@ import java.util.concurrent.locks.ReentrantLock;
 
 /**
  * The group commit of all logs on one device. One thread writes their ranges back in parallel,
- * waits until the device has received all, and then flushes its cache once. Thread-safe. See
+ * waits until the device has received all, and then syncs each file. Thread-safe. See
  * journal/group-commit.md.
  */
 final class CommitQueue {
@@ -26,7 +26,7 @@ final class CommitQueue {
 
     void awaitWriteBack() throws IOException;
 
-    /** Makes every finished write-back to the device durable. */
+    /** Makes this write durable, with the metadata that is needed to read it. */
     void flushDevice() throws IOException;
   }
 
@@ -56,8 +56,8 @@ final class CommitQueue {
   }
 
   /**
-   * Completes on the queue's thread, with the number of commits that shared the flush. A failure of
-   * one fails them all.
+   * Completes on the queue's thread, with the number of commits in the group. A failure of one
+   * fails them all.
    *
    * @param flushNanos the {@link System#nanoTime} until which the flush may wait for other commits
    */
@@ -110,7 +110,10 @@ final class CommitQueue {
     for (Entry entry : group.reversed()) {
       entry.commit.awaitWriteBack();
     }
-    group.getFirst().commit.flushDevice();
+    // No interface tells whether a write changed a file's extents, so each file needs its own sync.
+    for (Entry entry : group) {
+      entry.commit.flushDevice();
+    }
   }
 
   private static void startWriteBacks(List<Entry> entries) throws IOException {

@@ -19,9 +19,6 @@ final class DurableWriter implements Closeable {
   private final DiskScheduler scheduler;
   private final int descriptor;
 
-  /** The size of the prefix of the file whose writes may join {@link #queue}. */
-  private long overwritableBytes;
-
   private @Nullable CommitQueue queue;
 
   private DurableWriter(int descriptor, Path path, DiskScheduler scheduler) {
@@ -45,18 +42,10 @@ final class DurableWriter implements Closeable {
     }
   }
 
-  /**
-   * Enables {@link #trySubmitWrite} where an overwrite needs no metadata to be read back, so that
-   * the sync of another file completes it: on ext4 without data journaling, in blocks that were
-   * written before. A restored file may have holes. Blocks.
-   */
+  /** Enables {@link #trySubmitWrite} on ext4 without data journaling. Blocks. */
   private void enableGroupCommit() throws IOException {
     Path file = getDescriptorPath(descriptor);
     if (OverwriteSupport.isExt4WithoutDataJournal(file)) {
-      long writtenBytes = OverwriteSupport.getWrittenPrefixBytes(descriptor);
-      // The extents that were reported may not be durable yet.
-      Libc.fdatasync(descriptor, path);
-      overwritableBytes = Math.min(writtenBytes, Libc.getSize(descriptor, path));
       queue = CommitQueue.getForDevice((Long) Files.getAttribute(file, "unix:dev"));
     }
   }
@@ -73,19 +62,10 @@ final class DurableWriter implements Closeable {
         });
   }
 
-  /** Calls {@link CommitQueue#submitCommit}, or returns null if the range needs its own sync. */
+  /** Calls {@link CommitQueue#submitCommit}, or returns null if the file has no queue. */
   @Nullable CompletableFuture<Integer> trySubmitWrite(
       MemorySegment source, long offset, long flushNanos) {
-    return queue == null || offset + source.byteSize() > overwritableBytes
-        ? null
-        : queue.submitCommit(new Overwrite(source, offset), flushNanos);
-  }
-
-  /** Returns whether a sync of {@code other} completes any write-back of this file. */
-  boolean isFlushedBy(DurableWriter other) throws IOException {
-    return queue != null
-        && queue.equals(other.queue)
-        && Libc.getSize(descriptor, path) <= overwritableBytes;
+    return queue == null ? null : queue.submitCommit(new Overwrite(source, offset), flushNanos);
   }
 
   private final class Overwrite implements CommitQueue.Commit {
@@ -124,7 +104,7 @@ final class DurableWriter implements Closeable {
     Libc.close(descriptor, path);
   }
 
-  private static Path getDescriptorPath(int descriptor) {
+  static Path getDescriptorPath(int descriptor) {
     return Path.of("/proc/self/fd/" + descriptor);
   }
 }

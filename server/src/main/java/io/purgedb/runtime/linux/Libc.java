@@ -73,6 +73,7 @@ final class Libc {
   private static final MethodHandle CLOSE = linkWithErrno("close", JAVA_INT, JAVA_INT);
   private static final MethodHandle FSYNC = linkWithErrno("fsync", JAVA_INT, JAVA_INT);
   private static final MethodHandle FDATASYNC = linkWithErrno("fdatasync", JAVA_INT, JAVA_INT);
+  private static final MethodHandle SYNCFS = linkWithErrno("syncfs", JAVA_INT, JAVA_INT);
   private static final MethodHandle SYNC_FILE_RANGE =
       linkWithErrno("sync_file_range", JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
   private static final MethodHandle PREAD =
@@ -166,6 +167,14 @@ final class Libc {
 
   static void fdatasync(int descriptor, Path path) throws IOException {
     callChecked("fdatasync", path, state -> (int) FDATASYNC.invokeExact(state, descriptor));
+    flushIfSkipped(descriptor, path);
+  }
+
+  /** Unlike the sync of a file, {@code syncfs} always flushes the device of an ext4 file system. */
+  private static void flushIfSkipped(int descriptor, Path path) throws IOException {
+    if (OverwriteSupport.maySkipFlush(descriptor)) {
+      callChecked("syncfs", path, state -> (int) SYNCFS.invokeExact(state, descriptor));
+    }
   }
 
   /**
@@ -243,10 +252,13 @@ final class Libc {
   static long pwriteAndSync(int descriptor, MemorySegment source, long offset, Path path)
       throws IOException {
     MemorySegment vector = toIoVector(source);
-    return callChecked(
-        "pwritev2",
-        path,
-        state -> (long) PWRITEV2.invokeExact(state, descriptor, vector, 1, offset, RWF_DSYNC));
+    long byteCount =
+        callChecked(
+            "pwritev2",
+            path,
+            state -> (long) PWRITEV2.invokeExact(state, descriptor, vector, 1, offset, RWF_DSYNC));
+    flushIfSkipped(descriptor, path);
+    return byteCount;
   }
 
   /** Reads from the page cache only. Returns the byte count, or -1 for any failure. */

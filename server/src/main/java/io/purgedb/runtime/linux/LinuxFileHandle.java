@@ -130,12 +130,9 @@ sealed class LinuxFileHandle implements FileHandle permits MappedFileHandle {
     List<LinuxFileHandle> group = new ArrayList<>();
     long groupBytes = 0;
     for (FileHandle other : others) {
-      if (other instanceof LinuxFileHandle file
-          && file.openDurableWriter().isFlushedBy(openDurableWriter())) {
+      if (other instanceof LinuxFileHandle file) {
         group.add(file);
         groupBytes += file.dirtyBytes.getAndSet(0);
-      } else {
-        other.sync();
       }
       if (groupBytes >= DiskScheduler.WRITE_BACK_BYTES) {
         scheduler.runOperation(Operation.WRITE_BACK, groupBytes, () -> writeBack(group));
@@ -151,6 +148,9 @@ sealed class LinuxFileHandle implements FileHandle permits MappedFileHandle {
           writeBack(group);
           Libc.fdatasync(getOpenDescriptor(), path);
         });
+    for (FileHandle other : others) {
+      other.sync();
+    }
   }
 
   @Override

@@ -41,9 +41,14 @@ final class MappedFileHandle extends LinuxFileHandle {
       return Libc.isResident(mapping.asSlice(offset, length))
           && super.tryReadCached(target, length, offset);
     }
-    MemorySegment.copy(mapping, ValueLayout.JAVA_BYTE, offset, target, 0, length);
-    guard.recordRead(startNanos, System.nanoTime());
-    return true;
+    try {
+      MemorySegment.copy(mapping, ValueLayout.JAVA_BYTE, offset, target, 0, length);
+      guard.recordRead(startNanos, System.nanoTime());
+      return true;
+    } catch (InternalError _) {
+      // The JVM reports SIGBUS this way. The caller's blocking read gets the IOException.
+      return false;
+    }
   }
 
   @Override

@@ -1,20 +1,17 @@
 package io.purgedb.runtime.linux;
 
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Detects file systems on which overwritten data is known to stay on the device. */
+/** Detects file systems on which an overwrite keeps the former data, or needs an extra flush. */
 final class OverwriteSupport {
   private static final Set<String> OUT_OF_PLACE_TYPES =
       Set.of("bcachefs", "btrfs", "f2fs", "jffs2", "nilfs2", "ubifs", "zfs");
@@ -23,17 +20,8 @@ final class OverwriteSupport {
   /** The attribute of {@code chattr +j}, which new files inherit from their directory. */
   private static final int FS_JOURNAL_DATA_FL = 0x4000;
 
-  // The layouts of struct fiemap and struct fiemap_extent in linux/fiemap.h.
-  private static final long FS_IOC_FIEMAP = 0xC020660BL;
-  private static final int MAP_LENGTH_OFFSET = 8;
-  private static final int MAP_RESULT_COUNT_OFFSET = 20;
-  private static final int MAP_CAPACITY_OFFSET = 24;
-  private static final int MAP_HEADER_BYTES = 32;
-  private static final int EXTENT_LENGTH_OFFSET = 16;
-  private static final int EXTENT_FLAGS_OFFSET = 40;
-  private static final int EXTENT_BYTES = 56;
-  private static final int FIEMAP_EXTENT_LAST = 1;
-  private static final int MAX_EXTENT_COUNT = 1024;
+  private static final boolean HAS_AFFECTED_KERNEL =
+      skipsFlushWithoutJournal(System.getProperty("os.version"));
 
   private OverwriteSupport() {}
 
@@ -43,31 +31,28 @@ final class OverwriteSupport {
     return !options.isEmpty() && findLimitation("ext4", options, Libc.getInodeFlags(file)) == null;
   }
 
-  /**
-   * Returns the size of a prefix of the file that has no hole and no unwritten, delayed, shared or
-   * encoded extent. It is 0 if the file system does not report extents.
-   */
-  static long getWrittenPrefixBytes(int descriptor) {
-    try (Arena arena = Arena.ofConfined()) {
-      MemorySegment map =
-          arena.allocate(MAP_HEADER_BYTES + MAX_EXTENT_COUNT * EXTENT_BYTES, Long.BYTES);
-      map.set(JAVA_LONG, MAP_LENGTH_OFFSET, Long.MAX_VALUE);
-      map.set(JAVA_INT, MAP_CAPACITY_OFFSET, MAX_EXTENT_COUNT);
-      int extentCount =
-          Libc.tryIoctl(descriptor, FS_IOC_FIEMAP, map)
-              ? map.get(JAVA_INT, MAP_RESULT_COUNT_OFFSET)
-              : 0;
-      long prefixBytes = 0;
-      for (long index = 0; index < extentCount; index++) {
-        MemorySegment extent = map.asSlice(MAP_HEADER_BYTES + index * EXTENT_BYTES);
-        if (extent.get(JAVA_LONG, 0) != prefixBytes
-            || (extent.get(JAVA_INT, EXTENT_FLAGS_OFFSET) & ~FIEMAP_EXTENT_LAST) != 0) {
-          break;
-        }
-        prefixBytes += extent.get(JAVA_LONG, EXTENT_LENGTH_OFFSET);
-      }
-      return prefixBytes;
-    }
+  /** Returns whether a sync of {@code descriptor} may leave an overwrite in the device's cache. */
+  static boolean maySkipFlush(int descriptor) throws IOException {
+    return HAS_AFFECTED_KERNEL
+        && lacksJournal(
+            readExt4Options(formatDeviceNumber(DurableWriter.getDescriptorPath(descriptor))));
+  }
+
+  /** In Linux 5.5 to 6.4, {@code ext4_fsync_nojournal} sends no flush if the inode is clean. */
+  static boolean skipsFlushWithoutJournal(String kernelRelease) {
+    int[] version =
+        Arrays.stream(kernelRelease.split("\\D+", -1))
+            .limit(2)
+            .mapToInt(Integer::parseInt)
+            .toArray();
+    return Arrays.compare(version, new int[] {5, 5}) >= 0
+        && Arrays.compare(version, new int[] {6, 5}) < 0;
+  }
+
+  /** ext4 reports a {@code data=} mode only if it has a journal. */
+  static boolean lacksJournal(List<String> ext4Options) {
+    return !ext4Options.isEmpty()
+        && ext4Options.stream().noneMatch(option -> option.startsWith("data="));
   }
 
   /** Returns why overwriting a file in {@code directory} does not erase it, or null. */

@@ -27,7 +27,7 @@ public final class DiskScheduler {
     READ,
     /** A durable write to a log. */
     COMMIT,
-    /** The flush of the device's cache that completes a group of commits. */
+    /** The sync that completes one commit of a group. */
     FLUSH,
     /** A write-back of dirty pages, without a flush of the device's cache. */
     WRITE_BACK,

@@ -6,7 +6,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Decides when a log commits. A lone write commits at once. Under load, commits start at multiples
- * of an interval on the node's clock, so that those of all workers share one flush. The interval
+ * of an interval on the node's clock, so that those of all workers form one group. The interval
  * grows on a saturated loop, whose requests wait longer for the CPU than for a commit.
  */
 final class CommitPacer {
@@ -79,7 +79,7 @@ final class CommitPacer {
    * Records a finished commit.
    *
    * @param hasSuccessor whether records were appended while it ran
-   * @param groupSize the number of commits that shared its flush
+   * @param groupSize the number of commits in its group
    */
   void recordCommit(int recordCount, boolean hasSuccessor, int groupSize) {
     isNodeLoaded = groupSize >= MIN_LOADED_GROUP_SIZE;

@@ -59,6 +59,7 @@ public final class LogSegmentFiles {
   private final StoreConfig config;
   private final Manifest manifest;
   private final FileHeader headerAtOpen;
+  private final boolean hasMissingSegment;
   private final OverwriteFence fence = new OverwriteFence();
   private final TaskTracker tasks = new TaskTracker();
   private final List<LogSegment> segments = new ArrayList<>();
@@ -106,6 +107,7 @@ public final class LogSegmentFiles {
     headerAtOpen =
         header != null ? header : new FileHeader(loop.getRandom().nextLong(), FIRST_POSITION, 0);
     startPosition = headerAtOpen.startPosition();
+    hasMissingSegment = !hasContiguousSegments(manifest.readAllocatedPosition());
     view = new SegmentView(segments, 0, fence, headerAtOpen.salt());
     largestCapacityBytes = findLargestCapacity(segments);
     freeBytes = fileSystem.getFreeBytes(directory);
@@ -142,6 +144,22 @@ public final class LogSegmentFiles {
   /** Returns the position of the first record that replay reads. */
   public long getStartPosition() {
     return startPosition;
+  }
+
+  /** Returns whether a segment file was missing or truncated when the log was opened. */
+  public boolean hasMissingSegment() {
+    return hasMissingSegment;
+  }
+
+  private boolean hasContiguousSegments(long minEndPosition) {
+    long position = startPosition;
+    for (LogSegment segment : segments) {
+      if (segment.basePosition() > position) {
+        return false;
+      }
+      position = Math.max(position, segment.getEndPosition());
+    }
+    return position >= minEndPosition;
   }
 
   /** Returns a position that the log had reached before it was opened. */
@@ -253,10 +271,12 @@ public final class LogSegmentFiles {
   /** Zeroes what lies outside the recovered log, and makes all files durable. Blocks. */
   void finishRecovery(long endPosition) throws IOException {
     fileSystem.syncDirectory(directory);
-    // The manifest proves the replayed end, which no later batch does yet.
+    // The manifest proves the replayed end, which no later batch does yet. One more byte preserves
+    // the evidence of a missing segment until the next commit has recorded the loss.
+    long durablePosition = hasMissingSegment ? endPosition + 1 : endPosition;
     manifest.write(
         new FileHeader(
-            view.salt, startPosition, Math.max(endPosition, getDurablePositionAtOpen())));
+            view.salt, startPosition, Math.max(durablePosition, getDurablePositionAtOpen())));
     SegmentView.Writer writer = view.createWriter();
     writer.clearNonZero(0, startPosition);
     writer.clearNonZero(endPosition, view.getEndPosition());
@@ -264,6 +284,7 @@ public final class LogSegmentFiles {
       segment.file().sync();
     }
     deleteDetachedSegments(endPosition);
+    manifest.writeAllocatedPosition(view.salt, allocatedPosition);
     fence.beginWipe(startPosition);
     retireSegments();
   }
@@ -373,7 +394,10 @@ public final class LogSegmentFiles {
     }
     builder = current;
     long basePosition = allocatedPosition;
-    return call(_ -> Optional.ofNullable(current.fillZeros(dueBytes, basePosition)))
+    return call(_ -> {
+          LogSegment segment = current.fillZeros(dueBytes, basePosition);
+          return Optional.ofNullable(segment == null ? null : recordSegment(segment));
+        })
         .thenCompose(
             segment -> {
               if (segment.isEmpty()) {
@@ -432,6 +456,14 @@ public final class LogSegmentFiles {
     return CompletableFuture.failedFuture(failure);
   }
 
+  /**
+   * Names {@code segment} in the manifest before its first commit, so its loss is evident. Blocks.
+   */
+  private LogSegment recordSegment(LogSegment segment) throws IOException {
+    manifest.writeAllocatedPosition(headerAtOpen.salt(), segment.getEndPosition());
+    return segment;
+  }
+
   private void addSegment(LogSegment segment) {
     segments.add(segment);
     rebuildView();
@@ -440,7 +472,8 @@ public final class LogSegmentFiles {
 
   private CompletableFuture<Void> reuseSegment(LogSegment segment) {
     long basePosition = allocatedPosition;
-    return call(taskView -> segment.recycle(fileSystem, directory, taskView.salt, basePosition))
+    return call(taskView ->
+            recordSegment(segment.recycle(fileSystem, directory, taskView.salt, basePosition)))
         .thenAccept(this::addSegment);
   }
 

@@ -65,12 +65,16 @@ public final class SyncMarker {
     marker.set(CONTINUITY_FIELD, 0);
   }
 
-  /** Invalidates the proof before a log with this id and end, which is not current, is opened. */
-  public void invalidateForLog(long logContinuityId, long endPosition) {
+  /** Invalidates the proof before a log with {@code history}, which is not current, is opened. */
+  public void invalidateForLog(ContinuityHistory history, boolean hasLoss) {
     boolean isPreservedLog =
-        logContinuityId != 0
-            && marker.get(PRESERVED_CONTINUITY_FIELD) == logContinuityId
-            && marker.get(PRESERVED_POSITION_FIELD) <= endPosition;
+        history.includesPosition(
+            marker.get(PRESERVED_CONTINUITY_FIELD), marker.get(PRESERVED_POSITION_FIELD));
+    if (!hasLoss
+        && history.includesPosition(marker.get(CONTINUITY_FIELD), marker.get(POSITION_FIELD))) {
+      // The log has everything that this proof covers, so there is nothing to preserve.
+      marker.set(CLUSTER_FIELD, 0);
+    }
     invalidate();
     if (isPreservedLog) {
       discardPreservedProof();

@@ -414,7 +414,7 @@ final class SegmentShard implements ShardStore {
    * Supersedes the key's state by the absent one, so that replay revives no older state. Its
    * records are wiped, because nobody would purge a document that appears to be absent.
    */
-  private void forgetKey(int ordinal) {
+  void forgetKey(int ordinal) {
     // An archive can outlive the lost record of its document.
     long position = !keys.isFree(ordinal) ? state.getChainHead(ordinal) : LogRecord.NO_POSITION;
     if (position != LogRecord.NO_POSITION) {

@@ -13,6 +13,7 @@ import io.purgedb.storage.StoreConfig;
 import io.purgedb.storage.compaction.Compactor;
 import io.purgedb.storage.erasure.ErasablePurgeLog;
 import io.purgedb.storage.erasure.Eraser;
+import io.purgedb.storage.log.ContinuityHistory;
 import io.purgedb.storage.log.Log;
 import io.purgedb.storage.log.LogRecord;
 import io.purgedb.storage.log.LogSegmentFiles;
@@ -27,6 +28,7 @@ import io.purgedb.storage.state.StoreState;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -42,6 +44,7 @@ import org.slf4j.LoggerFactory;
 public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner {
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentStore.class);
   private static final String LOSS_ATTRIBUTE = "loss_id";
+  private static final String HISTORY_ATTRIBUTE = "continuity_history";
 
   final EventLoop loop;
   final Log log;
@@ -54,6 +57,11 @@ public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner 
   private final SyncMarker marker;
   private final Path directory;
   private final StoreConfig config;
+  private final boolean hasDamagedLog;
+
+  /** The end of the records that were replayed, or 0 if there were none. */
+  private final long replayedPosition;
+
   private final Map<ShardId, SegmentShard> shards = new HashMap<>();
   private @Nullable List<SegmentShard> sortedShards;
   private Consumer<ShardStore> damageListener = _ -> {};
@@ -78,6 +86,9 @@ public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner 
     this.directory = directory;
     this.config = config;
     this.state = recovery.state;
+    this.hasDamagedLog = recovery.hasLoss;
+    this.replayedPosition =
+        recovery.endPosition > log.getFiles().getStartPosition() ? recovery.endPosition : 0;
     this.stateRecords = new StateRecords(log, state);
     this.compactor = new Compactor(loop, log, state, stateRecords, this, config);
     this.snapshotter = new Snapshotter(this, fileSystem, directory, config, recovery);
@@ -100,10 +111,16 @@ public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner 
     boolean isCurrent =
         !hasLoss && marker.provesCurrent(recovery.state.continuityId, recovery.endPosition);
     boolean isRolledBack = marker.provesRollback(recovery.state.continuityId, recovery.endPosition);
+    boolean isNew = recovery.state.continuityId == 0;
+    ContinuityHistory history =
+        new ContinuityHistory(
+            recovery.state.attributes.get(HISTORY_ATTRIBUTE),
+            recovery.state.continuityId,
+            recovery.endPosition);
     if (!isCurrent) {
       // It stays invalid until the new continuity id is committed, so that the old one never
       // returns.
-      marker.invalidateForLog(recovery.state.continuityId, recovery.endPosition);
+      marker.invalidateForLog(history, hasLoss);
     }
     Log log = new Log(loop, files, marker, config, recovery.endPosition);
     SegmentStore store =
@@ -112,6 +129,9 @@ public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner 
     store.registries.openFiles();
     if (!isCurrent) {
       store.startContinuity(hasLoss, recovery);
+      if (!isNew) {
+        store.setAttribute(HISTORY_ATTRIBUTE, history.getBytes());
+      }
     }
     if (hasLoss || isRolledBack) {
       store.setAttribute(
@@ -123,6 +143,9 @@ public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner 
       marker.setSyncedPosition(recovery.endPosition);
     }
     store.unreachablePosition = store.state.compactionTarget;
+    if (isRolledBack) {
+      store.rewriteReplayedRecords();
+    }
     store.overwriteLimitation = fileSystem.findOverwriteLimitation(directory);
     if (store.retainsOverwrittenData()) {
       LOGGER.warn(
@@ -185,6 +208,11 @@ public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner 
   }
 
   @Override
+  public boolean hasDamagedLog() {
+    return hasDamagedLog;
+  }
+
+  @Override
   public long getLossProofId(String clusterId) {
     return marker.getPreservedProofId(clusterId);
   }
@@ -242,6 +270,14 @@ public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner 
     long position = log.getEndPosition();
     compactor.raiseTarget(position);
     return compactor.awaitWipe(position);
+  }
+
+  @Override
+  public void rewriteReplayedRecords() {
+    if (replayedPosition > unreachablePosition) {
+      unreachablePosition = replayedPosition;
+      compactor.raiseTarget(replayedPosition);
+    }
   }
 
   @Override
@@ -404,6 +440,8 @@ public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner 
     stateRecords.appendStore();
     for (SegmentShard shard : getSegmentShards()) {
       if (hasLoss) {
+        recovery.incompleteOrdinals.getOrDefault(shard.state.handle, new BitSet()).stream()
+            .forEach(shard::forgetKey);
         renewIntegrityId(shard);
         if (shard.state.coldSequence > 0) {
           // Recovery may have changed the list of files.

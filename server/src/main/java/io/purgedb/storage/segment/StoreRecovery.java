@@ -10,6 +10,7 @@ import io.purgedb.storage.log.FileHeader;
 import io.purgedb.storage.log.LogRecord;
 import io.purgedb.storage.log.LogReplay;
 import io.purgedb.storage.log.LogSegmentFiles;
+import io.purgedb.storage.log.RecordType;
 import io.purgedb.storage.state.DataRecords;
 import io.purgedb.storage.state.ShardState;
 import io.purgedb.storage.state.StateRecords;
@@ -18,7 +19,10 @@ import io.purgedb.storage.table.KeyTable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Rebuilds a {@link StoreState} from the snapshot, if it is usable, and the log. Blocking. */
@@ -27,6 +31,9 @@ final class StoreRecovery {
 
   /** The committed ranges that hold no valid record. */
   final List<LogRecord> gaps = new ArrayList<>();
+
+  /** The ordinals whose document needs a lost ARCHIVE or PAGE record, by shard handle. */
+  final Map<Integer, BitSet> incompleteOrdinals = new HashMap<>();
 
   /** The start position of the snapshot that was used, or 0. */
   long snapshotPosition;
@@ -46,11 +53,18 @@ final class StoreRecovery {
     files.dropUnprovenPages(syncedPosition);
     StoreRecovery recovery = readState(fileSystem, directory, files, syncedPosition);
     recovery.hasLoss =
-        !recovery.gaps.isEmpty() || recovery.endPosition < files.getDurablePositionAtOpen();
+        files.hasMissingSegment()
+            || !recovery.gaps.isEmpty()
+            || recovery.endPosition < files.getDurablePositionAtOpen();
     if (recovery.hasLoss) {
       RegistrySalvage.listCompleteFiles(fileSystem, directory, recovery.state);
     }
     recovery.state.shards.values().forEach(recovery::removeReleasedKeys);
+    if (!recovery.gaps.isEmpty()) {
+      // Compaction may move a part after its document, so the check needs a second pass.
+      LogReplay.replay(
+          files.getView(), files.getStartPosition(), syncedPosition, recovery::checkParts);
+    }
     return recovery;
   }
 
@@ -78,6 +92,7 @@ final class StoreRecovery {
     FileHeader header = FileHeader.read(file, path, 0);
     StoreRecovery recovery = new StoreRecovery();
     if (header == null
+        || files.hasMissingSegment()
         || header.salt() != files.getSalt()
         || header.startPosition() < files.getStartPosition()
         || !SnapshotFormat.readBlocks(file, recovery.state)) {
@@ -127,6 +142,20 @@ final class StoreRecovery {
         keys.removeEntry(stale);
         shard.archives.retainEntries(stale, new long[0]);
       }
+    }
+  }
+
+  private void checkParts(LogRecord record) {
+    if (record.type() != RecordType.DOCUMENT) {
+      return;
+    }
+    ByteBuf metadata = record.getMetadata();
+    ShardState shard = state.shards.get(Encoding.readVarInt(metadata));
+    int ordinal = Encoding.readVarInt(metadata);
+    if (shard != null
+        && shard.keys.getPosition(ordinal) == record.position()
+        && !DataRecords.hasAllParts(record, shard, ordinal)) {
+      incompleteOrdinals.computeIfAbsent(shard.handle, _ -> new BitSet()).set(ordinal);
     }
   }
 

@@ -153,6 +153,15 @@ public final class DataRecords {
     return readLongs(metadata);
   }
 
+  /** Returns whether {@code shard} has each archive and page that a DOCUMENT record names. */
+  public static boolean hasAllParts(LogRecord record, ShardState shard, int ordinal) {
+    ByteBuf metadata = skipToState(record).skipBytes(Byte.BYTES + Long.BYTES);
+    long[] archiveIds = readLongs(metadata);
+    long[] pageIds = metadata.isReadable() ? readLongs(metadata) : NO_RECORD_IDS;
+    return Arrays.stream(archiveIds).allMatch(id -> shard.archives.findEntry(ordinal, id) != null)
+        && Arrays.stream(pageIds).allMatch(id -> shard.pages.findEntry(ordinal, id) != null);
+  }
+
   /** Returns the metadata of a DOCUMENT or REGISTRY record, positioned after its sequence. */
   private static ByteBuf skipToState(LogRecord record) {
     ByteBuf metadata = skipHandle(record);

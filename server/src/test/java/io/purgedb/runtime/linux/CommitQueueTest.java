@@ -22,7 +22,7 @@ class CommitQueueTest {
   private String failingStep = "";
 
   @Test
-  void flushesOnceAfterAllWriteBacksAndBeforeAnyCompletion() {
+  void syncsEachFileAfterAllWriteBacksAndBeforeAnyCompletion() {
     actionsByStep.put("start b", () -> submitCommit("c", 0));
     actionsByStep.put("flush a", () -> submitCommit("d", 0));
     CompletableFuture<Integer> first = submitCommit("a", 0);
@@ -31,14 +31,15 @@ class CommitQueueTest {
 
     assertThat(String.join(", ", steps))
         .isEqualTo(
-            "start a, start b, start c, await c, await b, await a, flush a, done a, done b, done c,"
+            "start a, start b, start c, await c, await b, await a, flush a, flush b, flush c,"
+                + " done a, done b, done c,"
                 + " start d, await d, flush d, done d");
     assertThat(first).isCompletedWithValue(3);
     assertThat(tasks).isEmpty();
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"start a", "start b", "await a", "await b", "flush a"})
+  @ValueSource(strings = {"start a", "start b", "await a", "await b", "flush a", "flush b"})
   void failsTheWholeGroupAndThenAcceptsCommits(String step) {
     failingStep = step;
     List<CompletableFuture<Integer>> commits = List.of(submitCommit("a", 0), submitCommit("b", 0));

@@ -18,7 +18,8 @@ class DurableWriterTest {
   private static final int RANGE_BYTES = 2 << 20;
 
   @Test
-  void sharesAFlushOnlyForBlocksThatWereWritten(@TempDir Path directory) throws IOException {
+  void syncsEachGroupedWriteWhetherOrNotItsBlocksWereWritten(@TempDir Path directory)
+      throws IOException {
     Path path = directory.resolve("sparse");
     DiskScheduler scheduler = new DiskScheduler(System::nanoTime);
     MemorySegment source = Arena.ofAuto().allocate(4096).fill((byte) 7);
@@ -27,15 +28,16 @@ class DurableWriterTest {
       file.write(ByteBuffer.allocate(RANGE_BYTES), 2 * RANGE_BYTES);
       file.sync();
       try (DurableWriter writer = DurableWriter.open(file.getOpenDescriptor(), path, scheduler)) {
-        for (long offset : new long[] {RANGE_BYTES - 1, RANGE_BYTES, 3 * RANGE_BYTES}) {
-          assertThat(writer.trySubmitWrite(source, offset, System.nanoTime())).isNull();
+        assumeTrue(OverwriteSupport.isExt4WithoutDataJournal(path));
+        for (int offset : new int[] {4096, RANGE_BYTES - 1, RANGE_BYTES, 3 * RANGE_BYTES}) {
+          assertThat(writer.trySubmitWrite(source, offset, System.nanoTime()).join()).isPositive();
+          assertThat(Arrays.copyOfRange(Files.readAllBytes(path), offset, offset + 4096))
+              .containsOnly(7);
         }
-        assertThat(writer.isFlushedBy(writer)).isFalse();
-        assumeTrue(
-            OverwriteSupport.isExt4WithoutDataJournal(path)
-                && OverwriteSupport.getWrittenPrefixBytes(file.getOpenDescriptor()) > 0);
-        assertThat(writer.trySubmitWrite(source, 4096, System.nanoTime()).join()).isPositive();
-        assertThat(Arrays.copyOfRange(Files.readAllBytes(path), 4096, 8192)).containsOnly(7);
+        assertThat(scheduler.getStatistics().getTotals().entrySet())
+            .filteredOn(entry -> entry.getKey().operation() == DiskScheduler.Operation.FLUSH)
+            .extracting(entry -> entry.getValue().operationCount())
+            .containsExactly(4L);
       }
     }
   }

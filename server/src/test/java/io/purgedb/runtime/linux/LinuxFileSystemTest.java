@@ -14,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -85,6 +86,41 @@ class LinuxFileSystemTest extends FileSystemContract {
       assertThat(target).containsExactly(2, 9, 4, 0);
     }
     assertThat(file.tryReadCached(target, 4, 0)).isFalse();
+  }
+
+  @Test
+  void mappedReadThatFaultsLeavesTheErrorToABlockingRead() throws IOException {
+    int sizeBytes = 1 << 16;
+    try (FileHandle file = fileSystem.openMapped(directory.resolve("file"), sizeBytes)) {
+      file.write(ByteBuffer.allocate(sizeBytes), 0);
+      file.truncate(0);
+
+      for (int length : new int[] {8, 4096}) {
+        assertThat(file.tryReadCached(new byte[length], length, 8192)).isFalse();
+      }
+    }
+  }
+
+  @Test
+  void syncOfSeveralFilesSyncsEach() throws IOException {
+    DiskScheduler scheduler = new DiskScheduler(System::nanoTime);
+    try (FileHandle first = new LinuxFileHandle(directory.resolve("first"), scheduler);
+        FileHandle second = new LinuxFileHandle(directory.resolve("second"), scheduler)) {
+      for (FileHandle file : List.of(first, second)) {
+        file.write(ByteBuffer.allocate(4096), 0);
+        file.sync();
+        file.write(ByteBuffer.allocate(4096), 0);
+      }
+
+      first.syncWith(List.of(second));
+    }
+
+    long syncCount =
+        scheduler.getStatistics().getTotals().entrySet().stream()
+            .filter(entry -> entry.getKey().operation() == DiskScheduler.Operation.SYNC)
+            .mapToLong(entry -> entry.getValue().operationCount())
+            .sum();
+    assertThat(syncCount).isEqualTo(4);
   }
 
   @Test

@@ -9,9 +9,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
+import io.purgedb.model.Edit;
+import io.purgedb.model.EditRules;
+import io.purgedb.model.Verdict;
 import io.purgedb.runtime.io.FileHandle;
+import io.purgedb.runtime.io.Marker;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.storage.log.FileHeader;
+import io.purgedb.storage.state.DataRecords;
 import io.purgedb.testing.SimulatedFileSystem;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -19,8 +24,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SegmentStoreDamageTest {
   private final StoreFixture fixture = StoreFixture.createWithShard(1, 4096);
@@ -176,6 +184,113 @@ class SegmentStoreDamageTest {
     fixture.runMaintenance();
     assertThat(fixture.getShard().getIntegrityId()).isNotEqualTo(integrityId);
     assertThat(fixture.fileSystem.findFilesContaining("secret")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"delete", "truncate", "delete with successors"})
+  void reportsTheLossOfAnySegmentFileAfterAReboot(String fault) throws IOException {
+    writeDocuments(20);
+    fixture.runMaintenance();
+    fixture.kill();
+    SimulatedFileSystem.Snapshot disk = fixture.fileSystem.createSnapshot();
+    List<Path> segments = fixture.listSegments();
+
+    for (int index = 1; index < segments.size(); index++) {
+      fixture.kill();
+      fixture.fileSystem.losePower();
+      fixture.fileSystem.restore(disk);
+      int endIndex = fault.equals("delete with successors") ? segments.size() : index + 1;
+      for (Path path : segments.subList(index, endIndex)) {
+        fixture.fileSystem.delete(path);
+        if (fault.equals("truncate")) {
+          fixture.fileSystem.open(path).close();
+        }
+      }
+      fixture.open();
+      // The evidence must survive a crash before the first commit.
+      fixture.restart();
+
+      assertThat(fixture.getShard().getLossId()).as("segment %d", index).isNotZero();
+    }
+  }
+
+  @Test
+  void reportsTheLossOfASegmentFileBeforeTheSnapshot() throws IOException {
+    writeDocuments(20);
+    fixture.scheduler.await(fixture.store.close());
+    fixture.fileSystem.delete(fixture.listSegments().get(1));
+
+    fixture.restart();
+
+    assertThat(fixture.getShard().getLossId()).isNotZero();
+  }
+
+  @Test
+  void forgetsADocumentWhoseHistoryRecordIsLostInReplay() {
+    Document document = fixture.load("a");
+    while (DataRecords.collectArchiveIds(document).length == 0) {
+      Edit edit = StoreFixture.createUpdate(document, "a", StoreFixture.createContent("text"));
+      Document next =
+          ((Verdict.Admitted) EditRules.evaluate(document, edit, 1000))
+              .mutation()
+              .applyTo(document);
+      fixture.getShard().put(document, next, edit.id());
+      document = next;
+    }
+    Document neighbor = fixture.write("b", "x".repeat(40_000));
+    fixture.runMaintenance();
+    long archiveId = DataRecords.collectArchiveIds(document)[0];
+    fixture.flipBitAt(ByteBuffer.allocate(Long.BYTES).putLong(archiveId).array(), 0);
+
+    fixture.restart();
+
+    assertThat(fixture.getShard().getDigest(toKey("a"))).isEqualTo(Document.ABSENT_DIGEST);
+    assertThat(encode(fixture.load("b"))).isEqualTo(encode(neighbor));
+  }
+
+  @Test
+  void erasesAPurgedBodyInAFileThatWasCopiedBeforeTheOthers() throws IOException {
+    fixture.write("a", "secret");
+    writeDocuments(20);
+    Path firstSegment = fixture.listSegments().getFirst();
+    byte[] earlyCopy = fixture.fileSystem.readAllBytes(firstSegment);
+    fixture.purge("a");
+    fixture.runMaintenance();
+    SimulatedFileSystem.Snapshot lateCopy = fixture.fileSystem.createSnapshot();
+    writeDocuments(1);
+    fixture.kill();
+    fixture.fileSystem.restore(lateCopy);
+    try (FileHandle file = fixture.fileSystem.open(firstSegment)) {
+      file.write(ByteBuffer.wrap(earlyCopy), 0);
+    }
+
+    fixture.open();
+
+    assertThat(fixture.fileSystem.findFilesContaining("secret")).isNotEmpty();
+    boolean wasAuditBlocked = fixture.store.hasUnreachableRecords();
+    fixture.runMaintenance();
+    assertThat(fixture.fileSystem.findFilesContaining("secret")).isEmpty();
+    assertThat(wasAuditBlocked).isTrue();
+  }
+
+  @Test
+  void markerOfAnEarlierRunOfTheSameLogProvesNoLoss() {
+    fixture.store.markComplete("cluster");
+    fixture.kill();
+    Marker marker = fixture.fileSystem.openMarker(DIRECTORY);
+    long[] fields = IntStream.range(0, Marker.FIELD_COUNT).mapToLong(marker::get).toArray();
+    for (int runCount = 0; runCount < 2; runCount++) {
+      IntStream.range(0, fields.length).forEach(index -> marker.set(index, 0));
+      fixture.open();
+      writeDocuments(1);
+      fixture.kill();
+    }
+    IntStream.range(0, fields.length).forEach(index -> marker.set(index, fields[index]));
+
+    fixture.open();
+
+    assertThat(fixture.store.getLossProofId("cluster")).isZero();
+    assertThat(fixture.store.getContinuityId()).isNotEqualTo(continuityId);
   }
 
   private void writeDocuments(int count) {

@@ -359,7 +359,7 @@ class MoveTest {
 
   @SeededTest
   void sourceThatRebootsOnAnEmptyDirectoryIsTheSecondLoss(long seed) {
-    purgeOnSourceAndSecondBeforeCutOver(seed);
+    purgeOnSourceAndSecondBeforeCutOver(seed, 1);
 
     scenario.first.unmountDirectory();
 
@@ -368,7 +368,7 @@ class MoveTest {
 
   @SeededTest
   void sourceThatRebootsOnAnOldDirectoryIsTheSecondLoss(long seed) {
-    SimulatedFileSystem.Snapshot oldDirectory = purgeOnSourceAndSecondBeforeCutOver(seed);
+    SimulatedFileSystem.Snapshot oldDirectory = purgeOnSourceAndSecondBeforeCutOver(seed, 1);
 
     scenario.first.mountOtherDirectory(oldDirectory);
 
@@ -401,6 +401,32 @@ class MoveTest {
     assertThat(scenario.tryRead(scenario.third)).isFalse();
   }
 
+  @SeededTest
+  void lossOfTheTargetAndAPeerAfterTheCutOverRefusesService(long seed) {
+    purgeOnSourceAndSecondBeforeCutOver(seed, 2);
+    target.crashProcess();
+    target.markLost();
+    scenario
+        .simulation
+        .cluster
+        .metadata
+        .submit(
+            new ChangeNodes(List.of(new NodeInfo(3, "", "n3", 1, false)), List.of(target.id), true))
+        .join();
+    scenario.second.unmountDirectory();
+    scenario.network.heal();
+    Stream.of(scenario.first, scenario.second).forEach(SimulatedNode::start);
+    scenario.runForSeconds(20);
+
+    assertThat(scenario.tryRead(scenario.third)).isFalse();
+    assertThat(getCopy(scenario.second).status().hasUnacceptedLoss()).isTrue();
+
+    scenario.second.remountDirectory();
+    scenario.startNode(scenario.second);
+    target.start();
+    scenario.assertConvergesTo();
+  }
+
   private KnownRevision stopSourceAndEraseSecondAfterCutOver(long seed) {
     createScenario(seed);
     KnownRevision revision = scenario.saveUpdate(scenario.first, null);
@@ -415,8 +441,9 @@ class MoveTest {
   }
 
   /** Leaves both nodes without power. Returns the source's directory from before any write. */
-  private SimulatedFileSystem.Snapshot purgeOnSourceAndSecondBeforeCutOver(long seed) {
-    createScenario(seed);
+  private SimulatedFileSystem.Snapshot purgeOnSourceAndSecondBeforeCutOver(
+      long seed, int spareCount) {
+    createScenario(seed, spareCount);
     scenario.runForSeconds(1);
     SimulatedFileSystem.Snapshot oldDirectory = scenario.first.disk.createSnapshot();
     KnownRevision revision = scenario.saveUpdate(scenario.first, null);

@@ -3,6 +3,7 @@ package io.purgedb.simulator.scenario;
 import static io.purgedb.simulator.scenario.Scenario.createPurge;
 import static io.purgedb.simulator.scenario.Scenario.getCopy;
 import static io.purgedb.simulator.scenario.Scenario.getState;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,6 +20,8 @@ import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.simulator.history.KnownRevision;
 import io.purgedb.storage.ReplacedDirectory;
 import io.purgedb.testing.SimulatedFileSystem;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +29,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -192,6 +196,52 @@ class OperatorMistakeTest {
 
     assertThat(startUntilHalt(scenario.first))
         .hasMessageContaining("has version " + state.version());
+  }
+
+  @SeededTest
+  void unnoticedBitFlipAndALaterDiskLossRefuseService(long seed) {
+    scenario = new Scenario(seed);
+    scenario.runForSeconds(1);
+    scenario.network.isolate(scenario.third.id);
+    KnownRevision revision = scenario.saveUpdate(scenario.first, null);
+    scenario.runForSeconds(5);
+    SimulatedFileSystem disk = scenario.first.disk;
+    String marker = KnownRevision.getMarker(revision.content);
+    for (Path path : disk.findFilesContaining(marker)) {
+      String text = new String(disk.readAllBytes(path), ISO_8859_1);
+      if (path.toString().endsWith(".segment")) {
+        Pattern.compile(marker)
+            .matcher(text)
+            .results()
+            .forEach(match -> disk.flipBit(path, match.start()));
+      }
+    }
+
+    restartNodes(OperatorMistakeTest::rebootWithFailedMount, scenario.second);
+
+    assertRefusal();
+    restartNodes(SimulatedNode::remountDirectory, scenario.second);
+    scenario.assertConvergesTo(revision);
+  }
+
+  @SeededTest
+  void lostLogFileIsNoReplacedDirectory(long seed) throws IOException {
+    scenario = new Scenario(seed);
+    KnownRevision revision = scenario.saveUpdate(scenario.first, null);
+    scenario.runForSeconds(5);
+    SimulatedFileSystem disk = scenario.first.disk;
+    scenario.first.crashProcess();
+    disk.delete(
+        disk.listAllFiles().stream()
+            .filter(path -> path.toString().endsWith(".segment"))
+            .toList()
+            .getLast());
+
+    restartNodes(node -> node.restoreDisk(disk.createSnapshot()), scenario.first);
+
+    assertThat(getCopy(scenario.first).status().hasLostState()).isTrue();
+    scenario.assertConvergesTo(revision);
+    assertThat(ReplacedDirectory.isRecorded(getCopy(scenario.first).worker().getStore())).isFalse();
   }
 
   @SeededTest
