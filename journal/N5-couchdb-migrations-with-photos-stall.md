@@ -8,6 +8,8 @@
 
 **Fix.** An upload waits for its buffers. A multipart upload that fails in its handler is read to its end first, now also for a 503.
 
+**Failed attempt.** The wait alone left 143 refusals: each upload then reserved its JSON part, which fails while others wait. The first block of that part now counts against the upload's buffers.
+
 **Cost.** A waiting upload holds a request slot and a connection. An overloaded node still refuses before the body.
 
-**Test.** `AttachmentRoutesTest.transferWaitsForItsBuffers`.
+**Test.** `AttachmentRoutesTest.transferWaitsForItsBuffers` and `startedMultipartUploadNeedsNoFurtherMemory`.

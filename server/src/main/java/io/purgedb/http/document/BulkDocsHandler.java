@@ -18,7 +18,10 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
@@ -64,7 +67,7 @@ final class BulkDocsHandler implements Handler {
       return CompletableFuture.supplyAsync(
           () -> handleStreamedBody(request), UploadStream::startThread);
     }
-    List<InvalidDocument> invalidDocuments = new ArrayList<>();
+    Map<Integer, InvalidDocument> invalidDocuments = new TreeMap<>();
     List<Edit> edits =
         createEdits(
             request,
@@ -76,7 +79,10 @@ final class BulkDocsHandler implements Handler {
   }
 
   private CompletableFuture<Void> runEdits(
-      Request request, List<Edit> edits, List<InvalidDocument> invalidDocuments, JsonWriter rows) {
+      Request request,
+      List<Edit> edits,
+      Map<Integer, InvalidDocument> invalidDocuments,
+      JsonWriter rows) {
     return EditBatch.run(request.restrict(documents), request.getDatabase(), edits)
         .thenAcceptAsync(
             outcomes -> writeRows(rows, edits, outcomes, invalidDocuments),
@@ -96,12 +102,14 @@ final class BulkDocsHandler implements Handler {
           0,
           (edits, invalidDocuments) -> {
             edits.forEach(edit -> totalIdBytes.addAndGet(edit.id().length));
-            invalidDocuments.forEach(
-                each ->
-                    totalIdBytes.addAndGet(
-                        (long) each.id().length()
-                            + String.valueOf(each.revision()).length()
-                            + each.error().getReason().length()));
+            invalidDocuments
+                .values()
+                .forEach(
+                    each ->
+                        totalIdBytes.addAndGet(
+                            (long) each.id().length()
+                                + String.valueOf(each.revision()).length()
+                                + each.error().getReason().length()));
           });
       if (totalIdBytes.get() > MAX_TOTAL_ID_BYTES) {
         throw DatabaseException.createTooLarge(
@@ -156,10 +164,10 @@ final class BulkDocsHandler implements Handler {
       SpoolFile file,
       BulkBodySplitter splitter,
       long responseSizeBytes,
-      BiConsumer<List<Edit>, List<InvalidDocument>> visitor)
+      BiConsumer<List<Edit>, Map<Integer, InvalidDocument>> visitor)
       throws IOException {
     boolean isNewEdit =
-        parseBody(new JsonScanner(splitter.getEnvelope()), new ArrayList<>()).isNewEdit();
+        parseBody(new JsonScanner(splitter.getEnvelope()), new TreeMap<>()).isNewEdit();
     List<Group> groups = splitter.getGroups();
     long maxBufferedBytes =
         groups.stream()
@@ -175,14 +183,14 @@ final class BulkDocsHandler implements Handler {
     int documentCount = 0;
     for (Group group : groups) {
       int sizeBytes = group.sizeBytes();
-      List<InvalidDocument> invalidDocuments = new ArrayList<>();
+      Map<Integer, InvalidDocument> invalidDocuments = new TreeMap<>();
       List<ParsedDocument> parsed = List.of();
       if (group.isOversized()) {
         DatabaseException error =
             DatabaseException.createTooLarge(
                 "docs[%d] has %d bytes with its attachments, but the limit is %d."
                     .formatted(documentCount, sizeBytes, BulkBodySplitter.MAX_ELEMENT_BYTES));
-        invalidDocuments.add(InvalidDocument.skipStreamedDocument(input, sizeBytes, error));
+        invalidDocuments.put(0, InvalidDocument.skipStreamedDocument(input, sizeBytes, error));
         input.skipNBytes(1);
       } else {
         byte[] array = readGroupAsArray(input, sizeBytes);
@@ -212,8 +220,9 @@ final class BulkDocsHandler implements Handler {
     return array;
   }
 
-  /** Adds the documents that cannot be parsed to {@code invalidDocuments}. */
-  private static ParsedBody parseBody(JsonScanner scanner, List<InvalidDocument> invalidDocuments) {
+  /** Adds the documents that cannot be parsed to {@code invalidDocuments}, by their index. */
+  private static ParsedBody parseBody(
+      JsonScanner scanner, Map<Integer, InvalidDocument> invalidDocuments) {
     DocumentParser.requireValue(scanner, '{', "Request body must be a JSON object");
     List<ParsedDocument> parsed = null;
     Boolean newEdits = null;
@@ -245,14 +254,19 @@ final class BulkDocsHandler implements Handler {
 
   /** Adds the documents that cannot become edits to {@code invalidDocuments}. */
   private static List<Edit> createEdits(
-      Request request, ParsedBody body, List<InvalidDocument> invalidDocuments) {
+      Request request, ParsedBody body, Map<Integer, InvalidDocument> invalidDocuments) {
     List<ParsedDocument> parsed = body.documents();
     boolean isNewEdit = body.isNewEdit();
     if (isNewEdit && !invalidDocuments.isEmpty()) {
-      throw invalidDocuments.getFirst().error();
+      throw invalidDocuments.values().iterator().next().error();
     }
     List<Edit> edits = new ArrayList<>(parsed.size());
-    for (ParsedDocument document : parsed) {
+    Iterator<ParsedDocument> remaining = parsed.iterator();
+    for (int index = 0; remaining.hasNext(); index++) {
+      if (invalidDocuments.containsKey(index)) {
+        continue;
+      }
+      ParsedDocument document = remaining.next();
       try {
         edits.add(document.toEdit(isNewEdit));
       } catch (DatabaseException error) {
@@ -261,8 +275,8 @@ final class BulkDocsHandler implements Handler {
         if (isNewEdit || id == null || !document.hasLocalRevision()) {
           throw error;
         }
-        invalidDocuments.add(
-            new InvalidDocument(new String(id, StandardCharsets.UTF_8), null, error));
+        invalidDocuments.put(
+            index, new InvalidDocument(new String(id, StandardCharsets.UTF_8), null, error));
       }
     }
     if (isNewEdit
@@ -280,7 +294,7 @@ final class BulkDocsHandler implements Handler {
   }
 
   private static List<ParsedDocument> parseDocuments(
-      JsonScanner scanner, int firstIndex, List<InvalidDocument> invalidDocuments) {
+      JsonScanner scanner, int firstIndex, Map<Integer, InvalidDocument> invalidDocuments) {
     DocumentParser.requireValue(scanner, '[', "`docs` parameter must be an array.");
     List<ParsedDocument> parsed = new ArrayList<>();
     for (boolean hasNext = scanner.beginArray(); hasNext; hasNext = scanner.continueArray()) {
@@ -296,7 +310,8 @@ final class BulkDocsHandler implements Handler {
         DatabaseException located =
             new DatabaseException(
                 error.getStatus(), error.getError(), "docs[" + index + "]: " + error.getReason());
-        invalidDocuments.add(InvalidDocument.skipDocument(scanner, startOffset, located));
+        invalidDocuments.put(
+            index - firstIndex, InvalidDocument.skipDocument(scanner, startOffset, located));
       }
     }
     return parsed;
@@ -307,35 +322,42 @@ final class BulkDocsHandler implements Handler {
       JsonWriter writer,
       List<Edit> edits,
       List<EditBatch.Outcome> outcomes,
-      List<InvalidDocument> invalidDocuments) {
-    for (int index = 0; index < edits.size(); index++) {
-      Edit edit = edits.get(index);
-      switch (outcomes.get(index)) {
-        case EditBatch.Saved saved -> {
-          if (edit instanceof Edit.Update) {
-            DocumentResponses.writeSavedRow(writer, edit, saved.result());
-          }
-        }
-        case EditBatch.Refused refused -> {
-          writer.beginObject().writeName("id").writeString(edit.id());
-          if (edit instanceof Edit.Replicate replicate) {
-            writer.writeName("rev").writeRevision(replicate.path().getFirst());
-          }
-          writer
-              .writeErrorMembers(
-                  edit instanceof Edit.Replicate
-                      ? toReplicationError(refused.error())
-                      : refused.error())
-              .endObject();
-        }
+      Map<Integer, InvalidDocument> invalidDocuments) {
+    int editIndex = 0;
+    for (int index = 0; index < edits.size() + invalidDocuments.size(); index++) {
+      InvalidDocument document = invalidDocuments.get(index);
+      if (document == null) {
+        writeOutcome(writer, edits.get(editIndex), outcomes.get(editIndex));
+        editIndex++;
+        continue;
       }
-    }
-    for (InvalidDocument document : invalidDocuments) {
       writer.beginObject().writeName("id").writeString(document.id());
       if (document.revision() != null) {
         writer.writeName("rev").writeString(document.revision());
       }
       writer.writeErrorMembers(toReplicationError(document.error())).endObject();
+    }
+  }
+
+  private static void writeOutcome(JsonWriter writer, Edit edit, EditBatch.Outcome outcome) {
+    switch (outcome) {
+      case EditBatch.Saved saved -> {
+        if (edit instanceof Edit.Update) {
+          DocumentResponses.writeSavedRow(writer, edit, saved.result());
+        }
+      }
+      case EditBatch.Refused refused -> {
+        writer.beginObject().writeName("id").writeString(edit.id());
+        if (edit instanceof Edit.Replicate replicate) {
+          writer.writeName("rev").writeRevision(replicate.path().getFirst());
+        }
+        writer
+            .writeErrorMembers(
+                edit instanceof Edit.Replicate
+                    ? toReplicationError(refused.error())
+                    : refused.error())
+            .endObject();
+      }
     }
   }
 

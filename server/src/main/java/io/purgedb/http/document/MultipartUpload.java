@@ -128,7 +128,10 @@ final class MultipartUpload {
     for (byte[] bytes = part.readNBytes(JSON_READ_BYTES);
         bytes.length > 0;
         bytes = part.readNBytes(JSON_READ_BYTES)) {
-      request.reserveBytes(bytes.length);
+      // The first block fits the upload's buffers. A reservation fails while other uploads wait.
+      if (json.size() > 0) {
+        request.reserveBytes(bytes.length);
+      }
       json.writeBytes(bytes);
       if (json.size() > DocumentParser.MAX_REQUEST_BYTES) {
         throw DatabaseException.createTooLarge(

@@ -316,6 +316,35 @@ final class AttachmentRoutesTest implements ChunkService {
   }
 
   @Test
+  @Timeout(120)
+  void startedMultipartUploadNeedsNoFurtherMemory() throws Exception {
+    server.close();
+    startServer(64 << 10);
+    MemoryShare share = server.memoryBudget.getShare(MemoryPool.REQUEST, WorkClass.WRITE);
+    client.writeText(
+        TestConnection.formatHead("PUT", "/db/a", MULTIPART, "Transfer-Encoding: chunked"));
+    while (share.getStatistics().reservedBytes() == 0) {
+      Thread.sleep(1);
+    }
+    share.createReservation().forceResize(share.getLimitBytes());
+
+    client.writeChunk("--edge\r\n\r\n{}\r\n--edge--".getBytes(UTF_8));
+    client.writeChunk(new byte[0]);
+
+    assertThat(client.readReply().status()).isEqualTo(201);
+  }
+
+  @Test
+  void rowsOfRefusedReplicatedDocumentsAreInRequestOrder() throws IOException {
+    String body =
+        "{'new_edits':false,'docs':[{'_id':'a',%1$s,'_x':1},{'_id':'b',%1$s,%2$s},{'_id':'c',%1$s,'_x':1},{'_id':'d',%1$s,%2$s}]}"
+            .formatted("'_rev':'1-" + "a".repeat(32) + "'", "'_attachments':{'x':{'stub':true}}");
+
+    assertThat(sendJson("POST", "/db/_bulk_docs", body).parseJson().findValuesAsString("id"))
+        .containsExactly("a", "b", "c", "d");
+  }
+
+  @Test
   void conditionalRequestsCompareTheEntityTag() throws IOException {
     putText("/db/a/x", TEXT);
     String tag = client.sendRequest("HEAD", "/db/a/x").headers().get("ETag");
