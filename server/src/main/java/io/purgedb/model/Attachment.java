@@ -3,7 +3,9 @@ package io.purgedb.model;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One attachment of a revision.
@@ -14,6 +16,8 @@ import java.util.List;
  * @param hasForeignDigest whether {@code digest} came from a replicator and is not the MD5 of the
  *     bytes. CouchDB reports that of their compressed form
  * @param length the number of bytes, or -1 while it is unknown
+ * @param verifiedPosition if a replicated {@code revpos} is below the generation from which the
+ *     ancestors are known to have had these bytes, that generation; otherwise 0
  */
 public record Attachment(
     String name,
@@ -22,9 +26,24 @@ public record Attachment(
     String digest,
     boolean hasForeignDigest,
     long length,
-    Location location) {
+    Location location,
+    int verifiedPosition) {
   public static final int MAX_LENGTH = 128 << 20;
   public static final int MAX_COUNT = 1000;
+
+  private static final int FOREIGN_DIGEST_FLAG = 1;
+  private static final int VERIFIED_POSITION_FLAG = 2;
+
+  public Attachment(
+      String name,
+      String contentType,
+      int revisionPosition,
+      String digest,
+      boolean hasForeignDigest,
+      long length,
+      Location location) {
+    this(name, contentType, revisionPosition, digest, hasForeignDigest, length, location, 0);
+  }
 
   /** Where the bytes are. A stored revision has only {@link Inline} and {@link Chunked}. */
   public sealed interface Location {}
@@ -71,7 +90,38 @@ public record Attachment(
   }
 
   public Attachment withRevisionPosition(int position) {
-    return new Attachment(name, contentType, position, digest, hasForeignDigest, length, location);
+    return new Attachment(
+        name, contentType, position, digest, hasForeignDigest, length, location, verifiedPosition);
+  }
+
+  /** Returns the generation from which the ancestors of {@code leaf} had these bytes. */
+  public int getVerifiedPosition(Leaf leaf) {
+    return Math.max(verifiedPosition, getRevisionPosition(leaf));
+  }
+
+  public Attachment withVerifiedPosition(int position) {
+    int stored = revisionPosition != 0 && position > revisionPosition ? position : 0;
+    return new Attachment(
+        name, contentType, revisionPosition, digest, hasForeignDigest, length, location, stored);
+  }
+
+  /** Compares two stored attachments by their data, because a replicated digest is only a claim. */
+  public boolean hasEqualBytes(Attachment other) {
+    return location instanceof Chunked chunked
+        ? other.location instanceof Chunked otherChunked
+            && Arrays.equals(chunked.chunkIds(), otherChunked.chunkIds())
+            && Arrays.equals(chunked.checksums(), otherChunked.checksums())
+        : location instanceof Inline(byte[] bytes)
+            && other.location instanceof Inline(byte[] otherBytes)
+            && Arrays.equals(bytes, otherBytes);
+  }
+
+  /** Returns the attachment {@code name} of {@code leaf}, or null. */
+  public static @Nullable Attachment findAttachment(Leaf leaf, String name) {
+    return decodeAll(leaf.content()).stream()
+        .filter(next -> next.name.equals(name))
+        .findFirst()
+        .orElse(null);
   }
 
   /** Returns the attachments of {@code leaf} as a descendant of it holds them. */
@@ -116,7 +166,11 @@ public record Attachment(
     Encoding.writeString(buffer, attachment.contentType);
     Encoding.writeVarLong(buffer, attachment.revisionPosition);
     Encoding.writeString(buffer, attachment.digest);
-    Encoding.writeVarLong(buffer.writeBoolean(attachment.hasForeignDigest), attachment.length);
+    boolean hasVerifiedPosition = attachment.verifiedPosition != 0;
+    buffer.writeByte(
+        (attachment.hasForeignDigest ? FOREIGN_DIGEST_FLAG : 0)
+            | (hasVerifiedPosition ? VERIFIED_POSITION_FLAG : 0));
+    Encoding.writeVarLong(buffer, attachment.length);
     switch (attachment.location) {
       case Inline(byte[] bytes) -> Encoding.writeBytes(buffer.writeByte(0), bytes);
       case Chunked(int sizeBytes, long[] ids, long[] checksums) -> {
@@ -126,17 +180,26 @@ public record Attachment(
       case Stub _ -> buffer.writeByte(2);
       case Following(boolean isCompressed) -> buffer.writeByte(3).writeBoolean(isCompressed);
     }
+    if (hasVerifiedPosition) {
+      Encoding.writeVarLong(buffer, attachment.verifiedPosition);
+    }
   }
 
   private static Attachment read(ByteBuf buffer) {
+    String name = Encoding.readString(buffer);
+    String contentType = Encoding.readString(buffer);
+    int position = Encoding.readVarInt(buffer);
+    String digest = Encoding.readString(buffer);
+    int flags = buffer.readByte();
     return new Attachment(
-        Encoding.readString(buffer),
-        Encoding.readString(buffer),
-        Encoding.readVarInt(buffer),
-        Encoding.readString(buffer),
-        buffer.readBoolean(),
+        name,
+        contentType,
+        position,
+        digest,
+        (flags & FOREIGN_DIGEST_FLAG) != 0,
         Encoding.readVarLong(buffer),
-        readLocation(buffer));
+        readLocation(buffer),
+        (flags & VERIFIED_POSITION_FLAG) != 0 ? Encoding.readVarInt(buffer) : 0);
   }
 
   private static Location readLocation(ByteBuf buffer) {

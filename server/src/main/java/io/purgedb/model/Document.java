@@ -90,6 +90,23 @@ public record Document(
   }
 
   /**
+   * Returns a leaf that inherited the attachment {@code name} from {@code ancestor}, or null if
+   * there is none or {@code ancestor} is purged. Needs full history.
+   */
+  public @Nullable Leaf findInheritingLeaf(Revision ancestor, String name) {
+    for (Leaf leaf : leaves) {
+      Attachment attachment =
+          leaf.contains(ancestor) ? Attachment.findAttachment(leaf, name) : null;
+      if (attachment != null
+          && attachment.getVerifiedPosition(leaf) <= ancestor.generation()
+          && !covers.covers(id, leaf.epoch(), ancestor)) {
+        return leaf;
+      }
+    }
+    return null;
+  }
+
+  /**
    * Returns whether a leaf descends from {@code revision}, or a purge may have removed it. Needs
    * full history.
    */

@@ -21,6 +21,9 @@ public final class DocumentCodec {
   /** Precedes a leaf's {@link FenceHistory} unless that is empty. No content starts with it. */
   private static final int FENCE_HISTORY_TAG = 2;
 
+  /** Precedes a leaf's {@link Leaf#contentStamp} unless that is 0. */
+  private static final int CONTENT_STAMP_TAG = 3;
+
   private DocumentCodec() {}
 
   public static void writeShard(ByteBuf buffer, ShardId shard) {
@@ -122,20 +125,28 @@ public final class DocumentCodec {
     if (leaf.fences().runs().length > 0) {
       leaf.fences().write(buffer.writeByte(FENCE_HISTORY_TAG));
     }
+    if (leaf.contentStamp() != 0) {
+      buffer.writeByte(CONTENT_STAMP_TAG).writeLong(leaf.contentStamp());
+    }
     writeContent(buffer, leaf.content());
   }
 
   private static Leaf readLeaf(ByteBuf buffer) {
-    return new Leaf(
-        readRevision(buffer),
-        readVarInt(buffer),
-        readVarLong(buffer),
-        readLongs(buffer),
-        readArchive(buffer),
+    Revision revision = readRevision(buffer);
+    int epoch = readVarInt(buffer);
+    long version = readVarLong(buffer);
+    long[] recentHashes = readLongs(buffer);
+    Archive archive = readArchive(buffer);
+    FenceHistory fences =
         buffer.getByte(buffer.readerIndex()) == FENCE_HISTORY_TAG
             ? FenceHistory.read(buffer.skipBytes(1))
-            : FenceHistory.EMPTY,
-        readContent(buffer));
+            : FenceHistory.EMPTY;
+    long contentStamp =
+        buffer.getByte(buffer.readerIndex()) == CONTENT_STAMP_TAG
+            ? buffer.skipBytes(1).readLong()
+            : 0;
+    return new Leaf(
+        revision, epoch, version, recentHashes, archive, fences, readContent(buffer), contentStamp);
   }
 
   /** Writes the revision count and, unless it is 0, the id, version and optional hashes. */

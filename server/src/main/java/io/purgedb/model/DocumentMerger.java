@@ -29,6 +29,10 @@ final class DocumentMerger {
         addUnlessStemmed(id, leaf, second, covers, candidates);
       } else {
         Leaf preferred = INSTANCE_ORDER.compare(leaf, twin) >= 0 ? leaf : twin;
+        if (leaf.contentStamp() != twin.contentStamp()) {
+          preferred =
+              preferred.withContentOf(leaf.contentStamp() > twin.contentStamp() ? leaf : twin);
+        }
         candidates.add(
             preferred
                 .withVersion(Math.max(leaf.version(), twin.version()))

@@ -10,6 +10,7 @@ import static io.purgedb.model.DocumentCodec.writeRevision;
 import static io.purgedb.model.DocumentCodec.writeRevisions;
 import static io.purgedb.model.Encoding.readBytes;
 import static io.purgedb.model.Encoding.readVarInt;
+import static io.purgedb.model.Encoding.readVarLong;
 import static io.purgedb.model.Encoding.writeBytes;
 import static io.purgedb.model.Encoding.writeVarLong;
 
@@ -69,6 +70,7 @@ public final class EditCodec {
         writeContent(buffer, addLeaf.content());
         writeVarLong(buffer, addLeaf.revsLimit());
         writeVarLong(buffer, addLeaf.fenceNumber());
+        writeVarLong(buffer, addLeaf.contentStamp());
       }
       case Mutation.AddCovers addCovers ->
           writeCovers(buffer.writeByte(ADD_COVERS), addCovers.covers());
@@ -86,7 +88,8 @@ public final class EditCodec {
               readVarInt(buffer),
               readContent(buffer),
               readVarInt(buffer),
-              readVarInt(buffer));
+              readVarInt(buffer),
+              readVarLong(buffer));
       case ADD_COVERS -> new Mutation.AddCovers(id, readCovers(buffer));
       default -> throw new IllegalArgumentException("unknown mutation tag " + tag);
     };

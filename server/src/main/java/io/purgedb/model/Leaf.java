@@ -10,6 +10,8 @@ import java.util.List;
  * @param version the document version at which the leaf joined the tree; see {@link Document}
  * @param recentHashes two words for each recent ancestor, parent first
  * @param archive the ancestors before those of {@code recentHashes}
+ * @param contentStamp identifies the proposal of a replicated revision, whose id does not determine
+ *     its content; otherwise 0. Of two instances, a merge keeps the content with the higher stamp
  */
 public record Leaf(
     Revision revision,
@@ -18,7 +20,8 @@ public record Leaf(
     long[] recentHashes,
     Archive archive,
     FenceHistory fences,
-    Content content) {
+    Content content,
+    long contentStamp) {
   /** Creates a leaf that precedes every selector order. */
   public Leaf(
       Revision revision,
@@ -27,7 +30,7 @@ public record Leaf(
       long[] recentHashes,
       Archive archive,
       Content content) {
-    this(revision, epoch, version, recentHashes, archive, FenceHistory.EMPTY, content);
+    this(revision, epoch, version, recentHashes, archive, FenceHistory.EMPTY, content, 0);
   }
 
   public boolean isDeleted() {
@@ -83,19 +86,31 @@ public record Leaf(
   public long mixInto(long hash) {
     long result = Hashing.mix(revision.mixInto(hash), version);
     result = Hashing.mix(result, Covers.toPosition(epoch, getAncestorCount()));
+    // Data files hold digests, so a leaf without a stamp must keep its result.
+    if (contentStamp != 0) {
+      result = Hashing.mix(result, contentStamp);
+    }
     return fences.mixInto(Hashing.mix(Hashing.mix(result, archive.id()), archive.version()));
   }
 
   public Leaf withArchive(Archive newArchive) {
-    return new Leaf(revision, epoch, version, recentHashes, newArchive, fences, content);
+    return new Leaf(
+        revision, epoch, version, recentHashes, newArchive, fences, content, contentStamp);
   }
 
   public Leaf withFences(FenceHistory newFences) {
-    return new Leaf(revision, epoch, version, recentHashes, archive, newFences, content);
+    return new Leaf(
+        revision, epoch, version, recentHashes, archive, newFences, content, contentStamp);
   }
 
   Leaf withVersion(long newVersion) {
-    return new Leaf(revision, epoch, newVersion, recentHashes, archive, fences, content);
+    return new Leaf(
+        revision, epoch, newVersion, recentHashes, archive, fences, content, contentStamp);
+  }
+
+  Leaf withContentOf(Leaf other) {
+    return new Leaf(
+        revision, epoch, version, recentHashes, archive, fences, other.content, other.contentStamp);
   }
 
   /** Returns (epoch, generation) as one number that orders lexicographically. */

@@ -42,9 +42,16 @@ public sealed interface Mutation {
    * @param path the new revision, then its ancestors, down to the newest one that the tree holds,
    *     or further if they extend its history
    * @param fenceNumber see {@link FenceHistory}
+   * @param contentStamp see {@link Leaf}
    */
   record AddLeaf(
-      byte[] id, List<Revision> path, int epoch, Content content, int revsLimit, int fenceNumber)
+      byte[] id,
+      List<Revision> path,
+      int epoch,
+      Content content,
+      int revsLimit,
+      int fenceNumber,
+      long contentStamp)
       implements Mutation {
     /** The bounds of the number of edits between two changes of a leaf's archive. */
     private static final int MIN_ARCHIVE_INTERVAL = 4;
@@ -52,11 +59,15 @@ public sealed interface Mutation {
     private static final int MAX_ARCHIVE_INTERVAL = 32;
 
     public AddLeaf(byte[] id, List<Revision> path, int epoch, Content content, int revsLimit) {
-      this(id, path, epoch, content, revsLimit, 0);
+      this(id, path, epoch, content, revsLimit, 0, 0);
     }
 
     public AddLeaf withFenceNumber(int number) {
-      return new AddLeaf(id, path, epoch, content, revsLimit, number);
+      return new AddLeaf(id, path, epoch, content, revsLimit, number, contentStamp);
+    }
+
+    public AddLeaf withContentStamp(long stamp) {
+      return new AddLeaf(id, path, epoch, content, revsLimit, fenceNumber, stamp);
     }
 
     @Override
@@ -102,7 +113,16 @@ public sealed interface Mutation {
       List<Leaf> leaves = new ArrayList<>(document.leaves());
       leaves.removeIf(this::replacesLeaf);
       FenceHistory fences = computeFences(document);
-      leaves.add(new Leaf(path.getFirst(), epoch, version, recentHashes, archive, fences, content));
+      leaves.add(
+          new Leaf(
+              path.getFirst(),
+              epoch,
+              version,
+              recentHashes,
+              archive,
+              fences,
+              content,
+              contentStamp));
       return Document.create(document.key(), id, leaves, document.covers(), version, stemVersion);
     }
 

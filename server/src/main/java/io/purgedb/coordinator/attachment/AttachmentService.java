@@ -14,11 +14,14 @@ import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
 import io.purgedb.model.EditRules;
 import io.purgedb.model.Leaf;
+import io.purgedb.model.Revision;
 import io.purgedb.model.UnresolvedPurges;
 import io.purgedb.model.Verdict;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -87,7 +90,7 @@ public final class AttachmentService extends DocumentServiceDecorator {
     }
     List<Attachment> declared = Attachment.decodeAll(content);
     CompletableFuture<Document> owner =
-        declared.stream().anyMatch(this::needsOwner)
+        declared.stream().anyMatch(next -> needsOwner(next) || claimsInheritance(edit, next))
             ? read(database, edit.id(), EditRules.needsFullHistory(edit))
             : completedFuture(null);
     return owner.thenCompose(
@@ -98,7 +101,7 @@ public final class AttachmentService extends DocumentServiceDecorator {
           }
           EditResult stored = checkEdit(database, document, edit);
           return stored != null
-              ? completedFuture(stored)
+              ? checkContent(database, document, edit).thenApply(_ -> stored)
               : checkContent(database, document, edit)
                   .thenCompose(
                       _ ->
@@ -164,7 +167,40 @@ public final class AttachmentService extends DocumentServiceDecorator {
               .thenCompose(_ -> storeAttachment(database, owner, attachment))
               .thenAccept(stored::add);
     }
-    return uploads.thenCompose(_ -> documents.edit(database, withAttachments(edit, stored)));
+    return uploads.thenCompose(
+        _ -> documents.edit(database, withAttachments(edit, verifyPositions(owner, edit, stored))));
+  }
+
+  private static boolean claimsInheritance(Edit edit, Attachment attachment) {
+    return edit instanceof Edit.Replicate replicate
+        && attachment.revisionPosition() != 0
+        && attachment.revisionPosition() < replicate.path().getFirst().generation();
+  }
+
+  /**
+   * PouchDB and CouchDB send new bytes with an old {@code revpos}, so only the parent proves it.
+   */
+  private static List<Attachment> verifyPositions(
+      Document owner, Edit edit, List<Attachment> attachments) {
+    if (!(edit instanceof Edit.Replicate(_, List<Revision> path, _))) {
+      return attachments;
+    }
+    Leaf parent = path.size() > 1 ? owner.findLeaf(path.get(1)) : null;
+    Map<String, Attachment> inheritedByName = new HashMap<>();
+    if (parent != null) {
+      Attachment.decodeAll(parent.content())
+          .forEach(next -> inheritedByName.put(next.name(), next));
+    }
+    List<Attachment> verified = new ArrayList<>();
+    for (Attachment attachment : attachments) {
+      Attachment inherited = inheritedByName.get(attachment.name());
+      verified.add(
+          attachment.withVerifiedPosition(
+              parent != null && inherited != null && inherited.hasEqualBytes(attachment)
+                  ? inherited.getVerifiedPosition(parent)
+                  : path.getFirst().generation()));
+    }
+    return verified;
   }
 
   private CompletableFuture<Attachment> storeAttachment(
@@ -192,19 +228,30 @@ public final class AttachmentService extends DocumentServiceDecorator {
     if (!(declared.location() instanceof Attachment.Stub)) {
       return declared;
     }
+    Attachment match = null;
     for (Leaf leaf : owner.leaves()) {
       for (Attachment stored : Attachment.inheritAll(leaf)) {
-        if (stored.name().equals(declared.name()) && isNamedByStub(edit, declared, leaf, stored)) {
-          return edit instanceof Edit.Replicate && declared.revisionPosition() != 0
-              ? stored.withRevisionPosition(declared.revisionPosition())
-              : stored;
+        if (stored.name().equals(declared.name())
+            && isNamedByStub(edit, declared, leaf, stored)
+            && (match == null
+                || (hasDigestOf(stored, declared) && !hasDigestOf(match, declared)))) {
+          match = stored;
         }
       }
+    }
+    if (match != null) {
+      return edit instanceof Edit.Replicate && declared.revisionPosition() != 0
+          ? match.withRevisionPosition(declared.revisionPosition())
+          : match;
     }
     throw new DatabaseException(
         412,
         "missing_stub",
         "No stored revision has the data of the stub `" + declared.name() + "`.");
+  }
+
+  private static boolean hasDigestOf(Attachment stored, Attachment stub) {
+    return !stub.digest().isEmpty() && stub.digest().equals(stored.digest());
   }
 
   /** Only leaves have content, so a replicated stub may name that of a conflicting branch. */
@@ -214,12 +261,14 @@ public final class AttachmentService extends DocumentServiceDecorator {
           && leaf.revision().equals(update.parent())
           && (stub.revisionPosition() == 0 || stub.revisionPosition() == stored.revisionPosition());
     }
-    if (!stub.digest().isEmpty() && stub.digest().equals(stored.digest())) {
+    if (hasDigestOf(stored, stub)) {
       return true;
     }
     // Each CouchDB has its own digest of a compressed attachment, so ancestry also counts.
     int position = stored.revisionPosition();
-    return (stub.revisionPosition() == 0 || stub.revisionPosition() == position)
+    return (stub.digest().isEmpty() || stub.hasForeignDigest() || stored.hasForeignDigest())
+        && (stub.length() < 0 || stub.length() == stored.length())
+        && (stub.revisionPosition() == 0 || stub.revisionPosition() == position)
         && replicate.path().stream()
             .anyMatch(ancestor -> ancestor.generation() >= position && leaf.contains(ancestor));
   }

@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -56,23 +57,36 @@ public final class DocumentCoordinator implements DocumentService, ChunkService 
   @Override
   public CompletableFuture<EditResult> edit(DatabaseInfo database, Edit edit) {
     return forwardEdit(
-        database, edit, createFence(database, () -> CompletableFuture.completedFuture(null)));
+        database,
+        edit,
+        createFence(
+            database,
+            () -> CompletableFuture.completedFuture(null),
+            _ -> CompletableFuture.completedFuture(null)));
   }
 
   /**
    * As {@link #edit}, unless {@code check} fails. It runs again whenever a selector order may have
-   * intervened.
+   * intervened. If the edit stalled across an order, so does {@code lateCheck}, with the fence
+   * number that the edit had.
    */
   public CompletableFuture<EditResult> editAfterCheck(
-      DatabaseInfo database, Edit edit, Supplier<CompletableFuture<Void>> check) {
-    EditFence fence = createFence(database, check);
+      DatabaseInfo database,
+      Edit edit,
+      Supplier<CompletableFuture<Void>> check,
+      IntFunction<CompletableFuture<Void>> lateCheck) {
+    EditFence fence = createFence(database, check, lateCheck);
     return check.get().thenCompose(_ -> forwardEdit(database, edit, fence));
   }
 
-  private EditFence createFence(DatabaseInfo database, Supplier<CompletableFuture<Void>> check) {
+  private EditFence createFence(
+      DatabaseInfo database,
+      Supplier<CompletableFuture<Void>> check,
+      IntFunction<CompletableFuture<Void>> lateCheck) {
     AtomicInteger latestNumber =
         fenceNumbersByDatabaseId.computeIfAbsent(database.id(), _ -> new AtomicInteger());
-    return new EditFence(latestNumber.get(), latestNumber, check);
+    long startNanos = workers.getFirst().getContext().loop().getNanos();
+    return new EditFence(latestNumber.get(), latestNumber, startNanos, check, lateCheck);
   }
 
   private CompletableFuture<EditResult> forwardEdit(
@@ -80,8 +94,7 @@ public final class DocumentCoordinator implements DocumentService, ChunkService 
     if (database.isPartitioned()
         && (edit instanceof Edit.Update || edit instanceof Edit.Replicate)
         && !Partition.isValidDocumentId(edit.id())) {
-      return CompletableFuture.failedFuture(
-          new DatabaseException(400, "illegal_docid", "Doc id must be of form partition:id"));
+      return CompletableFuture.failedFuture(Partition.createIdError());
     }
     DocumentKey key = database.computeKey(edit.id());
     return runRequest(

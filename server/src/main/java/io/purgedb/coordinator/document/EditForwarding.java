@@ -141,13 +141,13 @@ final class EditForwarding implements HedgeTimer.Operation {
       case EditProtocol.Fenced fenced -> {
         if (attempt == attemptNumber && !result.isDone()) {
           mayBeStored |= fenced.mayBeStored();
-          resendWithNumber(fenced.fenceNumber());
+          resendWithNumber(fenced);
         }
       }
     }
   }
 
-  private void resendWithNumber(int fenceNumber) {
+  private void resendWithNumber(EditProtocol.Fenced refusal) {
     if (context.loop().getNanos() - startNanos >= TIMEOUT_NANOS) {
       result.completeExceptionally(
           Refusals.createUnknownOutcome("The write timed out during an erasure order."));
@@ -156,7 +156,9 @@ final class EditForwarding implements HedgeTimer.Operation {
     int copyIndex = targetIndex;
     targetIndex = -1;
     context.handleOutcome(
-        fence.renewNumber(fenceNumber).whenCompleteAsync((_, _) -> {}, context.loop()),
+        fence
+            .renewNumber(refusal, context.loop().getNanos())
+            .whenCompleteAsync((_, _) -> {}, context.loop()),
         renewed -> {
           fence = renewed;
           if (!result.isDone()) {

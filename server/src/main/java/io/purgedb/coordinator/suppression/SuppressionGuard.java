@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.document.DocumentCoordinator;
 import io.purgedb.coordinator.document.DocumentServiceDecorator;
+import io.purgedb.model.Content;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
@@ -17,14 +18,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses an external revision that matches a suppression entry and branches from a revision that
  * was superseded before its order. A new document is tested only against the entries of a {@link
- * HistoryGap}. An edit of a leaf passes, and so does every other request.
+ * HistoryGap}. An edit of a leaf passes, and so does every other request, unless it is a match that
+ * stalled across its order or repeats an unsaved write from before it.
  */
 public final class SuppressionGuard extends DocumentServiceDecorator {
+  /** Stands for the revision of an update, which only the admitting copy computes. */
+  private static final Revision UNASSIGNED_REVISION = new Revision(1, 0, 0);
+
   private final EventLoop loop;
   private final DocumentCoordinator coordinator;
 
@@ -39,21 +45,71 @@ public final class SuppressionGuard extends DocumentServiceDecorator {
 
   @Override
   public CompletableFuture<EditResult> edit(DatabaseInfo database, Edit edit) {
-    return edit instanceof Edit.Replicate && IncomingRevision.isSelectable(edit.id())
-        ? coordinator.editAfterCheck(
-            database,
-            edit,
-            () ->
-                read(database, edit.id(), true)
-                    .thenCompose(document -> checkContent(database, document, edit)))
-        : documents.edit(database, edit);
+    if (!IncomingRevision.isSelectable(edit.id())) {
+      return documents.edit(database, edit);
+    }
+    return switch (edit) {
+      case Edit.Replicate(byte[] id, List<Revision> path, Content content) ->
+          coordinator.editAfterCheck(
+              database,
+              edit,
+              () ->
+                  read(database, id, true)
+                      .thenCompose(document -> checkContent(database, document, edit)),
+              number ->
+                  refuseLateMatch(
+                      database,
+                      new IncomingRevision(id, path.getFirst(), content),
+                      number,
+                      DatabaseException::createUnavailable));
+      case Edit.Update(byte[] id, _, Content content) ->
+          coordinator.editAfterCheck(
+              database,
+              edit,
+              () -> completedFuture(null),
+              number ->
+                  refuseLateMatch(
+                      database,
+                      new IncomingRevision(id, UNASSIGNED_REVISION, content),
+                      number,
+                      DatabaseException::createUnavailable));
+      case Edit.Purge _, Edit.PurgeAll _ -> documents.edit(database, edit);
+    };
+  }
+
+  /** Fails if {@code revision} matches an order that followed its {@code fenceNumber}. */
+  private CompletableFuture<Void> refuseLateMatch(
+      DatabaseInfo database,
+      IncomingRevision revision,
+      int fenceNumber,
+      Function<String, DatabaseException> createError) {
+    return new EntryMatcher(new SuppressionRecords(loop, documents, database))
+        .findMatches(List.of(revision))
+        .thenAccept(
+            matches -> {
+              if (matches.getFirst().stream()
+                  .anyMatch(entry -> entry.lastBackupNumber() >= fenceNumber)) {
+                throw createError.apply(
+                    "The write matches an erasure order, and started before it.");
+              }
+            });
   }
 
   @Override
   public CompletableFuture<Void> checkContent(DatabaseInfo database, Document document, Edit edit) {
-    if (!(edit instanceof Edit.Replicate external)
-        || !IncomingRevision.isSelectable(edit.id())
-        || !needsTest(database, document, external)) {
+    if (!(edit instanceof Edit.Replicate external) || !IncomingRevision.isSelectable(edit.id())) {
+      return completedFuture(null);
+    }
+    Leaf stored = document.findLeaf(external.path().getFirst());
+    if (stored != null) {
+      // The leaf keeps its fence number, so a matching order is about to purge it.
+      return refuseLateMatch(
+          database,
+          new IncomingRevision(document, stored),
+          stored.fences().getLatestNumber(),
+          DatabaseException::createForbidden);
+    }
+    if (!needsTest(database, document, external)) {
       return completedFuture(null);
     }
     return isSuppressed(database, document, external)

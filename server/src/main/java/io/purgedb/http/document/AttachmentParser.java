@@ -108,7 +108,8 @@ final class AttachmentParser {
       throw DatabaseException.createBadRequest(
           "The attachment `" + name + "` needs `data`, `stub` or `follows`.");
     }
-    return new Attachment(name, contentType, position, digest, false, length, location);
+    boolean hasForeignDigest = isStub && !encoding.equalsIgnoreCase("identity");
+    return new Attachment(name, contentType, position, digest, hasForeignDigest, length, location);
   }
 
   static boolean isCompressed(String encoding) {

@@ -72,20 +72,24 @@ final class AttachmentRoutes {
         isRevisionExpected
             ? DocumentRequests.findNamedRevision(request)
             : DocumentRequests.findRevisionParameter(request);
+    // PouchDB downloads the attachments of a revision that may have been updated since it read it.
+    boolean acceptsAncestor = revision != null && !isRevisionExpected;
     return documents
-        .read(request.getDatabase(), getId(request), false)
+        .read(request.getDatabase(), getId(request), acceptsAncestor)
         .thenApply(
             document -> {
               Leaf leaf = revision == null ? document.getWinner() : document.findLeaf(revision);
+              String name = getName(request);
+              if (leaf == null && revision != null && acceptsAncestor) {
+                leaf = document.findInheritingLeaf(revision, name);
+              }
               if (leaf == null || (revision == null && leaf.isDeleted())) {
                 throw DocumentResponses.createNotFound(leaf);
               }
-              String name = getName(request);
-              Attachment attachment =
-                  Attachment.decodeAll(leaf.content()).stream()
-                      .filter(next -> next.name().equals(name))
-                      .findFirst()
-                      .orElseThrow(AttachmentRoutes::createMissingError);
+              Attachment attachment = Attachment.findAttachment(leaf, name);
+              if (attachment == null) {
+                throw createMissingError();
+              }
               // A replicated digest is the client's text, so only a computed one becomes a header.
               String entityTag =
                   "\""

@@ -68,7 +68,7 @@ public final class LeafWriter {
             .max()
             .orElse(0);
     return Attachment.decodeAll(leaf.content()).stream()
-        .filter(next -> next.getRevisionPosition(leaf) > knownGeneration)
+        .filter(next -> next.getVerifiedPosition(leaf) > knownGeneration)
         .toList();
   }
 

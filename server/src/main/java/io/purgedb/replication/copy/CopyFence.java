@@ -5,6 +5,7 @@ import io.purgedb.model.Mutation;
 import io.purgedb.storage.ShardStore;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 
 /**
  * The lowest {@link io.purgedb.model.FenceHistory fence number} with which a copy proposes or
@@ -15,10 +16,14 @@ public final class CopyFence {
   private static final String ATTRIBUTE = "fence";
 
   private final ShardStore store;
+  private final LongSupplier clock;
+  private long raiseNanos;
   private int number;
   private int syncedNumber;
 
-  CopyFence(ShardStore store) {
+  CopyFence(ShardStore store, LongSupplier clock) {
+    this.clock = clock;
+    raiseNanos = clock.getAsLong();
     this.store = store;
     byte[] saved = store.getAttribute(ATTRIBUTE);
     number = saved == null ? 0 : ByteBuffer.wrap(saved).getInt();
@@ -27,6 +32,11 @@ public final class CopyFence {
 
   public int getNumber() {
     return number;
+  }
+
+  /** Returns for how long this process has known the number. */
+  public long getAgeNanos() {
+    return clock.getAsLong() - raiseNanos;
   }
 
   /** Selector orders do not test local documents, so their writes pass with any number. */
@@ -40,6 +50,7 @@ public final class CopyFence {
   public CompletableFuture<Void> raiseNumber(int minNumber) {
     if (minNumber > number) {
       number = minNumber;
+      raiseNanos = clock.getAsLong();
       store.setAttribute(ATTRIBUTE, ByteBuffer.allocate(Integer.BYTES).putInt(number).array());
     }
     return minNumber <= syncedNumber

@@ -216,7 +216,10 @@ public final class CopyWriter {
               if (merged.computeDigest() != previous.computeDigest()) {
                 LongList missingIds = new LongArrayList();
                 for (Leaf leaf : merged.leaves()) {
-                  if (previous.findLeaf(leaf.revision()) == null) {
+                  Leaf stored = previous.findLeaf(leaf.revision());
+                  if (stored == null
+                      || !Arrays.equals(
+                          stored.content().attachments(), leaf.content().attachments())) {
                     checkSpace(policy);
                     missingIds.addAll(copy.chunks.findMissingIds(previous, leaf.content()));
                   }

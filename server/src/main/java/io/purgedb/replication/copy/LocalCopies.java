@@ -323,7 +323,7 @@ public final class LocalCopies {
               isFresh,
               lossProofId,
               () -> ReplacedDirectory.recordRollback(store),
-              loop.getNanos());
+              loop::getNanos);
       // An outgoing copy served until its cut-over.
       if (existing == null && (hasOtherStore || assignment.kind() == CopyRole.Kind.OUTGOING)) {
         copy.recordLoss();

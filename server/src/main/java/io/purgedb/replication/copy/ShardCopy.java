@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -104,7 +105,8 @@ public final class ShardCopy {
       boolean isFresh,
       long lossProofId,
       Runnable rollbackListener,
-      long nowNanos) {
+      LongSupplier clock) {
+    long nowNanos = clock.getAsLong();
     this.rollbackListener = rollbackListener;
     this.store = store;
     this.activity = activity;
@@ -119,7 +121,7 @@ public final class ShardCopy {
     role = new CopyRole(this, copyIndex, nowNanos);
     unsyncedChanges = new UnsyncedChanges(store, this::recordChange);
     chunks = new ChunkTable(store, unsyncedChanges, nowNanos);
-    fence = new CopyFence(store);
+    fence = new CopyFence(store, clock);
     byte[] saved = store.getAttribute(ATTRIBUTE);
     // No peer can show that a sole copy vanished with the records that its store lost.
     lossGuard =

@@ -73,6 +73,8 @@ public final class EditAdmission {
   /** The revision of a larger update is hashed on another thread. */
   private static final int MAX_INLINE_CONTENT_BYTES = 512 << 10;
 
+  private static final int STAMPS_PER_MILLISECOND = 1 << 20;
+
   private final Services services;
   private final QuorumContext context;
   private final ReplicaSet replicaSet;
@@ -250,7 +252,8 @@ public final class EditAdmission {
   private boolean respondIfFenced(Verdict.Admitted admitted) {
     boolean isFenced = copy.fence.refusesMutation(admitted.mutation());
     if (isFenced) {
-      response.complete(new EditProtocol.Fenced(copy.fence.getNumber(), mayBeStored));
+      response.complete(
+          new EditProtocol.Fenced(copy.fence.getNumber(), copy.fence.getAgeNanos(), mayBeStored));
     }
     return isFenced;
   }
@@ -369,10 +372,23 @@ public final class EditAdmission {
         cachedVerdict != null && cachedVerdict.documentDigest() == document.computeDigest()
             ? cachedVerdict.verdict()
             : EditRules.evaluate(document, request.edit(), copy.revsLimit);
-    return request.fenceNumber() != 0
-            && verdict instanceof Verdict.Admitted(Mutation.AddLeaf write, EditResult result)
-        ? new Verdict.Admitted(write.withFenceNumber(request.fenceNumber()), result)
+    return verdict instanceof Verdict.Admitted(Mutation.AddLeaf write, EditResult result)
+        ? new Verdict.Admitted(
+            write.withFenceNumber(request.fenceNumber()).withContentStamp(createContentStamp()),
+            result)
         : verdict;
+  }
+
+  /**
+   * No revision is proposed again once it is saved, so the latest proposal is the saved one. Clocks
+   * that differ by more than the time between two attempts select the other content on every copy.
+   */
+  private long createContentStamp() {
+    EventLoop loop = context.loop();
+    return request.edit() instanceof Edit.Replicate
+        ? loop.getEpochMillis() * STAMPS_PER_MILLISECOND
+            + loop.getRandom().nextInt(STAMPS_PER_MILLISECOND)
+        : 0;
   }
 
   private boolean isAssumptionValid(Document document) {

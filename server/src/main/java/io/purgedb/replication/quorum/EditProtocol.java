@@ -51,8 +51,10 @@ public final class EditProtocol {
 
   /**
    * The request's fence number is below {@code fenceNumber}, with which the coordinator may resend.
+   *
+   * @param ageNanos for how long the copy has known that number
    */
-  public record Fenced(int fenceNumber, boolean mayBeStored) implements Response {}
+  public record Fenced(int fenceNumber, long ageNanos, boolean mayBeStored) implements Response {}
 
   private static final int RESEND_TAG = 0;
   private static final int SAVED_TAG = 1;
@@ -103,8 +105,12 @@ public final class EditProtocol {
         writeRevisions(buffer, result.remaining());
       }
       case Resend(long assumption) -> buffer.writeByte(RESEND_TAG).writeLong(assumption);
-      case Fenced(int fenceNumber, boolean mayBeStored) ->
-          buffer.writeByte(FENCED_TAG).writeInt(fenceNumber).writeBoolean(mayBeStored);
+      case Fenced(int fenceNumber, long ageNanos, boolean mayBeStored) ->
+          buffer
+              .writeByte(FENCED_TAG)
+              .writeInt(fenceNumber)
+              .writeLong(ageNanos)
+              .writeBoolean(mayBeStored);
     }
   }
 
@@ -113,7 +119,7 @@ public final class EditProtocol {
     return switch (tag) {
       case SAVED_TAG -> new Saved(new EditResult(readRevisions(buffer), readRevisions(buffer)));
       case RESEND_TAG -> new Resend(buffer.readLong());
-      case FENCED_TAG -> new Fenced(buffer.readInt(), buffer.readBoolean());
+      case FENCED_TAG -> new Fenced(buffer.readInt(), buffer.readLong(), buffer.readBoolean());
       default -> throw new IllegalArgumentException("unknown edit response tag " + tag);
     };
   }

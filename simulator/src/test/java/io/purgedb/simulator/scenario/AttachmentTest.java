@@ -48,6 +48,28 @@ class AttachmentTest extends AttachmentTestBase {
   }
 
   @SeededTest
+  void copiesConvergeOnTheSavedContentOfAReplicatedRevision(long seed) {
+    startCluster(seed, ClusterConfig::createSingleShard);
+    List<Revision> path = List.of(new Revision(1, 7, 7));
+    cluster.network.isolate(second.id);
+    cluster.network.blockOneWay(third.id, first.id);
+    Edit unsaved = new Edit.Replicate(ID, path, Content.TOMBSTONE);
+    assertThat(
+            getStatus(first.call(() -> first.getDocuments().edit(cluster.getDatabase(), unsaved))))
+        .isEqualTo(503);
+    assertThat(getDigest(third)).isNotEqualTo(getDigest(first));
+    cluster.network.heal();
+    cluster.network.isolate(third.id);
+
+    saveEdit(second, new Edit.Replicate(ID, path, createContent(createData("saved"))));
+
+    cluster.network.heal();
+    assertEveryCopyHasItsAttachments();
+    assertThat(cluster.nodes)
+        .allMatch(node -> hasBytes(node, "saved") && !readOwner(node).getWinner().isDeleted());
+  }
+
+  @SeededTest
   void purgeErasesSupersededAndAbandonedUploadsAlsoOnACopyThatWasCutOff(long seed) {
     startCluster(seed, ClusterConfig::createSingleShard);
     Revision parent = saveEdit(first, new Edit.Update(ID, null, createContent(createData("old"))));

@@ -35,6 +35,7 @@ class LateWriteTest {
   private static final Edit LATE_CREATE = new Edit.Update(ID.getBytes(UTF_8), null, LATE);
   private static final int PROPOSE_METHOD_ID = 1;
   private static final int MERGE_METHOD_ID = 2;
+  private static final int FIRST_QUERY_METHOD_ID = 32;
 
   private SuppressionFixture fixture;
   private SimulatedCluster cluster;
@@ -203,9 +204,7 @@ class LateWriteTest {
     // The first test finds either a branch without an entry, or an edit of a leaf.
     Revision corrected = seed % 2 == 0 ? fixture.pushRevision(ID, CORRECTED, old) : null;
     Edit edit = fixture.createExternalEdit(ID, LATE, old);
-    SuppressionGuard guard =
-        new SuppressionGuard(
-            coordinator.getWorkers().getFirst().getLoop(), fixture.createCoordinator(coordinator));
+    SuppressionGuard guard = createGuard(coordinator);
     cluster.network.holdMessagesContaining(LATE_BODY);
     CompletableFuture<?> push = coordinator.call(() -> guard.edit(cluster.getDatabase(), edit));
     scheduler.runUntil(cluster.network::hasHeldMessages);
@@ -218,6 +217,55 @@ class LateWriteTest {
     assertThat(push).isCompletedExceptionally();
     assertThat(push.exceptionNow()).hasMessageContaining("matches an erasure order");
     assertLeaves(corrected);
+  }
+
+  @SeededTest
+  void liveCoordinatorDoesNotResendAMatchFromBeforeTheOrder(long seed) {
+    startCluster(seed);
+    SuppressionGuard guard = createGuard(coordinator);
+    Edit late = seed % 2 == 0 ? LATE_CREATE : fixture.createExternalEdit(ID, LATE);
+    Edit unrelated =
+        new Edit.Update("other".getBytes(UTF_8), null, createContent("{\"qzlate\":1}"));
+    cluster.network.holdMessagesContaining("qzlate");
+    CompletableFuture<?> lateWrite =
+        coordinator.call(() -> guard.edit(cluster.getDatabase(), late));
+    CompletableFuture<?> unrelatedWrite =
+        coordinator.call(() -> guard.edit(cluster.getDatabase(), unrelated));
+    scheduler.runFor(Duration.ofSeconds(1));
+    fixture.saveOrder(SELECTOR);
+    assertThat(lateWrite).isNotDone();
+
+    releaseMessages();
+
+    assertThat(lateWrite).isCompletedExceptionally();
+    assertThat(unrelatedWrite).isCompleted();
+    assertLeaves();
+    // This coordinator also learns the fence number from a refusal.
+    SimulatedNode node = holders.getFirst();
+    scheduler.await(node.call(() -> createGuard(node).edit(cluster.getDatabase(), late)));
+  }
+
+  @SeededTest
+  void repeatedUnsavedMatchIsNotAcknowledgedAndThenPurged(long seed) {
+    startCluster(seed);
+    Edit.Replicate edit = fixture.createExternalEdit(ID, LATE);
+    storeOnLastHolderOnly(edit);
+    String orderId = fixture.saveOrder(SELECTOR);
+    // The order's search is a query, which waits until the leaf has spread and the write is
+    // repeated.
+    cluster.network.holdMessagesUnless(
+        (_, _, message) -> Scenario.getMethodId(message) < FIRST_QUERY_METHOD_ID);
+    holders.getLast().start();
+    scheduler.runUntil(() -> holders.stream().allMatch(node -> node.disk.containsText(LATE_BODY)));
+
+    CompletableFuture<?> write =
+        coordinator.call(() -> createGuard(coordinator).edit(cluster.getDatabase(), edit));
+    scheduler.runUntil(write::isDone);
+    cluster.network.releaseHeldMessages();
+    fixture.waitUntilErased(orderId);
+
+    assertLeaves();
+    assertThat(write).isCompletedExceptionally();
   }
 
   @SeededTest
@@ -275,6 +323,11 @@ class LateWriteTest {
     assertThat(cluster.nodes)
         .filteredOn(node -> node.disk.containsText(LATE_BODY))
         .containsExactly(holder);
+  }
+
+  private SuppressionGuard createGuard(SimulatedNode node) {
+    return new SuppressionGuard(
+        node.getWorkers().getFirst().getLoop(), fixture.createCoordinator(node));
   }
 
   private void restartNode(SimulatedNode node) {

@@ -1,0 +1,14 @@
+# An update of a document with an attachment aborted a PouchDB pull
+
+**Found by** an independent test of the clients, run by a model.
+
+**Symptom.** PouchDB reads a revision, and then its attachments with `?rev=`. An update between the two gave 404, and the pull failed.
+
+**Cause.** Only leaves were readable.
+
+**Fix.** The attachment of a superseded revision is served from a leaf that [verifiably inherited it](L10-stub-gets-other-bytes.md), unless that revision is purged.
+An update that replaces or removes the attachment, or a purge, still gives 404, and PouchDB's next attempt succeeds.
+
+**Cost** (reasoned). A download with `?rev=` loads the document's full history.
+
+**Test.** `InheritedAttachmentTest.supersededRevisionServesTheBytesThatALeafInheritedFromIt`.
