@@ -215,7 +215,8 @@ class LateWriteTest {
     releaseMessages();
 
     assertThat(push).isCompletedExceptionally();
-    assertThat(push.exceptionNow()).hasMessageContaining("matches an erasure order");
+    assertThat(push.exceptionNow())
+        .hasMessageContaining("superseded revision and matches an erasure order");
     assertLeaves(corrected);
   }
 
