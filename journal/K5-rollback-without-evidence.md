@@ -14,6 +14,7 @@ partial rollbacks, which do leave evidence. These are now detected:
 | Metadata that is older than the stores | `S6-new-database-adopts-copy-of-lost-metadata.md` |
 
 Still open: two or three copies that return, with a reboot, to earlier states of their own stores that no intact copy saw them pass.
+`OperatorMistakeTest.expectedFailurePurgeSurvivesTheRollbackOfAllRebootedNodes` shows it.
 
 ## K4: an unnoticed bit flip, and a later disk loss
 
@@ -28,3 +29,4 @@ Removing a move's target as lost after the cut-over makes the source erase its c
 
 The argument holds. Until a message from a member arrives, the two see the same events as in a partition, in which they must serve. A lease from the metadata group would
 stop every shard whenever the group has no majority. The removal needs `--accept-loss`; that check missed the source of a move (`L18-declare-lost-ignores-move-source.md`).
+`MoveTest.expectedFailureTwoLostNodesThatStillRunAreNoQuorum` shows what remains.

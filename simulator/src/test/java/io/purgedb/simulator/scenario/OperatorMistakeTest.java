@@ -244,6 +244,31 @@ class OperatorMistakeTest {
     assertThat(ReplacedDirectory.isRecorded(getCopy(scenario.first).worker().getStore())).isFalse();
   }
 
+  /** Expected to fail: no disk and no marker holds evidence of the purge. */
+  @SeededTest
+  void expectedFailurePurgeSurvivesTheRollbackOfAllRebootedNodes(long seed) {
+    scenario = new Scenario(seed);
+    KnownRevision revision = scenario.saveUpdate(scenario.first, null);
+    scenario.runForSeconds(5);
+    Map<SimulatedNode, SimulatedFileSystem.Snapshot> snapshots = createSnapshots();
+    scenario.saveEdit(scenario.first, createPurge(revision));
+
+    assertThatThrownBy(
+            () -> {
+              restartNodes(
+                  node -> {
+                    node.cutPower();
+                    node.restoreDisk(snapshots.get(node));
+                  },
+                  scenario.first,
+                  scenario.second,
+                  scenario.third);
+              scenario.runForSeconds(3);
+              scenario.tryRead(scenario.first);
+            })
+        .hasMessageContaining("I2: ");
+  }
+
   @SeededTest
   void formerMachineRecoversAlthoughItsMarkerIsCurrent(long seed) {
     scenario = new Scenario(seed);
