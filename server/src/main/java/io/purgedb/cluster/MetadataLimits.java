@@ -19,7 +19,9 @@ public final class MetadataLimits {
   private static final int MAX_SMALL_COMMAND_BYTES = 1 << 10;
   private static final int MAX_DATABASE_INDEX_COUNT = 256;
   private static final int MAX_DATABASE_INDEX_BYTES = 256 << 10;
-  private static final int MAX_INDEX_NAME_BYTES = 512;
+
+  /** The limit of an index name together with its design document id. */
+  public static final int MAX_INDEX_NAME_BYTES = 512;
 
   private MetadataLimits() {}
 

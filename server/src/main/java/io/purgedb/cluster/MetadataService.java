@@ -58,7 +58,8 @@ public interface MetadataService {
    * Applies {@code command} at most once, and returns a state that includes it. On success every
    * reachable node has that state; the wait for other nodes is bounded. Fails with a {@link
    * DatabaseException}: a 4xx status means that nothing changed, and 503 that the outcome is
-   * unknown.
+   * unknown. A deletion or a change of a setting applies only to the target in {@link #getCurrent};
+   * see {@link Preconditions}.
    */
   CompletableFuture<ClusterMetadata> submit(MetadataCommand command);
 

@@ -8,9 +8,9 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Delays the result of a command that withdraws access to a database, until no node can grant that
- * access from an older cache. The nodes that confirm the new state must intersect every quorum of
- * {@link MetadataService#readFromQuorum} and of each shard, and older leases must expire.
+ * Delays the result of a command that withdraws access to a database or changes its indexes, until
+ * no node can answer from an older cache. The nodes that confirm the new state must intersect every
+ * quorum of {@link MetadataService#readFromQuorum} and of each shard, and older leases must expire.
  */
 final class Revocations {
   /** The margin covers different clock rates of the nodes. */
@@ -78,6 +78,7 @@ final class Revocations {
       case MetadataCommand.SetDatabaseProperty set
           when set.name().equals(DatabaseInfo.SECURITY_PROPERTY) ->
           MetadataRules.getDatabase(state, set.databaseId());
+      case MetadataCommand.SetIndexes set -> MetadataRules.getDatabase(state, set.databaseId());
       default -> null;
     };
   }

@@ -87,6 +87,24 @@ final class DelayedCommandTest {
   }
 
   @Test
+  void indexChangeWaitsForTheLeaseOfAnIsolatedNode() {
+    group.network.isolate(3);
+    CompletableFuture<?> change =
+        group.services[0].submit(
+            new MetadataCommand.SetIndexes(databaseId, "_design/a", List.of(), Long.MAX_VALUE));
+    group.scheduler.runFor(Duration.ofSeconds(10));
+    assertThat(change).isCompleted();
+
+    change =
+        group.services[0].submit(
+            new MetadataCommand.SetIndexes(databaseId, "_design/b", List.of(), Long.MAX_VALUE));
+    group.scheduler.runFor(MetadataService.ACCESS_LEASE);
+
+    assertThat(change).isNotDone();
+    group.scheduler.await(change);
+  }
+
+  @Test
   void responsesSentBeforeReadDoNotConfirmIt() {
     List<Integer> targetIds = new ArrayList<>();
     group.network.setFilter((sourceId, targetId, _) -> sourceId != 3 || targetIds.add(targetId));

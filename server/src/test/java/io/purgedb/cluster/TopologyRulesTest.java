@@ -9,6 +9,7 @@ import io.purgedb.cluster.MetadataCommand.ChangeNodes;
 import io.purgedb.cluster.MetadataCommand.ConfirmErasure;
 import io.purgedb.cluster.raft.Codecs;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -114,6 +115,34 @@ final class TopologyRulesTest {
             .toList();
     assertThat(counts.stream().mapToInt(Integer::intValue).sum()).isEqualTo(3 * (128 + 7));
     assertThat(counts.getLast() - counts.getFirst()).isLessThanOrEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0", "2", "3", "4", "5"})
+  void changesOfEqualZonesEndBalancedWithSeveralDatabases(int zones) {
+    int step = Math.max(1, zones);
+    int minCount = Math.ceilDiv(3, step);
+    List<String> failures = new ArrayList<>();
+    for (int round = 0; round < 400; round++) {
+      zoneCount = zones;
+      int oldCount = step * random.nextInt(minCount, 16 / step + 1);
+      int newCount = step * random.nextInt(minCount, 16 / step + 1);
+      service = new InMemoryMetadataService(InMemoryMetadataService.createNodes(oldCount, zones));
+      List<Integer> shardCounts = random.ints(random.nextInt(1, 5), 1, 17).boxed().toList();
+      for (int index = 0; index < shardCounts.size(); index++) {
+        service.createDatabase("db" + index, shardCounts.get(index));
+      }
+      changeNodes(
+          IntStream.range(oldCount, newCount).boxed().toList(),
+          IntStream.range(newCount, oldCount).boxed().toList(),
+          false);
+      finishMoves();
+      List<Integer> counts = IntStream.range(0, newCount).map(this::countCopies).boxed().toList();
+      if (Collections.max(counts) - Collections.min(counts) > 1) {
+        failures.add("%d nodes, q=%s: %s".formatted(oldCount, shardCounts, counts));
+      }
+    }
+    assertThat(failures).isEmpty();
   }
 
   @Test

@@ -19,6 +19,8 @@ public final class InMemoryMetadataService implements MetadataService {
   private final List<Consumer<ClusterMetadata>> listeners = new ArrayList<>();
   private final SplittableRandom random = new SplittableRandom(0);
   private volatile ClusterMetadata state;
+  private volatile boolean acceptsReads = true;
+  private volatile boolean acceptsCommands = true;
 
   /** Creates a cluster of the nodes 0 to {@code nodeCount - 1}, without zones. */
   public InMemoryMetadataService(int nodeCount) {
@@ -42,9 +44,15 @@ public final class InMemoryMetadataService implements MetadataService {
         submit(new MetadataCommand.CreateDatabase(name, shardCount)).join().databases().get(name));
   }
 
+  /** Makes {@link #readLatest} or {@link #submit} fail as without a majority of the voters. */
+  public void setAvailability(boolean acceptsReads, boolean acceptsCommands) {
+    this.acceptsReads = acceptsReads;
+    this.acceptsCommands = acceptsCommands;
+  }
+
   @Override
   public CompletableFuture<ClusterMetadata> readFromQuorum(DatabaseInfo database) {
-    return readLatest();
+    return CompletableFuture.completedFuture(state);
   }
 
   @Override
@@ -75,11 +83,14 @@ public final class InMemoryMetadataService implements MetadataService {
 
   @Override
   public CompletableFuture<ClusterMetadata> readLatest() {
-    return CompletableFuture.completedFuture(state);
+    return acceptsReads ? CompletableFuture.completedFuture(state) : createNoMajorityFailure();
   }
 
   @Override
   public synchronized CompletableFuture<ClusterMetadata> submit(MetadataCommand command) {
+    if (!acceptsCommands) {
+      return createNoMajorityFailure();
+    }
     byte[] hashKey = new byte[MetadataRules.HASH_KEY_BYTES];
     random.nextBytes(hashKey);
     try {
@@ -89,5 +100,10 @@ public final class InMemoryMetadataService implements MetadataService {
     }
     List.copyOf(listeners).forEach(listener -> listener.accept(state));
     return CompletableFuture.completedFuture(state);
+  }
+
+  private static CompletableFuture<ClusterMetadata> createNoMajorityFailure() {
+    return CompletableFuture.failedFuture(
+        DatabaseException.createUnavailable("No majority of the metadata voters is available."));
   }
 }

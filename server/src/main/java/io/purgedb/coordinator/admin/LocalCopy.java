@@ -2,6 +2,7 @@ package io.purgedb.coordinator.admin;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.IndexDefinition;
+import io.purgedb.cluster.MetadataLimits;
 import io.purgedb.index.IndexManager;
 import io.purgedb.replication.copy.CopyStatus;
 import io.purgedb.storage.PurgeCheckpoint;
@@ -23,9 +24,14 @@ record LocalCopy(DatabaseInfo database, ShardStore store, CopyStatus status) {
     Map<Long, String> names = new LinkedHashMap<>();
     names.put(IndexManager.ID_INDEX, "ids");
     for (IndexDefinition index : database.indexes()) {
-      names.put(index.id(), index.designDocumentId() + "/" + index.name());
+      names.put(index.id(), truncateName(index.designDocumentId() + "/" + index.name()));
     }
     return names;
+  }
+
+  /** Reports repeat a name for each copy, and one from a release up to 0.3.0 can have 16 KiB. */
+  private static String truncateName(String name) {
+    return name.substring(0, Math.min(name.length(), MetadataLimits.MAX_INDEX_NAME_BYTES + 1));
   }
 
   /** Returns the node of a {@code peer/<copy index>} consumer, or null for any other. */

@@ -14,8 +14,11 @@ public record StopSafety(boolean isSafe, List<String> reasons, List<Integer> unr
     if (report.metadata().version() == 0) {
       reasons.add("The answering node has no cluster metadata yet.");
     }
-    if (!Collections.disjoint(report.metadata().getVoterIds(), stoppedNodeIds)
-        && !report.hasMetadataMajority(stoppedNodeIds)) {
+    // A cut-over leaves a shard two voting copies, and the next move can start after the answer.
+    if (!report.metadata().isTopologyStable()) {
+      reasons.add("A change of nodes is unfinished, and its moves need every copy.");
+    }
+    if (!report.hasMetadataMajority(stoppedNodeIds)) {
       reasons.add(
           "The metadata voters " + report.metadata().getVoterIds() + " would have no majority.");
     }

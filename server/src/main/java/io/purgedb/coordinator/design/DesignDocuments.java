@@ -36,14 +36,19 @@ public final class DesignDocuments {
 
   private DesignDocuments() {}
 
+  /** Returns the content that {@code edit} stores, or null for a purge. */
+  static @Nullable Content findContent(Edit edit) {
+    return switch (edit) {
+      case Edit.Update update -> update.content();
+      case Edit.Replicate replicate -> replicate.content();
+      default -> null;
+    };
+  }
+
   static boolean storesValidationFunction(Edit edit) {
-    Content content =
-        switch (edit) {
-          case Edit.Update update -> update.content();
-          case Edit.Replicate replicate -> replicate.content();
-          default -> Content.TOMBSTONE;
-        };
-    return !JsonTrees.parseMembers(content.body(), "validate_doc_update"::equals).isEmpty();
+    Content content = findContent(edit);
+    return content != null
+        && !JsonTrees.parseMembers(content.body(), "validate_doc_update"::equals).isEmpty();
   }
 
   /** Throws a {@link DatabaseException} with status 400 if {@code body} has a malformed index. */
@@ -62,10 +67,13 @@ public final class DesignDocuments {
    */
   static List<IndexDefinition> getDefinitions(Document document) {
     Leaf winner = document.getWinner();
-    return winner == null || winner.isDeleted()
+    return winner == null
         ? List.of()
-        : parseDefinitions(
-            new String(document.id(), StandardCharsets.UTF_8), winner.content().body(), _ -> {});
+        : getDefinitions(new String(document.id(), StandardCharsets.UTF_8), winner.content());
+  }
+
+  static List<IndexDefinition> getDefinitions(String designId, Content content) {
+    return content.isDeleted() ? List.of() : parseDefinitions(designId, content.body(), _ -> {});
   }
 
   /** Returns the index of {@code database} that equals {@code definition} except for its id. */

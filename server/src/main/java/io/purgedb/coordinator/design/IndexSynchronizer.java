@@ -4,9 +4,11 @@ import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.IndexDefinition;
 import io.purgedb.cluster.MetadataCommand;
+import io.purgedb.cluster.MetadataLimits;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.coordinator.document.DocumentServiceDecorator;
+import io.purgedb.model.Content;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
@@ -18,12 +20,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps {@link DatabaseInfo#indexes} equal to the design documents, which are the source of truth.
- * As a {@link DocumentService} it updates the metadata after each edit of one. If that step is
- * lost, the next search of the index or the {@link IndexAuditor} repeats it. Thread-safe.
+ * As a {@link DocumentService} it acknowledges an edit of one only once the metadata has its
+ * indexes. If that step is lost, the next search of the index or the {@link IndexAuditor} repeats
+ * it. Thread-safe.
  */
 public final class IndexSynchronizer extends DocumentServiceDecorator {
   /** Each further attempt follows a concurrent change of an index of the same database. */
-  private static final int MAX_ATTEMPT_COUNT = 32;
+  private static final int MAX_ATTEMPT_COUNT = 512;
 
   private final MetadataService metadata;
   private final DefinitionCache definitionCache = new DefinitionCache();
@@ -52,10 +55,47 @@ public final class IndexSynchronizer extends DocumentServiceDecorator {
       }
     }
     String designId = new String(edit.id(), StandardCharsets.UTF_8);
-    // The edit is saved, so its result stands even if the metadata group is unavailable.
-    return documents
-        .edit(database, edit)
-        .thenCompose(result -> synchronize(database, designId).handle((_, _) -> result));
+    return checkEdit(database, designId, edit)
+        .thenCompose(_ -> documents.edit(database, edit))
+        .thenCompose(result -> publishIndexes(database, designId).thenApply(_ -> result));
+  }
+
+  /**
+   * Completes once the metadata has the indexes of the saved design document {@code designId}, or
+   * fails with status 503.
+   */
+  public CompletableFuture<?> publishIndexes(DatabaseInfo database, String designId) {
+    return synchronize(database, designId)
+        .exceptionally(
+            failure -> {
+              throw DatabaseException.createUnavailable(
+                  "The design document is saved, but its indexes are not in effect yet: "
+                      + DatabaseException.unwrap(failure).getMessage());
+            });
+  }
+
+  /** Fails if the metadata cannot take the indexes of {@code edit}. A purge is never refused. */
+  private CompletableFuture<?> checkEdit(DatabaseInfo database, String designId, Edit edit) {
+    Content content = DesignDocuments.findContent(edit);
+    if (content == null) {
+      return CompletableFuture.completedFuture(null);
+    }
+    List<IndexDefinition> definitions = DesignDocuments.getDefinitions(designId, content);
+    if (DesignDocuments.hasIndexes(database, designId, definitions)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    MetadataCommand.SetIndexes command =
+        new MetadataCommand.SetIndexes(database.id(), designId, definitions, Long.MAX_VALUE);
+    return metadata
+        .readLatest()
+        .thenAccept(state -> MetadataLimits.checkIndexes(state, command))
+        .exceptionallyCompose(
+            failure ->
+                CompletableFuture.failedFuture(
+                    edit instanceof Edit.Replicate && DatabaseException.hasStatus(failure, 413)
+                        ? DatabaseException.createForbidden(
+                            ((DatabaseException) DatabaseException.unwrap(failure)).getReason())
+                        : failure));
   }
 
   /**

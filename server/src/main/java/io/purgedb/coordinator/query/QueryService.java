@@ -135,9 +135,13 @@ public final class QueryService {
         index ->
             new SearchCoordinator(fanOut, database, index, text, partition, query, limit, bookmark)
                 .run();
+    IndexDefinition cached = IndexSynchronizer.findTextIndex(database, designId, indexName);
+    if (cached != null && partition != null) {
+      // The design document may be in another shard. The metadata has its acknowledged edits.
+      return CompletableFuture.completedFuture(cached).thenCompose(startSearch);
+    }
     CompletableFuture<IndexDefinition> resolved =
         synchronizer.resolveIndex(database, designId, indexName);
-    IndexDefinition cached = IndexSynchronizer.findTextIndex(database, designId, indexName);
     if (cached == null) {
       return resolved.thenCompose(startSearch);
     }
@@ -145,6 +149,11 @@ public final class QueryService {
     CompletableFuture<SearchHits> search =
         CompletableFuture.completedFuture(cached).thenCompose(startSearch);
     return resolved.thenCompose(index -> index.equals(cached) ? search : startSearch.apply(index));
+  }
+
+  /** Completes once the metadata has the indexes of the design document {@code designId}. */
+  public CompletableFuture<?> synchronizeIndexes(DatabaseInfo database, String designId) {
+    return synchronizer.publishIndexes(database, designId);
   }
 
   /** Describes the text index that {@link #search} would use. */

@@ -169,8 +169,9 @@ final class IndexRoutes {
         .thenCompose(
             document -> {
               Edit edit = createEdit(id, document.getWinner(), editor);
+              // An earlier request may have saved the same edit, and then failed.
               return edit == null
-                  ? CompletableFuture.completedFuture(false)
+                  ? queries.synchronizeIndexes(database, designId).thenApply(_ -> false)
                   : queries.getDocumentService().edit(database, edit).thenApply(_ -> true);
             })
         .exceptionallyCompose(

@@ -3,6 +3,8 @@ package io.purgedb.coordinator.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.purgedb.cluster.ClusterMetadata;
+import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.coordinator.query.QueryCluster;
 import io.purgedb.replication.copy.CopyStatus;
 import io.purgedb.testing.SimulatedFileSystem;
@@ -89,6 +91,38 @@ class AdminServiceTest {
         .containsExactly(
             "The metadata voters [0, 1, 2] would have no majority.",
             "4 shard(s) of patients would have no quorum of serving copies, namely [0, 1, 2, 3].");
+  }
+
+  @Test
+  void refusesStopWhileCopiesMove() {
+    QueryCluster larger = new QueryCluster(5, 4);
+    AdminService service =
+        IntStream.range(0, 5).mapToObj(larger::createAdminService).toList().getFirst();
+    ClusterReport report = larger.await(service.collectReport(each -> each));
+    ClusterMetadata moving =
+        larger
+            .getQueries(0)
+            .getMetadata()
+            .submit(new MetadataCommand.ChangeNodes(List.of(), List.of(4), false))
+            .join();
+
+    assertThat(StopSafety.evaluateReport(report, List.of(3)).isSafe()).isTrue();
+    assertThat(
+            StopSafety.evaluateReport(new ClusterReport(moving, report.nodes()), List.of(3))
+                .isSafe())
+        .isFalse();
+  }
+
+  @Test
+  void refusesStopOfNonVoterWithoutVoterMajority() {
+    QueryCluster larger = new QueryCluster(5, 1);
+    AdminService service =
+        IntStream.range(0, 5).mapToObj(larger::createAdminService).toList().getFirst();
+    larger.network.isolate(1);
+    larger.network.isolate(2);
+
+    assertThat(larger.await(service.checkStopSafety(List.of(4))).reasons())
+        .containsExactly("The metadata voters [0, 1, 2] would have no majority.");
   }
 
   @Test

@@ -1,0 +1,118 @@
+package io.purgedb.coordinator.query;
+
+import static io.purgedb.coordinator.query.QueryCluster.createContent;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.model.Edit;
+import io.purgedb.model.Partition;
+import io.purgedb.model.Revision;
+import io.purgedb.shard.SearchHits;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** An acknowledged edit of a design document is in the metadata. */
+final class DesignEditTest {
+  private static final String DESIGN_ID = "_design/search";
+  private static final String NOTE_INDEX = "{\"nouveau\":{\"text\":{\"fields\":[\"note\"]}}}";
+
+  private final QueryCluster cluster = new QueryCluster(6, 2, true);
+
+  @Test
+  void newIndexIsNotStoredWithoutVoterMajority() {
+    cluster.metadata.setAvailability(false, false);
+
+    assertWriteFails(NOTE_INDEX, 503);
+    assertNotStored();
+    cluster.write("_design/without-index", "{\"title\":\"x\"}");
+  }
+
+  @Test
+  void savedEditIsNotAcknowledgedUnlessItsIndexesAreCommitted() {
+    cluster.metadata.setAvailability(true, false);
+    assertWriteFails(NOTE_INDEX, 503);
+
+    cluster.metadata.setAvailability(true, true);
+    cluster.scheduler.runFor(Duration.ofSeconds(15));
+    assertThat(cluster.getDatabase().indexes()).hasSize(1);
+  }
+
+  @Test
+  void designDocumentAboveIndexLimitsIsNotStored() {
+    String manyIndexes =
+        IntStream.range(0, 700)
+            .mapToObj(index -> "\"" + index + "\":{\"fields\":[\"f\"]}")
+            .collect(Collectors.joining(",", "{\"nouveau\":{", "}}"));
+    for (String body : List.of(manyIndexes, NOTE_INDEX.replace("text", "n".repeat(16_000)))) {
+      assertWriteFails(body, 413);
+      Edit replicated =
+          new Edit.Replicate(
+              DESIGN_ID.getBytes(UTF_8), List.of(new Revision(1, 2, 3)), createContent(body));
+      assertThat(cluster.awaitFailure(cluster.startEdit(replicated)).getStatus()).isEqualTo(403);
+      assertNotStored();
+    }
+  }
+
+  @Test
+  void batchOfManyDesignDocumentsGetsAllIndexes() {
+    cluster.write(QueryCluster.createIds("_design/", 100), NOTE_INDEX);
+
+    assertThat(cluster.getDatabase().indexes()).hasSize(100);
+  }
+
+  @Test
+  void partitionSearchNeedsNoShardOfTheDesignDocument() {
+    List<Integer> designNodeIds = getNodeIds(DESIGN_ID);
+    String name =
+        QueryCluster.createIds("c", 50).stream()
+            .filter(each -> !designNodeIds.containsAll(getNodeIds(each + ":p")))
+            .findFirst()
+            .orElseThrow();
+    cluster.write(DESIGN_ID, NOTE_INDEX);
+    cluster.write(name + ":p", "{\"note\":\"asthma\"}");
+    designNodeIds.forEach(cluster.network::isolate);
+
+    SearchHits hits =
+        cluster.await(
+            cluster
+                .getQueries(getNodeIds(name + ":p").getFirst())
+                .search(
+                    cluster.getDatabase(),
+                    new Partition(name),
+                    DESIGN_ID,
+                    "text",
+                    "asthma",
+                    5,
+                    null));
+
+    assertThat(hits.totalCount()).isEqualTo(1);
+  }
+
+  private List<Integer> getNodeIds(String id) {
+    DatabaseInfo database = cluster.getDatabase();
+    return database
+        .placement()
+        .get(database.getShard(database.computeKey(id.getBytes(UTF_8))).index());
+  }
+
+  private void assertWriteFails(String body, int expectedStatus) {
+    assertThat(cluster.awaitFailure(cluster.startWrite(DESIGN_ID, createContent(body))).getStatus())
+        .isEqualTo(expectedStatus);
+  }
+
+  private void assertNotStored() {
+    assertThat(
+            cluster
+                .await(
+                    cluster
+                        .getNode(0)
+                        .documents()
+                        .read(cluster.getDatabase(), DESIGN_ID.getBytes(UTF_8), false))
+                .leaves())
+        .isEmpty();
+  }
+}
