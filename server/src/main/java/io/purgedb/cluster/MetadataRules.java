@@ -70,7 +70,9 @@ final class MetadataRules {
     MetadataLimits.checkCommand(command);
     ClusterMetadata next = computeNext(state, command, hashKey);
     MetadataLimits.checkChange(state, command, next);
-    return next;
+    return command instanceof ChangeNodes || command instanceof AdvanceMoves
+        ? TopologyRules.startIndirectMoves(next)
+        : next;
   }
 
   /** Like {@link #apply}, for a command that a release up to 0.3.0 logged. */

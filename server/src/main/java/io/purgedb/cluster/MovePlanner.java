@@ -1,10 +1,14 @@
 package io.purgedb.cluster;
 
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
@@ -32,17 +36,68 @@ public final class MovePlanner {
   private MovePlanner(ClusterMetadata state) {
     this.state = state;
     activeNodeIds = state.getActiveNodes().stream().map(NodeInfo::id).toList();
+    for (DatabaseInfo database : state.databases().values()) {
+      addCounts(totalCounts, projectPlacement(database));
+    }
   }
 
   /** Returns the moves in the order of the databases and their shards. */
   public static List<PlannedMove> planMoves(ClusterMetadata state) {
     MovePlanner planner = new MovePlanner(state);
-    for (DatabaseInfo database : state.databases().values()) {
-      addCounts(planner.totalCounts, projectPlacement(database));
-    }
+
     List<PlannedMove> moves = new ArrayList<>();
     state.databases().values().forEach(database -> planner.planDatabase(database, moves));
     return moves;
+  }
+
+  /**
+   * Returns two moves that level the counts of two nodes through a third, or none. The zones may
+   * forbid every direct move between them. No move of {@code state} may be in progress.
+   */
+  static List<PlannedMove> planIndirectMoves(ClusterMetadata state) {
+    MovePlanner planner = new MovePlanner(state);
+    return state.databases().values().stream()
+        .map(planner::findIndirectMoves)
+        .filter(moves -> !moves.isEmpty())
+        .findFirst()
+        .orElse(List.of());
+  }
+
+  private List<PlannedMove> findIndirectMoves(DatabaseInfo database) {
+    counts.clear();
+    addCounts(counts, database.placement());
+    int leastLoadedId = Collections.min(activeNodeIds, loadOrder);
+    Map<Integer, Collection<PlannedMove>> movesBySourceId = new HashMap<>();
+    Function<Integer, Collection<PlannedMove>> getMoves =
+        nodeId -> movesBySourceId.computeIfAbsent(nodeId, _ -> listPossibleMoves(database, nodeId));
+    for (int sourceId : activeNodeIds) {
+      if (!improvesBalance(sourceId, leastLoadedId)) {
+        continue;
+      }
+      for (PlannedMove first : getMoves.apply(sourceId)) {
+        for (PlannedMove second : getMoves.apply(first.targetNodeId())) {
+          if (first.shardIndex() != second.shardIndex()
+              && improvesBalance(sourceId, second.targetNodeId())) {
+            return List.of(first, second);
+          }
+        }
+      }
+    }
+    return List.of();
+  }
+
+  /** Returns one move for each node that can take a copy of {@code sourceId}. */
+  private Collection<PlannedMove> listPossibleMoves(DatabaseInfo database, int sourceId) {
+    Map<Integer, PlannedMove> movesByTargetId = new TreeMap<>();
+    for (int shardIndex = 0; shardIndex < database.getShardCount(); shardIndex++) {
+      for (int targetId : activeNodeIds) {
+        if (isMovable(database.placement().get(shardIndex), sourceId, targetId)) {
+          movesByTargetId.putIfAbsent(
+              targetId, new PlannedMove(database.id(), shardIndex, sourceId, targetId));
+        }
+      }
+    }
+    return movesByTargetId.values();
   }
 
   private void planDatabase(DatabaseInfo database, List<PlannedMove> moves) {
@@ -114,9 +169,7 @@ public final class MovePlanner {
     List<Integer> sourceIds = activeNodeIds.stream().sorted(loadOrder.reversed()).toList();
     for (int targetId : activeNodeIds.stream().sorted(loadOrder).toList()) {
       for (int sourceId : sourceIds) {
-        int difference = getCount(sourceId) - getCount(targetId);
-        if (difference < 1
-            || (difference == 1 && getTotalCount(sourceId) - getTotalCount(targetId) < 2)) {
+        if (!improvesBalance(sourceId, targetId)) {
           break;
         }
         // Preferring shards whose other holders have few copies keeps new nodes in replica sets of
@@ -133,6 +186,12 @@ public final class MovePlanner {
       }
     }
     return false;
+  }
+
+  private boolean improvesBalance(int sourceId, int targetId) {
+    int difference = getCount(sourceId) - getCount(targetId);
+    return difference > 1
+        || (difference == 1 && getTotalCount(sourceId) - getTotalCount(targetId) > 1);
   }
 
   private boolean isMovable(List<Integer> copies, int sourceId, int targetId) {

@@ -148,6 +148,18 @@ final class TopologyRules {
     return buildState();
   }
 
+  /**
+   * Adds the {@link MovePlanner#planIndirectMoves} to {@code next} if its other moves have ended.
+   */
+  static ClusterMetadata startIndirectMoves(ClusterMetadata next) {
+    if (next.databases().values().stream().anyMatch(database -> !database.moves().isEmpty())) {
+      return next;
+    }
+    TopologyRules rules = new TopologyRules(next.withVersion(next.version() - 1));
+    MovePlanner.planIndirectMoves(next).forEach(rules::tryStartMove);
+    return rules.buildState();
+  }
+
   private boolean tryStartMove(PlannedMove planned) {
     DatabaseInfo database = Objects.requireNonNull(databases.get(planned.databaseId()));
     int shardIndex = planned.shardIndex();

@@ -2,6 +2,7 @@ package io.purgedb.cluster.raft;
 
 import static io.purgedb.cluster.raft.RaftCodec.FACTORY;
 
+import io.microraft.exception.IndeterminateStateException;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.log.RaftLog;
 import io.microraft.model.message.AppendEntriesFailureResponse;
@@ -43,6 +44,9 @@ final class RaftMessageGuard {
       node.toFollower(response.getTerm());
       return;
     }
+    if (message instanceof InstallSnapshotRequest request && request.getTerm() >= term) {
+      discardConflictingSuffix(node, request);
+    }
     if (message instanceof AppendEntriesRequest request) {
       deliverEntries(node, request);
     } else {
@@ -64,6 +68,21 @@ final class RaftMessageGuard {
         .setQuerySequenceNumber(response.getQuerySequenceNumber())
         .setFlowControlSequenceNumber(response.getFlowControlSequenceNumber())
         .build();
+  }
+
+  /**
+   * MicroRaft would keep the entries after a snapshot even if they follow an entry of another term.
+   * The voter would then take its log for older than its snapshot.
+   */
+  private static void discardConflictingSuffix(RaftNodeImpl node, InstallSnapshotRequest request) {
+    RaftLog log = node.state().log();
+    long index = request.getSnapshotIndex();
+    if (index > node.state().commitIndex()
+        && log.containsLogEntry(index)
+        && log.getLogEntry(index).getTerm() != request.getSnapshotTerm()) {
+      log.truncateEntriesFrom(index);
+      node.state().invalidateFuturesFrom(index, new IndeterminateStateException());
+    }
   }
 
   private void deliverEntries(RaftNodeImpl node, AppendEntriesRequest request) {

@@ -70,6 +70,7 @@ public record ClusterReport(ClusterMetadata metadata, SortedMap<Integer, WorkerR
     long votingCount =
         nodes.values().stream()
             .filter(node -> node.voterState() == MetadataService.VoterState.VOTING)
+            .filter(node -> metadata.getVoterIds().contains(node.node()))
             .filter(node -> !excludedNodeIds.contains(node.node()))
             .count();
     return votingCount > metadata.getVoterIds().size() / 2;

@@ -101,6 +101,44 @@ final class RaftMessageGuardTest {
   }
 
   @Test
+  void snapshotDiscardsEntriesThatFollowAConflictingEntry() throws IOException {
+    startNode(
+        EMPTY_IMAGE
+            .withTerm(4, null)
+            .withLog(null, List.of(createEntry(1, 2), createEntry(2, 2), createEntry(3, 2))));
+
+    guard.deliver(
+        node,
+        FACTORY
+            .createInstallSnapshotRequestBuilder()
+            .setGroupId(RaftCodec.GROUP_ID)
+            .setSender(PEER)
+            .setTerm(4)
+            .setSenderLeader(true)
+            .setSnapshotTerm(4)
+            .setSnapshotIndex(2)
+            .setTotalSnapshotChunkCount(1)
+            .setSnapshotChunk(
+                FACTORY
+                    .createSnapshotChunkBuilder()
+                    .setIndex(2)
+                    .setTerm(4)
+                    .setOperation(new byte[0])
+                    .setSnapshotChunkCount(1)
+                    .setGroupMembersView(EMPTY_IMAGE.initialMembers())
+                    .build())
+            .setSnapshottedMembers(List.of(PEER))
+            .setGroupMembersView(EMPTY_IMAGE.initialMembers())
+            .build());
+
+    assertThat(node.state().commitIndex()).isEqualTo(2);
+    assertThat(node.state().log().lastLogOrSnapshotTerm()).isEqualTo(4);
+    assertThat(store.getImage().entries()).isEmpty();
+    guard.deliver(node, createAppendRequest(4, 2, 4, createEntry(3, 4)));
+    assertAcknowledged(3);
+  }
+
+  @Test
   void preCandidateAdoptsHigherTermOfRejection() throws IOException {
     startNode(EMPTY_IMAGE.withTerm(4, null));
 
