@@ -8,8 +8,8 @@
 
 **Fix.** An upload waits for its buffers. A multipart upload that fails in its handler is read to its end first, now also for a 503.
 
-**Failed attempt.** The wait alone left 143 refusals: each upload then reserved its JSON part, which fails while others wait. The first block of that part now counts against the upload's buffers.
+**Failed attempt.** The wait alone left 143 refusals: each upload then reserved its JSON part, which fails while others wait. The first block of that part now counts against the upload's buffers. That still stalled, because five waiting requests closed every transfer that paused for one second. A transfer may now pause for 5 s, however many wait.
 
 **Cost.** A waiting upload holds a request slot and a connection. An overloaded node still refuses before the body.
 
-**Test.** `AttachmentRoutesTest.transferWaitsForItsBuffers` and `startedMultipartUploadNeedsNoFurtherMemory`.
+**Test.** `AttachmentRoutesTest.transferWaitsForItsBuffers` and `startedMultipartUploadNeedsNoFurtherMemory`, and `waitingTransfersDoNotShortenThePauseOfAnUpload`.

@@ -39,6 +39,7 @@ public final class RequestResources implements Executor {
 
   private long feedStateBytes;
   private long downloadBufferBytes;
+  private boolean isTransfer;
   private @Nullable Reservation buffers;
   private @Nullable Reservation batch;
   private @Nullable Reservation output;
@@ -127,7 +128,17 @@ public final class RequestResources implements Executor {
   CompletableFuture<Void> awaitDownloadBuffers() {
     return downloadBufferBytes == 0
         ? CompletableFuture.completedFuture(null)
-        : awaitBuffers(bufferSizeBytes + downloadBufferBytes);
+        : awaitTransferBuffers(downloadBufferBytes);
+  }
+
+  /** Completes once the transfer of an attachment may take {@code sizeBytes}. */
+  public CompletableFuture<Void> awaitTransferBuffers(long sizeBytes) {
+    isTransfer = true;
+    return awaitBuffers(bufferSizeBytes + sizeBytes);
+  }
+
+  boolean isAttachmentTransfer() {
+    return isTransfer;
   }
 
   /** Reserves {@code sizeBytes} more for the body or a buffer, or throws status 503. */

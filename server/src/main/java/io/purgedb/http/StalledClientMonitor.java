@@ -42,6 +42,10 @@ final class StalledClientMonitor {
     stalledSeconds = isStalled ? stalledSeconds + 1 : 0;
     MemoryShare.Statistics share = resources.getClientShare().getStatistics();
     long blockedCount = Math.max(share.waitingCount(), share.exhaustionCount() - exhaustionCount);
+    if (resources.isAttachmentTransfer()) {
+      // The waiting requests are often the same replicator's, whose transfers share one link.
+      blockedCount = Math.min(blockedCount, 1);
+    }
     progressCount = connection.getProgressCount();
     exhaustionCount = share.exhaustionCount();
     boolean isOverdue =

@@ -45,7 +45,7 @@ final class UploadStream extends InputStream {
     long bufferSizeBytes = attachments.getBufferSizeBytes();
     return request
         .getResources()
-        .awaitBuffers(
+        .awaitTransferBuffers(
             isCompressed(request) || length == null
                 ? bufferSizeBytes
                 : Math.min(bufferSizeBytes, 2 * Long.parseLong(length)))

@@ -23,6 +23,7 @@ import io.purgedb.runtime.memory.MemoryShare;
 import io.purgedb.runtime.scheduler.WorkClass;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
@@ -332,6 +333,26 @@ final class AttachmentRoutesTest implements ChunkService {
     client.writeChunk(new byte[0]);
 
     assertThat(client.readReply().status()).isEqualTo(201);
+  }
+
+  @Test
+  @Timeout(120)
+  void waitingTransfersDoNotShortenThePauseOfAnUpload() throws Exception {
+    server.close();
+    startServer(64 << 10);
+    MemoryShare share = server.memoryBudget.getShare(MemoryPool.REQUEST, WorkClass.WRITE);
+    long startNanos = System.nanoTime();
+    client.writeText(TestConnection.formatHead("PUT", "/db/a/x", "Transfer-Encoding: chunked"));
+    while (share.getStatistics().reservedBytes() == 0) {
+      Thread.sleep(1);
+    }
+    for (int count = 0; count < 10; count++) {
+      share.createReservation().awaitResize(share.getLimitBytes(), Runnable::run);
+    }
+
+    assertThat(client.readToEnd()).isEmpty();
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThan(Duration.ofSeconds(4));
   }
 
   @Test
