@@ -68,6 +68,18 @@ public interface Store {
   /** Returns whether the disk has room for new revisions. Purges and compaction use a reserve. */
   boolean hasSpaceForWrites();
 
+  /**
+   * Returns whether {@code sizeBytes} fit in the part of the disk reserve that compaction, purges
+   * and indexes can spare.
+   */
+  boolean hasReserveSpace(long sizeBytes);
+
+  /**
+   * Returns whether {@code sizeBytes} fit in the allocated files, beside the space that compaction
+   * and purges need there.
+   */
+  boolean hasReadySpace(long sizeBytes);
+
   DiskUsage getDiskUsage();
 
   /** Returns whether so many bytes await their sync that callers should refuse or delay changes. */

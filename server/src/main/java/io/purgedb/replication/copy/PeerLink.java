@@ -278,12 +278,20 @@ public final class PeerLink {
     copy.updateStaleness();
   }
 
+  /** Sets the purge cursor after the purges of {@code page} are applied. */
+  public void advancePurgeCursor(SyncProtocol.Page page) {
+    if (purgeCursor != page.purgeCursor()) {
+      purgeCursor = page.purgeCursor();
+      copy.markDirty();
+    }
+  }
+
   /** Sets the cursors after the changes and purges of {@code page} are applied. */
   public void advanceCursors(SyncProtocol.Page page) {
     long cursor = page.cursor();
-    if (updateCursor != cursor || purgeCursor != page.purgeCursor()) {
+    advancePurgeCursor(page);
+    if (updateCursor != cursor) {
       updateCursor = cursor;
-      purgeCursor = page.purgeCursor();
       copy.markDirty();
     }
     if (durableUpdateCursor != cursor) {

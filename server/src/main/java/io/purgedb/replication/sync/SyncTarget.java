@@ -292,11 +292,11 @@ public final class SyncTarget {
         List<DocumentKey> missingKeys) {
       if (!missingKeys.isEmpty() && writer.isOverloaded()) {
         delayRetry(link);
-        deferToCatchUp(link, page);
+        deferToCatchUp(link, resetCount, page);
         return;
       }
       if (!isCatchUp && missingKeys.size() > getMaxRegularFetchCount()) {
-        deferToCatchUp(link, page);
+        deferToCatchUp(link, resetCount, page);
         return;
       }
       context.handleOutcome(
@@ -313,15 +313,18 @@ public final class SyncTarget {
           error -> {
             if (Refusals.isDiskFull(error)) {
               delayRetry(link);
-              deferToCatchUp(link, page);
+              deferToCatchUp(link, resetCount, page);
             } else {
               failLink(link);
             }
           });
     }
 
-    /** Ends the round without the changes of {@code page}. */
-    private void deferToCatchUp(PeerLink link, Page page) {
+    /** Ends the round with the purges of {@code page}, but without its changes. */
+    private void deferToCatchUp(PeerLink link, int resetCount, Page page) {
+      if (link.resetCount == resetCount && link.copy.isActive() && !link.isReseeding()) {
+        link.advancePurgeCursor(page);
+      }
       link.recordBacklog(
           page.pendingCount() + page.changes().length / SyncProtocol.WORDS_PER_CHANGE);
       finishLink(link);

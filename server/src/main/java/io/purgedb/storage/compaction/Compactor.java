@@ -1,5 +1,6 @@
 package io.purgedb.storage.compaction;
 
+import io.purgedb.storage.log.SpaceTier;
 import io.netty.buffer.ByteBuf;
 import io.purgedb.model.Encoding;
 import io.purgedb.runtime.EventLoop;
@@ -89,6 +90,9 @@ public final class Compactor {
 
   private boolean isRunning;
 
+  /** Whether the latest round ended at a live record for whose copy the disk had no space. */
+  private boolean isOutOfSpace;
+
   /** From 0 at {@link #START_RATIO} to 1 at {@link #UNTHROTTLED_RATIO}. */
   private double pressure;
 
@@ -146,9 +150,23 @@ public final class Compactor {
     waiters.forEach(waiter -> waiter.completeExceptionally(failure));
   }
 
+  /** Returns whether the disk is full and only the space that compaction needs is left. */
+  public boolean needsRemainingSpace() {
+    // If no round can run, only further purges can free space.
+    long copyBytes = isRunning ? files.getMaxRecordBytes() : 0;
+    return files.isExhausted(SpaceTier.PURGES, log.getEndPosition() + copyBytes);
+  }
+
+  /** Returns whether a full disk is about to refuse the lowest {@link SpaceTier}. */
+  private boolean isReadySpaceLow() {
+    return files.isExhausted(
+        SpaceTier.PRIORITY_RECORDS,
+        log.getEndPosition() + files.getMaxRecordBytes() + config.minSegmentBytes() / 8);
+  }
+
   /** Runs after each commit, because a maintenance period of writes may exceed the margin. */
   public void checkGrowth() {
-    if (log.getEndPosition() >= nextCheckPosition) {
+    if (log.getEndPosition() >= nextCheckPosition || (isReadySpaceLow() && !isOutOfSpace)) {
       nextCheckPosition = log.getEndPosition() + config.minSegmentBytes();
       startRound();
     }
@@ -164,15 +182,18 @@ public final class Compactor {
     }
     long startPosition = files.getStartPosition();
     long liveBytes = stateRecords.getFullCopySizeBytes();
+    int maxRecordBytes = 0;
     for (ShardState shard : state.shards.values()) {
       liveBytes += shard.getStatistics().liveBytes();
+      maxRecordBytes = Math.max(maxRecordBytes, shard.getMaxRecordBytes());
     }
-    long sizeBytes = log.getEndPosition() - startPosition - 2L * config.minSegmentBytes();
-    long diskBytes = sizeBytes + files.estimateReadyBytes(log.getEndPosition());
+    files.setMaxRecordBytes(maxRecordBytes);
+    long sizeBytes = log.getEndPosition() - startPosition;
+    long diskBytes = sizeBytes - 2L * config.minSegmentBytes() + files.estimateReadyBytes(log.getEndPosition());
     boolean isOversized =
         files.hasFreeSpace()
             ? diskBytes > liveBytes * START_RATIO
-            : sizeBytes > liveBytes * FULL_DISK_RATIO;
+            : sizeBytes - config.minSegmentBytes() / 2 > liveBytes * (isReadySpaceLow() ? 1 : FULL_DISK_RATIO);
     pressure =
         Math.clamp(
             ((double) diskBytes / Math.max(1, liveBytes) - START_RATIO)
@@ -183,6 +204,7 @@ public final class Compactor {
       return;
     }
     isRunning = true;
+    isOutOfSpace = false;
     long endPosition =
         Math.min(
             Math.max(startPosition + 1, files.getReclaimEndPosition()),
@@ -197,7 +219,12 @@ public final class Compactor {
     if (files.isClosed()) {
       return;
     }
-    if (position >= roundEndPosition) {
+    if (isOutOfSpace && position == files.getStartPosition()) {
+      // The next maintenance period starts another round.
+      isRunning = false;
+      return;
+    }
+    if (position >= roundEndPosition || isOutOfSpace) {
       finishRound(position);
       return;
     }
@@ -205,7 +232,7 @@ public final class Compactor {
     long stepEndPosition = Math.min(roundEndPosition, position + STEP_BYTES);
     long cachedEndPosition = moveCachedRecords(position, stepEndPosition);
     CompletableFuture<Long> step =
-        cachedEndPosition > position
+        cachedEndPosition > position || isOutOfSpace
             ? CompletableFuture.completedFuture(cachedEndPosition)
             : moveUncachedRecords(position, stepEndPosition);
     log.haltOnFailure(
@@ -282,7 +309,12 @@ public final class Compactor {
         .call(view -> readRecords(view, fromPosition, toPosition, limitPosition))
         .thenApply(
             records -> {
-              records.forEach(this::moveIfLive);
+              for (LogRecord record : records) {
+                moveIfLive(record);
+                if (isOutOfSpace) {
+                  return record.position();
+                }
+              }
               return records.getLast().endPosition();
             });
   }
@@ -307,12 +339,12 @@ public final class Compactor {
   private void moveIfLive(LogRecord record) {
     if (record.type() == RecordType.GAP) {
       store.forgetRange(record);
-    } else if (!tryMoveIfLive(record)) {
+    } else if (!tryMoveIfLive(record) && !isOutOfSpace) {
       store.forgetRecord(record);
     }
   }
 
-  /** Returns false, and changes nothing, if {@code record} is live and not intact. */
+  /** Returns false, and changes nothing, if {@code record} is live and either is not intact or sets {@link #isOutOfSpace}. */
   private boolean tryMoveIfLive(LogRecord record) {
     if (record.type() == RecordType.COMMIT || record.type() == RecordType.STATE) {
       return true;
@@ -358,7 +390,11 @@ public final class Compactor {
   }
 
   private boolean tryMove(LogRecord record, long chainHead, TableUpdate tableUpdate) {
-    if (!record.isIntact()) {
+    // A commit that waits for space would block the commits that free it.
+    long copyEndPosition = log.getEndPosition() + record.endPosition() - record.position();
+    isOutOfSpace =
+        !files.hasFreeSpace() && !files.hasReadySpace(SpaceTier.COMPACTION, copyEndPosition);
+    if (isOutOfSpace || !record.isIntact()) {
       return false;
     }
     long position = appendCopy(record, chainHead);

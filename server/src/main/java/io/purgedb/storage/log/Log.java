@@ -129,8 +129,7 @@ public final class Log {
   public boolean isOverloaded() {
     return getEndPosition() - syncedPosition > config.maxUnsyncedBytes()
         || (openBatch.buffer.writerIndex() > config.maxUnsyncedBytes() / SLOW_DISK_BACKLOG_DIVISOR
-            && pacer.isCommitOverdue())
-        || files.isReserveExhausted(getEndPosition());
+            && pacer.isCommitOverdue());
   }
 
   /** Returns the shared, cleared buffer for the metadata of the next record. */

@@ -76,6 +76,7 @@ public final class LogSegmentFiles {
   private long startPosition;
   private long allocatedPosition;
   private long largestCapacityBytes;
+  private long maxRecordBytes;
   private boolean isAllocating;
   private boolean isDiskFull;
   private boolean isClosed;
@@ -318,9 +319,45 @@ public final class LogSegmentFiles {
     return Math.floorMod(-fileOffset, getBlockBytes(config));
   }
 
-  /** Returns whether the disk is full and only the space that compaction needs is left. */
-  boolean isReserveExhausted(long endPosition) {
-    return isDiskFull && getAllocatedPosition() - endPosition < largestCapacityBytes * 3 / 2;
+  /** Adds the space for one copy of the largest live record to the ready segments. */
+  public void setMaxRecordBytes(long sizeBytes) {
+    maxRecordBytes = sizeBytes;
+  }
+
+  public long getMaxRecordBytes() {
+    return maxRecordBytes;
+  }
+
+  /**
+   * Returns whether the ready segments leave what {@code tier} must, if the log grows to {@code
+   * endPosition}.
+   */
+  public boolean hasReadySpace(SpaceTier tier, long endPosition) {
+    return allocatedPosition - endPosition >= tier.minReadySegmentCount * largestCapacityBytes;
+  }
+
+  /** Returns whether {@link #hasReadySpace} is false, and no segment can be allocated. */
+  public boolean isExhausted(SpaceTier tier, long endPosition) {
+    return isDiskFull && !hasReadySpace(tier, endPosition);
+  }
+
+  /**
+   * Returns whether a log that grows to {@code endPosition} leaves the free space that the rewrites
+   * of indexes need: half of the disk reserve, or of its default if that is less.
+   */
+  public boolean hasReserveSpace(long endPosition) {
+    long missingBytes = Math.max(0, -computeSurplusBytes(endPosition));
+    return !isDiskFull
+        && freeBytes - missingBytes
+            >= Math.min(config.minFreeBytes(), StoreConfig.DEFAULT.minFreeBytes()) / 2;
+  }
+
+  /** Returns the ready bytes beyond those that a log that ends at {@code endPosition} needs. */
+  private long computeSurplusBytes(long endPosition) {
+    return allocatedPosition
+        - endPosition
+        - maxRecordBytes
+        - RESERVE_SEGMENT_COUNT * Math.max(computeCapacity(endPosition), largestCapacityBytes);
   }
 
   /** Measures the free space, and permits another allocation after one that failed. */
@@ -343,18 +380,17 @@ public final class LogSegmentFiles {
       return null;
     }
     long capacityBytes = computeCapacity(endPosition);
-    long basePosition = getAllocatedPosition();
-    long surplusBytes =
-        basePosition
-            - endPosition
-            - RESERVE_SEGMENT_COUNT * Math.max(capacityBytes, largestCapacityBytes);
+    long surplusBytes = computeSurplusBytes(endPosition);
     LogSegment retired = freeSegments.peek();
     CompletableFuture<Void> step;
     if (retired != null) {
+      // Near the disk reserve, a surplus would keep writes refused.
+      long maxSurplusBytes =
+          freeBytes / 2 >= config.minFreeBytes() ? SURPLUS_SEGMENT_COUNT * capacityBytes : 0;
       boolean isReusable =
           (retired.capacityBytes() <= capacityBytes
                   && retired.capacityBytes() >= capacityBytes / MAX_REUSE_RATIO)
-              ? surplusBytes < SURPLUS_SEGMENT_COUNT * capacityBytes
+              ? surplusBytes < maxSurplusBytes
               : surplusBytes < 0 && isDiskFull;
       // A task with an earlier view does not know that the segment is retired.
       step =

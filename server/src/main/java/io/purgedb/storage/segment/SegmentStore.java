@@ -1,5 +1,6 @@
 package io.purgedb.storage.segment;
 
+import io.purgedb.storage.log.SpaceTier;
 import io.netty.buffer.ByteBuf;
 import io.purgedb.model.Encoding;
 import io.purgedb.model.ShardId;
@@ -244,6 +245,19 @@ public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner 
   }
 
   @Override
+  public boolean hasReserveSpace(long sizeBytes) {
+    return log.getFiles().hasReserveSpace(log.getEndPosition() + sizeBytes);
+  }
+
+  @Override
+  public boolean hasReadySpace(long sizeBytes) {
+    LogSegmentFiles files = log.getFiles();
+    long copyBytes = Math.max(sizeBytes, files.getMaxRecordBytes());
+    return files.hasReadySpace(
+        SpaceTier.PRIORITY_RECORDS, log.getEndPosition() + sizeBytes + copyBytes);
+  }
+
+  @Override
   public DiskUsage getDiskUsage() {
     long registryPageCount =
         shards.values().stream()
@@ -257,7 +271,7 @@ public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner 
 
   @Override
   public boolean isOverloaded() {
-    return log.isOverloaded();
+    return log.isOverloaded() || compactor.needsRemainingSpace();
   }
 
   @Override

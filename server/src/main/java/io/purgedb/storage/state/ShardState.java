@@ -77,6 +77,13 @@ public final class ShardState {
     return sizeBytes;
   }
 
+  /** Returns an upper bound of the size of a live record. */
+  public int getMaxRecordBytes() {
+    return Math.max(
+        Math.max(keys.getMaxRecordBytes(), purges.getMaxRecordBytes()),
+        Math.max(archives.getMaxRecordBytes(), pages.getMaxRecordBytes()));
+  }
+
   public ShardStore.Statistics getStatistics() {
     return keys.getStatistics(
         coldKeyCount, archives.getSizeBytes() + pages.getSizeBytes() + purges.getSizeBytes());

@@ -18,9 +18,15 @@ public final class ArchiveTable {
 
   private @Nullable Entry[][] chunks = {};
   private long sizeBytes;
+  private int maxRecordBytes;
 
   public long getSizeBytes() {
     return sizeBytes;
+  }
+
+  /** Returns the size of the largest record that the table has held. */
+  public int getMaxRecordBytes() {
+    return maxRecordBytes;
   }
 
   public List<Entry> getEntries(int ordinal) {
@@ -48,6 +54,7 @@ public final class ArchiveTable {
     removeEntries(ordinal, id -> id == archiveId);
     setFirst(ordinal, new Entry(archiveId, position, recordSizeBytes, findFirst(ordinal)));
     sizeBytes += recordSizeBytes;
+    maxRecordBytes = Math.max(maxRecordBytes, recordSizeBytes);
   }
 
   /** Removes the archives whose id is not in the sorted {@code archiveIds}. */

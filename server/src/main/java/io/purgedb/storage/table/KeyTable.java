@@ -70,6 +70,7 @@ public final class KeyTable {
   private long deletedCount;
   private long registryCount;
   private long sizeBytes;
+  private int maxRecordBytes;
 
   /**
    * Enables {@link #findOrdinal}. One pass over presized partitions is faster than growing them.
@@ -173,6 +174,11 @@ public final class KeyTable {
     return (int) (getField(ordinal, SIZE_AND_FLAGS) >>> 32);
   }
 
+  /** Returns the size of the largest record that the table has held. */
+  public int getMaxRecordBytes() {
+    return maxRecordBytes;
+  }
+
   public int getFlags(int ordinal) {
     return (int) getField(ordinal, SIZE_AND_FLAGS);
   }
@@ -240,6 +246,7 @@ public final class KeyTable {
 
   private void setRecord(int ordinal, int flags, long position, int recordSizeBytes) {
     sizeBytes += recordSizeBytes - getSizeBytes(ordinal);
+    maxRecordBytes = Math.max(maxRecordBytes, recordSizeBytes);
     long[] chunk = chunks[ordinal >>> CHUNK_BITS];
     int offset = (ordinal & CHUNK_MASK) * FIELD_COUNT;
     chunk[offset + POSITION] = position;

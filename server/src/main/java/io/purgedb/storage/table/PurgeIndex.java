@@ -29,9 +29,15 @@ public final class PurgeIndex {
 
   private final TreeMap<Long, Chunk> chunks = new TreeMap<>();
   private long sizeBytes;
+  private int maxRecordBytes;
 
   public long getSizeBytes() {
     return sizeBytes;
+  }
+
+  /** Returns the size of the largest record that the table has held. */
+  public int getMaxRecordBytes() {
+    return maxRecordBytes;
   }
 
   /** Returns the position of the record with {@code sequence}, or 0. */
@@ -48,6 +54,7 @@ public final class PurgeIndex {
     sizeBytes += recordSizeBytes - chunk.sizes[slot];
     chunk.positions[slot] = position;
     chunk.sizes[slot] = recordSizeBytes;
+    maxRecordBytes = Math.max(maxRecordBytes, recordSizeBytes);
     if (chunk.recordCount == 0) {
       chunks.remove(sequence >> CHUNK_BITS);
     }

@@ -1,0 +1,100 @@
+package io.purgedb.storage.segment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.purgedb.storage.StoreConfig;
+import io.purgedb.testing.SimulatedFileSystem;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class FullDiskStoreTest {
+  private static final int SEGMENT_BYTES = 16 << 10;
+  private static final String LARGE_TEXT = "x".repeat(6 * SEGMENT_BYTES);
+
+  private final StoreFixture fixture = StoreFixture.createWithShard(1, SEGMENT_BYTES);
+  private final SimulatedFileSystem disk = fixture.fileSystem;
+
+  @Test
+  void compactsPastARecordThatIsLargerThanThreeSegments() {
+    fixture.write("large", LARGE_TEXT);
+    writeDocuments(400);
+    fillDisk();
+
+    purgeDocuments(0, 400);
+
+    assertThat(disk.containsText("secret")).isFalse();
+    assertThat(fixture.store.hasSpaceForWrites()).isTrue();
+    fixture.restart();
+    assertThat(fixture.load("large").leaves()).hasSize(1);
+  }
+
+  @Test
+  void commitsPurgesWhileNoReadySpaceHoldsTheOldestRecord() {
+    disk.setCapacityBytes(10L * SEGMENT_BYTES + SEGMENT_BYTES / 2);
+    fixture.write("large", LARGE_TEXT);
+    writeDocuments(5);
+    CompletableFuture<Void> compaction = fixture.store.compact();
+    fixture.runMaintenance();
+    assertThat(compaction).isNotDone();
+
+    purgeDocuments(0, 5);
+    assertThat(disk.containsText("secret")).isFalse();
+
+    fixture.purge("large");
+    fixture.runMaintenance();
+    assertThat(compaction).isCompleted();
+  }
+
+  @Test
+  void reclaimsReadySpaceWhenLessThanATwentiethOfTheLogIsObsolete() {
+    writeDocuments(8000);
+    fillDisk();
+
+    for (int index = 0; index < 400; index++) {
+      waitUntilAdmitted();
+      fixture.store.setAttribute("cursor", new byte[1000]);
+      fixture.sync();
+    }
+
+    purgeDocuments(7999, 8000);
+  }
+
+  @Test
+  void purgesReturnTheirSpaceBelowTheReserve() {
+    writeDocuments(280);
+    StoreConfig config = fixture.config;
+    disk.setCapacityBytes(disk.getUsedBytes() + config.minFreeBytes() / 2);
+    fixture.runMaintenance();
+    assertThat(fixture.store.hasSpaceForWrites()).isFalse();
+
+    purgeDocuments(224, 280);
+
+    assertThat(fixture.store.hasSpaceForWrites()).isTrue();
+  }
+
+  private void writeDocuments(int count) {
+    for (int index = 0; index < count; index++) {
+      fixture.write("id" + index, "secret" + "x".repeat(1000));
+    }
+    fixture.sync();
+    fixture.runMaintenance();
+  }
+
+  private void fillDisk() {
+    disk.setCapacityBytes(disk.getUsedBytes());
+    fixture.runMaintenance();
+  }
+
+  private void purgeDocuments(int startIndex, int endIndex) {
+    for (int index = startIndex; index < endIndex; index++) {
+      waitUntilAdmitted();
+      fixture.purge("id" + index);
+      fixture.sync();
+    }
+    fixture.runMaintenance();
+  }
+
+  private void waitUntilAdmitted() {
+    fixture.scheduler.runUntil(() -> !fixture.store.isOverloaded());
+  }
+}
