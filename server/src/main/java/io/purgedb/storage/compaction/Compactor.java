@@ -421,7 +421,9 @@ public final class Compactor {
   private CompletableFuture<Void> awaitEarlierSteps() {
     stepEndPositions.enqueue(log.getEndPosition());
     long requiredPosition = LogRecord.NO_POSITION;
-    while (stepEndPositions.size() > pressure * MAX_UNSYNCED_STEP_COUNT + (isRewriting() ? 1 : 0)) {
+    // The padding of each commit uses ready space, which a segment of live records does not return.
+    double maxStepCount = (isReadySpaceLow() ? 1 : pressure) * MAX_UNSYNCED_STEP_COUNT;
+    while (stepEndPositions.size() > maxStepCount + (isRewriting() ? 1 : 0)) {
       requiredPosition = stepEndPositions.dequeueLong();
     }
     return log.awaitSync(requiredPosition);

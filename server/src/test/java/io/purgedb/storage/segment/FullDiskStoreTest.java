@@ -75,6 +75,9 @@ class FullDiskStoreTest {
   private void writeDocuments(int count) {
     for (int index = 0; index < count; index++) {
       fixture.write("id" + index, "secret" + "x".repeat(1000));
+      if (index % 16 == 0) {
+        fixture.sync();
+      }
     }
     fixture.sync();
     fixture.runMaintenance();
