@@ -1,5 +1,11 @@
 package io.purgedb.coordinator.fanout;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.purgedb.runtime.EventLoop;
+import io.purgedb.runtime.scheduler.WorkClass;
+import java.util.function.Supplier;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.index.IndexManager;
 import io.purgedb.model.DatabaseException;
@@ -45,7 +51,15 @@ final class CompactionService {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(CompactionService.class);
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  /** A start waits for a sync. */
+  private static final long START_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** Holds {@link #runningDatabaseIds}. */
+  private static final String REQUESTS_ATTRIBUTE = "compaction_requests";
+
+  private final EventLoop loop;
   private final Rpc rpc;
   private final Store store;
   private final Barrier barrier;
@@ -55,12 +69,14 @@ final class CompactionService {
   /** A running compaction may keep what was purged after its start, so a new request repeats it. */
   private final Set<Long> repeatedDatabaseIds = new HashSet<>();
 
-  CompactionService(Rpc rpc, Store store, Barrier barrier, IndexManager indexes) {
+  CompactionService(EventLoop loop, Rpc rpc, Store store, Barrier barrier, IndexManager indexes) {
+ this.loop = loop;
     this.rpc = rpc;
     this.store = store;
     this.barrier = barrier;
     this.indexes = indexes;
-    rpc.register(METHOD, request -> CompletableFuture.completedFuture(serveRequest(request)));
+    rpc.register(METHOD, this::serveRequest);
+ resumeRequests();
   }
 
   /**
@@ -72,10 +88,11 @@ final class CompactionService {
     SortedSet<Integer> nodeIds = new TreeSet<>();
     shards.stream().forEach(shard -> nodeIds.addAll(database.placement().get(shard)));
     Request request = new Request(database.id(), startsCompaction);
+    long timeoutNanos = startsCompaction ? START_TIMEOUT_NANOS : TIMEOUT_NANOS;
     List<CompletableFuture<Boolean>> calls = new ArrayList<>();
     for (int nodeId : nodeIds) {
       if (rpc.isResponsive(nodeId)) {
-        calls.add(rpc.call(nodeId, METHOD, request, TIMEOUT_NANOS).exceptionally(_ -> false));
+        calls.add(rpc.call(nodeId, METHOD, request, timeoutNanos).exceptionally(_ -> false));
       } else if (startsCompaction) {
         rpc.call(nodeId, METHOD, request, TIMEOUT_NANOS);
       }
@@ -83,59 +100,99 @@ final class CompactionService {
     return Futures.collectAll(calls).thenApply(results -> results.contains(true));
   }
 
-  private boolean serveRequest(Request request) {
+  private CompletableFuture<Boolean> serveRequest(Request request) {
     long databaseId = request.databaseId();
     if (!request.startsCompaction()) {
-      return runningDatabaseIds.contains(databaseId);
+      return CompletableFuture.completedFuture(runningDatabaseIds.contains(databaseId));
     }
     if (runningDatabaseIds.add(databaseId)) {
-      compactDatabase(databaseId);
+      saveRequests();
+      compactDatabase(databaseId, false);
     } else {
       repeatedDatabaseIds.add(databaseId);
     }
-    return true;
+    return store.awaitSync().thenApply(_ -> true);
+  }
+
+  private void resumeRequests() {
+    byte[] saved = store.getAttribute(REQUESTS_ATTRIBUTE);
+    if (saved != null) {
+      for (long databaseId : Encoding.readList(Unpooled.wrappedBuffer(saved), Encoding::readVarLong)) {
+        runningDatabaseIds.add(databaseId);
+        scheduleAttempt(databaseId, false);
+      }
+    }
+  }
+
+  private void saveRequests() {
+    ByteBuf buffer = Unpooled.buffer();
+    Encoding.writeList(buffer, List.copyOf(runningDatabaseIds), Encoding::writeVarLong);
+    store.setAttribute(REQUESTS_ATTRIBUTE, ByteBufUtil.getBytes(buffer));
+  }
+
+  private void scheduleAttempt(long databaseId, boolean isRetry) {
+    loop.schedule(WorkClass.MAINTENANCE, RETRY_DELAY_NANOS, () -> compactDatabase(databaseId, isRetry));
+  }
+
+  /** Repeats the compaction until every copy passed its barrier and every index was rewritten. */
+  private void compactDatabase(long databaseId, boolean isRetry) {
+    boolean isNewRequest = repeatedDatabaseIds.remove(databaseId) || !isRetry;
+    tryCompaction(databaseId, isNewRequest)
+        .exceptionally(failure -> logFailure("database " + databaseId, failure))
+        .thenAccept(
+            isComplete -> {
+              if (repeatedDatabaseIds.contains(databaseId)) {
+                compactDatabase(databaseId, false);
+              } else if (isComplete) {
+                runningDatabaseIds.remove(databaseId);
+                saveRequests();
+              } else {
+                scheduleAttempt(databaseId, true);
+              }
+            });
   }
 
   /**
    * The barrier delivers the saved purges. Indexes go before the store, because their checkpoints
    * pin purge records.
+   *
+   * @param runsAllSteps whether the steps after a failed one run too, to erase what they can
+   * @return whether every step succeeded
    */
-  private void compactDatabase(long databaseId) {
+  private CompletableFuture<Boolean> tryCompaction(long databaseId, boolean runsAllSteps) {
     List<ShardId> shards =
         store.getShards().stream()
             .map(ShardStore::getShard)
             .filter(shard -> shard.databaseId() == databaseId)
             .toList();
-    barrier
-        .await(shards)
-        .thenCompose(_ -> compactIndexes(databaseId))
-        .thenCompose(_ -> store.compact())
-        .whenComplete(
-            (_, failure) -> {
-              if (failure != null) {
-                logFailure("database " + databaseId, failure);
-              }
-              if (repeatedDatabaseIds.remove(databaseId)) {
-                compactDatabase(databaseId);
-              } else {
-                runningDatabaseIds.remove(databaseId);
-              }
-            });
+    CompletableFuture<Boolean> result =
+        barrier.await(shards).thenApply(current -> current.size() == shards.size());
+    List<Supplier<CompletableFuture<Boolean>>> steps =
+        List.of(() -> compactIndexes(databaseId), () -> store.compact().thenApply(_ -> true));
+    for (Supplier<CompletableFuture<Boolean>> step : steps) {
+      result =
+          result.thenCompose(
+              isComplete ->
+                  isComplete || runsAllSteps
+                      ? step.get().thenApply(hasSucceeded -> hasSucceeded && isComplete)
+                      : CompletableFuture.completedFuture(false));
+    }
+    return result;
   }
 
   private CompletableFuture<Boolean> compactIndexes(long databaseId) {
     return indexes
         .compact(databaseId)
-        .handle(
-            (_, failure) -> {
-              if (failure != null) {
-                logFailure("the indexes of database " + databaseId, failure);
-              }
-              return failure == null;
-            });
+        .thenApply(_ -> true)
+        .exceptionally(failure -> logFailure("the indexes of database " + databaseId, failure));
   }
 
-  private static void logFailure(String subject, Throwable failure) {
-    LOGGER.warn("The compaction of {} failed", subject, DatabaseException.unwrap(failure));
+  /** Returns false, the result of a failed step. */
+  private static boolean logFailure(String subject, Throwable failure) {
+    LOGGER.warn(
+        "The compaction of {} will be retried after {}",
+        subject,
+        DatabaseException.unwrap(failure).toString());
+    return false;
   }
 }

@@ -60,7 +60,7 @@ public final class QueryWorker {
             rpc,
             nodeId -> isInLocalZone(metadata, nodeId),
             database -> refreshDatabase(metadata, database));
-    this.compactions = new CompactionService(rpc, store, barrier, indexes);
+    this.compactions = new CompactionService(loop, rpc, store, barrier, indexes);
     this.responder =
         new ShardResponder(
             loop, rpc, store, barrier, replication.getChangeConfirmation(), metadata);

@@ -1,5 +1,8 @@
 package io.purgedb.index.feed;
 
+import java.util.OptionalLong;
+import java.util.stream.Collectors;
+import io.purgedb.runtime.io.DiskFullException;
 import io.purgedb.index.analysis.Analyzer;
 import io.purgedb.index.segment.CorruptIndexException;
 import io.purgedb.index.segment.IndexClosedException;
@@ -59,6 +62,13 @@ public final class ManagedIndex {
   private long changedAtNanos;
   private long nextCommitNanos;
   private long nextErasureNanos;
+
+  /** The purge sequence of each copy at the start of the last complete pass, if that is known. */
+  private Map<IndexMember, Long> erasedPurgeSequences = Map.of();
+
+  /** The time from which a pass that fails for lack of space starts a rebuild. */
+  private OptionalLong rebuildNanos = OptionalLong.empty();
+
   private CompletableFuture<Void> lastErasure = CompletableFuture.completedFuture(null);
 
   /** {@code invalidationListener} must remove the copies that it receives, and may add new ones. */
@@ -125,6 +135,11 @@ public final class ManagedIndex {
 
   /** Brings the next erasure pass forward, since the files hold the terms of a removed copy. */
   public void scheduleEarlyErasure() {
+    erasedPurgeSequences = Map.of();
+    advanceNextErasure();
+  }
+
+  private void advanceNextErasure() {
     long latestNanos = resources.loop.getNanos() + resources.config.erasureDeadlineNanos() / 60;
     nextErasureNanos = nextErasureNanos - latestNanos < 0 ? nextErasureNanos : latestNanos;
   }
@@ -155,12 +170,44 @@ public final class ManagedIndex {
       scheduleRegularErasure();
       // Version 0.1.0 could remove a last leaf without a purge record, so a first pass trusts none.
       lastErasure = erasePurged(copies.stream().anyMatch(copy -> copy.feeder.awaitsFirstErasure()));
-      handleOutcome(lastErasure);
+      handleOutcome(
+          lastErasure.whenComplete(
+              (_, failure) -> {
+                if (failure != null && DatabaseException.unwrap(failure) instanceof IOException cause) {
+                  handleErasureFailure(cause, nowNanos);
+                }
+              }));
     }
     if (nowNanos - nextCommitNanos >= 0 && commitLock.isIdle()) {
       nextCommitNanos = nowNanos + config.commitIntervalNanos();
       handleOutcome(commitIfChanged());
     }
+  }
+
+  /**
+   * Repeats the pass that began at {@code startNanos} soon. If the disk stays too full for it, the
+   * index is rebuilt before the deadline, because erasing all its files needs no space.
+   */
+  private void handleErasureFailure(IOException cause, long startNanos) {
+    advanceNextErasure();
+    if (isClosed
+        || !(cause instanceof DiskFullException)
+        || erasedPurgeSequences.equals(getPurgeSequences())
+        || !segments.hasUnerasedFiles()) {
+      return;
+    }
+    // A regular pass starts within two thirds of the deadline after the previous one.
+    rebuildNanos =
+        OptionalLong.of(rebuildNanos.orElse(startNanos + resources.config.erasureDeadlineNanos() / 5));
+    if (resources.loop.getNanos() - rebuildNanos.orElseThrow() >= 0) {
+      invalidationListener.accept(
+          List.copyOf(copies), "the disk has no space to rewrite the files with purged terms");
+    }
+  }
+
+  private Map<IndexMember, Long> getPurgeSequences() {
+    return copies.stream()
+        .collect(Collectors.toMap(FedCopy::member, copy -> copy.member.copy.getPurgeLog().getSequence()));
   }
 
   /**
@@ -205,6 +252,7 @@ public final class ManagedIndex {
       return CompletableFuture.failedFuture(new IndexClosedException());
     }
     long startNanos = resources.loop.getNanos();
+    Map<IndexMember, Long> purgeSequences = getPurgeSequences();
     List<Runnable> releases = new ArrayList<>();
     for (FedCopy copy : copies) {
       long updateSequence = copy.member.copy.getUpdateSequence();
@@ -222,6 +270,8 @@ public final class ManagedIndex {
         .thenRun(
             () -> {
               erasedAtNanos = startNanos;
+erasedPurgeSequences = purgeSequences;
+rebuildNanos = OptionalLong.empty();
               releases.forEach(Runnable::run);
             });
   }

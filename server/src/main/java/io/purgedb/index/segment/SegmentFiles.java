@@ -171,8 +171,12 @@ final class SegmentFiles {
     return awaitAll(runningOverwrites);
   }
 
+  boolean hasReleasedFiles() {
+    return !releasedPaths.isEmpty();
+  }
+
   boolean differsFromCommit(List<Segment> segments) {
-    return !releasedPaths.isEmpty() || !committedPaths.equals(listPaths(segments));
+    return hasReleasedFiles() || !committedPaths.equals(listPaths(segments));
   }
 
   /**

@@ -333,6 +333,11 @@ public final class SegmentIndex {
         .thenCompose(Function.identity());
   }
 
+  /** Returns whether files that {@link #expungePurged} selected still await a rewrite or a commit. */
+  public boolean hasUnerasedFiles() {
+    return files.hasReleasedFiles() || parts.segments.stream().anyMatch(each -> each.needsErasure);
+  }
+
   /** Returns whether a new manifest would save replay work or release files. */
   public boolean needsCommit() {
     // Removals alone start no work, so this is where mostly dead segments are noticed.

@@ -8,11 +8,11 @@ public enum SpaceTier {
   /** Leaves space for the commits of the eraser and of checkpoints. */
   COMPACTION(0.125),
 
-  /** Leaves space for a round of compaction, which copies a segment before it frees one. */
-  PURGES(1.5),
+  /** Leaves one segment for a round of compaction, which copies before it frees, and one for the padding of the commits of a whole pass. */
+  PURGES(2),
 
   /** Small records that an erasure, a revocation or a read depends on. Leaves space for purges. */
-  PRIORITY_RECORDS(1.75);
+  PRIORITY_RECORDS(2.25);
 
   /** The ready space that must remain, in units of the largest segment. */
   final double minReadySegmentCount;

@@ -1,0 +1,103 @@
+package io.purgedb.simulator.scenario;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.purgedb.coordinator.erasure.ErasureService;
+import io.purgedb.coordinator.erasure.Receipt;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.selector.Selector;
+import io.purgedb.testing.SimulatedFileSystem;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+
+/** Erasure while nodes have less free space than their disk reserve. */
+class DiskReserveTest {
+  private static final int RESERVE_BYTES = 1 << 20;
+  private static final String BODY = "{\"notes\":\"qzasthma\"}";
+
+  private ErasureFixture fixture;
+  private List<String> ids;
+
+  @SeededTest
+  void orderByIdsBecomesErased(long seed) {
+    startCluster(seed, 0, 1, 2);
+    assertRefused(() -> fixture.saveDocument("other", "{}"));
+    assertErased(new ErasureService.IdScope(ids));
+  }
+
+  @SeededTest
+  void orderBySelectorBecomesErased(long seed) {
+    startCluster(seed, 0, 1, 2);
+    assertErased(
+        new ErasureService.SelectorScope(Selector.parseExact(BODY.getBytes(UTF_8)), 10, true, Duration.ZERO));
+  }
+
+  @SeededTest
+  void orderCannotTakeTheSpaceOfPurges(long seed) {
+    startCluster(seed, 0, 1, 2);
+    List<String> longIds =
+        IntStream.range(0, RESERVE_BYTES / 2000).mapToObj(index -> "x".repeat(1000) + index).toList();
+    assertRefused(() -> submitOrder(new ErasureService.IdScope(longIds)));
+    assertErased(new ErasureService.IdScope(ids));
+  }
+
+  @SeededTest
+  void copyThatMissedAWriteAdvancesItsPurgeCheckpoint(long seed) {
+    startCluster(seed, 2);
+    fixture.saveDocument("missed", "{}");
+    fixture.purgeDocuments(0, ids.subList(0, 1));
+    fixture.runForSeconds(20);
+
+    assertThat(Scenario.getPurgeLog(fixture.getNode(0)).getRecordCount(0)).isZero();
+  }
+
+  @SeededTest
+  void copyThatMissedAWriteFormsAQuorumForItsReadAndItsPurge(long seed) {
+    startCluster(seed, 2);
+    List<String> missedIds = fixture.saveDocuments("missed", 3, "{}");
+    fixture.getNode(1).crashProcess();
+
+    fixture.purgeDocuments(0, missedIds.subList(0, 1));
+    fixture.purgeDocuments(2, missedIds.subList(1, 2));
+
+    assertThat(missedIds).map(this::countLeaves).containsExactly(0, 0, 1);
+  }
+
+  private int countLeaves(String id) {
+    return fixture
+        .callNode(2, () -> fixture.getNode(2).getDocuments().read(fixture.getDatabase(), id.getBytes(UTF_8), false))
+        .leaves()
+        .size();
+  }
+
+  private void startCluster(long seed, int... fullNodeIds) {
+    fixture = new ErasureFixture(seed, 1, 0, RESERVE_BYTES);
+    ids = fixture.saveDocuments("qzpatient", 3, BODY);
+    fixture.runForSeconds(5);
+    for (int nodeId : fullNodeIds) {
+      SimulatedFileSystem disk = fixture.getNode(nodeId).disk;
+      disk.setCapacityBytes(disk.getUsedBytes() + RESERVE_BYTES * 3 / 4);
+    }
+    fixture.runForSeconds(2);
+  }
+
+  private Receipt submitOrder(ErasureService.Scope scope) {
+    return fixture.callErasures(0, service -> service.submitOrder(fixture.getDatabase(), scope, "case 17", "admin"));
+  }
+
+  private void assertErased(ErasureService.Scope scope) {
+    String orderId = submitOrder(scope).id();
+    fixture.runForSeconds(120);
+    Receipt receipt = fixture.callErasures(0, service -> service.readReceipt(fixture.getDatabase(), orderId));
+    assertThat(receipt.state()).isEqualTo(Receipt.State.ERASED);
+    assertThat(fixture.findNodesWithMarker("qzasthma")).isEmpty();
+  }
+
+  private static void assertRefused(ThrowingCallable request) {
+    assertThatThrownBy(request).matches(failure -> DatabaseException.hasStatus(failure, 507));
+  }
+}
