@@ -46,6 +46,38 @@ class FullDiskTest {
   }
 
   @Test
+  void revokesUsersAndDeletesADatabaseWithAReceiptBelowTheReserve() throws Exception {
+    ClusterOptions options =
+        ClusterOptions.THREE_SMALL_NODES.withSettings(Map.of("storage.disk_reserve", "17MiB"));
+    try (TestCluster cluster = TestCluster.startCluster(directory, options)) {
+      TestNode node = cluster.getNode(0);
+      node.sendUntilDefinite("PUT", "/scans", null);
+      node.sendUntilDefinite("PUT", "/_users", null);
+      String userPath = "/_users/org.couchdb.user:ana";
+      String revision =
+          node.putDocument(userPath, Map.of("name", "ana", "type", "user", "roles", List.of(), "password", "long-password-17"));
+      node.putDocument("/scans/first", LARGE_BODY);
+      Map<String, Object> order = Map.of("ids", List.of("first"), "reference", "case 17");
+      node.sendUntilDefinite("POST", "/scans/_erasures", order).expectStatus(202);
+      for (TestNode each : cluster.getNodes()) {
+        each.stopProcess();
+        Path configFile = each.getDirectory().resolve("node.yaml");
+        Files.writeString(configFile, Files.readString(configFile).replace("17MiB", "1000TiB"));
+      }
+      cluster.restoreNodes();
+      waitForWriteStatus(node, 507);
+
+      node.sendUntilDefinite("DELETE", "/scans", null);
+      Polling.waitUntil(
+          "the end of the deletion",
+          () -> node.sendRequest("PUT", "/scans", null),
+          reply -> reply.status() == 201 || reply.status() == 412);
+      node.sendUntilDefinite("DELETE", userPath + "?rev=" + revision, null);
+      node.sendUntilDefinite("GET", userPath, null).expectStatus(404);
+    }
+  }
+
+  @Test
   void acceptsWritesAgainAfterPurgesFreeAFullFileSystem() throws Exception {
     for (int nodeId = 0; nodeId < 3; nodeId++) {
       Path mountPoint = Files.createDirectories(directory.resolve("node" + nodeId + "/data"));
