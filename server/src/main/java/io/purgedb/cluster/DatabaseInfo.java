@@ -38,6 +38,8 @@ public record DatabaseInfo(
   /** The name of the security object in {@link #properties}. */
   public static final String SECURITY_PROPERTY = "_security";
 
+  public static final String USER_DATABASE_NAME = "_users";
+
   public int getShardCount() {
     return placement.size();
   }

@@ -55,7 +55,17 @@ class FullDiskTest {
       node.sendUntilDefinite("PUT", "/_users", null);
       String userPath = "/_users/org.couchdb.user:ana";
       String revision =
-          node.putDocument(userPath, Map.of("name", "ana", "type", "user", "roles", List.of(), "password", "long-password-17"));
+          node.putDocument(
+              userPath,
+              Map.of(
+                  "name",
+                  "ana",
+                  "type",
+                  "user",
+                  "roles",
+                  List.of(),
+                  "password",
+                  "long-password-17"));
       node.putDocument("/scans/first", LARGE_BODY);
       Map<String, Object> order = Map.of("ids", List.of("first"), "reference", "case 17");
       node.sendUntilDefinite("POST", "/scans/_erasures", order).expectStatus(202);

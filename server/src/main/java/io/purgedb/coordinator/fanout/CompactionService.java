@@ -3,16 +3,15 @@ package io.purgedb.coordinator.fanout;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.purgedb.runtime.EventLoop;
-import io.purgedb.runtime.scheduler.WorkClass;
-import java.util.function.Supplier;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.index.IndexManager;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Encoding;
 import io.purgedb.model.ShardId;
 import io.purgedb.replication.sync.Barrier;
+import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
+import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.storage.Store;
 import io.purgedb.transport.Codec;
@@ -28,6 +27,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -70,13 +70,13 @@ final class CompactionService {
   private final Set<Long> repeatedDatabaseIds = new HashSet<>();
 
   CompactionService(EventLoop loop, Rpc rpc, Store store, Barrier barrier, IndexManager indexes) {
- this.loop = loop;
+    this.loop = loop;
     this.rpc = rpc;
     this.store = store;
     this.barrier = barrier;
     this.indexes = indexes;
     rpc.register(METHOD, this::serveRequest);
- resumeRequests();
+    resumeRequests();
   }
 
   /**
@@ -117,7 +117,8 @@ final class CompactionService {
   private void resumeRequests() {
     byte[] saved = store.getAttribute(REQUESTS_ATTRIBUTE);
     if (saved != null) {
-      for (long databaseId : Encoding.readList(Unpooled.wrappedBuffer(saved), Encoding::readVarLong)) {
+      for (long databaseId :
+          Encoding.readList(Unpooled.wrappedBuffer(saved), Encoding::readVarLong)) {
         runningDatabaseIds.add(databaseId);
         scheduleAttempt(databaseId, false);
       }
@@ -131,7 +132,8 @@ final class CompactionService {
   }
 
   private void scheduleAttempt(long databaseId, boolean isRetry) {
-    loop.schedule(WorkClass.MAINTENANCE, RETRY_DELAY_NANOS, () -> compactDatabase(databaseId, isRetry));
+    loop.schedule(
+        WorkClass.MAINTENANCE, RETRY_DELAY_NANOS, () -> compactDatabase(databaseId, isRetry));
   }
 
   /** Repeats the compaction until every copy passed its barrier and every index was rewritten. */

@@ -2,6 +2,7 @@ package io.purgedb.http.auth;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.model.Content;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
@@ -18,7 +19,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** The format of the documents in {@code _users}, which is CouchDB's. */
 public final class UserDocuments {
-  public static final String DATABASE_NAME = "_users";
+  public static final String DATABASE_NAME = DatabaseInfo.USER_DATABASE_NAME;
   public static final String ID_PREFIX = "org.couchdb.user:";
   public static final String PASSWORD_MEMBER = "password";
   public static final List<String> HASH_MEMBERS =

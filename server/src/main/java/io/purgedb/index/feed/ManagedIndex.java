@@ -1,8 +1,5 @@
 package io.purgedb.index.feed;
 
-import java.util.OptionalLong;
-import java.util.stream.Collectors;
-import io.purgedb.runtime.io.DiskFullException;
 import io.purgedb.index.analysis.Analyzer;
 import io.purgedb.index.segment.CorruptIndexException;
 import io.purgedb.index.segment.IndexClosedException;
@@ -14,6 +11,7 @@ import io.purgedb.index.segment.SegmentIndex;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.Futures;
 import io.purgedb.runtime.TaskLimiter;
+import io.purgedb.runtime.io.DiskFullException;
 import io.purgedb.storage.ShardStore;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -21,10 +19,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -173,7 +173,8 @@ public final class ManagedIndex {
       handleOutcome(
           lastErasure.whenComplete(
               (_, failure) -> {
-                if (failure != null && DatabaseException.unwrap(failure) instanceof IOException cause) {
+                if (failure != null
+                    && DatabaseException.unwrap(failure) instanceof IOException cause) {
                   handleErasureFailure(cause, nowNanos);
                 }
               }));
@@ -198,7 +199,8 @@ public final class ManagedIndex {
     }
     // A regular pass starts within two thirds of the deadline after the previous one.
     rebuildNanos =
-        OptionalLong.of(rebuildNanos.orElse(startNanos + resources.config.erasureDeadlineNanos() / 5));
+        OptionalLong.of(
+            rebuildNanos.orElse(startNanos + resources.config.erasureDeadlineNanos() / 5));
     if (resources.loop.getNanos() - rebuildNanos.orElseThrow() >= 0) {
       invalidationListener.accept(
           List.copyOf(copies), "the disk has no space to rewrite the files with purged terms");
@@ -207,7 +209,9 @@ public final class ManagedIndex {
 
   private Map<IndexMember, Long> getPurgeSequences() {
     return copies.stream()
-        .collect(Collectors.toMap(FedCopy::member, copy -> copy.member.copy.getPurgeLog().getSequence()));
+        .collect(
+            Collectors.toMap(
+                FedCopy::member, copy -> copy.member.copy.getPurgeLog().getSequence()));
   }
 
   /**
@@ -270,8 +274,8 @@ public final class ManagedIndex {
         .thenRun(
             () -> {
               erasedAtNanos = startNanos;
-erasedPurgeSequences = purgeSequences;
-rebuildNanos = OptionalLong.empty();
+              erasedPurgeSequences = purgeSequences;
+              rebuildNanos = OptionalLong.empty();
               releases.forEach(Runnable::run);
             });
   }

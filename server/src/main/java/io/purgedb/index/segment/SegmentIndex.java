@@ -333,7 +333,9 @@ public final class SegmentIndex {
         .thenCompose(Function.identity());
   }
 
-  /** Returns whether files that {@link #expungePurged} selected still await a rewrite or a commit. */
+  /**
+   * Returns whether files that {@link #expungePurged} selected still await a rewrite or a commit.
+   */
   public boolean hasUnerasedFiles() {
     return files.hasReleasedFiles() || parts.segments.stream().anyMatch(each -> each.needsErasure);
   }

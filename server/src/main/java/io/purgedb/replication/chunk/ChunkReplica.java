@@ -9,6 +9,7 @@ import io.purgedb.replication.copy.ChunkProtocol;
 import io.purgedb.replication.copy.ChunkProtocol.ChunkAddress;
 import io.purgedb.replication.copy.CopyWriter;
 import io.purgedb.replication.copy.LocalCopies;
+import io.purgedb.replication.copy.MergePolicy;
 import io.purgedb.replication.copy.ShardCopy;
 import io.purgedb.transport.Rpc;
 import java.util.concurrent.CompletableFuture;
@@ -35,7 +36,13 @@ public final class ChunkReplica {
     ShardCopy copy = copies.getServingCopy(address.shard());
     return applyCovers(copy, address.owner())
         .thenCompose(
-            _ -> writer.storeChunk(copy, address.owner(), address.chunkId(), request.bytes()));
+            _ ->
+                writer.storeChunk(
+                    copy,
+                    address.owner(),
+                    address.chunkId(),
+                    request.bytes(),
+                    MergePolicy.DEFAULT));
   }
 
   /** A copy that refuses service answers too: it may be the source of a recovery or a move. */

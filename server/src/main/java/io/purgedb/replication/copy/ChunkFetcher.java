@@ -57,7 +57,7 @@ public final class ChunkFetcher {
   private CompletableFuture<Boolean> fetchChunkWithinRate(
       ShardCopy copy, ChunkAddress address, MergePolicy policy) {
     DocumentKey key = Chunks.getKey(address.owner().key(), address.chunkId());
-    return fetchChunk(copy, address)
+    return fetchChunk(copy, address, policy)
         .thenCompose(
             isStored -> {
               int permitCount =
@@ -66,7 +66,8 @@ public final class ChunkFetcher {
             });
   }
 
-  private CompletableFuture<Boolean> fetchChunk(ShardCopy copy, ChunkAddress address) {
+  private CompletableFuture<Boolean> fetchChunk(
+      ShardCopy copy, ChunkAddress address, MergePolicy policy) {
     if (copy.chunks.hasChunk(address.owner().key(), address.chunkId())) {
       return completedFuture(true);
     }
@@ -80,7 +81,8 @@ public final class ChunkFetcher {
             .map(link -> link.nodeId)
             .sorted(Comparator.comparing(nodeId -> !rpc.isResponsive(nodeId)))
             .toList();
-    CompletableFuture<Boolean> fetch = askPeers(copy, address, nodeIds, nodeIds.isEmpty(), false);
+    CompletableFuture<Boolean> fetch =
+        askPeers(copy, address, policy, nodeIds, nodeIds.isEmpty(), false);
     copy.chunks.fetches.put(key, fetch);
     fetch.whenComplete((_, _) -> copy.chunks.fetches.remove(key, fetch));
     return fetch;
@@ -89,6 +91,7 @@ public final class ChunkFetcher {
   private CompletableFuture<Boolean> askPeers(
       ShardCopy copy,
       ChunkAddress address,
+      MergePolicy policy,
       List<Integer> nodeIds,
       boolean isLost,
       boolean hasFailure) {
@@ -102,19 +105,19 @@ public final class ChunkFetcher {
         .handle(
             (response, failure) -> {
               if (failure != null) {
-                return askPeers(copy, address, rest, isLost, true);
+                return askPeers(copy, address, policy, rest, isLost, true);
               }
               return response.bytes().length == 0
-                  ? askPeers(copy, address, rest, isLost || response.isLost(), hasFailure)
-                  : storeChunk(copy, address, response.bytes());
+                  ? askPeers(copy, address, policy, rest, isLost || response.isLost(), hasFailure)
+                  : storeChunk(copy, address, response.bytes(), policy);
             })
         .thenCompose(next -> next);
   }
 
   private CompletableFuture<Boolean> storeChunk(
-      ShardCopy copy, ChunkAddress address, byte[] bytes) {
+      ShardCopy copy, ChunkAddress address, byte[] bytes, MergePolicy policy) {
     return writer
-        .storeChunk(copy, address.owner(), address.chunkId(), bytes)
+        .storeChunk(copy, address.owner(), address.chunkId(), bytes, policy)
         .thenApply(
             isStored -> {
               if (!isStored) {

@@ -3,7 +3,6 @@ package io.purgedb.replication.copy;
 import io.purgedb.model.Chunks;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
-import io.purgedb.model.DocumentSizes;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.Mutation;
 import io.purgedb.storage.Store;
@@ -18,23 +17,20 @@ import org.jspecify.annotations.Nullable;
 public final class CopyWriter {
   private static final int FORMER_DIGEST_COUNT = 1 << 15;
 
-  /** What {@link MergePolicy#mayUseReserve} admits, plus one document, while the disk is full. */
-  private static final long MAX_RESERVE_USE_BYTES = 1 << 20;
-
   private final Store store;
   private final int localNodeId;
   private final LongSupplier clock;
   private final ChunkFetcher chunkFetcher;
+  private final DiskReserve reserve;
 
   /** A direct-mapped cache of recently replaced states, which anti-entropy need not fetch. */
   private final long[] formerDigests = new long[FORMER_DIGEST_COUNT];
-
-  private long reserveUseBytes;
 
   public CopyWriter(Store store, QuorumContext context) {
     this.store = store;
     localNodeId = context.rpc().getLocalNodeId();
     clock = context.loop()::getNanos;
+    reserve = new DiskReserve(store, localNodeId);
     chunkFetcher = new ChunkFetcher(context.rpc(), this);
   }
 
@@ -54,9 +50,14 @@ public final class CopyWriter {
   }
 
   /** Throws a definite refusal unless the store can take {@code mutation} now. */
-  public void checkCapacity(Mutation mutation) {
-    if (mutation instanceof Mutation.AddLeaf) {
-      checkSpace();
+  public void checkCapacity(ShardCopy copy, Mutation mutation) {
+    if (mutation instanceof Mutation.AddLeaf write) {
+      reserve.checkLeafSpace(
+          copy,
+          write.id(),
+          write.path().getFirst(),
+          write.content().getSizeBytes(),
+          MergePolicy.DEFAULT);
     }
     checkBacklog();
   }
@@ -122,7 +123,7 @@ public final class CopyWriter {
    * @return whether the chunk was stored
    */
   public CompletableFuture<Boolean> storeChunk(
-      ShardCopy copy, Document owner, long chunkId, byte[] bytes) {
+      ShardCopy copy, Document owner, long chunkId, byte[] bytes, MergePolicy policy) {
     CompletableFuture<Void> capacity =
         store.isOverloaded() ? store.awaitSync() : CompletableFuture.completedFuture(null);
     return capacity
@@ -133,7 +134,7 @@ public final class CopyWriter {
               if (!current.covers().equals(owner.covers())) {
                 return CompletableFuture.completedFuture(false);
               }
-              checkSpace();
+              reserve.checkSpace(bytes.length, policy);
               checkBacklog();
               if (chunkId == owner.key().low()) {
                 throw Chunks.createCollisionError();
@@ -220,7 +221,8 @@ public final class CopyWriter {
                   if (stored == null
                       || !Arrays.equals(
                           stored.content().attachments(), leaf.content().attachments())) {
-                    checkSpace(policy);
+                    reserve.checkLeafSpace(
+                        copy, merged.id(), leaf.revision(), merged.getContentSizeBytes(), policy);
                     missingIds.addAll(copy.chunks.findMissingIds(previous, leaf.content()));
                   }
                 }
@@ -232,9 +234,6 @@ public final class CopyWriter {
                           .thenCompose(isComplete -> merge(copy, incoming, id, policy, isComplete))
                       : merge(copy, incoming.toRegistryEntry(), id)
                           .thenCompose(_ -> merge(copy, incoming, id, policy));
-                }
-                if (policy.mayUseReserve() && !store.hasSpaceForWrites()) {
-                  reserveUseBytes += DocumentSizes.estimateEncodedBytes(merged);
                 }
                 // The merge may be a recovery's, before which the synced state was not current.
                 copy.syncedStates.remove(previous.key());
@@ -273,18 +272,6 @@ public final class CopyWriter {
   private void recordFormerState(ShardCopy copy, Document previous) {
     long tag = computeTag(copy, previous.computeDigest());
     formerDigests[getSlot(tag)] = tag;
-  }
-
-  private void checkSpace() {
-    checkSpace(MergePolicy.DEFAULT);
-  }
-
-  private void checkSpace(MergePolicy policy) {
-    if (store.hasSpaceForWrites()) {
-      reserveUseBytes = 0;
-    } else if (!policy.mayUseReserve() || reserveUseBytes >= MAX_RESERVE_USE_BYTES) {
-      throw Refusals.createDiskFull(localNodeId);
-    }
   }
 
   /** During a restore two databases have the same hash key, and so the same digests. */

@@ -330,6 +330,7 @@ public final class LocalCopies {
       }
     }
     copy.revsLimit = database.revsLimit();
+    copy.holdsUsers = database.name().equals(DatabaseInfo.USER_DATABASE_NAME);
     copy.role.assign(assignment, nodeIds, rpc.getLocalNodeId());
     return copy;
   }

@@ -57,6 +57,9 @@ public final class ShardCopy {
   /** The database's setting. */
   public int revsLimit;
 
+  /** Whether the documents are accounts, whose edits revoke access. */
+  boolean holdsUsers;
+
   /** Purge records through this sequence came from a reseed, and do not count as pinned bytes. */
   public long reseededPurgeSequence;
 

@@ -200,7 +200,7 @@ public final class EditAdmission {
       return;
     }
     try {
-      services.writer().checkCapacity(admitted.mutation());
+      services.writer().checkCapacity(copy, admitted.mutation());
       // Only the admitting copy checks, so that every copy applies a purge that has started.
       services.writer().checkErasureBacklog(admitted.mutation());
     } catch (DatabaseException refusal) {

@@ -6,6 +6,7 @@ import io.purgedb.model.Mutation;
 import io.purgedb.model.ShardId;
 import io.purgedb.replication.copy.CopyWriter;
 import io.purgedb.replication.copy.LocalCopies;
+import io.purgedb.replication.copy.MergePolicy;
 import io.purgedb.replication.copy.Refusals;
 import io.purgedb.replication.copy.ShardCopy;
 import io.purgedb.replication.quorum.QuorumProtocol.Detail;
@@ -98,7 +99,7 @@ public final class QuorumReplica {
       ProposeRequest request, boolean needsFullHistory, Consumer<StoreResponse> sendInterim) {
     ShardCopy copy = getServingCopy(request.shard());
     Mutation mutation = request.mutation();
-    writer.checkCapacity(mutation);
+    writer.checkCapacity(copy, mutation);
     long digest = copy.store.getDigest(request.key());
     if (digest != request.expectedDigest() && digest != ShardStore.UNKNOWN_DIGEST) {
       return CompletableFuture.completedFuture(createResponse(copy, false));
@@ -180,7 +181,7 @@ public final class QuorumReplica {
       writer.checkBacklog();
     }
     return writer
-        .merge(copy, incoming, request.id())
+        .merge(copy, incoming, request.id(), MergePolicy.USING_RESERVE)
         .thenCompose(
             previous ->
                 respondAfterSync(

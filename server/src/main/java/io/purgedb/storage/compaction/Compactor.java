@@ -1,6 +1,5 @@
 package io.purgedb.storage.compaction;
 
-import io.purgedb.storage.log.SpaceTier;
 import io.netty.buffer.ByteBuf;
 import io.purgedb.model.Encoding;
 import io.purgedb.runtime.EventLoop;
@@ -13,6 +12,7 @@ import io.purgedb.storage.log.LogScanner;
 import io.purgedb.storage.log.LogSegmentFiles;
 import io.purgedb.storage.log.RecordType;
 import io.purgedb.storage.log.SegmentView;
+import io.purgedb.storage.log.SpaceTier;
 import io.purgedb.storage.state.DataRecords;
 import io.purgedb.storage.state.ShardState;
 import io.purgedb.storage.state.StateRecords;
@@ -189,11 +189,13 @@ public final class Compactor {
     }
     files.setMaxRecordBytes(maxRecordBytes);
     long sizeBytes = log.getEndPosition() - startPosition;
-    long diskBytes = sizeBytes - 2L * config.minSegmentBytes() + files.estimateReadyBytes(log.getEndPosition());
+    long diskBytes =
+        sizeBytes - 2L * config.minSegmentBytes() + files.estimateReadyBytes(log.getEndPosition());
     boolean isOversized =
         files.hasFreeSpace()
             ? diskBytes > liveBytes * START_RATIO
-            : sizeBytes - config.minSegmentBytes() / 2 > liveBytes * (isReadySpaceLow() ? 1 : FULL_DISK_RATIO);
+            : sizeBytes - config.minSegmentBytes() / 2
+                > liveBytes * (isReadySpaceLow() ? 1 : FULL_DISK_RATIO);
     pressure =
         Math.clamp(
             ((double) diskBytes / Math.max(1, liveBytes) - START_RATIO)
@@ -344,7 +346,10 @@ public final class Compactor {
     }
   }
 
-  /** Returns false, and changes nothing, if {@code record} is live and either is not intact or sets {@link #isOutOfSpace}. */
+  /**
+   * Returns false, and changes nothing, if {@code record} is live and either is not intact or sets
+   * {@link #isOutOfSpace}.
+   */
   private boolean tryMoveIfLive(LogRecord record) {
     if (record.type() == RecordType.COMMIT || record.type() == RecordType.STATE) {
       return true;

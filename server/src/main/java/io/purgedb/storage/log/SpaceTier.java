@@ -8,7 +8,10 @@ public enum SpaceTier {
   /** Leaves space for the commits of the eraser and of checkpoints. */
   COMPACTION(0.125),
 
-  /** Leaves one segment for a round of compaction, which copies before it frees, and one for the padding of the commits of a whole pass. */
+  /**
+   * Leaves one segment for a round of compaction, which copies before it frees, and one for the
+   * padding of the commits of a whole pass.
+   */
   PURGES(2),
 
   /** Small records that an erasure, a revocation or a read depends on. Leaves space for purges. */

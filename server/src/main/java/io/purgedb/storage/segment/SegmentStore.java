@@ -1,6 +1,5 @@
 package io.purgedb.storage.segment;
 
-import io.purgedb.storage.log.SpaceTier;
 import io.netty.buffer.ByteBuf;
 import io.purgedb.model.Encoding;
 import io.purgedb.model.ShardId;
@@ -19,6 +18,7 @@ import io.purgedb.storage.log.Log;
 import io.purgedb.storage.log.LogRecord;
 import io.purgedb.storage.log.LogSegmentFiles;
 import io.purgedb.storage.log.RecordType;
+import io.purgedb.storage.log.SpaceTier;
 import io.purgedb.storage.log.SyncMarker;
 import io.purgedb.storage.registry.RegistryFile;
 import io.purgedb.storage.registry.RegistryFormat;

@@ -49,11 +49,13 @@ class CompactionRequestTest {
   }
 
   private void startCompaction() {
-    fixture.callNode(2, () -> fixture.getNode(2).getQueries().startCompaction(fixture.getDatabase()));
+    fixture.callNode(
+        2, () -> fixture.getNode(2).getQueries().startCompaction(fixture.getDatabase()));
   }
 
   private boolean isCompacting() {
-    return fixture.callNode(2, () -> fixture.getNode(2).getQueries().isCompacting(fixture.getDatabase()));
+    return fixture.callNode(
+        2, () -> fixture.getNode(2).getQueries().isCompacting(fixture.getDatabase()));
   }
 
   private void assertCompacted() {

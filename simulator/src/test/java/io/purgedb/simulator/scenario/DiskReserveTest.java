@@ -33,14 +33,17 @@ class DiskReserveTest {
   void orderBySelectorBecomesErased(long seed) {
     startCluster(seed, 0, 1, 2);
     assertErased(
-        new ErasureService.SelectorScope(Selector.parseExact(BODY.getBytes(UTF_8)), 10, true, Duration.ZERO));
+        new ErasureService.SelectorScope(
+            Selector.parseExact(BODY.getBytes(UTF_8)), 10, true, Duration.ZERO));
   }
 
   @SeededTest
   void orderCannotTakeTheSpaceOfPurges(long seed) {
     startCluster(seed, 0, 1, 2);
     List<String> longIds =
-        IntStream.range(0, RESERVE_BYTES / 2000).mapToObj(index -> "x".repeat(1000) + index).toList();
+        IntStream.range(0, RESERVE_BYTES / 2000)
+            .mapToObj(index -> "x".repeat(1000) + index)
+            .toList();
     assertRefused(() -> submitOrder(new ErasureService.IdScope(longIds)));
     assertErased(new ErasureService.IdScope(ids));
   }
@@ -69,7 +72,13 @@ class DiskReserveTest {
 
   private int countLeaves(String id) {
     return fixture
-        .callNode(2, () -> fixture.getNode(2).getDocuments().read(fixture.getDatabase(), id.getBytes(UTF_8), false))
+        .callNode(
+            2,
+            () ->
+                fixture
+                    .getNode(2)
+                    .getDocuments()
+                    .read(fixture.getDatabase(), id.getBytes(UTF_8), false))
         .leaves()
         .size();
   }
@@ -86,13 +95,15 @@ class DiskReserveTest {
   }
 
   private Receipt submitOrder(ErasureService.Scope scope) {
-    return fixture.callErasures(0, service -> service.submitOrder(fixture.getDatabase(), scope, "case 17", "admin"));
+    return fixture.callErasures(
+        0, service -> service.submitOrder(fixture.getDatabase(), scope, "case 17", "admin"));
   }
 
   private void assertErased(ErasureService.Scope scope) {
     String orderId = submitOrder(scope).id();
     fixture.runForSeconds(120);
-    Receipt receipt = fixture.callErasures(0, service -> service.readReceipt(fixture.getDatabase(), orderId));
+    Receipt receipt =
+        fixture.callErasures(0, service -> service.readReceipt(fixture.getDatabase(), orderId));
     assertThat(receipt.state()).isEqualTo(Receipt.State.ERASED);
     assertThat(fixture.findNodesWithMarker("qzasthma")).isEmpty();
   }

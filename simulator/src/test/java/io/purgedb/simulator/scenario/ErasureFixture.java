@@ -18,6 +18,7 @@ import io.purgedb.simulator.cluster.ClusterConfig;
 import io.purgedb.simulator.cluster.SimulatedCluster;
 import io.purgedb.simulator.cluster.SimulatedCopy;
 import io.purgedb.simulator.cluster.SimulatedNode;
+import io.purgedb.storage.StoreConfig;
 import io.purgedb.testing.Scheduler;
 import io.purgedb.testing.SimulatedNetwork;
 import java.time.Duration;
@@ -44,11 +45,26 @@ final class ErasureFixture {
   }
 
   ErasureFixture(long seed, int shardCount, int spareNodeCount) {
+    this(seed, shardCount, spareNodeCount, 0);
+  }
+
+  /** {@code minReserveBytes} raises the disk reserve. */
+  ErasureFixture(long seed, int shardCount, int spareNodeCount, long minReserveBytes) {
     scheduler = new Scheduler(seed);
     Worker.Config small = ClusterConfig.createSingleShard(scheduler.createRandom()).worker();
+    StoreConfig store = small.store();
     Worker.Config worker =
         new Worker.Config(
-            small.store(),
+            new StoreConfig(
+                store.minSegmentBytes(),
+                store.maxSegmentBytes(),
+                store.commitIntervalNanos(),
+                store.maintenancePeriodNanos(),
+                store.snapshotIntervalBytes(),
+                Math.max(store.minFreeBytes(), minReserveBytes),
+                store.maxUnsyncedBytes(),
+                store.compactionBytesPerSecond(),
+                store.registryFlushCount()),
             small.replication(),
             small.index().withErasureDeadlineNanos(Duration.ofDays(30).toNanos()));
     cluster =
