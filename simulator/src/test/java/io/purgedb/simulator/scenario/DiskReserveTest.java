@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.purgedb.coordinator.erasure.ErasureService;
 import io.purgedb.coordinator.erasure.Receipt;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.replication.sync.ConfirmationProtocol;
 import io.purgedb.selector.Selector;
 import io.purgedb.testing.SimulatedFileSystem;
 import java.time.Duration;
@@ -62,6 +63,9 @@ class DiskReserveTest {
   void copyThatMissedAWriteFormsAQuorumForItsReadAndItsPurge(long seed) {
     startCluster(seed, 2);
     List<String> missedIds = fixture.saveDocuments("missed", 3, "{}");
+    // A background scan would make the copy store the documents.
+    fixture.network.setFilter(
+        (_, _, message) -> Scenario.getMethodId(message) != ConfirmationProtocol.CONFIRM.id());
     fixture.getNode(1).crashProcess();
 
     fixture.purgeDocuments(0, missedIds.subList(0, 1));

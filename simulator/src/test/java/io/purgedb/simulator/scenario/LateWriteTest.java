@@ -14,6 +14,7 @@ import io.purgedb.model.Content;
 import io.purgedb.model.Edit;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.Revision;
+import io.purgedb.shard.LateLeafScan;
 import io.purgedb.simulator.cluster.ClusterConfig;
 import io.purgedb.simulator.cluster.SimulatedCluster;
 import io.purgedb.simulator.cluster.SimulatedNode;
@@ -127,7 +128,12 @@ class LateWriteTest {
     storeOnLastHolderOnly(new Edit.Update(ID.getBytes(UTF_8), saved, LATE));
 
     String orderId = fixture.saveOrder(SELECTOR, seed % 2 == 0);
+    // A purge that arrives before the unsaved leaf has replaced its parent would retain the parent.
+    cluster.network.setFilter(
+        (_, _, message) -> Scenario.getMethodId(message) != LateLeafScan.METHOD.method().id());
     holders.getLast().start();
+    scheduler.runUntil(() -> cluster.findDivergence() == null);
+    cluster.network.setFilter((_, _, _) -> true);
     Receipt receipt = fixture.waitForState(orderId, Receipt.State.ERASED);
 
     DigestKey key = DigestKey.deriveForOrder(cluster.getDatabase().hashKey(), orderId);
