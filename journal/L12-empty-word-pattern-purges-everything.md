@@ -6,10 +6,10 @@
 
 **Cause.** The guard tried the pattern on two sample strings, neither of which has a word boundary.
 
-**Fix.** The guard assumes that every word boundary holds, and one of the two kinds of anchor. It refuses the pattern if it can then match without a character.
+**Fix.** The guard removes all anchors and word boundaries, and refuses the pattern if the rest matches the empty string. Only `^$` is exempt.
 
-**Rejected.** The first version removed all assertions, and so refused `^$`, which matches only empty strings. `OrderValidationTest` caught that.
+**Rejected.** The first version refused `^$` too, which `OrderValidationTest` caught. The second exempted every pattern with both anchors; see N46.
 
-**Cost.** None.
+**Cost.** An order with `^\s*$` or `^[a-z]*$` now gets 400.
 
 **Test.** `OrderSelectorsTest`; its cases with `\b\b` fail on 0.3.0.

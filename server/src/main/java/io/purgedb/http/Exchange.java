@@ -386,10 +386,24 @@ final class Exchange {
     if (admitted.isSheddable()
         && !connection.shedder.admitRequest(admitted.workClass(), System.nanoTime())) {
       connection.recordShedRequest();
-      respondWithFailure(Failures.createOverloadError());
+      refuseForOverload(admitted, Objects.requireNonNull(request));
       return;
     }
     runStep(() -> reserveBody(admitted, Objects.requireNonNull(request)));
+  }
+
+  /**
+   * CouchDB's replicator stalls if the response to a multipart upload precedes the end of its body.
+   */
+  private void refuseForOverload(Route route, Request request) {
+    Runnable sendRefusal = () -> respondWithFailure(Failures.createOverloadError());
+    int maxStreamedBytes =
+        route.workClass() == WorkClass.WRITE ? route.handler().getMaxStreamedBytes(request) : 0;
+    if (maxStreamedBytes == 0 || HttpUtil.is100ContinueExpected(head)) {
+      sendRefusal.run();
+    } else {
+      runStep(() -> receiver = new DiscardedBody(maxStreamedBytes, sendRefusal));
+    }
   }
 
   /** The socket is not read until the body has its memory. */

@@ -4,8 +4,6 @@ import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import io.purgedb.model.DatabaseException;
-import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * A regular expression in RE2's syntax, which has no backreferences or lookaround. A match takes at
@@ -47,14 +45,10 @@ public final class BoundedRegex {
     }
   }
 
-  /**
-   * Returns whether the valid pattern {@code text} requires a character, or else an empty string.
-   */
+  /** Returns whether every match of the valid pattern {@code text} has at least one character. */
   public static boolean requiresCharacter(String text) {
-    String unfolded = RegexRewriter.disableCaseFolding(text);
-    return Stream.of(Set.of("^", "\\A"), Set.of("$", "\\z"))
-        .noneMatch(
-            anchors -> Pattern.matches(RegexRewriter.replaceAssertions(unfolded, anchors), ""));
+    return !Pattern.matches(
+        RegexRewriter.removeAssertions(RegexRewriter.disableCaseFolding(text)), "");
   }
 
   /** Returns an upper bound. The compiler expands repetitions, and has no limit of its own. */

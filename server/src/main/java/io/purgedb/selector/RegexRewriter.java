@@ -60,13 +60,9 @@ final class RegexRewriter {
     return FLAGS.matcher(pattern).replaceAll(flags -> flags.group().replace('i', 'U'));
   }
 
-  /**
-   * Returns {@code pattern} in which {@code failedAnchors} never match, and other assertions
-   * always.
-   */
-  static String replaceAssertions(String pattern, Set<String> failedAnchors) {
+  /** Returns {@code pattern} without its anchors and word boundaries. */
+  static String removeAssertions(String pattern) {
     return splitTokens(pattern).stream()
-        .map(token -> failedAnchors.contains(token) ? "\\P{Any}" : token)
         .map(token -> ASSERTIONS.contains(token) ? EMPTY_GROUP : token)
         .collect(Collectors.joining());
   }

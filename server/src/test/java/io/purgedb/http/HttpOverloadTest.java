@@ -1,6 +1,7 @@
 package io.purgedb.http;
 
 import static io.netty.handler.codec.http.HttpMethod.GET;
+import static io.netty.handler.codec.http.HttpMethod.PUT;
 import static io.purgedb.http.TestConnection.formatHead;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -61,6 +62,24 @@ final class HttpOverloadTest {
     }
   }
 
+  @Test
+  void readsARefusedUploadToItsEnd() throws Exception {
+    try (TestServer server = startServer()) {
+      Reply reply;
+      do {
+        sendWrite(server);
+        try (TestConnection uploader = server.connect()) {
+          uploader.writeText(
+              formatHead("PUT", "/upload", "Transfer-Encoding: chunked") + "0\r\n\r\n");
+          reply = uploader.readReply();
+        }
+      } while (reply.status() != 503);
+      peerResponse.complete(null);
+
+      assertThat(reply.headers()).doesNotContainEntry("Connection", "close");
+    }
+  }
+
   private static TestConnection sendWrite(TestServer server) throws Exception {
     TestConnection client = server.connect();
     client.writeText(formatHead("GET", "/write") + formatHead("GET", "/thread"));
@@ -76,6 +95,19 @@ final class HttpOverloadTest {
     RouteTable routes = new RouteTable();
     Handler write = _ -> peerResponse.thenApply(_ -> Response.createOk(201));
     routes.add(new Route(GET, "/write", Access.PUBLIC, 0, false, write, WorkClass.WRITE));
+    Handler upload =
+        new Handler() {
+          @Override
+          public int getMaxStreamedBytes(Request request) {
+            return 1024;
+          }
+
+          @Override
+          public CompletableFuture<Response> handle(Request request) {
+            return completedFuture(Response.createOk(201));
+          }
+        };
+    routes.add(new Route(PUT, "/upload", Access.PUBLIC, 0, false, upload, WorkClass.WRITE));
     routes.add(GET, "/thread", Access.PUBLIC, _ -> completedFuture(describeThread()));
     return new TestServer(routes, new InMemoryMetadataService(1), LIMITS);
   }

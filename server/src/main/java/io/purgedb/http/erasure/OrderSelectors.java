@@ -41,7 +41,11 @@ final class OrderSelectors {
         argument.forEach(operand -> checkNotNull(operand, path));
       }
       case "$beginsWith" -> checkPattern(!argument.stringValue().isEmpty(), path);
-      case "$regex" -> checkPattern(BoundedRegex.requiresCharacter(argument.stringValue()), path);
+      case "$regex" -> {
+        // This one matches only the empty string.
+        String pattern = argument.stringValue();
+        checkPattern(pattern.equals("^$") || BoundedRegex.requiresCharacter(pattern), path);
+      }
       case "$eq", "$ne", "$lt", "$lte", "$gt", "$gte" -> {}
       default -> checkBranch(argument, path);
     }

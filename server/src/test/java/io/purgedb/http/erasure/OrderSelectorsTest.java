@@ -10,7 +10,21 @@ import tools.jackson.databind.node.ObjectNode;
 
 class OrderSelectorsTest {
   @ParameterizedTest
-  @ValueSource(strings = {"", "^", "p1|", "\\b\\b", "(?i)\\b()\\b", "^\\b", "^$|\\b$", "a|\\B"})
+  @ValueSource(
+      strings = {
+        "",
+        "^",
+        "p1|",
+        "^.*.*$",
+        "^(p1|).*$",
+        "^.*\\b\\b.*$",
+        "^[a-z]*$",
+        "\\b\\b",
+        "(?i)\\b()\\b",
+        "^\\b",
+        "^$|\\b$",
+        "a|\\B"
+      })
   void refusesPatternThatRequiresNoCharacter(String pattern) {
     assertThatThrownBy(() -> parseSelector(pattern)).hasMessageContaining("`selector.name.$regex`");
   }
