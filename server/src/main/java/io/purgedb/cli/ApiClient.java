@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.purgedb.http.Json;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.selector.JsonTrees;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -17,13 +18,21 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.Base64;
 import javax.net.ssl.SSLContext;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
  * The authenticated HTTP client of the commands. Thread-safe. A path starts with a slash, is
  * already percent-encoded, and may have a query. A status above 299 throws {@link ApiException}.
  */
 final class ApiClient implements AutoCloseable {
+  /** Parses responses, to which the limits of a request do not apply. */
+  static final JsonMapper MAPPER =
+      new JsonMapper(
+          JsonFactory.builder().streamReadConstraints(JsonTrees.UNLIMITED_LENGTHS).build());
+
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration RESPONSE_TIMEOUT = Duration.ofMinutes(10);
   private static final int MAX_ERROR_BYTES = 64 << 10;
@@ -106,8 +115,8 @@ final class ApiClient implements AutoCloseable {
 
   private JsonNode parseResponse(InputStream body) throws IOException {
     try (body) {
-      return Json.parse(body.readAllBytes());
-    } catch (DatabaseException invalidJson) {
+      return MAPPER.readValue(body.readAllBytes(), JsonNode.class);
+    } catch (JacksonException invalidJson) {
       throw new IOException("the response of " + baseUri + " is not JSON", invalidJson);
     }
   }

@@ -6,11 +6,13 @@ import io.purgedb.cli.BackupFile.FrameType;
 import io.purgedb.http.backup.BackupProtocol;
 import io.purgedb.model.Chunks;
 import io.purgedb.model.Document;
+import io.purgedb.model.RegistryRecords;
 import io.purgedb.shard.StateScan;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.Predicate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -48,12 +50,15 @@ class BackupCommand implements Callable<Integer> {
           encodeBody(
               BackupProtocol.HEADER, isBackup ? scanner.startBackup() : scanner.getHeader()));
       Progress progress = new Progress("Entries written");
-      scanner.scanStates(
-          getScope(),
-          documents -> {
-            writePage(scanner, writer, documents);
-            progress.addCount(documents.size());
-          });
+      // A record is read before the purges that it reports, so the file holds those too.
+      writeStates(
+          scanner,
+          writer,
+          progress,
+          StateScan.Scope.ERASURE_RECORDS,
+          state -> isBackup || RegistryRecords.isReceipt(state));
+      writeStates(
+          scanner, writer, progress, getScope(), state -> !RegistryRecords.isErasureRecord(state));
       writer.writeFrame(FrameType.END, new byte[0]);
       file.commitFile();
       System.out.printf(
@@ -61,6 +66,22 @@ class BackupCommand implements Callable<Integer> {
           progress.getCount(), options.database, options.path, scanner.getHeader().time());
       return 0;
     }
+  }
+
+  private static void writeStates(
+      DatabaseScanner scanner,
+      BackupFile.Writer writer,
+      Progress progress,
+      StateScan.Scope scope,
+      Predicate<Document> filter)
+      throws IOException, InterruptedException {
+    scanner.scanStates(
+        scope,
+        page -> {
+          List<Document> documents = page.stream().filter(filter).toList();
+          writePage(scanner, writer, documents);
+          progress.addCount(documents.size());
+        });
   }
 
   private static void writePage(

@@ -61,9 +61,10 @@ final class BackupFile {
 
   /**
    * Version 2 adds the checksums of chunks, and version 3 adds suppression entries and further
-   * kinds of covers. Each reads its predecessors unchanged.
+   * kinds of covers. Version 4 adds optional fields of leaves and attachments. Each reads its
+   * predecessors unchanged.
    */
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
 
   private static final int MIN_VERSION = 1;
   private static final int FRAME_OVERHEAD_BYTES = 9;

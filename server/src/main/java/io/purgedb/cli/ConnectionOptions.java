@@ -41,10 +41,12 @@ final class ConnectionOptions {
       description = "PEM certificates to trust for https. Default: PURGEDB_CA_FILE, or Java's.")
   @Nullable File caFile;
 
+  @Nullable String password = findVariable(PASSWORD_VARIABLE);
+
   /** Returns a client for the node, or throws a {@link ConfigException} that names the option. */
   ApiClient createClient() {
     URI baseUri = parseUrl(url);
-    String password = findVariable(PASSWORD_VARIABLE);
+
     if (password == null) {
       throw new ConfigException("set " + PASSWORD_VARIABLE + " to the password of user " + user);
     }

@@ -2,15 +2,21 @@ package io.purgedb.cli;
 
 import io.purgedb.http.Json;
 import io.purgedb.http.backup.BackupProtocol;
+import io.purgedb.model.Chunks;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.shard.StateScan;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Reads the states of a serving database, several shards at a time. */
 final class DatabaseScanner {
-  /** Thread-safe. After an {@link ApiException} with status 503 it gets the page's newer states. */
+  /**
+   * Thread-safe. After an {@link ApiException} with status 503 it gets the page's remaining states.
+   */
   @FunctionalInterface
   interface PageConsumer {
     void acceptPage(List<Document> documents) throws IOException, InterruptedException;
@@ -72,6 +78,9 @@ final class DatabaseScanner {
     private StateScan.Cursor cursor = StateScan.Cursor.START;
     private int failureCount;
 
+    /** The documents with chunks that the consumer has accepted since the last complete page. */
+    private final Set<DocumentKey> acceptedKeys = new HashSet<>();
+
     ShardScan(int shard, StateScan.Scope scope, PageConsumer consumer) {
       this.shard = shard;
       this.scope = scope;
@@ -97,10 +106,34 @@ final class DatabaseScanner {
                   StateScan.Request.CODEC, new StateScan.Request(scope, cursor)));
       failureCount = 0;
       StateScan.Page page = BackupProtocol.decodeBody(StateScan.Page.CODEC, response);
-      if (!page.documents().isEmpty()) {
-        consumer.acceptPage(page.documents());
+      int previousCount = acceptedKeys.size();
+      try {
+        consumeDocuments(page.documents());
+      } catch (ApiException error) {
+        if (error.getStatus() != 503 || acceptedKeys.size() == previousCount) {
+          throw error;
+        }
+        // An attempt that made progress restarts the retry timeout.
+        return cursor;
       }
+      acceptedKeys.clear();
       return page.cursor();
+    }
+
+    private void consumeDocuments(List<Document> documents)
+        throws IOException, InterruptedException {
+      List<Document> withoutChunks = new ArrayList<>();
+      for (Document document : documents) {
+        if (Chunks.collectIds(document).isEmpty()) {
+          withoutChunks.add(document);
+        } else if (!acceptedKeys.contains(document.key())) {
+          consumer.acceptPage(List.of(document));
+          acceptedKeys.add(document.key());
+        }
+      }
+      if (!withoutChunks.isEmpty()) {
+        consumer.acceptPage(withoutChunks);
+      }
     }
   }
 }

@@ -1,11 +1,14 @@
 package io.purgedb.cli;
 
-import io.purgedb.selector.JsonTrees;
+import static io.purgedb.cli.ApiClient.MAPPER;
+
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.http.HttpRequest;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -14,17 +17,16 @@ import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.StreamWriteFeature;
-import tools.jackson.core.json.JsonFactory;
-import tools.jackson.databind.json.JsonMapper;
 
-/** Streams {@code _all_docs} into a JSON Lines file. */
+/** Copies {@code _all_docs}, page by page, into a JSON Lines file. */
 @Command(
     name = "export",
     description = "Write the winning revision of each document as JSON Lines.")
 final class ExportCommand implements Callable<Integer> {
-  private static final JsonMapper MAPPER =
-      new JsonMapper(
-          JsonFactory.builder().streamReadConstraints(JsonTrees.UNLIMITED_LENGTHS).build());
+  private record Row(String id, byte[] json, boolean hasAttachments) {}
+
+  private static final int MAX_PAGE_ROW_COUNT = 10_000;
+  private static final int MAX_PAGE_BYTES = 32 << 20;
 
   @Mixin ConnectionOptions connection = new ConnectionOptions();
 
@@ -35,16 +37,17 @@ final class ExportCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (ApiClient client = connection.createClient();
-        OutputFile file = options.openFile();
-        InputStream rows = openStream(client, "_all_docs?include_docs=true");
-        JsonParser parser = MAPPER.createParser(rows)) {
-      String id = "";
-      while (parser.nextToken() != null) {
-        if (parser.hasToken(JsonToken.VALUE_STRING) && "id".equals(parser.currentName())) {
-          id = parser.getString();
-        } else if (parser.hasToken(JsonToken.START_OBJECT) && "doc".equals(parser.currentName())) {
-          writeDocument(client, parser, id, file.getStream());
+        OutputFile file = options.openFile()) {
+      String instance = readInstance(client);
+      for (List<Row> rows = readPage(client, "");
+          !rows.isEmpty();
+          rows = readPage(client, rows.getLast().id())) {
+        for (Row row : rows) {
+          writeDocument(client, row, file.getStream());
         }
+      }
+      if (!readInstance(client).equals(instance)) {
+        throw new IOException(options.database + " was deleted or replaced during the export");
       }
       file.commitFile();
     } catch (JacksonException failure) {
@@ -56,15 +59,55 @@ final class ExportCommand implements Callable<Integer> {
     return 0;
   }
 
-  private void writeDocument(ApiClient client, JsonParser parser, String id, OutputStream output)
+  private String readInstance(ApiClient client) throws IOException, InterruptedException {
+    return Retries.callWithRetries(
+            () -> client.getJson("/" + ApiClient.encodeComponent(options.database)))
+        .required("instance_start_time")
+        .asString();
+  }
+
+  /**
+   * Returns the next rows after {@code lastId}. They are buffered, because the node closes a
+   * response that stays unread while attachments are fetched.
+   */
+  private List<Row> readPage(ApiClient client, String lastId)
       throws IOException, InterruptedException {
-    ByteArrayOutputStream line = new ByteArrayOutputStream();
-    if (!copyDocument(parser, line)) {
-      line.writeTo(output);
+    String startKey = ApiClient.encodeComponent(MAPPER.writeValueAsString(lastId));
+    List<Row> rows = new ArrayList<>();
+    try (InputStream body =
+            openStream(
+                client,
+                "_all_docs?include_docs=true&limit="
+                    + MAX_PAGE_ROW_COUNT
+                    + "&startkey="
+                    + startKey);
+        JsonParser parser = MAPPER.createParser(body)) {
+      String id = "";
+      long sizeBytes = 0;
+      while (sizeBytes < MAX_PAGE_BYTES && parser.nextToken() != null) {
+        if (parser.hasToken(JsonToken.VALUE_STRING) && "id".equals(parser.currentName())) {
+          id = parser.getString();
+        } else if (parser.hasToken(JsonToken.START_OBJECT) && "doc".equals(parser.currentName())) {
+          ByteArrayOutputStream line = new ByteArrayOutputStream();
+          boolean hasAttachments = copyDocument(parser, line);
+          if (!id.equals(lastId)) {
+            rows.add(new Row(id, line.toByteArray(), hasAttachments));
+            sizeBytes += line.size();
+          }
+        }
+      }
+    }
+    return rows;
+  }
+
+  private void writeDocument(ApiClient client, Row row, OutputStream output)
+      throws IOException, InterruptedException {
+    if (!row.hasAttachments()) {
+      output.write(row.json());
     } else {
       // A row has only the stubs of attachments.
       try (InputStream body =
-              openStream(client, ApiClient.encodeComponent(id) + "?attachments=true");
+              openStream(client, ApiClient.encodeComponent(row.id()) + "?attachments=true");
           JsonParser fullParser = MAPPER.createParser(body)) {
         fullParser.nextToken();
         copyDocument(fullParser, output);

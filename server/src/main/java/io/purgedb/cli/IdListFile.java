@@ -13,17 +13,28 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the lines of a text file, or one column of a CSV file. Blank rows are skipped. */
 final class IdListFile {
-  /** A line or a cell, including any padding. */
-  record Entry(long lineNumber, String text) {}
+  /**
+   * A line or a cell, including any padding.
+   *
+   * @param embeddedIds the other ids that the row's lines would have if its quotes were mistakes
+   */
+  record Entry(long lineNumber, String text, List<String> embeddedIds) {
+    Entry(long lineNumber, String text) {
+      this(lineNumber, text, List.of());
+    }
+  }
 
   /** The first row that names the column if the file is split at {@code delimiter}. */
   private record Header(char delimiter, CsvRecord row) {}
+
+  static final String STRAY_QUOTE_PROBLEM = "a quoted field contains a whole row; close its quote";
 
   private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
 
@@ -78,9 +89,13 @@ final class IdListFile {
     }
     List<Entry> entries = new ArrayList<>();
     try {
-      parseRows(text, header.delimiter())
-          .filter(row -> row.getStartingLineNumber() > headerLineNumber)
+      // The final line break ends a field whose quote is never closed.
+      parseRows(text + "\n", header.delimiter())
           .filter(row -> !row.getFields().stream().allMatch(IdListFile::isBlank))
+          .filter(
+              row ->
+                  row.getStartingLineNumber() > headerLineNumber
+                      || !isTitle(row, header, columnIndexes.getFirst()))
           .filter(row -> !row.getFields().equals(header.row().getFields()))
           .forEach(row -> entries.add(readCell(row, header, columnIndexes.getFirst())));
     } catch (CsvParseException failure) {
@@ -89,27 +104,68 @@ final class IdListFile {
     return entries;
   }
 
+  /** Returns whether {@code row} is a single text that cannot be a row of a table. */
+  private static boolean isTitle(CsvRecord row, Header header, int columnIndex) {
+    List<String> texts = row.getFields().stream().filter(field -> !isBlank(field)).toList();
+    return texts.size() == 1
+        && !containsDelimiter(texts.getFirst())
+        && (row.getFieldCount() != header.row().getFieldCount()
+            || isBlank(row.getField(columnIndex)));
+  }
+
   private Entry readCell(CsvRecord row, Header header, int columnIndex) {
     long lineNumber = row.getStartingLineNumber();
+    if (lineNumber < header.row().getStartingLineNumber()) {
+      throw createError(
+          lineNumber,
+          "the row precedes the header in line %d; move the header up, or delete the row"
+              .formatted(header.row().getStartingLineNumber()));
+    }
     if (row.getFieldCount() != header.row().getFieldCount()) {
       throw createError(
           lineNumber,
           "the row has %d fields, but the header has %d"
               .formatted(row.getFieldCount(), header.row().getFieldCount()));
     }
-    // An unclosed quote turns the following rows, with their ids, into the text of one field.
-    if (row.getFields().stream()
-        .flatMap(field -> field.lines().skip(1))
-        .anyMatch(
-            line ->
-                line.chars().filter(each -> each == header.delimiter()).count()
-                    >= row.getFieldCount() - 1)) {
-      throw createError(lineNumber, "a quoted field contains a whole row; close its quote");
-    }
     if (isBlank(row.getField(columnIndex))) {
       throw createError(lineNumber, "the row has no id");
     }
-    return new Entry(lineNumber, row.getField(columnIndex));
+    return new Entry(
+        lineNumber,
+        row.getField(columnIndex),
+        listEmbeddedIds(row, String.valueOf(header.delimiter()), columnIndex));
+  }
+
+  /** A stray quote turns the following rows, with their ids, into the text of one field. */
+  private List<String> listEmbeddedIds(CsvRecord row, String delimiter, int columnIndex) {
+    List<String> lines = String.join(delimiter, row.getFields()).lines().toList();
+    if (lines.size() == 1) {
+      return List.of();
+    }
+    List<String> ids =
+        lines.stream()
+            .map(line -> line.split(Pattern.quote(delimiter), -1))
+            .filter(cells -> cells.length >= row.getFieldCount())
+            .map(cells -> IdPadding.stripPadding(cells[columnIndex]))
+            .filter(id -> !id.equals(IdPadding.stripPadding(row.getField(columnIndex))))
+            .toList();
+    // The text ends at the end of the file, or at a quote that starts another field.
+    if (!ids.isEmpty()
+        && row.getFields().stream()
+            .anyMatch(
+                field ->
+                    field.lines().count() > 1
+                        && (field.endsWith("\n")
+                            || field.stripTrailing().endsWith(delimiter)
+                            || field.endsWith(delimiter))
+                        && field
+                            .lines()
+                            .skip(1)
+                            .anyMatch(
+                                line -> line.contains(delimiter) || row.getFieldCount() == 1))) {
+      throw createError(row.getStartingLineNumber(), STRAY_QUOTE_PROBLEM);
+    }
+    return ids;
   }
 
   private static Optional<Header> findHeader(String text, char delimiter, String columnName) {

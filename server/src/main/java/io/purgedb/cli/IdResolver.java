@@ -33,6 +33,7 @@ record IdResolver(IdListFile file, List<Entry> entries, boolean isVerbatim) {
         }
         ids.add(id);
       }
+      ids.addAll(listValidEmbeddedIds(entry));
     }
     return ids;
   }
@@ -42,6 +43,9 @@ record IdResolver(IdListFile file, List<Entry> entries, boolean isVerbatim) {
     Set<String> listedTexts = entries.stream().map(Entry::text).collect(Collectors.toSet());
     Map<String, Entry> entriesById = new LinkedHashMap<>();
     for (Entry entry : entries) {
+      if (!unknownIds.containsAll(listValidEmbeddedIds(entry))) {
+        throw file.createError(entry.lineNumber(), IdListFile.STRAY_QUOTE_PROBLEM);
+      }
       String stripped = stripEntry(entry);
       boolean isTextKnown = !unknownIds.contains(entry.text());
       if (isTextKnown && !unknownIds.contains(stripped) && !listedTexts.contains(stripped)) {
@@ -57,6 +61,19 @@ record IdResolver(IdListFile file, List<Entry> entries, boolean isVerbatim) {
       entriesById.putIfAbsent(id, new Entry(entry.lineNumber(), id));
     }
     return List.copyOf(entriesById.values());
+  }
+
+  private static List<String> listValidEmbeddedIds(Entry entry) {
+    return entry.embeddedIds().stream().filter(IdResolver::isValidId).toList();
+  }
+
+  private static boolean isValidId(String id) {
+    try {
+      DocumentIds.encode(id);
+      return true;
+    } catch (DatabaseException _) {
+      return false;
+    }
   }
 
   static String quoteId(String id) {

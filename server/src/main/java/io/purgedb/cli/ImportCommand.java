@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.purgedb.http.Json;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.selector.JsonTrees;
 import it.unimi.dsi.fastutil.io.FastBufferedInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -22,6 +23,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
 /** Stores a JSON Lines file through {@code _bulk_docs}, one batch at a time and in file order. */
@@ -80,7 +82,7 @@ final class ImportCommand implements Callable<Integer> {
     return errorCount == 0 ? 0 : PurgeDbCommand.FAILURE_EXIT_CODE;
   }
 
-  /** Returns null at the end of the file. */
+  /** Returns null at the end of the file, and no bytes for a line that it reports as too long. */
   private byte @Nullable [] readLine(FastBufferedInputStream input, byte[] buffer, long number)
       throws IOException {
     int length = input.readLine(buffer);
@@ -91,11 +93,13 @@ final class ImportCommand implements Callable<Integer> {
     line.write(buffer, 0, length);
     while (length == buffer.length) {
       length = Math.max(input.readLine(buffer), 0);
-      line.write(buffer, 0, length);
-      if (line.size() > MAX_LINE_BYTES) {
-        throw new IOException(
-            path + ":" + number + ": The line exceeds " + MAX_LINE_BYTES + " bytes.");
+      if (line.size() <= MAX_LINE_BYTES) {
+        line.write(buffer, 0, length);
       }
+    }
+    if (line.size() > MAX_LINE_BYTES) {
+      reportError(number, "The line exceeds " + MAX_LINE_BYTES + " bytes.");
+      return new byte[0];
     }
     // UTF-16 and UTF-32 have a zero byte beside the first brace.
     if (number == 1 && line.toString(StandardCharsets.ISO_8859_1).indexOf(0) >= 0) {
@@ -142,7 +146,11 @@ final class ImportCommand implements Callable<Integer> {
       return;
     }
     try {
-      sendLines(client, lines);
+      List<ImportLine> changed = updatesRevisions ? selectChangedLines(client, lines) : lines;
+      if (!changed.isEmpty()) {
+        sendLines(client, changed);
+      }
+      unchangedCount += lines.size() - changed.size();
       return;
     } catch (IOException failure) {
       if (!(failure instanceof ApiException error)
@@ -211,17 +219,7 @@ final class ImportCommand implements Callable<Integer> {
     if (lines.isEmpty()) {
       return 0;
     }
-    List<Map<String, String>> requests =
-        lines.stream()
-            .map(
-                line ->
-                    batchKeepsRevisions
-                        ? Map.of("id", line.id(), "rev", Objects.requireNonNull(line.revision()))
-                        : Map.of("id", line.id()))
-            .toList();
-    JsonNode results =
-        postJson(client, "_bulk_get?attachments=true", Json.serialize(Map.of("docs", requests)))
-            .path("results");
+    JsonNode results = readStoredDocuments(client, lines);
     int matchCount = 0;
     for (int index = 0; index < lines.size(); index++) {
       ImportLine line = lines.get(index);
@@ -243,15 +241,46 @@ final class ImportCommand implements Callable<Integer> {
     return matchCount;
   }
 
+  /** Omits each line that would replace the winning revision by the same content. */
+  private List<ImportLine> selectChangedLines(ApiClient client, List<ImportLine> lines)
+      throws IOException, InterruptedException {
+    JsonNode results = readStoredDocuments(client, lines);
+    List<ImportLine> changed = new ArrayList<>();
+    for (int index = 0; index < lines.size(); index++) {
+      ImportLine line = lines.get(index);
+      JsonNode stored = results.path(index).at("/docs/0/ok");
+      if (!stored.isObject()
+          || !stored.path("_rev").asString().equals(line.revision())
+          || !line.hasContentOf(stored)) {
+        changed.add(line);
+      }
+    }
+    return changed;
+  }
+
+  private JsonNode readStoredDocuments(ApiClient client, List<ImportLine> lines)
+      throws IOException, InterruptedException {
+    List<Map<String, String>> requests =
+        lines.stream()
+            .map(
+                line ->
+                    batchKeepsRevisions
+                        ? Map.of("id", line.id(), "rev", Objects.requireNonNull(line.revision()))
+                        : Map.of("id", line.id()))
+            .toList();
+    return postJson(client, "_bulk_get?attachments=true", Json.serialize(Map.of("docs", requests)))
+        .path("results");
+  }
+
   private JsonNode postJson(ApiClient client, String endpoint, byte[] body)
       throws IOException, InterruptedException {
     byte[] response =
         Retries.callWithRetries(() -> client.sendBytes("POST", getPath(endpoint), body));
     try {
-      return Json.parse(response);
-    } catch (DatabaseException error) {
+      return JsonTrees.parseWithRawNumbers(response);
+    } catch (JacksonException error) {
       throw new IOException(
-          "the response of " + endpoint + " is unreadable: " + error.getReason(), error);
+          "the response of " + endpoint + " is unreadable: " + error.getOriginalMessage(), error);
     }
   }
 

@@ -2,10 +2,10 @@ package io.purgedb.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.purgedb.http.Json;
 import io.purgedb.http.JsonScanner;
 import io.purgedb.http.document.DocumentIds;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.selector.JsonTrees;
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 import java.util.List;
@@ -58,14 +58,17 @@ record ImportLine(long number, byte[] json, String id, @Nullable String revision
 
   /** Returns whether {@code stored}, read with its attachments, has the content of this line. */
   boolean hasContentOf(JsonNode stored) {
-    return extractContent(Json.parse(json)).equals(extractContent(stored.deepCopy()));
+    return extractContent(JsonTrees.parseWithRawNumbers(json))
+        .equals(extractContent(stored.deepCopy()));
   }
 
   private static JsonNode extractContent(JsonNode document) {
     ObjectNode content = ((ObjectNode) document).remove(METADATA_MEMBERS);
     for (JsonNode attachment : content.path("_attachments")) {
       if (attachment instanceof ObjectNode members) {
-        members.retain("data");
+        members.retain("data", "content_type");
+        members.put(
+            "content_type", members.path("content_type").asString("application/octet-stream"));
       }
     }
     return content;

@@ -17,17 +17,16 @@ import java.util.UUID;
 final class OutputFile implements AutoCloseable {
   private static final int BUFFER_BYTES = 1 << 16;
 
+  private final Path path;
+  private final boolean overwrites;
   private final AtomicFile file;
   private final FileHandle temporaryFile;
   private final OutputStream stream;
 
   OutputFile(Path path, boolean overwrites) throws IOException {
-    if (Files.exists(path) && !Files.isRegularFile(path, LinkOption.NOFOLLOW_LINKS)) {
-      throw new IOException(path + " is not a regular file");
-    }
-    if (Files.exists(path) && !overwrites) {
-      throw new IOException(path + " exists; use --overwrite to replace it");
-    }
+    this.path = path;
+    this.overwrites = overwrites;
+    checkTarget(path, overwrites);
     Path directory = path.toAbsolutePath().getParent();
     if (directory == null || !Files.isDirectory(directory)) {
       throw new IOException("the directory " + directory + " does not exist");
@@ -39,12 +38,24 @@ final class OutputFile implements AutoCloseable {
     stream = new BufferedOutputStream(new TemporaryFileStream(), BUFFER_BYTES);
   }
 
+  private static void checkTarget(Path path, boolean overwrites) throws IOException {
+    if (Files.exists(path) && !Files.isRegularFile(path, LinkOption.NOFOLLOW_LINKS)) {
+      throw new IOException(path + " is not a regular file");
+    }
+    if (Files.exists(path) && !overwrites) {
+      throw new IOException(path + " exists; use --overwrite to replace it");
+    }
+  }
+
   OutputStream getStream() {
     return stream;
   }
 
   void commitFile() throws IOException {
     stream.flush();
+    // The sync may take minutes, during which another command can create the file.
+    temporaryFile.sync();
+    checkTarget(path, overwrites);
     file.commitTemporary(temporaryFile);
   }
 

@@ -6,14 +6,17 @@ import io.purgedb.node.ConfigException;
 import io.purgedb.shard.StateScan;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import tools.jackson.databind.JsonNode;
 
 /**
  * Fills a staging database and publishes it. The registry goes first, so that no purged content
@@ -24,6 +27,8 @@ import tools.jackson.databind.JsonNode;
     description = "Restore a backup without the documents that were purged since.",
     footer = "It needs --replace if the database still exists, and otherwise --registry.")
 final class RestoreCommand implements Callable<Integer> {
+  private static final Duration POLL_PERIOD = Duration.ofMillis(100);
+
   @Mixin ConnectionOptions connection = new ConnectionOptions();
 
   @Parameters(paramLabel = "FILE", description = "The backup.")
@@ -49,6 +54,18 @@ final class RestoreCommand implements Callable<Integer> {
       description = "The time of --registry. It confirms that nothing was purged later.")
   @Nullable String confirmedTime;
 
+  @Option(
+      names = "--drop-ambiguous",
+      description = "Omit the revisions that may be stemmed ancestors of purged ones.")
+  boolean dropsAmbiguous;
+
+  /**
+   * Completes with 0 if the request that begins the restore was refused, and with null if its
+   * outcome is unknown.
+   */
+  private final CompletableFuture<@Nullable Long> stagingId = new CompletableFuture<>();
+
+  private List<String> unfinishedOrderIds = List.of();
   private final RegistryObserver observer = new RegistryObserver();
   private boolean isAborted;
 
@@ -85,34 +102,83 @@ final class RestoreCommand implements Callable<Integer> {
               + replacesSurvivor
               + "&name="
               + ApiClient.encodeComponent(targetName);
-      JsonNode idsByName = Json.parse(client.sendBytes("PUT", beginPath, beginBody));
-      StagingDatabase staging =
-          new StagingDatabase(
-              client, idsByName.path(targetName).asLong(0), header.getBackupNumber());
-      Thread abortHook = new Thread(() -> abortRestore(staging, targetName));
+      long previousId = readStagingId(client, targetName);
+      Thread abortHook = new Thread(() -> abortRestore(client, targetName, previousId));
       Runtime.getRuntime().addShutdownHook(abortHook);
       long entryCount;
       try {
+        StagingDatabase staging =
+            new StagingDatabase(
+                client,
+                beginRestore(client, beginPath, beginBody, targetName),
+                header.getBackupNumber(),
+                new AtomicBoolean());
         entryCount = fillDatabase(staging, targetName, backup, secondPass, registry);
+        if (staging.hasDroppedLeaves().get() && !dropsAmbiguous) {
+          throw new ConfigException(
+              "nothing was restored, because the documents above may have been purged; add --drop-ambiguous to restore the backup without those revisions");
+        }
         staging.publishAs(targetName, replacesSurvivor);
       } catch (IOException | RuntimeException failure) {
-        abortRestore(staging, targetName);
+        abortRestore(client, targetName, previousId);
         throw failure;
       } finally {
         removeHook(abortHook);
       }
       System.out.printf(
           "Restored %s from %d entries of %s.%n", targetName, entryCount, header.time());
-      if (!replacesSurvivor) {
-        resumeOrders(client, targetName);
-      }
+      resumeOrders(client, targetName);
       return 0;
+    }
+  }
+
+  private long beginRestore(ApiClient client, String beginPath, byte[] body, String targetName)
+      throws IOException, InterruptedException {
+    try {
+      long id = Json.parse(client.sendBytes("PUT", beginPath, body)).path(targetName).asLong(0);
+      stagingId.complete(id);
+      return id;
+    } catch (ApiException error) {
+      if (error.getStatus() < 500) {
+        stagingId.complete(0L);
+      }
+      throw error;
+    } finally {
+      stagingId.complete(null);
+    }
+  }
+
+  /** Returns 0 unless a restore into {@code targetName} is unfinished. */
+  private static long readStagingId(ApiClient client, String targetName)
+      throws IOException, InterruptedException {
+    return Retries.callWithRetries(() -> client.getJson("/_restores")).path(targetName).asLong(0);
+  }
+
+  /**
+   * Returns 0 if no restore began. The response to its first request follows a merge of any length.
+   */
+  private long resolveStagingId(ApiClient client, String targetName, long previousId)
+      throws IOException, InterruptedException {
+    while (true) {
+      boolean hasRequestEnded = stagingId.isDone();
+      Long knownId = stagingId.getNow(null);
+      if (knownId != null) {
+        return knownId;
+      }
+      long listedId = readStagingId(client, targetName);
+      if (listedId > previousId) {
+        return listedId;
+      }
+      if (hasRequestEnded) {
+        return 0;
+      }
+      Thread.sleep(POLL_PERIOD);
     }
   }
 
   private void resumeOrders(ApiClient client, String targetName)
       throws IOException, InterruptedException {
-    for (String orderId : observer.listUnfinishedOrderIds()) {
+    for (String orderId : unfinishedOrderIds) {
       String resumePath =
           "/" + ApiClient.encodeComponent(targetName) + "/_backup/resume/" + orderId;
       Retries.callWithRetries(() -> client.sendBytes("PUT", resumePath, new byte[0]));
@@ -160,6 +226,7 @@ final class RestoreCommand implements Callable<Integer> {
 
     if (registry != null) {
       staging.loadRegistry(registry, observer);
+      unfinishedOrderIds = observer.listUnfinishedOrderIds();
     }
     if (!replacesSurvivor) {
       return staging.loadBackup(backup);
@@ -181,13 +248,16 @@ final class RestoreCommand implements Callable<Integer> {
   }
 
   /** Runs once, so that the main thread does not close the client under the shutdown hook. */
-  private synchronized void abortRestore(StagingDatabase staging, String targetName) {
+  private synchronized void abortRestore(ApiClient client, String targetName, long previousId) {
     if (isAborted) {
       return;
     }
     isAborted = true;
     try {
-      staging.sendStep("abort");
+      long id = resolveStagingId(client, targetName, previousId);
+      if (id != 0) {
+        new StagingDatabase(client, id).sendStep("abort");
+      }
     } catch (IOException | InterruptedException failure) {
       if (!(failure instanceof ApiException error && error.getStatus() == 404)) {
         System.err.println("purgedb: the restore is unfinished; run abort-restore " + targetName);

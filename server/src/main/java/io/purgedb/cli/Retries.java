@@ -2,9 +2,12 @@ package io.purgedb.cli;
 
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
-/** Repeats an idempotent operation with exponential backoff, for up to a minute. */
+/**
+ * Repeats an idempotent operation with exponential backoff, for a minute after its first failure.
+ */
 final class Retries {
   @FunctionalInterface
   interface Operation<T> {
@@ -24,12 +27,21 @@ final class Retries {
 
   static <T> T callWithRetries(Operation<T> operation, Predicate<IOException> isRetryable)
       throws IOException, InterruptedException {
-    long startNanos = System.nanoTime();
+    return callWithRetries(operation, isRetryable, System::nanoTime);
+  }
+
+  static <T> T callWithRetries(
+      Operation<T> operation, Predicate<IOException> isRetryable, LongSupplier clock)
+      throws IOException, InterruptedException {
+    Long firstFailureNanos = null;
     for (long delayMillis = 20; ; delayMillis = Math.min(2 * delayMillis, MAX_DELAY_MILLIS)) {
       try {
         return operation.call();
       } catch (IOException failure) {
-        if (!isRetryable.test(failure) || System.nanoTime() - startNanos > TIMEOUT_NANOS) {
+        if (firstFailureNanos == null) {
+          firstFailureNanos = clock.getAsLong();
+        }
+        if (!isRetryable.test(failure) || clock.getAsLong() - firstFailureNanos > TIMEOUT_NANOS) {
           throw failure;
         }
       }

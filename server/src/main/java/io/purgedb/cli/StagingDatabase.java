@@ -9,6 +9,7 @@ import io.purgedb.model.Chunks;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Encoding;
+import io.purgedb.model.RestoreMerge;
 import io.purgedb.shard.StateScan;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -19,24 +20,37 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
 
-/** The hidden database that a restore fills. Thread-safe. */
-record StagingDatabase(ApiClient client, long id, int backupNumber) {
+/**
+ * The hidden database that a restore fills. Thread-safe.
+ *
+ * @param hasDroppedLeaves set once a {@link RestoreMerge} was ambiguous
+ */
+record StagingDatabase(
+    ApiClient client, long id, int backupNumber, AtomicBoolean hasDroppedLeaves) {
   StagingDatabase(ApiClient client, long id) {
-    this(client, id, 0);
+    this(client, id, 0, new AtomicBoolean());
   }
 
   /** The requests that store the chunks of one document. */
   private record Upload(CompletableFuture<LongSet> neededIds, List<CompletableFuture<?>> chunks) {}
 
   byte[] sendStep(String step, byte[] body) throws IOException, InterruptedException {
-    return Retries.callWithRetries(
-        () ->
-            client.sendBytes(
-                "PUT",
-                "/_restores/" + step + "?id=" + id + "&backup_number=" + backupNumber,
-                body));
+    String path = "/_restores/" + step + "?id=" + id + "&backup_number=" + backupNumber;
+    try {
+      return Retries.callWithRetries(() -> client.sendBytes("PUT", path, body));
+    } catch (ApiException error) {
+      if (!error.getError().equals(RestoreMerge.AMBIGUITY_ERROR)) {
+        throw error;
+      }
+      // The restore continues up to its rename, so that one run lists every such document.
+      hasDroppedLeaves.set(true);
+      System.err.println(TextTable.removeControls(String.valueOf(error.getMessage())));
+      return Retries.callWithRetries(
+          () -> client.sendBytes("PUT", path + "&drop_ambiguous=true", body));
+    }
   }
 
   void sendStep(String step) throws IOException, InterruptedException {

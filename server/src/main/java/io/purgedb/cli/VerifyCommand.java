@@ -2,6 +2,7 @@ package io.purgedb.cli;
 
 import static io.purgedb.cli.TextTable.formatCount;
 
+import io.purgedb.cluster.DeletionRules;
 import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.coordinator.admin.ClusterStatus;
 import io.purgedb.coordinator.admin.VerifyResult;
@@ -98,7 +99,8 @@ final class VerifyCommand implements Callable<Integer> {
         AdminJson.MAPPER.treeToValue(client.getJson("/_cluster/status"), ClusterStatus.class);
     List<Copy> copies = new ArrayList<>();
     for (ClusterStatus.Database each : status.databases()) {
-      if (database == null || database.equals(each.name())) {
+      if (!DeletionRules.isHiddenName(each.name())
+          && (database == null || database.equals(each.name()))) {
         for (int shard = 0; shard < each.placement().size(); shard++) {
           for (int node : each.placement().get(shard)) {
             copies.add(new Copy(each.name(), shard, node));

@@ -11,8 +11,11 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -29,6 +32,9 @@ import tools.jackson.databind.node.ObjectNode;
     name = "verify-receipt",
     description = "Check offline that receipts are authentic, erased, and cover the given ids.")
 final class VerifyReceiptCommand implements Callable<Integer> {
+  /** Bounds the search for the meaning of padded lines at about 20 seconds. */
+  private static final long MAX_HASHED_ID_COUNT = 1 << 20;
+
   @Parameters(
       paramLabel = "FILE",
       description = "The response of GET /{db}/_erasures/{id}, or the output of erase.")
@@ -52,6 +58,11 @@ final class VerifyReceiptCommand implements Callable<Integer> {
       paramLabel = "FILE",
       description = "The expected selector, as JSON.")
   @Nullable Path selectorFile;
+
+  @Option(
+      names = "--disks-destroyed",
+      description = "Confirm that the disks in unerased_disks were destroyed.")
+  boolean areDisksDestroyed;
 
   @Override
   public Integer call() throws IOException {
@@ -88,19 +99,51 @@ final class VerifyReceiptCommand implements Callable<Integer> {
     if (!receipt.path("state").asString("").equals("erased")) {
       throw createError(receipt, "is authentic, but its state is " + receipt.path("state"));
     }
+    if (!receipt.path("unerased_disks").isEmpty() && !areDisksDestroyed) {
+      throw createError(
+          receipt,
+          "is authentic, but does not cover the disks %s; destroy them, and pass --disks-destroyed"
+              .formatted(receipt.path("unerased_disks")));
+    }
   }
 
   private void checkIds(List<ObjectNode> receipts, Path file) throws IOException {
     List<String> texts =
         new IdListFile(file).readEntries(columnName).stream().map(IdListFile.Entry::text).toList();
-    List<String> strippedIds = texts.stream().map(IdPadding::stripPadding).distinct().toList();
-    if (Stream.of(strippedIds, texts.stream().distinct().toList(), texts)
-        .distinct()
-        .noneMatch(ids -> hasTargets(receipts, ids))) {
+    List<String> distinctTexts = texts.stream().distinct().toList();
+    if (!hasTargets(receipts, texts)
+        && !hasTargets(receipts, distinctTexts)
+        && !hasPaddedTargets(receipts, distinctTexts)) {
       throw new ConfigException(
-          "the %d ids of %s are not the %d targets of %s"
-              .formatted(strippedIds.size(), file, countTargets(receipts), receiptFile));
+          "the %d ids of %s are not the %d targets of %s; remove any padding that is not part of an id"
+              .formatted(distinctTexts.size(), file, countTargets(receipts), receiptFile));
     }
+  }
+
+  /**
+   * Padding may be part of an id, so each padded text has two candidates. Two texts never count as
+   * one target, because one of them may be the id of a live document.
+   */
+  private static boolean hasPaddedTargets(List<ObjectNode> receipts, List<String> texts) {
+    List<String> strippedIds = texts.stream().map(IdPadding::stripPadding).toList();
+    int[] paddedIndexes =
+        IntStream.range(0, texts.size())
+            .filter(index -> !texts.get(index).equals(strippedIds.get(index)))
+            .toArray();
+    long combinationCount =
+        Math.min(
+            1L << Math.min(paddedIndexes.length, Integer.SIZE),
+            Math.ceilDiv(MAX_HASHED_ID_COUNT, texts.size()));
+    for (long mask = 0; mask < combinationCount; mask++) {
+      List<String> ids = new ArrayList<>(strippedIds);
+      BitSet.valueOf(new long[] {mask}).stream()
+          .map(bit -> paddedIndexes[bit])
+          .forEach(index -> ids.set(index, texts.get(index)));
+      if (hasTargets(receipts, ids)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** The erase command divides a long list into consecutive orders. */
@@ -133,9 +176,7 @@ final class VerifyReceiptCommand implements Callable<Integer> {
       throw new ConfigException(file + " is not a selector: " + error.getReason());
     }
     for (ObjectNode receipt : receipts) {
-      if (!getDigestKey(receipt)
-          .digestSelector(selector)
-          .equals(getString(receipt, "selector_digest"))) {
+      if (!getDigestKey(receipt).matchesSelector(selector, getString(receipt, "selector_digest"))) {
         throw createError(receipt, "is for another selector than " + file);
       }
     }

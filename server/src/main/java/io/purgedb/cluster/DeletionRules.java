@@ -141,11 +141,12 @@ public final class DeletionRules {
         .toList();
   }
 
-  /** Also drops the indexes and the properties. */
+  /** Also drops the indexes and the settings. */
   private static SortedMap<String, DatabaseInfo> renameDatabase(
       ClusterMetadata state, DatabaseInfo database, String name) {
     SortedMap<String, DatabaseInfo> databases = new TreeMap<>(state.databases());
     databases.remove(database.name());
+    String instance = database.properties().get(RestoreRules.INSTANCE_PROPERTY);
     databases.put(
         name,
         new DatabaseInfo(
@@ -157,7 +158,7 @@ public final class DeletionRules {
             database.moves(),
             database.revsLimit(),
             List.of(),
-            Map.of()));
+            instance == null ? Map.of() : Map.of(RestoreRules.INSTANCE_PROPERTY, instance)));
     return Collections.unmodifiableSortedMap(databases);
   }
 

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * reaches only one database, so a restore replaces the survivor and never serves beside it.
  */
 public final class RestoreRules {
+  /** A random value of a restored database, whose id and hash key may repeat in another cluster. */
+  public static final String INSTANCE_PROPERTY = "_restore_instance";
+
   /** The staging database's property that holds the id of its survivor. */
   private static final String SURVIVOR_PROPERTY = "_restore_survivor";
 
@@ -84,13 +88,15 @@ public final class RestoreRules {
    */
   public static Set<Long> findReadOnlyIds(ClusterMetadata state) {
     Set<Long> ids = DeletionRules.findReadOnlyIds(state);
-    for (DatabaseInfo staging : listStagingDatabases(state)) {
-      ids.add(staging.id());
-      if (staging.properties().containsKey(FROZEN_PROPERTY)) {
-        ids.add(getSurvivorId(staging));
-      }
-    }
+    ids.addAll(findFrozenSurvivorIds(state).values());
     return ids;
+  }
+
+  /** Returns the ids of the frozen survivors, by the id of their staging database. */
+  public static Map<Long, Long> findFrozenSurvivorIds(ClusterMetadata state) {
+    return listStagingDatabases(state).stream()
+        .filter(staging -> staging.properties().containsKey(FROZEN_PROPERTY))
+        .collect(Collectors.toMap(DatabaseInfo::id, RestoreRules::getSurvivorId));
   }
 
   /**

@@ -11,7 +11,14 @@ public final class RegistryRecords {
   private static final byte[] SUPPRESSION_ID_PREFIX = HiddenIds.createId(SUPPRESSION_PREFIX);
   private static final byte[] RECEIPT_ID_PREFIX = HiddenIds.createId(RECEIPT_PREFIX);
 
+  private static final byte[] ERASURE_ID_PREFIX = HiddenIds.createId("erasure/");
+
   private RegistryRecords() {}
+
+  /** Returns whether {@code document} is a receipt or a document of an unfinished order. */
+  public static boolean isErasureRecord(Document document) {
+    return Document.hasPrefix(document.id(), ERASURE_ID_PREFIX);
+  }
 
   public static boolean isPermanent(Document document) {
     return isSuppressionRecord(document) || isReceipt(document);

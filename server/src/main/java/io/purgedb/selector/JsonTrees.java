@@ -50,6 +50,11 @@ public final class JsonTrees {
     return parseValue(json, JsonTrees::readNumber);
   }
 
+  /** As {@link #parse}, with the numbers of {@link #parseMembersWithRawNumbers}. */
+  public static JsonNode parseWithRawNumbers(byte[] json) {
+    return parseValue(json, JsonTrees::readRawNumber);
+  }
+
   private static JsonNode parseValue(byte[] json, NumberReader numberReader) {
     try (JsonParser parser = MAPPER.createParser(json)) {
       parser.nextToken();
@@ -70,8 +75,11 @@ public final class JsonTrees {
    * keeps its token, and has no {@link Collation} order.
    */
   public static ObjectNode parseMembersWithRawNumbers(byte[] object, Predicate<String> isIncluded) {
-    return parseObject(
-        object, isIncluded, parser -> NODES.rawValueNode(new RawValue(parser.getString())));
+    return parseObject(object, isIncluded, JsonTrees::readRawNumber);
+  }
+
+  private static JsonNode readRawNumber(JsonParser parser) {
+    return NODES.rawValueNode(new RawValue(parser.getString()));
   }
 
   private static ObjectNode parseObject(

@@ -34,7 +34,9 @@ public final class StateScan implements ShardEvaluator<StateScan.Request, StateS
     /** The covers and the {@link RegistryRecords}, without ids or content. */
     REGISTRY,
     /** The covers, and the states of hidden documents, which include unfinished erasure orders. */
-    REGISTRY_AND_HIDDEN
+    REGISTRY_AND_HIDDEN,
+    /** The receipts and the unfinished erasure orders. */
+    ERASURE_RECORDS
   }
 
   /**
@@ -98,7 +100,7 @@ public final class StateScan implements ShardEvaluator<StateScan.Request, StateS
 
   @Override
   public boolean requiresSavedState(Request request) {
-    return request.scope() == Scope.ALL;
+    return request.scope() == Scope.ALL || request.scope() == Scope.ERASURE_RECORDS;
   }
 
   @Override
@@ -133,7 +135,7 @@ public final class StateScan implements ShardEvaluator<StateScan.Request, StateS
 
   private static CompletableFuture<Page> readOrdinals(
       DocumentLoader loader, ShardStore copy, Scope scope, Cursor start) {
-    long endColdSequence = copy.getColdSequence();
+    long endColdSequence = scope == Scope.ERASURE_RECORDS ? 0 : copy.getColdSequence();
     List<DocumentLoader.Target> targets = new ArrayList<>();
     IntArrayList ordinals = new IntArrayList();
     int ordinal = start.nextOrdinal();
@@ -182,6 +184,7 @@ public final class StateScan implements ShardEvaluator<StateScan.Request, StateS
         switch (scope) {
           case ALL -> ShardStore.HAS_COVERS | ShardStore.HAS_LEAVES;
           case REGISTRY, REGISTRY_AND_HIDDEN -> ShardStore.HAS_COVERS | ShardStore.IS_LOCAL;
+          case ERASURE_RECORDS -> ShardStore.IS_LOCAL;
         };
     return (copy.getFlags(ordinal) & mask) != 0 && !ChunkTable.isChunk(copy, ordinal);
   }
@@ -189,6 +192,8 @@ public final class StateScan implements ShardEvaluator<StateScan.Request, StateS
   /** Returns the parts of {@code documents} that are in {@code scope}. */
   public static List<Document> projectStates(List<Document> documents, Scope scope) {
     return documents.stream()
+        .filter(
+            document -> scope != Scope.ERASURE_RECORDS || RegistryRecords.isErasureRecord(document))
         .map(document -> projectState(hashLegacyCovers(document), scope))
         .filter(state -> !state.leaves().isEmpty() || !state.covers().isEmpty())
         .toList();
@@ -207,7 +212,7 @@ public final class StateScan implements ShardEvaluator<StateScan.Request, StateS
   private static Document projectState(Document document, Scope scope) {
     return scope == Scope.ALL
             || RegistryRecords.isPermanent(document)
-            || (scope == Scope.REGISTRY_AND_HIDDEN && HiddenIds.isHidden(document.id()))
+            || (scope != Scope.REGISTRY && HiddenIds.isHidden(document.id()))
         ? document
         : createRegistryEntry(document);
   }

@@ -50,6 +50,33 @@ final class IdListFileTest {
                 assertThatThrownBy(() -> readIds(text, "id", false)).hasMessageContaining(message));
   }
 
+  @Test
+  void refusesARowAboveTheHeaderOrInsideQuotes() {
+    Map.of(
+            "p1,North\nid,clinic\np2,South\n",
+            "line 1: the row precedes the header",
+            "key;clinic\np1;North\nid,clinic\np2,South\n",
+            "line 1: the row precedes the header",
+            "p1\nid\np2\n",
+            "line 1: the row precedes the header",
+            "id,clinic,date\np1,\",2026\nunknown,\",2026\n",
+            "close its quote",
+            "clinic,id\n\",p1\n\",p2\n",
+            "close its quote",
+            "id,name\np1,\"Doe\np2,Roe\"\n",
+            "close its quote")
+        .forEach(
+            (text, message) ->
+                assertThatThrownBy(() -> readIds(text, "id", false), text)
+                    .hasMessageContaining(message));
+  }
+
+  @Test
+  void readsAFieldOfSeveralLines() throws IOException {
+    assertThat(readIds("id,address\np1,\"1 Main St\nSalem, OR\"\np2,none", "id", false))
+        .containsExactly("p1", "p2");
+  }
+
   private List<String> readIds(String text, String columnName, boolean isVerbatim)
       throws IOException {
     IdListFile file = new IdListFile(Files.writeString(directory.resolve("ids"), text));

@@ -75,6 +75,48 @@ final class VerifyReceiptCommandTest {
     assertThatThrownBy(() -> verifyReceipt("p1\np2")).hasMessageContaining("has no digest_key");
   }
 
+  @Test
+  void paddedIdIsAnotherIdUnlessOnlyItsStrippedFormIsATarget() throws IOException {
+    assertThatThrownBy(() -> verifyReceipt("p1\np1 \np2")).hasMessageContaining("are not the 2");
+    DigestKey key = DigestKey.deriveForOrder(new byte[16], "order");
+    signer.signReceipt(
+        receipt.put(
+            "target_digest",
+            key.digestTargets(key.multiplyIds(BigInteger.ONE, List.of("p1 ", "p2")))));
+    assertThat(verifyReceipt("p1 \np2 \n")).isZero();
+  }
+
+  @Test
+  void refusesAnOperandWithAnotherMemberOrder() throws IOException {
+    String selector = "{\"name\":{\"$eq\":{\"a\":1,\"b\":2}}}";
+    DigestKey key = DigestKey.deriveForOrder(new byte[16], "order");
+    signer.signReceipt(
+        receipt.put(
+            "selector_digest", key.digestSelector(Selector.parseExact(selector.getBytes(UTF_8)))));
+    command.selectorFile = writeFile("selector", selector);
+    assertThat(verifyReceipt(null)).isZero();
+    writeFile("selector", "{\"name\":{\"$eq\":{\"b\":2,\"a\":1}}}");
+    assertThatThrownBy(() -> verifyReceipt(null)).hasMessageContaining("another selector");
+  }
+
+  @Test
+  void unpairedSurrogateDoesNotPassForAQuestionMark() {
+    signer.signReceipt(receipt.put("reference", "case ?"));
+    assertThat(
+            ReceiptSigner.isAuthentic(
+                receipt.put("reference", "case \ud800"), signer.formatPublicKey()))
+        .isFalse();
+  }
+
+  @Test
+  void refusesAnUnerasedDiskUntilItsDestructionIsConfirmed() throws IOException {
+    receipt.putArray("unerased_disks").addObject().put("node", 2);
+    signer.signReceipt(receipt);
+    assertThatThrownBy(() -> verifyReceipt(null)).hasMessageContaining("does not cover the disks");
+    command.areDisksDestroyed = true;
+    assertThat(verifyReceipt(null)).isZero();
+  }
+
   private int verifyReceipt(String ids) throws IOException {
     command.receiptFile = writeFile("receipt", "\uFEFF" + receipt.toPrettyString());
     command.idFile = ids == null ? null : writeFile("ids", ids);

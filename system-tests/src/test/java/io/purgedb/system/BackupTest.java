@@ -373,4 +373,35 @@ class BackupTest extends BackupTestBase {
     assertThat(sendRequest("GET", "a", null, 200).path("name").asString()).startsWith("Edited");
     sendRequest("GET", "gone", null, 404);
   }
+
+  @Test
+  void importComparesTheWholeContentOfALine() throws IOException {
+    String line =
+        "{\"_id\":\"p1\",\"_rev\":\"1-%s\",\"_attachments\":{\"scan\":{\"content_type\":\"text/plain\",\"data\":\"YWJj\"}}}"
+            .formatted(REVISION_HASH);
+    Files.writeString(Path.of(backup), line);
+    node.runCommand(0, "import", name, backup);
+    assertThat(node.runCommand(0, "import", name, backup, "--update"))
+        .contains("1 were already stored");
+    assertThat(sendRequest("GET", "p1", null, 200).path("_rev").asString())
+        .isEqualTo("1-" + REVISION_HASH);
+    Files.writeString(Path.of(backup), line.replace("text/plain", "application/pdf"));
+    assertThat(node.runCommand(1, "import", name, backup)).contains("other content");
+  }
+
+  @Test
+  void repeatedImportSkipsADocumentAboveTheParserLimitsOfARequest() throws IOException {
+    Files.writeString(Path.of(backup), "{\"_id\":\"p1\",\"n\":" + "1".repeat(2000) + "}");
+    node.runCommand(0, "import", name, backup);
+    assertThat(node.runCommand(0, "import", name, backup)).contains("1 were already stored");
+  }
+
+  @Test
+  void importStoresTheLinesAroundOneThatIsTooLong() throws IOException {
+    Files.writeString(
+        Path.of(backup), "{\"_id\":\"p1\"}\n" + "x".repeat(64 << 20) + "\n{\"_id\":\"p2\"}\n");
+    assertThat(node.runCommand(1, "import", name, backup)).contains(":2: The line exceeds");
+    sendRequest("GET", "p1", null, 200);
+    sendRequest("GET", "p2", null, 200);
+  }
 }

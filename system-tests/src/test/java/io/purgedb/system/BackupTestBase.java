@@ -25,9 +25,11 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.ResourceLock;
 import tools.jackson.databind.JsonNode;
 
 /** Three small nodes, with a new database and the path of its backup for each test. */
+@ResourceLock("BackupTestBase.cluster")
 abstract class BackupTestBase {
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   static Path directory;

@@ -18,6 +18,7 @@ import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.HiddenIds;
 import io.purgedb.model.Leaf;
+import io.purgedb.model.RestoreMerge;
 import io.purgedb.model.ShardId;
 import io.purgedb.replication.Replication;
 import io.purgedb.replication.copy.QuorumContext;
@@ -63,12 +64,12 @@ public final class BackupService {
 
   /** Merges the states of a backup, without the content that later selector orders erased. */
   public CompletableFuture<?> restoreDocuments(
-      DatabaseInfo staging, int backupNumber, List<Document> documents) {
+      DatabaseInfo staging, int backupNumber, List<Document> documents, boolean dropsAmbiguous) {
     return purgeMatches(
             staging,
             backupNumber,
             documents.stream().filter(each -> !isReplicationCheckpoint(each)).toList())
-        .thenCompose(states -> storeDocuments(staging, states));
+        .thenCompose(states -> storeDocuments(staging, states, dropsAmbiguous));
   }
 
   /** Applies the suppression entries that reached {@code staging} after {@code documents} did. */
@@ -115,6 +116,11 @@ public final class BackupService {
 
   /** Merges {@code documents} into {@code staging}, after their chunks have been stored. */
   public CompletableFuture<?> storeDocuments(DatabaseInfo staging, List<Document> documents) {
+    return storeDocuments(staging, documents, false);
+  }
+
+  private CompletableFuture<?> storeDocuments(
+      DatabaseInfo staging, List<Document> documents, boolean dropsAmbiguous) {
     Map<ShardId, List<Document>> documentsByShard = new LinkedHashMap<>();
     for (Document document : documents) {
       checkDocument(document);
@@ -129,7 +135,9 @@ public final class BackupService {
                 coordinator.runOnWorker(
                     shard,
                     (worker, replicaSet) ->
-                        worker.getRestoreProtocol().storeDocuments(replicaSet, batch))));
+                        worker
+                            .getRestoreProtocol()
+                            .storeDocuments(replicaSet, batch, dropsAmbiguous))));
     return Futures.collectAll(batches);
   }
 
@@ -146,7 +154,9 @@ public final class BackupService {
             (worker, replicaSet) -> worker.read(replicaSet, owner.key(), owner.id(), true))
         .thenCombine(
             filtered,
-            (stored, states) -> Chunks.collectIds(stored.merge(states.getFirst())).toLongArray());
+            (stored, states) ->
+                Chunks.collectIds(RestoreMerge.mergeStates(stored, states.getFirst()).state())
+                    .toLongArray());
   }
 
   public CompletableFuture<Void> storeChunk(DatabaseInfo staging, DocumentKey owner, byte[] bytes) {
@@ -181,12 +191,13 @@ public final class BackupService {
    * older metadata could otherwise save a purge that the restore never reads.
    */
   public CompletableFuture<?> freezeSurvivor(DatabaseInfo staging) {
-    long survivorId = RestoreRules.getSurvivorId(staging);
+
     return checkMembers()
         .thenCompose(_ -> metadata.submit(RestoreRules.createFreezeCommand(staging.id())))
         .thenCompose(
             state ->
-                callMembers(state, (protocol, nodeId) -> protocol.awaitFrozen(nodeId, survivorId)));
+                callMembers(
+                    state, (protocol, nodeId) -> protocol.awaitFrozen(nodeId, staging.id())));
   }
 
   /** Fails with status 503 unless every member has applied the rename of {@code stagingId}. */
@@ -226,7 +237,11 @@ public final class BackupService {
 
   public CompletableFuture<?> abortRestore(DatabaseInfo staging) {
     return RestoreRules.trackDatabase(metadata, staging.id(), staging.getShardCount())
-        .thenCompose(_ -> metadata.submit(new MetadataCommand.DeleteDatabase(staging.name())));
+        .thenCompose(
+            _ ->
+                metadata.submit(
+                    new MetadataCommand.Conditional(
+                        staging.id(), new MetadataCommand.DeleteDatabase(staging.name()))));
   }
 
   private static List<Integer> listMemberIds(ClusterMetadata state) {

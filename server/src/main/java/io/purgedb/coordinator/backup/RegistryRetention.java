@@ -13,7 +13,7 @@ import io.purgedb.coordinator.suppression.FenceRaiser;
 import io.purgedb.coordinator.suppression.FormerDocuments;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
-import io.purgedb.model.HiddenIds;
+import io.purgedb.model.RegistryRecords;
 import io.purgedb.model.ShardId;
 import io.purgedb.replication.Replication;
 import io.purgedb.runtime.EventLoop;
@@ -226,8 +226,7 @@ public final class RegistryRetention {
   }
 
   private static boolean isPurgeRecord(Document state) {
-    return !state.covers().isEmpty()
-        || (HiddenIds.isHidden(state.id()) && HiddenIds.getName(state.id()).startsWith("erasure/"));
+    return !state.covers().isEmpty() || RegistryRecords.isErasureRecord(state);
   }
 
   private CompletableFuture<Boolean> copyStates(List<Source> sources, DatabaseInfo target) {

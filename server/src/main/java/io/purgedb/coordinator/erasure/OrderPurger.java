@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.coordinator.changes.ChangeFeed;
 import io.purgedb.coordinator.document.DocumentService;
+import io.purgedb.coordinator.suppression.ErasedIds;
 import io.purgedb.coordinator.suppression.FenceRaiser;
 import io.purgedb.coordinator.suppression.HistoryGap;
 import io.purgedb.coordinator.suppression.SuppressionEntries;
@@ -12,6 +13,7 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
 import io.purgedb.selector.Selector;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -94,7 +96,10 @@ final class OrderPurger {
               ? resources.smallOrders()
               : resources.largeOrders();
       return limiter
-          .submitStep(() -> purgeBatch(order, Math.toIntExact(receipt.purgedCount())))
+          .submitStep(
+              () ->
+                  recordErasedIds(order)
+                      .thenCompose(_ -> purgeBatch(order, Math.toIntExact(receipt.purgedCount()))))
           .thenCompose(_ -> markSaved(order));
     }
     if (!records.computeDatabaseInstance().equals(order.databaseInstance())) {
@@ -108,6 +113,13 @@ final class OrderPurger {
             Objects.equals(order.isCountPending(), true)
                 ? countMatches(stored, selector)
                 : startPurging(stored, selector));
+  }
+
+  private CompletableFuture<?> recordErasedIds(Order order) {
+    return new ErasedIds(loop, records.documents(), records.database())
+        .recordIds(
+            order.targets().stream().map(Target::id).toList(),
+            Instant.parse(order.receipt().createdAt()));
   }
 
   /**

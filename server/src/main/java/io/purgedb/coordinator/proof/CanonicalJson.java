@@ -1,5 +1,6 @@
 package io.purgedb.coordinator.proof;
 
+import java.util.regex.Pattern;
 import tools.jackson.core.json.JsonWriteFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.cfg.JsonNodeFeature;
@@ -13,9 +14,14 @@ final class CanonicalJson {
           .disable(JsonWriteFeature.WRITE_HEX_UPPER_CASE, JsonWriteFeature.ESCAPE_FORWARD_SLASHES)
           .build();
 
+  /** UTF-8 would encode an unpaired surrogate as a question mark. */
+  private static final Pattern UNPAIRED_SURROGATE = Pattern.compile("\\p{Cs}");
+
   private CanonicalJson() {}
 
   static String formatValue(JsonNode value) {
-    return MAPPER.writeValueAsString(value);
+    return UNPAIRED_SURROGATE
+        .matcher(MAPPER.writeValueAsString(value))
+        .replaceAll(match -> "\\\\u" + Integer.toHexString(match.group().charAt(0)));
   }
 }

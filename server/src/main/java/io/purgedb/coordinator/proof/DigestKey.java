@@ -6,6 +6,11 @@ import io.purgedb.selector.JsonTrees;
 import io.purgedb.selector.Selector;
 import java.math.BigInteger;
 import java.util.HexFormat;
+import java.util.Set;
+import java.util.TreeSet;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.JsonNodeFactory;
 
 /**
  * Computes the keyed digests of one order. Targets have a multiplicative multiset hash (MuHash), so
@@ -22,6 +27,10 @@ public final class DigestKey {
       BigInteger.TWO.pow(MODULUS_BITS).subtract(BigInteger.ONE);
   private static final BigInteger MODULUS =
       BigInteger.TWO.pow(MODULUS_BITS).subtract(MODULUS_OFFSET);
+
+  private static final Set<String> COMPARISON_OPERATORS =
+      Set.of("$eq", "$ne", "$lt", "$lte", "$gt", "$gte");
+  private static final Set<String> COMBINATION_OPERATORS = Set.of("$and", "$or", "$nor");
 
   private final byte[] key;
 
@@ -59,8 +68,45 @@ public final class DigestKey {
 
   /** {@code selector} is a result of {@link Selector#parseExact}. */
   public String digestSelector(Selector selector) {
-    String json = CanonicalJson.formatValue(JsonTrees.parse(selector.getJson()));
-    return HexFormat.of().formatHex(hashText("selector:" + json, SIZE_BYTES));
+    JsonNode tree = JsonTrees.parse(selector.getJson());
+    return hashSelector(tree, formatMemberOrder(tree, false));
+  }
+
+  /** Also accepts a digest from before 0.4.0, which omits the member order of operands. */
+  public boolean matchesSelector(Selector selector, String digest) {
+    return digest.equals(digestSelector(selector))
+        || digest.equals(hashSelector(JsonTrees.parse(selector.getJson()), ""));
+  }
+
+  private String hashSelector(JsonNode tree, String memberOrder) {
+    return HexFormat.of()
+        .formatHex(
+            hashText("selector:" + CanonicalJson.formatValue(tree) + memberOrder, SIZE_BYTES));
+  }
+
+  /**
+   * Lists the member names of each object in an operand, because its comparison depends on their
+   * order.
+   */
+  private static String formatMemberOrder(JsonNode value, boolean isOperand) {
+    StringBuilder text = new StringBuilder();
+    if (value.isArray()) {
+      value.forEach(element -> text.append(formatMemberOrder(element, isOperand)));
+    } else if (isOperand && value.size() > 1) {
+      ArrayNode names = JsonNodeFactory.instance.arrayNode();
+      value.propertyNames().forEach(names::add);
+      text.append(CanonicalJson.formatValue(names));
+    }
+    for (String name : new TreeSet<>(value.propertyNames())) {
+      JsonNode member = value.path(name);
+      text.append(
+          formatMemberOrder(
+              member,
+              isOperand
+                  || COMPARISON_OPERATORS.contains(name)
+                  || (member.isArray() && !COMBINATION_OPERATORS.contains(name))));
+    }
+    return text.toString();
   }
 
   /** Returns a smaller number that is congruent to {@code value}, without a division. */

@@ -57,7 +57,11 @@ public final class BackupNumbers {
   }
 
   private static int computeSuccessor(EventLoop loop, int previous) {
-    long second = TimeUnit.MILLISECONDS.toSeconds(loop.getEpochMillis());
+    return computeSuccessor(loop.getEpochMillis(), previous);
+  }
+
+  static int computeSuccessor(long epochMillis, int previous) {
+    long second = TimeUnit.MILLISECONDS.toSeconds(epochMillis);
     return Math.max(previous, Math.clamp(second - ORIGIN_SECOND, 0, MAX_CLOCK_NUMBER)) + 1;
   }
 

@@ -8,6 +8,7 @@ import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
 import io.purgedb.model.EditRules;
 import io.purgedb.model.Leaf;
+import io.purgedb.model.RestoreMerge;
 import io.purgedb.model.Verdict;
 import io.purgedb.runtime.EventLoop;
 import java.util.ArrayList;
@@ -21,17 +22,23 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class RestoreFilter {
   private final EntryMatcher matcher;
+  private final ErasedIds erasedIds;
   private final int backupNumber;
 
   /** {@code staging} must already hold the registry. */
   public RestoreFilter(
       EventLoop loop, DocumentService documents, DatabaseInfo staging, int backupNumber) {
     matcher = new EntryMatcher(new SuppressionRecords(loop, documents, staging));
+    erasedIds = new ErasedIds(loop, documents, staging);
     this.backupNumber = backupNumber;
   }
 
   /** Returns {@code states}, in which each document with a suppressed leaf is purged. */
   public CompletableFuture<List<Document>> purgeMatches(List<Document> states) {
+    return erasedIds.omitErasedLeaves(states, backupNumber).thenCompose(this::applyEntries);
+  }
+
+  private CompletableFuture<List<Document>> applyEntries(List<Document> states) {
     List<IncomingRevision> revisions =
         states.stream()
             .flatMap(
@@ -49,16 +56,16 @@ public final class RestoreFilter {
       List<Document> states, Iterator<List<EntryMatcher.Match>> matchesByLeaf) {
     List<Document> results = new ArrayList<>(states.size());
     for (Document state : states) {
-      boolean isSuppressed = false;
-      int lastEpoch = 0;
+      List<Leaf> suppressed = new ArrayList<>();
       for (Leaf leaf : listTestedLeaves(state)) {
-        isSuppressed |= matchesByLeaf.next().stream().anyMatch(this::appliesToBackup);
-        lastEpoch = Math.max(lastEpoch, leaf.epoch());
+        if (matchesByLeaf.next().stream().anyMatch(this::appliesToBackup)) {
+          suppressed.add(leaf);
+        }
       }
       results.add(
-          isSuppressed
-              ? applyEdit(state, new Edit.PurgeAll(state.id(), lastEpoch))
-              : clampFenceNumbers(state));
+          suppressed.isEmpty()
+              ? clampFenceNumbers(state)
+              : RestoreMerge.suppressLeaves(state, suppressed));
     }
     return results;
   }

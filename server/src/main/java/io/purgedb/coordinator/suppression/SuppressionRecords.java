@@ -37,6 +37,7 @@ import java.util.function.Function;
  *   <li>{@code suppression/recreations}: the set that {@link HistoryGap#followsDeletion} reads.
  *   <li>{@code suppression/former_document/<key>} and {@code suppression/former_databases}: see
  *       {@link FormerDocuments}.
+ *   <li>{@code suppression/erased_id/<key>}: see {@link ErasedIds}.
  *   <li>{@code suppression/backup_number}: the counter of {@link BackupNumbers}.
  * </ul>
  *

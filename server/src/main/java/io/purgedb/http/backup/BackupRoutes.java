@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 
@@ -79,7 +80,10 @@ public final class BackupRoutes {
         (staging, request) ->
             acknowledgeStep(
                 backups.restoreDocuments(
-                    staging, getBackupNumber(request), decodeStates(request))));
+                    staging,
+                    getBackupNumber(request),
+                    decodeStates(request),
+                    request.getParameters().getBoolean("drop_ambiguous", false))));
     addStep(
         routes,
         "recheck",
@@ -184,6 +188,7 @@ public final class BackupRoutes {
         .thenCompose(
             state -> {
               Map<String, String> settings = selectSettings(header.properties());
+              settings.put(RestoreRules.INSTANCE_PROPERTY, "\"" + UUID.randomUUID() + "\"");
               DatabaseInfo survivor = RestoreRules.findSurvivor(state, header.hashKey());
               if (survivor != null) {
                 // Rights that were revoked since the backup stay revoked.

@@ -10,6 +10,7 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.replication.copy.Refusals;
 import io.purgedb.runtime.EventLoop;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -23,6 +24,8 @@ public final class EditGate {
   private final Long2IntOpenHashMap pendingCountsByDatabase = new Long2IntOpenHashMap();
   private Set<Long> readOnlyIds = Set.of();
   private Set<Long> deletingIds = Set.of();
+  private Map<Long, Long> frozenIdsByStagingId = Map.of();
+  private long metadataVersion;
 
   public EditGate(EventLoop loop) {
     this.loop = loop;
@@ -30,6 +33,8 @@ public final class EditGate {
 
   public void applyMetadata(ClusterMetadata metadata) {
     readOnlyIds = RestoreRules.findReadOnlyIds(metadata);
+    frozenIdsByStagingId = RestoreRules.findFrozenSurvivorIds(metadata);
+    metadataVersion = metadata.version();
     deletingIds =
         metadata.databases().values().stream()
             .filter(DeletionRules::isDeleting)
@@ -67,9 +72,9 @@ public final class EditGate {
     return !pendingCountsByDatabase.isEmpty();
   }
 
-  /** Throws status 503 if the database is read-only, as a staging database is until its rename. */
+  /** Throws status 503 until the rename of a staging database, whose id is its first version. */
   void checkPublished(long databaseId) {
-    if (readOnlyIds.contains(databaseId)) {
+    if (metadataVersion < databaseId || readOnlyIds.contains(databaseId)) {
       throw DatabaseException.createUnavailable(
           "A node has not yet applied the end of restore "
               + databaseId
@@ -77,14 +82,25 @@ public final class EditGate {
     }
   }
 
-  /** Completes when no edit of the database can get a verdict here, or fails if one still can. */
-  CompletableFuture<Void> awaitFrozen(long databaseId) {
-    if (!readOnlyIds.contains(databaseId)) {
+  /**
+   * Completes when no edit of the frozen database can get a verdict here, or fails if one still
+   * can.
+   *
+   * @param operationId the id of the staging database whose survivor is frozen, or of a database
+   *     that is being deleted. The freeze of another restore does not count, because its abort may
+   *     follow
+   */
+  CompletableFuture<Void> awaitFrozen(long operationId) {
+    long databaseId =
+        deletingIds.contains(operationId)
+            ? operationId
+            : frozenIdsByStagingId.getOrDefault(operationId, 0L);
+    if (databaseId == 0) {
       return CompletableFuture.failedFuture(
           DatabaseException.createUnavailable("A node has not yet frozen the database."));
     }
     return pendingCountsByDatabase.containsKey(databaseId)
-        ? loop.delay(POLL_PERIOD_NANOS).thenCompose(_ -> awaitFrozen(databaseId))
+        ? loop.delay(POLL_PERIOD_NANOS).thenCompose(_ -> awaitFrozen(operationId))
         : completedFuture(null);
   }
 }

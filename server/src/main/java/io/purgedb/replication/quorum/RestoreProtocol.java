@@ -4,6 +4,7 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentCodec;
 import io.purgedb.model.Encoding;
+import io.purgedb.model.RestoreMerge;
 import io.purgedb.model.ShardId;
 import io.purgedb.replication.copy.CopyWriter;
 import io.purgedb.replication.copy.LocalCopies;
@@ -17,6 +18,7 @@ import io.purgedb.storage.Store;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
 import io.purgedb.transport.WorkerRouting;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -24,7 +26,7 @@ import java.util.concurrent.TimeUnit;
 
 /** One worker's part in a restore, as coordinator and as copy. Use it on the worker's loop. */
 public final class RestoreProtocol {
-  private record MergeRequest(ShardId shard, List<Document> documents) {}
+  private record MergeRequest(ShardId shard, List<Document> documents, boolean dropsAmbiguous) {}
 
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
@@ -37,15 +39,17 @@ public final class RestoreProtocol {
                     DocumentCodec.writeShard(buffer, request.shard());
                     Encoding.writeList(
                         buffer, request.documents(), DocumentCodec::writeKeyedDocument);
+                    buffer.writeBoolean(request.dropsAmbiguous());
                   },
                   buffer ->
                       new MergeRequest(
                           DocumentCodec.readShard(buffer),
-                          Encoding.readList(buffer, DocumentCodec::readKeyedDocument))),
+                          Encoding.readList(buffer, DocumentCodec::readKeyedDocument),
+                          buffer.readBoolean())),
               new Codec<>(Vote::write, Vote::read))
           .withRouting(WorkerRouting.toOwner(MergeRequest::shard));
 
-  /** Takes a database id. The sync keeps a restarted node from applying older metadata. */
+  /** Takes an operation id. The sync keeps a restarted node from applying older metadata. */
   private static final Method<Long, Boolean> AWAIT_FROZEN =
       createDatabaseMethod(121).withRouting(WorkerRouting.toAllWorkers());
 
@@ -80,10 +84,12 @@ public final class RestoreProtocol {
 
   /**
    * Makes {@code documents} durable on a quorum, or fails with status 503. It waits for every
-   * responsive copy, so that a restore leaves none behind.
+   * responsive copy, so that a restore leaves none behind. Without {@code dropsAmbiguous}, it fails
+   * with {@link RestoreMerge#AMBIGUITY_ERROR} if a merge is ambiguous.
    */
-  public CompletableFuture<Void> storeDocuments(ReplicaSet replicaSet, List<Document> documents) {
-    MergeRequest request = new MergeRequest(replicaSet.getShard(), documents);
+  public CompletableFuture<Void> storeDocuments(
+      ReplicaSet replicaSet, List<Document> documents, boolean dropsAmbiguous) {
+    MergeRequest request = new MergeRequest(replicaSet.getShard(), documents, dropsAmbiguous);
     List<Vote> votes = new ArrayList<>();
     List<String> reasons = new ArrayList<>();
     List<CompletableFuture<?>> calls = new ArrayList<>();
@@ -96,7 +102,13 @@ public final class RestoreProtocol {
                 .rpc()
                 .call(replicaSet.getNodeId(copyIndex), MERGE_BATCH, request, TIMEOUT_NANOS),
             vote -> call.complete(votes.add(vote)),
-            error -> call.complete(reasons.add(error.getReason())));
+            error -> {
+              if (error.getError().equals(RestoreMerge.AMBIGUITY_ERROR)) {
+                call.completeExceptionally(error);
+              } else {
+                call.complete(reasons.add(error.getReason()));
+              }
+            });
       }
     }
     return Futures.awaitAll(calls)
@@ -109,9 +121,9 @@ public final class RestoreProtocol {
             });
   }
 
-  /** Completes when this worker's counterpart on {@code nodeId} can save no edit of a database. */
-  public CompletableFuture<Boolean> awaitFrozen(int nodeId, long databaseId) {
-    return context.rpc().call(nodeId, AWAIT_FROZEN, databaseId, TIMEOUT_NANOS);
+  /** Calls {@link EditGate#awaitFrozen} on {@code nodeId}. */
+  public CompletableFuture<Boolean> awaitFrozen(int nodeId, long operationId) {
+    return context.rpc().call(nodeId, AWAIT_FROZEN, operationId, TIMEOUT_NANOS);
   }
 
   /**
@@ -129,12 +141,36 @@ public final class RestoreProtocol {
     ShardCopy copy = copies.getServingCopy(request.shard());
     writer.checkBacklog();
     long continuityId = copy.store.getContinuityId();
+    List<String> ambiguousIds = new ArrayList<>();
     return Futures.awaitAll(
             request.documents().stream()
-                .map(document -> writer.merge(copy, document, document.id()))
+                .map(
+                    document ->
+                        copy.store
+                            .load(document.key(), true)
+                            .thenCompose(
+                                stored -> {
+                                  RestoreMerge merge = RestoreMerge.mergeStates(stored, document);
+                                  if (merge.isAmbiguous() && !request.dropsAmbiguous()) {
+                                    ambiguousIds.add(
+                                        new String(
+                                            (stored.leaves().isEmpty() ? document : stored).id(),
+                                            StandardCharsets.UTF_8));
+                                    return CompletableFuture.completedFuture(stored);
+                                  }
+                                  return writer.merge(copy, merge.state(), document.id());
+                                }))
                 .toList())
         .thenCompose(
             _ -> {
+              if (!ambiguousIds.isEmpty()) {
+                throw new DatabaseException(
+                    409,
+                    RestoreMerge.AMBIGUITY_ERROR,
+                    "A purged revision may descend from the backup's revision of "
+                        + ambiguousIds
+                        + ".");
+              }
               if (!copy.isServing() || copy.store.getContinuityId() != continuityId) {
                 throw Refusals.createCopyUnavailable("The copy left service during a restore.");
               }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.InMemoryMetadataService;
+import io.purgedb.cluster.MetadataCommand;
+import io.purgedb.cluster.RestoreRules;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.shard.ChangeToken;
 import io.purgedb.shard.ShardPosition;
@@ -92,6 +94,21 @@ class ChangeTokenTest {
     assertThat(position.advanceTo(0, 15).sequences()).containsExactly(15, 20, 30);
     assertThat(position.advanceToHead(0, new long[] {8, 25, 28}).sequences())
         .containsExactly(8, 25, 30);
+  }
+
+  @Test
+  void tokenOfTheOriginalRestartsTheFeedOfARestoredDatabaseWithTheSameId() {
+    ChangeToken token = ChangeToken.createInitial(database);
+    token.setPosition(0, new ShardPosition(0, new long[] {7}));
+    DatabaseInfo restored =
+        metadata
+            .submit(
+                new MetadataCommand.SetDatabaseProperty(
+                    database.id(), RestoreRules.INSTANCE_PROPERTY, "1"))
+            .join()
+            .getCurrentState(database);
+    assertThat(ChangeToken.parse(restored, formatToken(token)).copyPositions())
+        .containsOnly(ShardPosition.INITIAL);
   }
 
   private void assertRejected(String text) {

@@ -214,7 +214,7 @@ final class SuppressionFixture {
     cluster.scheduler.runFor(Duration.ofSeconds(1));
     List<Document> registry = scanStates(scope);
     callBackups(backups -> backups.storeDocuments(staging, registry));
-    callBackups(backups -> backups.restoreDocuments(staging, backupNumber, backup));
+    callBackups(backups -> backups.restoreDocuments(staging, backupNumber, backup, false));
     callBackups(backups -> backups.freezeSurvivor(staging));
     callBackups(backups -> backups.recordHistoryGap(staging, backupNumber));
     callBackups(backups -> backups.finishRestore(staging));

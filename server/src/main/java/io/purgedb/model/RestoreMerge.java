@@ -1,0 +1,89 @@
+package io.purgedb.model;
+
+import io.purgedb.model.ExactCover.Kind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * The merge of a backup's state with a registry entry. The entry's stem version stands for the
+ * ancestors that its covers cannot name, so it must not drop a leaf that is none of those.
+ *
+ * @param isAmbiguous whether {@code state} lacks a leaf that may or may not be an ancestor of a
+ *     purged revision
+ */
+public record RestoreMerge(Document state, boolean isAmbiguous) {
+  /** The error of a request that would drop an ambiguous leaf. */
+  public static final String AMBIGUITY_ERROR = "ambiguous_ancestry";
+
+  /** Commutative. Needs full history. */
+  public static RestoreMerge mergeStates(Document first, Document second) {
+    Document merged = first.merge(second);
+    if (first.leaves().isEmpty() == second.leaves().isEmpty()) {
+      return new RestoreMerge(merged, false);
+    }
+    Document backup = first.leaves().isEmpty() ? second : first;
+    long version = merged.version() + 1;
+    List<Leaf> leaves = new ArrayList<>(merged.leaves());
+    boolean isAmbiguous = false;
+    for (Leaf leaf : backup.leaves()) {
+      if (merged.findLeaf(leaf.revision()) != null || merged.covers().covers(backup.id(), leaf)) {
+        continue;
+      }
+      if (mayPrecedePurge(leaf, listAddedCovers(backup.covers(), merged.covers(), leaf.epoch()))) {
+        // A local document has one branch.
+        isAmbiguous = !backup.isLocal();
+      } else {
+        leaves.add(leaf.withVersion(version));
+      }
+    }
+    return new RestoreMerge(
+        leaves.size() == merged.leaves().size()
+            ? merged
+            : Document.create(
+                merged.key(), backup.id(), leaves, merged.covers(), version, merged.stemVersion()),
+        isAmbiguous);
+  }
+
+  /**
+   * Returns {@code state} without leaves, and with covers of {@code matches} and their ancestors.
+   * Their descendants stay uncovered, because a later backup may hold one that does not match.
+   */
+  public static Document suppressLeaves(Document state, List<Leaf> matches) {
+    List<ExactCover> covers = new ArrayList<>();
+    AncestorCollector ancestors = new AncestorCollector(state.id(), state.covers(), covers);
+    matches.forEach(leaf -> ancestors.addPath(leaf, 0));
+    return state.applyCovers(Covers.createExact(covers)).withLeaves(new ArrayList<>());
+  }
+
+  /** Omits the purges of unknown revisions, which cover no ancestor. */
+  private static List<ExactCover> listAddedCovers(Covers previous, Covers current, int epoch) {
+    Set<Revision> previousHashes =
+        previous.exactCovers().stream()
+            .filter(cover -> !cover.isProvisional())
+            .map(ExactCover::keyedHash)
+            .collect(Collectors.toSet());
+    return current.exactCovers().stream()
+        .filter(cover -> !previousHashes.contains(cover.keyedHash()))
+        .filter(
+            cover ->
+                cover.hasKnownEpoch() ? cover.epoch() == epoch : !cover.includesKind(Kind.NAMED))
+        .toList();
+  }
+
+  /**
+   * Covers have no parent links, so only the path of a single purged revision can be followed to
+   * the generation of {@code leaf}. Any cover of format 1 or 2 may be that of a purged leaf.
+   */
+  private static boolean mayPrecedePurge(Leaf leaf, List<ExactCover> added) {
+    int generation = leaf.revision().generation();
+    List<ExactCover> named =
+        added.stream()
+            .filter(cover -> cover.includesKind(Kind.NAMED) || !cover.hasKnownEpoch())
+            .toList();
+    return named.stream().anyMatch(cover -> cover.keyedHash().generation() > generation)
+        && (named.size() > 1
+            || added.stream().noneMatch(cover -> cover.keyedHash().generation() == generation));
+  }
+}

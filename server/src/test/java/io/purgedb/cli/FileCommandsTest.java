@@ -1,0 +1,244 @@
+package io.purgedb.cli;
+
+import static io.purgedb.http.backup.BackupProtocol.decodeBody;
+import static io.purgedb.http.backup.BackupProtocol.encodeBody;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpServer;
+import io.purgedb.http.backup.BackupProtocol;
+import io.purgedb.model.Content;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
+import io.purgedb.model.Edit;
+import io.purgedb.model.EditRules;
+import io.purgedb.model.HiddenIds;
+import io.purgedb.model.RegistryRecords;
+import io.purgedb.model.Verdict;
+import io.purgedb.shard.StateScan;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The commands that write and read files, against a mock node. */
+final class FileCommandsTest {
+  private static final byte[] HASH_KEY = new byte[16];
+
+  private final ConnectionOptions connection = new ConnectionOptions();
+  private final DatabaseOutputOptions options = new DatabaseOutputOptions();
+  private HttpServer server;
+
+  @BeforeEach
+  void startServer(@TempDir Path directory) throws IOException {
+    server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+    server.start();
+    connection.url = "http://127.0.0.1:" + server.getAddress().getPort();
+    connection.password = "password";
+    options.database = "patients";
+    options.path = directory.resolve("output");
+  }
+
+  @AfterEach
+  void stopServer() {
+    server.stop(0);
+  }
+
+  @Test
+  void backupHoldsThePurgeOfEachReceipt() throws Exception {
+    writeBackupDuringOrders();
+
+    List<Document> states = new ArrayList<>();
+    try (BackupFile.Reader reader = new BackupFile.Reader(options.path)) {
+      reader.readHeader();
+      for (BackupFile.Frame frame = reader.readFrame(); frame != null; frame = reader.readFrame()) {
+        states.addAll(frame.decodeStates());
+      }
+    }
+    assertThat(
+            states.stream()
+                .filter(RegistryRecords::isReceipt)
+                .map(Document::key)
+                .distinct()
+                .count())
+        .isPositive()
+        .isEqualTo(states.stream().filter(state -> state.leaves().isEmpty()).count());
+  }
+
+  @Test
+  void restoreIsAbortedWithoutTheResponseThatNamesIt() throws Exception {
+    writeBackupDuringOrders();
+    AtomicLong stagingId = new AtomicLong();
+    addJsonRoute(
+        "/_restores",
+        query -> {
+          if (query != null) {
+            stagingId.set(7);
+            throw DatabaseException.createUnavailable("The merge was interrupted.");
+          }
+          return stagingId.get() == 0 ? "{}" : "{\"patients\":7}";
+        });
+    List<String> aborts = new CopyOnWriteArrayList<>();
+    addJsonRoute("/_restores/abort", query -> String.valueOf(aborts.add(query)));
+    RestoreCommand command = new RestoreCommand();
+    command.connection = connection;
+    command.path = options.path;
+    command.replacesSurvivor = true;
+
+    assertThatThrownBy(command::call).isInstanceOf(ApiException.class);
+    assertThat(aborts).singleElement().asString().startsWith("id=7&");
+  }
+
+  @Test
+  void exportFailsIfItsDatabaseIsReplaced() {
+    AtomicLong instance = new AtomicLong();
+    addJsonRoute("/patients", _ -> "{\"instance_start_time\":\"" + instance.get() + "\"}");
+    addJsonRoute("/patients/_all_docs", _ -> formatRow("a", "{\"_attachments\":{}}"));
+    addJsonRoute(
+        "/patients/a",
+        _ -> {
+          instance.incrementAndGet();
+          throw DatabaseException.createDatabaseNotFound();
+        });
+
+    assertThatThrownBy(this::runExport).hasMessageContaining("deleted or replaced");
+    assertThat(options.path).doesNotExist();
+  }
+
+  @Test
+  void exportContinuesAfterTheLastIdOfEachPage() throws Exception {
+    addJsonRoute("/patients", _ -> "{\"instance_start_time\":\"1\"}");
+    addJsonRoute(
+        "/patients/_all_docs",
+        query ->
+            query.matches(".*startkey=\"[ab]\"")
+                ? formatRow("b", "{\"n\":2}")
+                : formatRow("a", "{\"n\":1}"));
+
+    runExport();
+
+    assertThat(Files.readAllLines(options.path)).containsExactly("{\"n\":1}", "{\"n\":2}");
+  }
+
+  @Test
+  void fileThatAppearsDuringACommandIsNotReplaced() throws IOException {
+    try (OutputFile file = options.openFile()) {
+      Files.writeString(options.path, "newer");
+      assertThatThrownBy(file::commitFile).hasMessageContaining("--overwrite");
+    }
+    assertThat(options.path).hasContent("newer");
+  }
+
+  @Test
+  void responseMayExceedTheTokenLimitOfARequest() throws Exception {
+    addJsonRoute("/_cluster/status", _ -> "[" + "0,".repeat(2_000_000) + "0]");
+    try (ApiClient client = connection.createClient()) {
+      assertThat(client.getJson("/_cluster/status").size()).isEqualTo(2_000_001);
+    }
+  }
+
+  @Test
+  void retryTimeoutStartsAtTheFirstFailure() {
+    AtomicLong attemptCount = new AtomicLong();
+    Retries.Operation<Void> operation =
+        () -> {
+          throw new IOException("attempt " + attemptCount.incrementAndGet());
+        };
+    assertThatThrownBy(
+            () ->
+                Retries.callWithRetries(
+                    operation, _ -> true, () -> TimeUnit.MINUTES.toNanos(2 * attemptCount.get())))
+        .hasMessage("attempt 2");
+  }
+
+  /**
+   * An order completes within each page: after the read of its target, and before that of its
+   * receipt.
+   */
+  private void writeBackupDuringOrders() throws Exception {
+    List<Document> states = new CopyOnWriteArrayList<>();
+    addRoute(
+        "/patients/_backup",
+        (_, _) ->
+            encodeBody(
+                BackupProtocol.HEADER,
+                new BackupProtocol.Header(1, "patients", Instant.EPOCH, HASH_KEY, 1, 1, Map.of())));
+    addJsonRoute("/patients/_backup/number", _ -> "{\"number\":1}");
+    addRoute(
+        "/patients/_backup/states",
+        (_, body) -> {
+          String id = Integer.toString(states.size());
+          states.add(
+              createState(
+                  new Edit.Update(
+                      HiddenIds.createId(RegistryRecords.RECEIPT_PREFIX + id),
+                      null,
+                      new Content(false, "{}".getBytes(UTF_8), new byte[0]))));
+          List<Document> page =
+              StateScan.projectStates(states, decodeBody(StateScan.Request.CODEC, body).scope());
+          states.add(createState(new Edit.PurgeAll(id.getBytes(UTF_8), 0)));
+          return encodeBody(
+              StateScan.Page.CODEC,
+              new StateScan.Page(new StateScan.Cursor(0, 0, 1, 1, 0, 0), page));
+        });
+    BackupCommand command = new BackupCommand();
+    command.connection = connection;
+    command.options = options;
+    assertThat(command.call()).isZero();
+  }
+
+  private void runExport() throws Exception {
+    ExportCommand command = new ExportCommand();
+    command.connection = connection;
+    command.options = options;
+    assertThat(command.call()).isZero();
+  }
+
+  private static String formatRow(String id, String document) {
+    return "{\"rows\":[{\"id\":\"%s\",\"doc\":%s}]}".formatted(id, document);
+  }
+
+  private static Document createState(Edit edit) {
+    Document absent = Document.createAbsent(DocumentKey.compute(HASH_KEY, edit.id()));
+    return ((Verdict.Admitted) EditRules.evaluate(absent, edit, 1)).mutation().applyTo(absent);
+  }
+
+  private void addJsonRoute(String path, UnaryOperator<String> handler) {
+    addRoute(path, (query, _) -> handler.apply(query).getBytes(UTF_8));
+  }
+
+  /** {@code handler} maps the query and the body of a request to the body of its response. */
+  private void addRoute(String path, BiFunction<String, byte[], byte[]> handler) {
+    server.createContext(
+        path,
+        exchange -> {
+          try {
+            byte[] body =
+                handler.apply(
+                    exchange.getRequestURI().getQuery(), exchange.getRequestBody().readAllBytes());
+            exchange.sendResponseHeaders(200, body.length);
+            exchange.getResponseBody().write(body);
+          } catch (DatabaseException error) {
+            exchange.sendResponseHeaders(error.getStatus(), -1);
+          } finally {
+            exchange.close();
+          }
+        });
+  }
+}

@@ -1,0 +1,133 @@
+package io.purgedb.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** A restore keeps every revision that no purge reached, and none that one did. */
+class RestoreContentTest extends BackupTestBase {
+  private static final String CONFLICT_REVISION = "1-" + "0".repeat(32);
+
+  @Test
+  void purgedConflictDoesNotDropALeafThatWasStemmedSinceTheBackup() {
+    sendRequest("PUT", "_revs_limit", 2, 200);
+    Map<String, String> revisions =
+        Map.of("before", createDocument("before"), "after", createDocument("after"));
+    revisions.keySet().forEach(this::createConflict);
+    sendRequest("POST", "_purge", Map.of("before", List.of(CONFLICT_REVISION)), 201);
+    node.runCommand(0, "backup", name, backup);
+    revisions.forEach(this::stemRevision);
+    sendRequest("POST", "_purge", Map.of("after", List.of(CONFLICT_REVISION)), 201);
+
+    node.runCommand(0, "restore", backup, "--replace");
+
+    revisions.forEach(
+        (id, revision) ->
+            assertThat(
+                    sendRequest("GET", id + "?open_revs=all", null, 200).findValuesAsString("_rev"))
+                .containsExactly(revision));
+    node.runCommand(0, "verify", "--database", name);
+  }
+
+  @Test
+  void possibleAncestorOfAPurgedRevisionStopsTheRestoreUntilItMayBeDropped() {
+    sendRequest("PUT", "_revs_limit", 2, 200);
+    String revision = createDocument("chart");
+    node.runCommand(0, "backup", name, backup);
+    createConflict("chart");
+    sendRequest("POST", "_purge", Map.of("chart", List.of(stemRevision("chart", revision))), 201);
+
+    assertThat(node.runCommand(1, "restore", backup, "--replace"))
+        .contains("[chart]", "--drop-ambiguous");
+    assertThat(sendRequest("GET", "chart", null, 200).path("_rev").asString())
+        .isEqualTo(CONFLICT_REVISION);
+
+    node.runCommand(0, "restore", backup, "--replace", "--drop-ambiguous");
+    sendRequest("GET", "chart", null, 404);
+  }
+
+  @Test
+  void restoreOfAnOlderBackupDoesNotCoverARevisionThatNoOrderMatched() {
+    String revision = createDocument("result");
+    node.runCommand(0, "backup", name, backup);
+    sendRequest("PUT", "result?rev=" + revision, Map.of("patient", "p2"), 201);
+    waitForReceipt(submitOrder(Map.of("patient", "p1")), "erased");
+    node.runCommand(0, "backup", name, backup + ".latest");
+
+    node.runCommand(0, "restore", backup, "--replace");
+    sendRequest("GET", "result", null, 404);
+    sendRequest("PUT", "result?new_edits=false", Map.of("_rev", revision), 403);
+    node.runCommand(0, "restore", backup + ".latest", "--replace");
+
+    assertThat(sendRequest("GET", "result", null, 200).path("patient").asString()).isEqualTo("p2");
+  }
+
+  @Test
+  void orderByIdAppliesToAnEpochThatOnlyAnEarlierBackupKnows() {
+    String time = parseTime(node.runCommand(0, "backup", name, backup));
+    sendRequest("POST", "_purge", Map.of("visit", "*", "spared", "*"), 201);
+    List.of("visit", "spared").forEach(this::createDocument);
+    node.runCommand(0, "backup", name, backup + ".second");
+    node.sendUntilDefinite("DELETE", "/" + name + "?erase_registry=true", null);
+    node.runCommand(0, "restore", backup, "--registry", backup, "--confirm-registry-time", time);
+    String orderId =
+        sendRequest(
+                "POST", "_erasures", Map.of("ids", List.of("visit"), "reference", "case 18"), 202)
+            .path("id")
+            .asString();
+    waitForReceipt("_erasures/" + orderId, "erased");
+
+    node.runCommand(0, "restore", backup + ".second", "--replace");
+    sendRequest("GET", "visit", null, 404);
+    sendRequest("GET", "spared", null, 200);
+
+    createDocument("visit");
+    node.runCommand(0, "backup", name, backup + ".third");
+    node.runCommand(0, "restore", backup + ".third", "--replace");
+    sendRequest("GET", "visit", null, 200);
+  }
+
+  @Test
+  void replacementResumesTheUnfinishedOrdersOfTheRegistryFile() {
+    createDocument("visit");
+    String time = parseTime(node.runCommand(0, "backup", name, backup));
+    cluster.getNode(2).killProcess();
+    String receiptPath = submitOrder(Map.of("patient", "p1"));
+    String orderId = waitForReceipt(receiptPath, "saved").path("id").asString();
+    node.runCommand(0, "export-registry", name, backup + ".registry");
+    cluster.restoreNodes();
+    node.sendUntilDefinite("DELETE", "/" + name + "?erase_registry=true", null);
+    node.runCommand(0, "restore", backup, "--registry", backup, "--confirm-registry-time", time);
+
+    assertThat(
+            node.runCommand(0, "restore", backup, "--replace", "--registry", backup + ".registry"))
+        .contains(orderId);
+    waitForReceipt(receiptPath, "erased");
+  }
+
+  @Test
+  void verifySkipsTheRegistryOfADeletedDatabase() {
+    sendRequest("POST", "_purge", Map.of("visit", "*"), 201);
+    deleteDatabase();
+    node.runCommand(0, "verify");
+  }
+
+  private String createDocument(String id) {
+    return sendRequest("PUT", id, Map.of("patient", "p1"), 201).path("rev").asString();
+  }
+
+  private void createConflict(String id) {
+    sendRequest("PUT", id + "?new_edits=false", Map.of("_rev", CONFLICT_REVISION), 201);
+  }
+
+  /** Returns a descendant whose history no longer has {@code revision}. */
+  private String stemRevision(String id, String revision) {
+    String leaf = revision;
+    for (int index = 0; index < 150; index++) {
+      leaf = sendRequest("PUT", id + "?rev=" + leaf, Map.of(), 201).path("rev").asString();
+    }
+    return leaf;
+  }
+}
