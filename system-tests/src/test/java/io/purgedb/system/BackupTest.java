@@ -268,7 +268,8 @@ class BackupTest extends BackupTestBase {
     sendRequest("PUT", "d?new_edits=false", Map.of("_rev", "1-" + REVISION_HASH), 201);
     sendRequest("POST", "_purge", Map.of("d", List.of(revision)), 201);
 
-    node.runCommand(0, "restore", backup, "--replace");
+    assertThat(node.runCommand(1, "restore", backup, "--replace")).contains("[d]");
+    node.runCommand(0, "restore", backup, "--replace", "--drop-ambiguous");
 
     sendRequest("GET", "d?rev=" + oldRevision, null, 404);
   }
