@@ -32,6 +32,7 @@ public final class Coverage {
     COLD_KEY_CHANGE,
     PARTITION,
     DELAYED_EDIT,
+    INTERRUPTED_EDIT,
     PAUSE,
     PROCESS_CRASH,
     POWER_LOSS,

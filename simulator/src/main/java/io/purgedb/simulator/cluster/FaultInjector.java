@@ -49,6 +49,7 @@ public final class FaultInjector {
             this::blockLinks,
             this::degradeNetwork,
             this::delayEditMessages,
+            this::interruptEditAndPurge,
             this::pauseNode,
             this::slowDisk,
             this::crashNode,
@@ -92,6 +93,7 @@ public final class FaultInjector {
     cluster.trace("faults stop");
     network.heal();
     network.releaseHeldMessages();
+    removeFilter();
     restoreNetworkQuality();
     for (SimulatedNode node : cluster.nodes) {
       // A node that refuses its directory would otherwise restart without end at one instant.
@@ -177,7 +179,53 @@ public final class FaultInjector {
               () -> network.disconnect(sourceId, targetId));
           return !isHeld;
         });
-    scheduleAfterOutage(network::releaseHeldMessages);
+    // The later edits must succeed, so that the held ones find another state.
+    scheduleAfterOutage(
+        () -> {
+          network.holdMessagesUnless((_, _, _) -> true);
+          schedule(random.nextLong(Duration.ofSeconds(4).toNanos()), network::releaseHeldMessages);
+        });
+  }
+
+  /**
+   * Leaves the next proposal that {@code holder} receives on that node only, and cuts it off until
+   * a purge starts its second phase.
+   */
+  private void interruptEditAndPurge(SimulatedNode holder) {
+    network.setFilter(
+        (sourceId, targetId, message) -> {
+          if (Messages.isProposal(message) && targetId == holder.id) {
+            recordFault(Event.INTERRUPTED_EDIT, sourceId, holder);
+            cluster.nodes.forEach(node -> network.blockOneWay(holder.id, node.id));
+            schedule(
+                Duration.ofMillis(1).toNanos(),
+                () -> {
+                  network.isolate(holder.id);
+                  if (cluster.nodes.get(sourceId).isRunning()) {
+                    cluster.nodes.get(sourceId).crashProcess();
+                  }
+                  isolateSenderOfSecondPhase();
+                });
+          }
+          return !Messages.isProposal(message) || targetId == holder.id;
+        });
+    schedule(Duration.ofMillis(200).toNanos(), this::isolateSenderOfSecondPhase);
+  }
+
+  private void isolateSenderOfSecondPhase() {
+    network.setFilter(
+        (sourceId, _, message) -> {
+          if (Messages.isSecondPhase(message)) {
+            removeFilter();
+            healNetwork();
+            isolateNode(cluster.nodes.get(sourceId));
+          }
+          return true;
+        });
+  }
+
+  private void removeFilter() {
+    network.setFilter((_, _, _) -> true);
   }
 
   private void pauseNode(SimulatedNode node) {

@@ -3,6 +3,7 @@ package io.purgedb.simulator.cluster;
 /** Classifies the messages of {@link io.purgedb.transport.Rpc}. */
 public final class Messages {
   private static final int PROPOSE_METHOD_ID = 1;
+  private static final int MERGE_METHOD_ID = 2;
   private static final int EDIT_METHOD_ID = 3;
 
   private Messages() {}
@@ -21,5 +22,14 @@ public final class Messages {
   static boolean isStepOfEdit(byte[] message) {
     int methodId = getMethodId(message);
     return methodId >= PROPOSE_METHOD_ID && methodId <= EDIT_METHOD_ID;
+  }
+
+  static boolean isProposal(byte[] message) {
+    return getMethodId(message) == PROPOSE_METHOD_ID;
+  }
+
+  /** The second phase of a purge is a merge that ends with an empty list of sources. */
+  static boolean isSecondPhase(byte[] message) {
+    return getMethodId(message) == MERGE_METHOD_ID && message[message.length - 1] == 0;
   }
 }

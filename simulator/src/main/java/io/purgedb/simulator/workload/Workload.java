@@ -31,6 +31,7 @@ public final class Workload implements HistoryListener {
   private final List<DocumentHistory> documents = new ArrayList<>();
   private final Map<DocumentHistory, List<KnownRevision>> lastSeenLeaves = new HashMap<>();
   private final int purgePercent;
+  private final int replicatePercent;
 
   /** Whether most purges are of {@code "*"}, so that an id passes through many epochs. */
   private final boolean prefersPurgeAll;
@@ -45,6 +46,7 @@ public final class Workload implements HistoryListener {
     random = cluster.scheduler.createRandom();
     contents = new Contents(random);
     purgePercent = 2 << random.nextInt(5);
+    replicatePercent = random.nextInt(3) == 0 ? 24 : 6;
     prefersPurgeAll = random.nextInt(4) == 0;
     meanGapNanos = Duration.ofMillis(random.nextInt(15, 50)).toNanos();
     for (int count = 1 + random.nextInt(2 << random.nextInt(4)); count > 0; count--) {
@@ -119,7 +121,7 @@ public final class Workload implements HistoryListener {
           node, random.nextBoolean() ? Long.MAX_VALUE : random.nextInt(1, 4));
     } else if (choice < 37 + purgePercent) {
       return client.sendEdit(node, createPurge(document, revisions));
-    } else if (choice >= 94) {
+    } else if (choice >= 100 - replicatePercent) {
       return client.sendEdit(node, createReplicate(document, revisions));
     }
     return client.sendEdit(node, createUpdate(document, revisions));
