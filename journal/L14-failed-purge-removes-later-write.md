@@ -9,7 +9,7 @@ A repeated purge could likewise list the edit as `remaining`. The subtree cover 
 
 **Fix.** Such a leaf is *unresolved* (`UnresolvedPurges`), and its document answers 503 to every edit but a purge of that leaf. A copy refuses a second phase that would remove one
 of its leaves, and takes it only by anti-entropy. So once all three copies hold the leaf, none has or will get the second phase. The next edit checks that, and saves a marker, after which
-two copies suffice again. A purge that spares a descendant of a named revision includes the marker in its first phase. A marker is an exact cover under another hash key, so it needs no new format.
+two copies suffice again. A purge of a non-leaf [blocks nothing](N33-completed-purge-blocks-edits.md). A marker is an exact cover under another hash key, so it needs no new format.
 
 | Rejected on paper | Why |
 |---|---|
@@ -20,7 +20,7 @@ two copies suffice again. A purge that spares a descendant of a named revision i
 One interleaving remains, by reasoning: a second phase is delayed until after the check of the three copies, and arrives at the only holder of another failed purge, of that very leaf.
 
 **Cost** (reasoned). After a purge and an edit of one document overlap a fault, that document takes no write until all its copies are reachable. Reads are unaffected.
-The marker is one more purge record. After a purge of a non-leaf, each edit of that document loads its full history.
+The marker is one more purge record.
 
 **Tests.** `TwoPhasePurgeTest.noWriteIsSavedThatAnInterruptedSecondPhaseMayRemove`, `delayedSecondPhaseOfAnAbandonedPurgeRemovesNothing` and
 `purgePromisesNoRemainingLeafWhileItsWatermarkMayStillArrive`. The simulator's checker no longer lets a second phase remove a write that got 201.

@@ -9,6 +9,6 @@
 **Fix.** A history that attaches to no stored tree gets 403 if any exact cover is below its oldest revision.
 
 **What cannot be fixed.** The same device's edits of a remaining leaf, or of a document that was created again after a purge, also get 403. Their request has the same form as that of
-a descendant of the purged revision, and a revision id does not reveal its ancestors. The device keeps its data. PouchDB's default limit needs 1,000 offline edits of one document to get there.
+a descendant of the purged revision, and a revision id does not reveal its ancestors. The device keeps its data. PouchDB's default limit needs 1,000 offline edits of one document to get there, or [32,000 on the server](N35-purged-conflict-refuses-device-edit.md).
 
 **Test.** `EditRulesTest.refusesAHistoryThatEndsAboveAPurgedRevision`.

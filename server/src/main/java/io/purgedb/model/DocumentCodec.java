@@ -24,6 +24,9 @@ public final class DocumentCodec {
   /** Precedes a leaf's {@link Leaf#contentStamp} unless that is 0. */
   private static final int CONTENT_STAMP_TAG = 3;
 
+  /** Precedes a leaf's {@link AncestorSamples} unless there are none. */
+  private static final int SAMPLES_TAG = 4;
+
   private DocumentCodec() {}
 
   public static void writeShard(ByteBuf buffer, ShardId shard) {
@@ -128,6 +131,9 @@ public final class DocumentCodec {
     if (leaf.contentStamp() != 0) {
       buffer.writeByte(CONTENT_STAMP_TAG).writeLong(leaf.contentStamp());
     }
+    if (leaf.samples().hashes().length > 0) {
+      writeLongs(buffer.writeByte(SAMPLES_TAG), leaf.samples().hashes());
+    }
     writeContent(buffer, leaf.content());
   }
 
@@ -145,8 +151,20 @@ public final class DocumentCodec {
         buffer.getByte(buffer.readerIndex()) == CONTENT_STAMP_TAG
             ? buffer.skipBytes(1).readLong()
             : 0;
+    AncestorSamples samples =
+        buffer.getByte(buffer.readerIndex()) == SAMPLES_TAG
+            ? new AncestorSamples(readLongs(buffer.skipBytes(1)))
+            : AncestorSamples.EMPTY;
     return new Leaf(
-        revision, epoch, version, recentHashes, archive, fences, readContent(buffer), contentStamp);
+        revision,
+        epoch,
+        version,
+        recentHashes,
+        archive,
+        fences,
+        readContent(buffer),
+        contentStamp,
+        samples);
   }
 
   /** Writes the revision count and, unless it is 0, the id, version and optional hashes. */

@@ -1,6 +1,7 @@
 package io.purgedb.model;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
@@ -13,7 +14,8 @@ final class DocumentMerger {
       Comparator.comparingInt(Leaf::epoch)
           .thenComparingInt(Leaf::getAncestorCount)
           .thenComparingLong(leaf -> leaf.archive().version())
-          .thenComparingLong(leaf -> leaf.archive().id());
+          .thenComparingLong(leaf -> leaf.archive().id())
+          .thenComparing(leaf -> leaf.samples().hashes(), Arrays::compare);
 
   private DocumentMerger() {}
 

@@ -123,7 +123,7 @@ public final class EditRules {
     boolean hasPurgedBase =
         attachedLeaf != null
             ? isPurgedByName(covers, edit.id(), path.get(newCount))
-            : mayDescendFromPurged(document, path.getLast());
+            : mayDescendFromPurged(document, path);
     if (hasPurgedBase
         || path.subList(0, newCount).stream()
             .anyMatch(revision -> covers.covers(edit.id(), epoch, revision))) {
@@ -136,7 +136,11 @@ public final class EditRules {
     Mutation.AddLeaf mutation =
         new Mutation.AddLeaf(
             edit.id(), path.subList(0, pathLength), epoch, edit.content(), revsLimit);
-    return pathLength > newCount + 1 && isCovered(document, mutation)
+    // The child of a leaf is not covered, but a longer or shared history may reach a purged
+    // subtree.
+    boolean extendsLeaf =
+        pathLength == newCount + 1 && document.findLeaf(path.get(newCount)) != null;
+    return !extendsLeaf && isCovered(document, mutation)
         ? createPurgedRefusal()
         : admitLeaf(document, mutation);
   }
@@ -182,20 +186,23 @@ public final class EditRules {
   }
 
   /**
-   * Returns whether a history that attaches to no stored tree, and ends at {@code oldest}, may
-   * belong to a purged tree or omit a purged ancestor.
+   * Returns whether {@code path}, which attaches to no stored tree, may belong to a purged tree or
+   * omit a purged ancestor.
    */
-  private static boolean mayDescendFromPurged(Document document, Revision oldest) {
+  private static boolean mayDescendFromPurged(Document document, List<Revision> path) {
     Covers covers = document.covers();
     return covers.watermark() != 0
         || (covers.getRootEpoch() != 0
             && document.leaves().stream().noneMatch(leaf -> leaf.epoch() == 0))
-        || covers.hasExactCoverBelow(oldest.generation());
+        || (covers.hasExactCoverBelow(path.getLast().generation())
+            && document.leaves().stream().noneMatch(leaf -> leaf.samples().intersectsPath(path)));
   }
 
   private static boolean isPurgedByName(Covers covers, byte[] id, Revision revision) {
     ExactCover cover = covers.findExactCover(id, revision);
-    return cover != null && cover.includesKind(ExactCover.Kind.NAMED);
+    return cover != null
+        && cover.includesKind(ExactCover.Kind.NAMED)
+        && covers.removesRevision(id, revision);
   }
 
   private static Verdict admitLeaf(Document document, Mutation.AddLeaf mutation) {

@@ -48,9 +48,14 @@ public record ExactCover(Revision keyedHash, int epoch, Kind kind) {
     return appendByte(id, 0xFF);
   }
 
-  /** Returns the hash key of the markers of {@link UnresolvedPurges}. */
+  /** Returns the hash key of the abandonment markers of {@link UnresolvedPurges}. */
   static byte[] toAbandonmentKey(byte[] id) {
     return appendByte(id, 0xFE);
+  }
+
+  /** Returns the hash key of the markers that announce a subtree cover. */
+  static byte[] toIntentKey(byte[] id) {
+    return appendByte(id, 0xFD);
   }
 
   /** UTF-8 never contains {@code suffix}, so the result differs from every id. */

@@ -51,6 +51,17 @@ public record FenceHistory(int[] runs) {
     return new FenceHistory(extended);
   }
 
+  /** Returns this history with the number 0 for every generation below {@code generation}. */
+  FenceHistory dropGenerationsBelow(int generation) {
+    int offset = findRunOffset(generation);
+    if (offset == runs.length) {
+      return this;
+    }
+    int[] retained = Arrays.copyOf(runs, offset + 2);
+    retained[offset + 1] = generation;
+    return new FenceHistory(retained);
+  }
+
   /** Selects the later of two histories of one revision, which two edits have stored. */
   FenceHistory merge(FenceHistory other) {
     return Arrays.compare(runs, other.runs) >= 0 ? this : other;

@@ -21,7 +21,8 @@ public record Leaf(
     Archive archive,
     FenceHistory fences,
     Content content,
-    long contentStamp) {
+    long contentStamp,
+    AncestorSamples samples) {
   /** Creates a leaf that precedes every selector order. */
   public Leaf(
       Revision revision,
@@ -30,7 +31,16 @@ public record Leaf(
       long[] recentHashes,
       Archive archive,
       Content content) {
-    this(revision, epoch, version, recentHashes, archive, FenceHistory.EMPTY, content, 0);
+    this(
+        revision,
+        epoch,
+        version,
+        recentHashes,
+        archive,
+        FenceHistory.EMPTY,
+        content,
+        0,
+        AncestorSamples.EMPTY);
   }
 
   public boolean isDeleted() {
@@ -90,27 +100,36 @@ public record Leaf(
     if (contentStamp != 0) {
       result = Hashing.mix(result, contentStamp);
     }
+    result = samples.mixInto(result);
     return fences.mixInto(Hashing.mix(Hashing.mix(result, archive.id()), archive.version()));
   }
 
   public Leaf withArchive(Archive newArchive) {
     return new Leaf(
-        revision, epoch, version, recentHashes, newArchive, fences, content, contentStamp);
+        revision, epoch, version, recentHashes, newArchive, fences, content, contentStamp, samples);
   }
 
   public Leaf withFences(FenceHistory newFences) {
     return new Leaf(
-        revision, epoch, version, recentHashes, archive, newFences, content, contentStamp);
+        revision, epoch, version, recentHashes, archive, newFences, content, contentStamp, samples);
   }
 
   Leaf withVersion(long newVersion) {
     return new Leaf(
-        revision, epoch, newVersion, recentHashes, archive, fences, content, contentStamp);
+        revision, epoch, newVersion, recentHashes, archive, fences, content, contentStamp, samples);
   }
 
   Leaf withContentOf(Leaf other) {
     return new Leaf(
-        revision, epoch, version, recentHashes, archive, fences, other.content, other.contentStamp);
+        revision,
+        epoch,
+        version,
+        recentHashes,
+        archive,
+        fences,
+        other.content,
+        other.contentStamp,
+        samples);
   }
 
   /** Returns (epoch, generation) as one number that orders lexicographically. */

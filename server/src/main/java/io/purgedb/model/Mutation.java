@@ -97,6 +97,9 @@ public sealed interface Mutation {
         recentHashes =
             toAncestorHashes(extendPath(path.size() == 1 ? null : document.findDescendant(oldest)));
       }
+      Junction junction = findJunction(document);
+      AncestorSamples samples =
+          junction == null ? AncestorSamples.EMPTY : junction.leaf().samples();
       long version = document.version() + 1;
       long stemVersion = document.stemVersion();
       if (isArchiveDue(recentHashes.length / 2, archive, version)) {
@@ -104,6 +107,9 @@ public sealed interface Mutation {
         // Only ancestors of the previous archive may go: their versions are below its version.
         long retainedLength = Math.max(recentHashes.length, 2L * revsLimit);
         if (hashes.length > retainedLength) {
+          if (document.leaves().size() > 1 || document.covers().getExactCount() > 0) {
+            samples = samples.addAncestors(listAncestors(hashes, (int) retainedLength), revsLimit);
+          }
           hashes = Arrays.copyOf(hashes, (int) retainedLength);
           stemVersion = Math.max(stemVersion, archive.version());
         }
@@ -112,7 +118,7 @@ public sealed interface Mutation {
       }
       List<Leaf> leaves = new ArrayList<>(document.leaves());
       leaves.removeIf(this::replacesLeaf);
-      FenceHistory fences = computeFences(document);
+      FenceHistory fences = computeFences(junction);
       leaves.add(
           new Leaf(
               path.getFirst(),
@@ -122,7 +128,8 @@ public sealed interface Mutation {
               archive,
               fences,
               content,
-              contentStamp));
+              contentStamp,
+              samples));
       return Document.create(document.key(), id, leaves, document.covers(), version, stemVersion);
     }
 
@@ -131,20 +138,46 @@ public sealed interface Mutation {
       return leaf.revision().equals(path.getLast()) || leaf.revision().findIndex(path) >= 0;
     }
 
-    /** The revisions that {@code document} holds keep their numbers. */
-    private FenceHistory computeFences(Document document) {
-      Leaf extended = document.findLeaf(path.getFirst());
-      if (extended != null) {
-        return extended.fences();
-      }
-      for (Revision ancestor : path.subList(1, path.size())) {
-        Leaf leaf = document.findLeaf(ancestor);
-        Leaf relative = leaf != null ? leaf : document.findDescendant(ancestor);
-        if (relative != null) {
-          return relative.fences().createBranch(ancestor.generation() + 1, fenceNumber);
+    /** The newest revision of {@code path} that the tree holds, and a leaf that has it. */
+    private record Junction(Revision revision, Leaf leaf) {}
+
+    private @Nullable Junction findJunction(Document document) {
+      for (Revision revision : path) {
+        Leaf leaf = document.findLeaf(revision);
+        if (leaf == null && !revision.equals(path.getFirst())) {
+          leaf = document.findDescendant(revision);
+        }
+        if (leaf != null) {
+          return new Junction(revision, leaf);
         }
       }
-      return FenceHistory.EMPTY.createBranch(1, fenceNumber);
+      return null;
+    }
+
+    /** Ancestors that {@code path} adds to a stored history may have preceded every order. */
+    private FenceHistory computeFences(@Nullable Junction junction) {
+      if (junction == null) {
+        return FenceHistory.EMPTY.createBranch(1, fenceNumber);
+      }
+      Leaf leaf = junction.leaf();
+      int oldestGeneration = leaf.revision().generation() - leaf.getAncestorCount();
+      FenceHistory fences =
+          path.getLast().generation() < oldestGeneration
+              ? leaf.fences().dropGenerationsBelow(oldestGeneration)
+              : leaf.fences();
+      return junction.revision().equals(path.getFirst())
+          ? fences
+          : fences.createBranch(junction.revision().generation() + 1, fenceNumber);
+    }
+
+    /** Returns the new leaf's ancestors from {@code startOffset} of their {@code hashes} on. */
+    private List<Revision> listAncestors(long[] hashes, int startOffset) {
+      List<Revision> ancestors = new ArrayList<>();
+      for (int offset = startOffset; offset < hashes.length; offset += 2) {
+        int generation = path.getFirst().generation() - 1 - offset / 2;
+        ancestors.add(new Revision(generation, hashes[offset], hashes[offset + 1]));
+      }
+      return ancestors;
     }
 
     /** Returns {@code path} with the ancestors that it shares with {@code sibling}. */

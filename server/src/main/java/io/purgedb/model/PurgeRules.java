@@ -38,9 +38,13 @@ public final class PurgeRules {
       covers = covers.merge(computeNextRoot(document.covers().merge(covers)));
     } else {
       Document remaining = document.applyCovers(covers);
+      Covers intents =
+          UnresolvedPurges.computeIntentMarkers(
+              purge.id(), listNewSubtrees(remaining, remaining.covers(), purge));
       covers =
           covers
               .merge(computeStemBoundaries(remaining, purge))
+              .merge(intents)
               .merge(UnresolvedPurges.computeMarkers(remaining));
     }
     boolean isComplete =

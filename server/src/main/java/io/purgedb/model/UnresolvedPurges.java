@@ -20,11 +20,35 @@ public final class UnresolvedPurges {
   /** Returns whether the other methods need the archives of {@code document}. */
   public static boolean needsFullHistory(Document document) {
     for (ExactCover cover : document.covers().exactCovers()) {
-      if (cover.kind() == Kind.NAMED) {
+      if (awaitsSecondPhase(document, cover)) {
         return true;
       }
     }
     return false;
+  }
+
+  /**
+   * Returns the markers with which a first phase announces {@code subtrees}. They distinguish it
+   * from the purge of a non-leaf, which has no second phase. A provisional cover needs none.
+   */
+  static Covers computeIntentMarkers(byte[] id, List<ExactCover> subtrees) {
+    byte[] intentKey = ExactCover.toIntentKey(id);
+    return Covers.createExact(
+        subtrees.stream()
+            .filter(ExactCover::hasKnownEpoch)
+            .map(
+                cover ->
+                    ExactCover.create(intentKey, cover.keyedHash(), cover.epoch(), Kind.ANCESTOR))
+            .toList());
+  }
+
+  private static boolean awaitsSecondPhase(Document document, ExactCover cover) {
+    return cover.isProvisional()
+        || (cover.kind() == Kind.NAMED
+            && document
+                    .covers()
+                    .findExactCover(ExactCover.toIntentKey(document.id()), cover.keyedHash())
+                != null);
   }
 
   /** Returns whether {@code document} has an unresolved leaf that {@code edit} does not purge. */
@@ -117,7 +141,7 @@ public final class UnresolvedPurges {
         return null;
       }
       ExactCover cover = covers.findExactCover(document.id(), revision);
-      if (cover != null && cover.kind() == Kind.NAMED) {
+      if (cover != null && awaitsSecondPhase(document, cover)) {
         return revision;
       }
     }

@@ -13,6 +13,7 @@ import static io.purgedb.model.Documents.getWinningRevision;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.buffer.Unpooled;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -141,6 +142,84 @@ class EditRulesTest {
     Covers covers = applyEdits(ABSENT, createPurge(createRevision(2, 1))).covers();
     assertRefused(
         applyEdits(ABSENT, createChain(5, 4)).applyCovers(covers), createChain(6, 1), 403);
+  }
+
+  @Test
+  void joinedHistoryAdmitsNoOtherDescendantOfAPurgedLeaf() {
+    Revision purgedLeaf = createRevision(2, 1);
+    Document joined =
+        applyEdits(
+            ABSENT,
+            createChain(2, 1),
+            createChain(5, 4),
+            createPurge(purgedLeaf),
+            createChain(6, 1));
+    assertRefused(
+        joined, createReplicate(createRevision(4, 2), createRevision(3, 1), purgedLeaf), 403);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 6})
+  void joinedAncestorsDoNotTakeTheFenceNumberOfALaterLeaf(int newestGeneration) {
+    Document document = applyEdits(ABSENT, createChain(2, 1));
+    for (Edit edit : List.of(createChain(5, 4), createChain(newestGeneration, 1))) {
+      Verdict.Admitted verdict = (Verdict.Admitted) EditRules.evaluate(document, edit, REVS_LIMIT);
+      document =
+          ((Mutation.AddLeaf) verdict.mutation())
+              .withFenceNumber(7)
+              .applyTo(document)
+              .merge(document);
+    }
+    assertThat(document.computeSupersessionNumber(createRevision(1, 1))).isZero();
+    assertThat(document.computeSupersessionNumber(createRevision(4, 1))).isEqualTo(7);
+  }
+
+  @Test
+  void completedPurgeOfANonLeafBlocksNoEditOfAnOlderState() {
+    Document purgedLater = applyEdits(updated, createUpdate(tip, 3), createPurge(root));
+    Document restored = updated.merge(purgedLater.toRegistryEntry());
+    assertThat(UnresolvedPurges.blocksEdit(restored, createUpdate(tip, 4))).isFalse();
+  }
+
+  @Test
+  void acceptsABranchOfAStemmedAncestorOfTheRemainingLeaf() {
+    int revsLimit = 5;
+    Document pulled =
+        Documents.updateWinner(applyEdits(conflicted, createPurge(tip)), 30, revsLimit);
+    Document current = Documents.updateWinner(pulled, 200, revsLimit);
+    List<Revision> path = pulled.getWinner().getPath(revsLimit);
+    path.addFirst(createRevision(path.getFirst().generation() + 1, 1));
+
+    Document stored =
+        DocumentCodec.readDocument(
+            Unpooled.wrappedBuffer(Documents.encodeDocument(current)), current.key());
+
+    assertThat(applyEdits(stored, createReplicate(path.toArray(Revision[]::new))).leaves())
+        .hasSize(2);
+    assertRefused(stored, createChain(33, 28), 403);
+  }
+
+  @Test
+  void acceptsAReplicatedChildOfALeafWhosePurgeWasAbandoned() {
+    Document merged = updated.merge(Documents.applyMutation(created, createPurge(tip), REVS_LIMIT));
+    Edit child = createReplicate(createRevision(3, 1), tip, root);
+    assertThat(UnresolvedPurges.blocksEdit(merged, child)).isTrue();
+
+    Document abandoned = merged.applyCovers(UnresolvedPurges.computeMarkers(merged));
+
+    assertThat(UnresolvedPurges.blocksEdit(abandoned, child)).isFalse();
+    assertThat(EditRules.evaluate(abandoned, child, REVS_LIMIT))
+        .isInstanceOf(Verdict.Admitted.class);
+  }
+
+  /** Expected to fail: a descendant of the purged document can have the same short history. */
+  @Test
+  void expectedFailureAcceptsAShortHistoryOfARecreatedDocument() {
+    Verdict verdict =
+        EditRules.evaluate(
+            applyEdits(purged, createUpdate(null, 1)), createChain(6, 4), REVS_LIMIT);
+    assertThatThrownBy(() -> assertThat(verdict).isInstanceOf(Verdict.Admitted.class))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test

@@ -126,6 +126,25 @@ class PurgeBurstTest {
         .contains(ID);
   }
 
+  @Test
+  void purgeOfATombstoneNeedsOnlyTheReadThatResolvesItsEpoch() {
+    startCluster();
+    byte[] id = ID.getBytes(UTF_8);
+    EditResult deletion =
+        scheduler.await(sendEdit(node, new Edit.Update(id, null, Content.TOMBSTONE)));
+    scheduler.runFor(Duration.ofSeconds(1));
+    List<Integer> methodIds = new ArrayList<>();
+    cluster.network.setFilter((_, _, message) -> methodIds.add(Scenario.getMethodId(message)));
+
+    assertThat(scheduler.await(sendEdit(node, new Edit.PurgeAll(id))).revisions())
+        .isEqualTo(deletion.revisions());
+
+    // Of the document methods 0 to 3, it calls one digest read, and one proposal on each peer.
+    assertThat(methodIds)
+        .filteredOn(methodId -> methodId >= 0 && methodId <= 3)
+        .containsExactly(0, 1, 1);
+  }
+
   private void startCluster() {
     Worker.Config small = ClusterConfig.createSingleShard(scheduler.createRandom()).worker();
     ReplicationConfig replication =
