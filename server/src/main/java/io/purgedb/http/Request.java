@@ -46,6 +46,8 @@ public final class Request {
   Caller caller = Caller.ANONYMOUS;
   boolean isAdmin;
 
+  volatile boolean isAborted;
+
   Request(HttpRequest head, ScheduledExecutorService loop) {
     this.head = head;
     this.segments = Uris.splitPath(head.uri());
@@ -139,6 +141,11 @@ public final class Request {
    */
   public void reserveBytes(int sizeBytes) {
     getResources().reserveBytes(sizeBytes);
+  }
+
+  /** Returns whether the connection is closed, so that no response can reach the client. */
+  public boolean isAborted() {
+    return isAborted;
   }
 
   public RequestResources getResources() {

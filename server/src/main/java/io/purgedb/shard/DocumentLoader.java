@@ -149,9 +149,14 @@ public final class DocumentLoader {
       long estimatedBytes =
           Math.min(
               (long) targets.size() * ESTIMATED_DOCUMENT_BYTES, MAX_GROUP_BYTES + maxResponseBytes);
+      // The last document of a group exceeds its limit by any amount.
+      long maxRecordBytes = 0;
+      for (Target target : targets) {
+        maxRecordBytes = Math.max(maxRecordBytes, target.copy().getRecordSizeBytes(target.key()));
+      }
       return loop.runWithMemory(
           MemoryPool.BATCH,
-          estimatedBytes,
+          estimatedBytes + maxRecordBytes,
           () -> {
             runSteps();
             return completion;

@@ -36,6 +36,7 @@ public final class SearchEvaluator
    * @param hitLimits by shard index, the number of hits to load; a missing element is 0
    * @param speculationLimit the lowest shards that are expected to hold this many of the database's
    *     matches load as many hits as the first shard that can have hits
+   * @param searchId names a search with a phrase in {@link SearchCancellations}; otherwise 0
    */
   public record Parameters(
       long indexId,
@@ -44,7 +45,7 @@ public final class SearchEvaluator
       @Nullable Query parsedQuery,
       @Nullable DocumentKey afterKey,
       int[] hitLimits,
-      int speculationLimit) {
+      int speculationLimit, long searchId) {
     /** {@code matchCount} is that of {@code searchedCount} of the {@code shardCount} shards. */
     int getHitLimit(int shard, long matchCount, int searchedCount, int shardCount) {
       int firstShard = getFirstShard(afterKey, shardCount);
@@ -67,7 +68,7 @@ public final class SearchEvaluator
         hitLimits[shard] = Encoding.readVarInt(buffer);
       }
       return new Parameters(
-          indexId, text, partition, null, afterKey, hitLimits, Encoding.readVarInt(buffer));
+          indexId, text, partition, null, afterKey, hitLimits, Encoding.readVarInt(buffer), Encoding.readVarLong(buffer));
     }
 
     static void write(ByteBuf buffer, Parameters parameters) {
@@ -86,6 +87,7 @@ public final class SearchEvaluator
         Encoding.writeVarLong(buffer, hitLimit);
       }
       Encoding.writeVarLong(buffer, parameters.speculationLimit);
+Encoding.writeVarLong(buffer, parameters.searchId);
     }
   }
 
@@ -128,9 +130,15 @@ public final class SearchEvaluator
               Codec.createForList(ShardHits::write, ShardHits::read))
           .withHedgeDelayNanos(TimeUnit.SECONDS.toNanos(3));
 
-  private final IndexManager indexes;
+  /** A phrase of common words is slow on every copy, so an early hedge would only repeat its work. */
+  public static final ShardMethod<Parameters, List<ShardHits>> PHRASE_METHOD =
+      METHOD.withHedgeDelayNanos(TimeUnit.SECONDS.toNanos(20));
 
-  public SearchEvaluator(IndexManager indexes) {
+  private final IndexManager indexes;
+  private final SearchCancellations cancellations;
+
+  public SearchEvaluator(IndexManager indexes, SearchCancellations cancellations) {
+ this.cancellations = cancellations;
     this.indexes = indexes;
   }
 
@@ -160,7 +168,7 @@ public final class SearchEvaluator
                 parameters.afterKey(),
                 (shard, matchCount) ->
                     parameters.getHitLimit(
-                        shard, matchCount, evaluation.getCopies().size(), shardCount));
+                        shard, matchCount, evaluation.getCopies().size(), shardCount), () -> cancellations.isCancelled(parameters.searchId()));
         return indexes
             .search(evaluation.getCopies(), request)
             .thenCompose(results -> search.loadHits(evaluation, results));

@@ -1,5 +1,6 @@
 package io.purgedb.coordinator.fanout;
 
+import io.purgedb.shard.SearchCancellations;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.cluster.NodeInfo;
@@ -81,7 +82,9 @@ public final class QueryWorker {
     responder.register(IdScanEvaluator.METHOD, new IdScanEvaluator(indexes));
     responder.register(FindEvaluator.METHOD, new FindEvaluator(indexes));
     responder.register(IndexInfoEvaluator.METHOD, new IndexInfoEvaluator(indexes));
-    responder.register(SearchEvaluator.METHOD, new SearchEvaluator(indexes));
+    SearchCancellations cancellations = new SearchCancellations();
+    responder.register(SearchCancellations.METHOD, cancellations, CompletableFuture::completedFuture);
+    responder.register(SearchEvaluator.METHOD, new SearchEvaluator(indexes, cancellations));
     responder.register(
         BulkThrottle.METHOD,
         (evaluation, _) ->

@@ -1,5 +1,7 @@
 package io.purgedb.coordinator.query;
 
+import java.util.function.BooleanSupplier;
+import io.purgedb.coordinator.search.PhraseSearchMonitor;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.IndexDefinition;
 import io.purgedb.cluster.MetadataService;
@@ -49,6 +51,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class QueryService {
   private final FanOut fanOut;
+  private final PhraseSearchMonitor phraseSearches;
   private final MetadataService metadata;
   private final ChangeWatcher watcher;
   private final IndexSynchronizer synchronizer;
@@ -58,6 +61,7 @@ public final class QueryService {
   public QueryService(
       List<QueryWorker> workers, DocumentService documents, MetadataService metadata) {
     this.fanOut = new FanOut(List.copyOf(workers));
+this.phraseSearches = new PhraseSearchMonitor(workers.getFirst().getLoop());
     this.metadata = metadata;
     this.synchronizer = new IndexSynchronizer(documents, metadata);
     QueryWorker worker = workers.getFirst();
@@ -118,10 +122,10 @@ public final class QueryService {
       String text,
       int limit,
       @Nullable Bookmark bookmark) {
-    return search(database, null, designId, indexName, text, limit, bookmark);
+    return search(database, null, designId, indexName, text, limit, bookmark, () -> false);
   }
 
-  /** Searches one shard for the documents of {@code partition}, or all if that is null. */
+  /** Searches one shard for the documents of {@code partition}, or all if that is null. A search for a phrase fails once {@code isAbandoned} is true. */
   public CompletableFuture<SearchHits> search(
       DatabaseInfo database,
       @Nullable Partition partition,
@@ -129,12 +133,12 @@ public final class QueryService {
       String indexName,
       String text,
       int limit,
-      @Nullable Bookmark bookmark) {
+      @Nullable Bookmark bookmark, BooleanSupplier isAbandoned) {
     Query query = PartitionTerms.restrictQuery(Query.parse(text), partition);
     Function<IndexDefinition, CompletableFuture<SearchHits>> startSearch =
         index ->
-            new SearchCoordinator(fanOut, database, index, text, partition, query, limit, bookmark)
-                .run();
+{ SearchCoordinator coordinator = new SearchCoordinator(fanOut, database, index, text, partition, query, limit, bookmark);
+ return query.hasPhrase() ? phraseSearches.runSearch(coordinator, isAbandoned) : coordinator.run(0); };
     IndexDefinition cached = IndexSynchronizer.findTextIndex(database, designId, indexName);
     if (cached != null && partition != null) {
       // The design document may be in another shard. The metadata has its acknowledged edits.

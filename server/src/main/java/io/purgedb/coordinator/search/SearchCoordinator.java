@@ -1,5 +1,7 @@
 package io.purgedb.coordinator.search;
 
+import java.util.stream.IntStream;
+import io.purgedb.shard.SearchCancellations;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.IndexDefinition;
 import io.purgedb.coordinator.fanout.FanOut;
@@ -44,6 +46,7 @@ public final class SearchCoordinator {
   private final @Nullable DocumentKey afterKey;
   private final @Nullable ShardHits[] resultsByShard;
   private int roundCount;
+  private long searchId;
 
   public SearchCoordinator(
       FanOut fanOut,
@@ -65,9 +68,22 @@ public final class SearchCoordinator {
     this.resultsByShard = new ShardHits[database.getShardCount()];
   }
 
-  public CompletableFuture<SearchHits> run() {
+  /** Stops the copies' reads of candidates, as a best effort. */
+  void cancelOnAllCopies() {
+    long cancelledId = searchId;
+    IntStream.range(0, database.placement().getFirst().size())
+        .forEach(copyIndex -> fanOut.run(new ShardQuery<>(database, SearchCancellations.METHOD, getShards(), _ -> cancelledId, _ -> copyIndex)));
+  }
+
+  private BitSet getShards() {
+    return partition != null ? ShardQuery.getShardOf(database, partition) : ShardQuery.getAllShards(database);
+  }
+
+  /** {@code id} is the {@link SearchEvaluator.Parameters#searchId}. */
+  public CompletableFuture<SearchHits> run(long id) {
+    searchId = id;
+    BitSet shards = getShards();
     if (partition != null) {
-      BitSet shards = ShardQuery.getShardOf(database, partition);
       int[] shardLimits = new int[shards.length()];
       shardLimits[shards.length() - 1] = limit;
       return runRound(shards, shardLimits, 0);
@@ -77,7 +93,7 @@ public final class SearchCoordinator {
     int firstShard = SearchEvaluator.getFirstShard(afterKey, database.getShardCount());
     int[] hitLimits = new int[firstShard + 1];
     hitLimits[firstShard] = limit;
-    return runRound(ShardQuery.getAllShards(database), hitLimits, speculationLimit);
+    return runRound(shards, hitLimits, speculationLimit);
   }
 
   private CompletableFuture<SearchHits> runRound(
@@ -99,7 +115,7 @@ public final class SearchCoordinator {
                 shards,
                 _ ->
                     new SearchEvaluator.Parameters(
-                        index.id(), text, partition, query, afterKey, hitLimits, speculationLimit),
+                        index.id(), text, partition, query, afterKey, hitLimits, speculationLimit, searchId),
                 _ -> preferredCopy))
         .thenCompose(
             answers -> {

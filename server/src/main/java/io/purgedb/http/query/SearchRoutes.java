@@ -1,5 +1,6 @@
 package io.purgedb.http.query;
 
+import io.purgedb.index.analysis.Query;
 import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.coordinator.attachment.AttachmentService;
 import io.purgedb.coordinator.query.QueryService;
@@ -31,6 +32,7 @@ final class SearchRoutes {
 
   private static final int DEFAULT_HIT_COUNT = 25;
   private static final int MAX_HIT_COUNT = 10_000;
+  private static final int ESTIMATED_HIT_BYTES = 256;
 
   private final QueryService queries;
   private final AttachmentService attachments;
@@ -92,7 +94,7 @@ final class SearchRoutes {
     List<String> segments = request.getSegments();
     Partition partition = PartitionScope.findPartition(request, parameters.findString("partition"));
     int limit = parameters.getInt("limit", DEFAULT_HIT_COUNT, 0, MAX_HIT_COUNT);
-    PageSearch search =
+    PageSearch indexSearch =
         bookmark ->
             queries.search(
                 request.getDatabase(),
@@ -101,7 +103,8 @@ final class SearchRoutes {
                 segments.getLast(),
                 text,
                 limit,
-                bookmark);
+                bookmark, request::isAborted);
+    PageSearch search = Query.parse(text).hasPhrase() ? releaseBatchDuringSearch(request, limit, indexSearch) : indexSearch;
     CompletableFuture<SearchHits> page =
         search.searchAfter(Bookmark.parse(parameters.findString("bookmark")));
     return !renderer.isIncluded()
@@ -114,6 +117,18 @@ final class SearchRoutes {
                         result,
                         queries.openFetcher(request.getDatabase(), true),
                         renderer)));
+  }
+
+  /** A few slow searches would otherwise hold the memory for which every other query waits. */
+  private static PageSearch releaseBatchDuringSearch(Request request, int limit, PageSearch search) {
+    RequestResources resources = request.getResources();
+    request.reserveBytes(limit * ESTIMATED_HIT_BYTES);
+    return bookmark -> {
+      resources.releaseBatch();
+      return search
+          .searchAfter(bookmark)
+          .thenComposeAsync(hits -> resources.reserveBatch().thenApply(_ -> hits), resources);
+    };
   }
 
   private static Response renderHits(SearchHits result) {

@@ -10,6 +10,17 @@ public sealed interface Query
     return QueryParser.parseQuery(text);
   }
 
+  /** Returns whether a search may have to read documents, because postings cannot decide. */
+  default boolean hasPhrase() {
+    return switch (this) {
+      case TermQuery _, All _ -> false;
+      case Phrase _ -> true;
+      case Not(Query clause) -> clause.hasPhrase();
+      case And(List<Query> clauses) -> clauses.stream().anyMatch(Query::hasPhrase);
+      case Or(List<Query> clauses) -> clauses.stream().anyMatch(Query::hasPhrase);
+    };
+  }
+
   /** Matches every indexed document. */
   record All() implements Query {}
 

@@ -1,5 +1,7 @@
 package io.purgedb.index.search;
 
+import java.util.concurrent.TimeUnit;
+import io.purgedb.model.DatabaseException;
 import io.purgedb.index.analysis.QueryMatcher;
 import io.purgedb.index.analysis.TextAnalyzer;
 import io.purgedb.index.feed.ManagedIndex;
@@ -17,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Searches some current copies of one text index together. */
 public final class GroupSearch {
+  /** Ends a search for a phrase whose cancellation was lost. Every shard call has then timed out. */
+  public static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
+
   private final ManagedIndex index;
   private final SearchRequest request;
   private final QueryBounds bounds;
@@ -42,10 +47,14 @@ public final class GroupSearch {
 
   /** Completes when the result of each copy that can answer is stored at its position. */
   public CompletableFuture<Void> start(IndexResources resources, long requestNanos) {
-    long deadlineNanos = requestNanos + PhraseVerifier.TIMEOUT_NANOS;
+    Runnable checkActive = () -> {
+      if (request.isCancelled().getAsBoolean() || resources.loop.getNanos() - requestNanos > TIMEOUT_NANOS) {
+        throw DatabaseException.createUnavailable("The coordinator no longer awaits the search.");
+      }
+    };
     return bounds.isExact()
-        ? searchCopies(resources, deadlineNanos)
-        : resources.submitPhraseSearch(() -> searchCopies(resources, deadlineNanos));
+        ? searchCopies(resources, checkActive)
+        : resources.submitPhraseSearch(() -> { checkActive.run(); return searchCopies(resources, checkActive); });
   }
 
   private CompletableFuture<TextSearch> searchPostings(EventLoop loop) {
@@ -71,22 +80,22 @@ public final class GroupSearch {
         });
   }
 
-  private CompletableFuture<Void> searchCopies(IndexResources resources, long deadlineNanos) {
+  private CompletableFuture<Void> searchCopies(IndexResources resources, Runnable checkActive) {
     return index.segments.retainOrdinals(
         resources
             .submitQuery(() -> searchPostings(resources.loop))
-            .thenCompose(search -> verifyCandidates(search, resources, deadlineNanos)));
+            .thenCompose(search -> verifyCandidates(search, resources, checkActive)));
   }
 
   private CompletableFuture<Void> verifyCandidates(
-      TextSearch search, IndexResources resources, long deadlineNanos) {
+      TextSearch search, IndexResources resources, Runnable checkActive) {
     if (search.getCandidates().isEmpty()) {
       storeResults(search);
       return CompletableFuture.completedFuture(null);
     }
     QueryMatcher matcher = new QueryMatcher((TextAnalyzer) index.analyzer, request.query());
     return new PhraseVerifier(
-            resources, matcher, search.getCandidates(), search::addVerifiedHit, deadlineNanos)
+            resources, matcher, search.getCandidates(), search::addVerifiedHit, checkActive)
         .verifyCandidates()
         .thenAccept(failedShards -> storeVerifiedResults(search, failedShards));
   }

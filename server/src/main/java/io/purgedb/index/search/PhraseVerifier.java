@@ -1,5 +1,6 @@
 package io.purgedb.index.search;
 
+import java.util.function.Supplier;
 import io.purgedb.index.analysis.QueryMatcher;
 import io.purgedb.index.segment.IndexMember;
 import io.purgedb.index.segment.IndexResources;
@@ -24,9 +25,7 @@ final class PhraseVerifier {
 
   private record Load(IndexMember member, CompletableFuture<Document> document) {}
 
-  /** Below the timeout of a shard call, so that the client learns the cause. */
-  static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(50);
-
+  private static final int MAX_SHORT_SEARCH_SLICE_COUNT = 4;
   private static final int MAX_PENDING_LOAD_COUNT = 16;
   private static final int MAX_PENDING_BYTES = 1 << 20;
 
@@ -34,26 +33,27 @@ final class PhraseVerifier {
   private final QueryMatcher matcher;
   private final ArrayDeque<Candidates> remainingCandidates;
   private final ObjIntConsumer<DocumentKey> hitConsumer;
-  private final long deadlineNanos;
+  private final Runnable checkActive;
   private final ArrayDeque<Load> loads = new ArrayDeque<>();
   private final BitSet failedShards = new BitSet();
   private final CompletableFuture<BitSet> completion = new CompletableFuture<>();
   private boolean isMatcherStarted;
   private long loadedCount;
+  private long sliceCount;
   private long maxDocumentBytes = 1;
 
-  /** {@code hitConsumer} receives the key and the shard index of each match. */
+  /** {@code hitConsumer} receives the key and the shard index of each match. {@code checkActive} throws to end the search. */
   PhraseVerifier(
       IndexResources resources,
       QueryMatcher matcher,
       List<Candidates> candidates,
       ObjIntConsumer<DocumentKey> hitConsumer,
-      long deadlineNanos) {
+      Runnable checkActive) {
     this.resources = resources;
     this.matcher = matcher;
     this.remainingCandidates = new ArrayDeque<>(candidates);
     this.hitConsumer = hitConsumer;
-    this.deadlineNanos = deadlineNanos;
+    this.checkActive = checkActive;
   }
 
   /** Returns the indexes of the shards whose copies failed to load a candidate. */
@@ -65,7 +65,7 @@ final class PhraseVerifier {
   private void scheduleSlice(CompletableFuture<?> prerequisite) {
     prerequisite
         .handle((_, _) -> null)
-        .thenRunAsync(this::runSlice, resources.loop)
+        .thenCompose(_ -> queueSlice())
         .exceptionally(
             failure -> {
               completion.completeExceptionally(failure);
@@ -73,14 +73,14 @@ final class PhraseVerifier {
             });
   }
 
+  /** Otherwise each step of another query would wait behind a slice of every long search. */
+  private CompletableFuture<Void> queueSlice() {
+    Supplier<CompletableFuture<Void>> slice = () -> CompletableFuture.runAsync(this::runSlice, resources.loop);
+    return ++sliceCount <= MAX_SHORT_SEARCH_SLICE_COUNT ? slice.get() : resources.longSearchSlices.submitTask(slice);
+  }
+
   private void runSlice() {
-    if (resources.loop.getNanos() - deadlineNanos > 0) {
-      throw new DatabaseException(
-          500,
-          "timeout",
-          "Checking the documents that have all words of a phrase exceeded %d s. Add a field or a rarer word."
-              .formatted(TimeUnit.NANOSECONDS.toSeconds(TIMEOUT_NANOS)));
-    }
+    checkActive.run();
     startLoads();
     while (!loads.isEmpty() && loads.element().document.isDone() && !resources.loop.shouldYield()) {
       if (runStep(loads.element())) {

@@ -1,5 +1,6 @@
 package io.purgedb.index.search;
 
+import java.util.function.BooleanSupplier;
 import io.purgedb.index.analysis.Query;
 import io.purgedb.model.DocumentKey;
 import org.jspecify.annotations.Nullable;
@@ -8,9 +9,14 @@ import org.jspecify.annotations.Nullable;
  * A search of several copies of one database.
  *
  * @param afterKey only hits above it are returned, but all are counted
+ * @param isCancelled whether a search for a phrase should stop reading documents
  */
 public record SearchRequest(
-    long indexId, Query query, @Nullable DocumentKey afterKey, HitLimits hitLimits) {
+    long indexId, Query query, @Nullable DocumentKey afterKey, HitLimits hitLimits, BooleanSupplier isCancelled) {
+  public SearchRequest(long indexId, Query query, @Nullable DocumentKey afterKey, HitLimits hitLimits) {
+    this(indexId, query, afterKey, hitLimits, () -> false);
+  }
+
   /** Decides how many hits each copy returns. It may be called on other threads. */
   @FunctionalInterface
   public interface HitLimits {

@@ -37,6 +37,9 @@ public final class IndexResources {
   /** Limits the searches with phrases, each of which holds a bitmap of candidates. */
   private final TaskLimiter phraseSearches = new TaskLimiter(16);
 
+  /** Gives all long searches with phrases one position in the loop's queue. */
+  public final TaskLimiter longSearchSlices = new TaskLimiter(1);
+
   /** Limits the queries that read segments, each of which may copy the bitmaps of a whole index. */
   private final TaskLimiter queries = new TaskLimiter(8);
 

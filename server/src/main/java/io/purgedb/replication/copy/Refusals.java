@@ -46,8 +46,12 @@ public final class Refusals {
    * Returns the error for an operation whose shard has too many retries. Its outcome is unknown.
    */
   static DatabaseException createOverloaded(ShardId shard, DatabaseException cause) {
-    return new DatabaseException(
-        503, OVERLOADED, "Shard " + shard + " has too many retries. " + cause.getReason());
+    return createOverloaded("Shard " + shard + " has too many retries. " + cause.getReason());
+  }
+
+  /** Returns an error for which {@link #isFinal} is true. */
+  public static DatabaseException createOverloaded(String reason) {
+    return new DatabaseException(503, OVERLOADED, reason);
   }
 
   /** Returns whether a coordinator must not take the edit to another copy after {@code error}. */

@@ -1,5 +1,6 @@
 package io.purgedb.replication.quorum;
 
+import io.purgedb.replication.copy.Refusals;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
@@ -43,11 +44,6 @@ public final class DocumentReader {
     }
     ShardCopy copy = copies.findCopy(request.shard());
     long sizeBytes = copy == null ? 0 : copy.store.getRecordSizeBytes(key);
-    if (sizeBytes >= ShardStore.LARGE_RECORD_BYTES && isLargeReadQueueFull()) {
-      return CompletableFuture.failedFuture(
-          DatabaseException.createUnavailable(
-              MAX_WAITING_LARGE_READ_COUNT + " reads of large documents are waiting for memory."));
-    }
     return readQuorum(sizeBytes, replicaSet, request);
   }
 
@@ -72,6 +68,11 @@ public final class DocumentReader {
    */
   private CompletableFuture<Document> readQuorum(
       long sizeBytes, ReplicaSet replicaSet, Request request) {
+    if (sizeBytes >= ShardStore.LARGE_RECORD_BYTES && isLargeReadQueueFull()) {
+      return CompletableFuture.failedFuture(
+          Refusals.createOverloaded(
+              MAX_WAITING_LARGE_READ_COUNT + " reads of large documents are waiting for memory."));
+    }
     return sizeBytes < ShardStore.LARGE_RECORD_BYTES
         ? QuorumRead.start(context, replicaSet, request)
         : context

@@ -1,0 +1,102 @@
+package io.purgedb.coordinator.query;
+
+import static io.purgedb.coordinator.query.QueryCluster.createIds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.purgedb.model.DatabaseException;
+import io.purgedb.shard.SearchHits;
+import io.purgedb.testing.SimulatedEventLoop;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class SlowPhraseSearchTest {
+  private static final int NODE_COUNT = 3;
+  private static final int CANDIDATE_COUNT = 5000;
+  private static final String PHRASE = "J45.909";
+
+  private final QueryCluster cluster = new QueryCluster(NODE_COUNT, 1);
+  private boolean isAbandoned;
+
+  @BeforeEach
+  void writeDocuments() {
+    cluster.write("_design/search", "{\"nouveau\":{\"text\":{\"fields\":[\"note\"]}}}");
+    cluster.write(createIds("common", CANDIDATE_COUNT), "{\"note\":\"J45.909\"}");
+    cluster.write("rare", "{\"note\":\"gout\"}");
+    cluster.scheduler.runFor(Duration.ofSeconds(30));
+    IntStream.range(0, NODE_COUNT).forEach(id -> cluster.getFileSystem(id).setCacheMissRate(1));
+  }
+
+  @Test
+  void sixteenPhraseSearchesDelayAnotherSearchLikeOne() {
+    setTaskCost(Duration.ofMillis(1));
+    assertThat(measureSearchNanos(16)).isLessThan(2 * measureSearchNanos(1));
+  }
+
+  @Test
+  void stopsOnAllCopiesWhenTheClientHasDisconnected() {
+    setTaskCost(Duration.ofMillis(50));
+    CompletableFuture<SearchHits> search = startSearch(PHRASE);
+    cluster.scheduler.runFor(Duration.ofSeconds(5));
+    assertThat(countReadingNodes()).isOne();
+
+    isAbandoned = true;
+    cluster.scheduler.runFor(Duration.ofSeconds(3));
+
+    assertThat(search).isCompletedExceptionally();
+    assertThat(countReadingNodes()).isZero();
+  }
+
+  @Test
+  void timeoutGets503AndStopsAllCopies() {
+    setTaskCost(Duration.ofMillis(50));
+    List<CompletableFuture<SearchHits>> searches = startPhraseSearches(8);
+
+    for (CompletableFuture<SearchHits> search : searches) {
+      DatabaseException error = cluster.awaitFailure(search);
+      assertThat(error.getStatus()).isEqualTo(503);
+      assertThat(error.getError()).isEqualTo("timeout");
+    }
+    cluster.scheduler.runFor(Duration.ofSeconds(8));
+    assertThat(countReadingNodes()).isZero();
+  }
+
+  private long measureSearchNanos(int phraseSearchCount) {
+    List<CompletableFuture<SearchHits>> searches = startPhraseSearches(phraseSearchCount);
+    cluster.scheduler.runFor(Duration.ofMillis(20L * phraseSearchCount + 30));
+    long startNanos = cluster.scheduler.getNanos();
+    assertThat(cluster.await(startSearch("gout")).totalCount()).isOne();
+    long durationNanos = cluster.scheduler.getNanos() - startNanos;
+    assertThat(searches).noneMatch(CompletableFuture::isDone);
+    assertThat(searches).allMatch(each -> cluster.await(each).totalCount() == CANDIDATE_COUNT);
+    return durationNanos;
+  }
+
+  private long countReadingNodes() {
+    long[] readCounts = IntStream.range(0, NODE_COUNT).mapToLong(this::getReadCount).toArray();
+    cluster.scheduler.runFor(Duration.ofSeconds(1));
+    return IntStream.range(0, NODE_COUNT).filter(id -> getReadCount(id) > readCounts[id]).count();
+  }
+
+  private long getReadCount(int nodeId) {
+    return cluster.getFileSystem(nodeId).getBlockingReadCount();
+  }
+
+  private void setTaskCost(Duration cost) {
+    for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
+      cluster.getWorkers(nodeId).forEach(worker -> ((SimulatedEventLoop) worker.getLoop()).setTaskCost(cost));
+    }
+  }
+
+  private List<CompletableFuture<SearchHits>> startPhraseSearches(int count) {
+    return Stream.generate(() -> startSearch(PHRASE)).limit(count).toList();
+  }
+
+  private CompletableFuture<SearchHits> startSearch(String text) {
+    return cluster.getQueries(1).search(cluster.getDatabase(), null, "_design/search", "text", text, 1, null, () -> isAbandoned);
+  }
+}
