@@ -234,6 +234,9 @@ final class Exchange {
   /** Reports that the connection is closed. A running handler keeps its resources. */
   void abort() {
     isAborted = true;
+    if (request != null) {
+      request.isAborted = true;
+    }
     reportResponse();
     if (receiver != null) {
       abortReceiver(DatabaseException.createBadRequest("The request body is incomplete."));

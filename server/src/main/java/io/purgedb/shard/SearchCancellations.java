@@ -9,7 +9,8 @@ import java.util.concurrent.CompletableFuture;
 /** The ids of the searches that their coordinators no longer await, running or yet to arrive. */
 public final class SearchCancellations implements ShardEvaluator<Long, Boolean> {
   public static final ShardMethod<Long, Boolean> METHOD =
-      ShardMethod.create(149, Codec.LONG, Codec.BOOLEAN).withAffinity(ShardMethod.CopyAffinity.STRONG);
+      ShardMethod.create(149, Codec.LONG, Codec.BOOLEAN)
+          .withAffinity(ShardMethod.CopyAffinity.STRONG);
 
   private final Set<Long> searchIds = new HashSet<>();
 

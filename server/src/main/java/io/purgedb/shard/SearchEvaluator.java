@@ -45,7 +45,8 @@ public final class SearchEvaluator
       @Nullable Query parsedQuery,
       @Nullable DocumentKey afterKey,
       int[] hitLimits,
-      int speculationLimit, long searchId) {
+      int speculationLimit,
+      long searchId) {
     /** {@code matchCount} is that of {@code searchedCount} of the {@code shardCount} shards. */
     int getHitLimit(int shard, long matchCount, int searchedCount, int shardCount) {
       int firstShard = getFirstShard(afterKey, shardCount);
@@ -68,7 +69,14 @@ public final class SearchEvaluator
         hitLimits[shard] = Encoding.readVarInt(buffer);
       }
       return new Parameters(
-          indexId, text, partition, null, afterKey, hitLimits, Encoding.readVarInt(buffer), Encoding.readVarLong(buffer));
+          indexId,
+          text,
+          partition,
+          null,
+          afterKey,
+          hitLimits,
+          Encoding.readVarInt(buffer),
+          Encoding.readVarLong(buffer));
     }
 
     static void write(ByteBuf buffer, Parameters parameters) {
@@ -87,7 +95,7 @@ public final class SearchEvaluator
         Encoding.writeVarLong(buffer, hitLimit);
       }
       Encoding.writeVarLong(buffer, parameters.speculationLimit);
-Encoding.writeVarLong(buffer, parameters.searchId);
+      Encoding.writeVarLong(buffer, parameters.searchId);
     }
   }
 
@@ -130,7 +138,9 @@ Encoding.writeVarLong(buffer, parameters.searchId);
               Codec.createForList(ShardHits::write, ShardHits::read))
           .withHedgeDelayNanos(TimeUnit.SECONDS.toNanos(3));
 
-  /** A phrase of common words is slow on every copy, so an early hedge would only repeat its work. */
+  /**
+   * A phrase of common words is slow on every copy, so an early hedge would only repeat its work.
+   */
   public static final ShardMethod<Parameters, List<ShardHits>> PHRASE_METHOD =
       METHOD.withHedgeDelayNanos(TimeUnit.SECONDS.toNanos(20));
 
@@ -138,7 +148,7 @@ Encoding.writeVarLong(buffer, parameters.searchId);
   private final SearchCancellations cancellations;
 
   public SearchEvaluator(IndexManager indexes, SearchCancellations cancellations) {
- this.cancellations = cancellations;
+    this.cancellations = cancellations;
     this.indexes = indexes;
   }
 
@@ -168,7 +178,8 @@ Encoding.writeVarLong(buffer, parameters.searchId);
                 parameters.afterKey(),
                 (shard, matchCount) ->
                     parameters.getHitLimit(
-                        shard, matchCount, evaluation.getCopies().size(), shardCount), () -> cancellations.isCancelled(parameters.searchId()));
+                        shard, matchCount, evaluation.getCopies().size(), shardCount),
+                () -> cancellations.isCancelled(parameters.searchId()));
         return indexes
             .search(evaluation.getCopies(), request)
             .thenCompose(results -> search.loadHits(evaluation, results));

@@ -1,6 +1,5 @@
 package io.purgedb.coordinator.fanout;
 
-import io.purgedb.shard.SearchCancellations;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.cluster.NodeInfo;
@@ -18,6 +17,7 @@ import io.purgedb.shard.IndexInfoEvaluator;
 import io.purgedb.shard.LateLeafScan;
 import io.purgedb.shard.PeerPositions;
 import io.purgedb.shard.PurgeLogEvaluator;
+import io.purgedb.shard.SearchCancellations;
 import io.purgedb.shard.SearchEvaluator;
 import io.purgedb.shard.ShardQuery;
 import io.purgedb.shard.ShardQuery.Answer;
@@ -83,7 +83,8 @@ public final class QueryWorker {
     responder.register(FindEvaluator.METHOD, new FindEvaluator(indexes));
     responder.register(IndexInfoEvaluator.METHOD, new IndexInfoEvaluator(indexes));
     SearchCancellations cancellations = new SearchCancellations();
-    responder.register(SearchCancellations.METHOD, cancellations, CompletableFuture::completedFuture);
+    responder.register(
+        SearchCancellations.METHOD, cancellations, CompletableFuture::completedFuture);
     responder.register(SearchEvaluator.METHOD, new SearchEvaluator(indexes, cancellations));
     responder.register(
         BulkThrottle.METHOD,

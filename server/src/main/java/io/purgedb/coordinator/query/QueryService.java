@@ -1,7 +1,5 @@
 package io.purgedb.coordinator.query;
 
-import java.util.function.BooleanSupplier;
-import io.purgedb.coordinator.search.PhraseSearchMonitor;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.IndexDefinition;
 import io.purgedb.cluster.MetadataService;
@@ -17,6 +15,7 @@ import io.purgedb.coordinator.find.FindReader;
 import io.purgedb.coordinator.find.FindRequest;
 import io.purgedb.coordinator.range.DocumentFetcher;
 import io.purgedb.coordinator.range.RangeReader;
+import io.purgedb.coordinator.search.PhraseSearchMonitor;
 import io.purgedb.coordinator.search.SearchCoordinator;
 import io.purgedb.index.analysis.PartitionTerms;
 import io.purgedb.index.analysis.Query;
@@ -41,6 +40,7 @@ import io.purgedb.shard.SummaryEvaluator.ShardSummary;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -61,7 +61,7 @@ public final class QueryService {
   public QueryService(
       List<QueryWorker> workers, DocumentService documents, MetadataService metadata) {
     this.fanOut = new FanOut(List.copyOf(workers));
-this.phraseSearches = new PhraseSearchMonitor(workers.getFirst().getLoop());
+    this.phraseSearches = new PhraseSearchMonitor(workers.getFirst().getLoop());
     this.metadata = metadata;
     this.synchronizer = new IndexSynchronizer(documents, metadata);
     QueryWorker worker = workers.getFirst();
@@ -125,7 +125,10 @@ this.phraseSearches = new PhraseSearchMonitor(workers.getFirst().getLoop());
     return search(database, null, designId, indexName, text, limit, bookmark, () -> false);
   }
 
-  /** Searches one shard for the documents of {@code partition}, or all if that is null. A search for a phrase fails once {@code isAbandoned} is true. */
+  /**
+   * Searches one shard for the documents of {@code partition}, or all if that is null. A search for
+   * a phrase fails once {@code isAbandoned} is true.
+   */
   public CompletableFuture<SearchHits> search(
       DatabaseInfo database,
       @Nullable Partition partition,
@@ -133,12 +136,18 @@ this.phraseSearches = new PhraseSearchMonitor(workers.getFirst().getLoop());
       String indexName,
       String text,
       int limit,
-      @Nullable Bookmark bookmark, BooleanSupplier isAbandoned) {
+      @Nullable Bookmark bookmark,
+      BooleanSupplier isAbandoned) {
     Query query = PartitionTerms.restrictQuery(Query.parse(text), partition);
     Function<IndexDefinition, CompletableFuture<SearchHits>> startSearch =
-        index ->
-{ SearchCoordinator coordinator = new SearchCoordinator(fanOut, database, index, text, partition, query, limit, bookmark);
- return query.hasPhrase() ? phraseSearches.runSearch(coordinator, isAbandoned) : coordinator.run(0); };
+        index -> {
+          SearchCoordinator coordinator =
+              new SearchCoordinator(
+                  fanOut, database, index, text, partition, query, limit, bookmark);
+          return query.hasPhrase()
+              ? phraseSearches.runSearch(coordinator, isAbandoned)
+              : coordinator.run(0);
+        };
     IndexDefinition cached = IndexSynchronizer.findTextIndex(database, designId, indexName);
     if (cached != null && partition != null) {
       // The design document may be in another shard. The metadata has its acknowledged edits.

@@ -30,7 +30,8 @@ public final class PhraseSearchMonitor {
   }
 
   /** {@code isAbandoned} is called on another thread. */
-  public CompletableFuture<SearchHits> runSearch(SearchCoordinator coordinator, BooleanSupplier isAbandoned) {
+  public CompletableFuture<SearchHits> runSearch(
+      SearchCoordinator coordinator, BooleanSupplier isAbandoned) {
     return CompletableFuture.completedFuture(coordinator)
         .thenComposeAsync(_ -> new Search(coordinator, isAbandoned).start(), loop);
   }
@@ -86,7 +87,8 @@ public final class PhraseSearchMonitor {
       if (!isSlow && ageNanos >= SLOW_AGE_NANOS) {
         isSlow = true;
         if (++slowCount > MAX_SLOW_COUNT) {
-          return DatabaseException.createUnavailable(MAX_SLOW_COUNT + " slow searches for phrases are running.");
+          return DatabaseException.createUnavailable(
+              MAX_SLOW_COUNT + " slow searches for phrases are running.");
         }
       }
       return null;

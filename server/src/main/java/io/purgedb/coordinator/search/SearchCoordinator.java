@@ -1,7 +1,5 @@
 package io.purgedb.coordinator.search;
 
-import java.util.stream.IntStream;
-import io.purgedb.shard.SearchCancellations;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.IndexDefinition;
 import io.purgedb.coordinator.fanout.FanOut;
@@ -11,6 +9,7 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Partition;
 import io.purgedb.shard.Bookmark;
+import io.purgedb.shard.SearchCancellations;
 import io.purgedb.shard.SearchEvaluator;
 import io.purgedb.shard.SearchEvaluator.ShardHits;
 import io.purgedb.shard.SearchHits;
@@ -22,6 +21,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,11 +72,21 @@ public final class SearchCoordinator {
   void cancelOnAllCopies() {
     long cancelledId = searchId;
     IntStream.range(0, database.placement().getFirst().size())
-        .forEach(copyIndex -> fanOut.run(new ShardQuery<>(database, SearchCancellations.METHOD, getShards(), _ -> cancelledId, _ -> copyIndex)));
+        .forEach(
+            copyIndex ->
+                fanOut.run(
+                    new ShardQuery<>(
+                        database,
+                        SearchCancellations.METHOD,
+                        getShards(),
+                        _ -> cancelledId,
+                        _ -> copyIndex)));
   }
 
   private BitSet getShards() {
-    return partition != null ? ShardQuery.getShardOf(database, partition) : ShardQuery.getAllShards(database);
+    return partition != null
+        ? ShardQuery.getShardOf(database, partition)
+        : ShardQuery.getAllShards(database);
   }
 
   /** {@code id} is the {@link SearchEvaluator.Parameters#searchId}. */
@@ -111,11 +121,18 @@ public final class SearchCoordinator {
         .run(
             new ShardQuery<>(
                 database,
-                SearchEvaluator.METHOD,
+                searchId == 0 ? SearchEvaluator.METHOD : SearchEvaluator.PHRASE_METHOD,
                 shards,
                 _ ->
                     new SearchEvaluator.Parameters(
-                        index.id(), text, partition, query, afterKey, hitLimits, speculationLimit, searchId),
+                        index.id(),
+                        text,
+                        partition,
+                        query,
+                        afterKey,
+                        hitLimits,
+                        speculationLimit,
+                        searchId),
                 _ -> preferredCopy))
         .thenCompose(
             answers -> {

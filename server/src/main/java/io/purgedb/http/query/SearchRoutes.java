@@ -1,6 +1,5 @@
 package io.purgedb.http.query;
 
-import io.purgedb.index.analysis.Query;
 import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.coordinator.attachment.AttachmentService;
 import io.purgedb.coordinator.query.QueryService;
@@ -9,9 +8,11 @@ import io.purgedb.http.Access;
 import io.purgedb.http.JsonWriter;
 import io.purgedb.http.Parameters;
 import io.purgedb.http.Request;
+import io.purgedb.http.RequestResources;
 import io.purgedb.http.Response;
 import io.purgedb.http.RouteTable;
 import io.purgedb.http.RowStream;
+import io.purgedb.index.analysis.Query;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.Leaf;
@@ -103,8 +104,12 @@ final class SearchRoutes {
                 segments.getLast(),
                 text,
                 limit,
-                bookmark, request::isAborted);
-    PageSearch search = Query.parse(text).hasPhrase() ? releaseBatchDuringSearch(request, limit, indexSearch) : indexSearch;
+                bookmark,
+                request::isAborted);
+    PageSearch search =
+        Query.parse(text).hasPhrase()
+            ? releaseBatchDuringSearch(request, limit, indexSearch)
+            : indexSearch;
     CompletableFuture<SearchHits> page =
         search.searchAfter(Bookmark.parse(parameters.findString("bookmark")));
     return !renderer.isIncluded()
@@ -120,15 +125,22 @@ final class SearchRoutes {
   }
 
   /** A few slow searches would otherwise hold the memory for which every other query waits. */
-  private static PageSearch releaseBatchDuringSearch(Request request, int limit, PageSearch search) {
+  private static PageSearch releaseBatchDuringSearch(
+      Request request, int limit, PageSearch search) {
     RequestResources resources = request.getResources();
     request.reserveBytes(limit * ESTIMATED_HIT_BYTES);
-    return bookmark -> {
-      resources.releaseBatch();
-      return search
-          .searchAfter(bookmark)
-          .thenComposeAsync(hits -> resources.reserveBatch().thenApply(_ -> hits), resources);
-    };
+    return bookmark ->
+        CompletableFuture.runAsync(resources::releaseBatch, resources)
+            .thenCompose(_ -> search.searchAfter(bookmark))
+            .thenComposeAsync(
+                hits -> {
+                  // An aborted response may have released its resources already.
+                  if (request.isAborted()) {
+                    throw DatabaseException.createUnavailable("The client has disconnected.");
+                  }
+                  return resources.reserveBatch().thenApply(_ -> hits);
+                },
+                resources);
   }
 
   private static Response renderHits(SearchHits result) {

@@ -1,7 +1,5 @@
 package io.purgedb.index.search;
 
-import java.util.concurrent.TimeUnit;
-import io.purgedb.model.DatabaseException;
 import io.purgedb.index.analysis.QueryMatcher;
 import io.purgedb.index.analysis.TextAnalyzer;
 import io.purgedb.index.feed.ManagedIndex;
@@ -9,17 +7,21 @@ import io.purgedb.index.feed.ManagedIndex.FedCopy;
 import io.purgedb.index.search.TextSearch.SegmentHits;
 import io.purgedb.index.segment.IndexMember;
 import io.purgedb.index.segment.IndexResources;
+import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Searches some current copies of one text index together. */
 public final class GroupSearch {
-  /** Ends a search for a phrase whose cancellation was lost. Every shard call has then timed out. */
+  /**
+   * Ends a search for a phrase whose cancellation was lost. Every shard call has then timed out.
+   */
   public static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
 
   private final ManagedIndex index;
@@ -47,14 +49,21 @@ public final class GroupSearch {
 
   /** Completes when the result of each copy that can answer is stored at its position. */
   public CompletableFuture<Void> start(IndexResources resources, long requestNanos) {
-    Runnable checkActive = () -> {
-      if (request.isCancelled().getAsBoolean() || resources.loop.getNanos() - requestNanos > TIMEOUT_NANOS) {
-        throw DatabaseException.createUnavailable("The coordinator no longer awaits the search.");
-      }
-    };
+    Runnable checkActive =
+        () -> {
+          if (request.isCancelled().getAsBoolean()
+              || resources.loop.getNanos() - requestNanos > TIMEOUT_NANOS) {
+            throw DatabaseException.createUnavailable(
+                "The coordinator no longer awaits the search.");
+          }
+        };
     return bounds.isExact()
         ? searchCopies(resources, checkActive)
-        : resources.submitPhraseSearch(() -> { checkActive.run(); return searchCopies(resources, checkActive); });
+        : resources.submitPhraseSearch(
+            () -> {
+              checkActive.run();
+              return searchCopies(resources, checkActive);
+            });
   }
 
   private CompletableFuture<TextSearch> searchPostings(EventLoop loop) {

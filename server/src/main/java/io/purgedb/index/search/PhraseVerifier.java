@@ -1,6 +1,5 @@
 package io.purgedb.index.search;
 
-import java.util.function.Supplier;
 import io.purgedb.index.analysis.QueryMatcher;
 import io.purgedb.index.segment.IndexMember;
 import io.purgedb.index.segment.IndexResources;
@@ -11,8 +10,8 @@ import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.ObjIntConsumer;
+import java.util.function.Supplier;
 import org.roaringbitmap.IntIterator;
 
 /**
@@ -42,7 +41,10 @@ final class PhraseVerifier {
   private long sliceCount;
   private long maxDocumentBytes = 1;
 
-  /** {@code hitConsumer} receives the key and the shard index of each match. {@code checkActive} throws to end the search. */
+  /**
+   * {@code hitConsumer} receives the key and the shard index of each match. {@code checkActive}
+   * throws to end the search.
+   */
   PhraseVerifier(
       IndexResources resources,
       QueryMatcher matcher,
@@ -75,8 +77,11 @@ final class PhraseVerifier {
 
   /** Otherwise each step of another query would wait behind a slice of every long search. */
   private CompletableFuture<Void> queueSlice() {
-    Supplier<CompletableFuture<Void>> slice = () -> CompletableFuture.runAsync(this::runSlice, resources.loop);
-    return ++sliceCount <= MAX_SHORT_SEARCH_SLICE_COUNT ? slice.get() : resources.longSearchSlices.submitTask(slice);
+    Supplier<CompletableFuture<Void>> slice =
+        () -> CompletableFuture.runAsync(this::runSlice, resources.loop);
+    return ++sliceCount <= MAX_SHORT_SEARCH_SLICE_COUNT
+        ? slice.get()
+        : resources.longSearchSlices.submitTask(slice);
   }
 
   private void runSlice() {

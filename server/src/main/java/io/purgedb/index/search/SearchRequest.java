@@ -1,8 +1,8 @@
 package io.purgedb.index.search;
 
-import java.util.function.BooleanSupplier;
 import io.purgedb.index.analysis.Query;
 import io.purgedb.model.DocumentKey;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,8 +12,13 @@ import org.jspecify.annotations.Nullable;
  * @param isCancelled whether a search for a phrase should stop reading documents
  */
 public record SearchRequest(
-    long indexId, Query query, @Nullable DocumentKey afterKey, HitLimits hitLimits, BooleanSupplier isCancelled) {
-  public SearchRequest(long indexId, Query query, @Nullable DocumentKey afterKey, HitLimits hitLimits) {
+    long indexId,
+    Query query,
+    @Nullable DocumentKey afterKey,
+    HitLimits hitLimits,
+    BooleanSupplier isCancelled) {
+  public SearchRequest(
+      long indexId, Query query, @Nullable DocumentKey afterKey, HitLimits hitLimits) {
     this(indexId, query, afterKey, hitLimits, () -> false);
   }
 

@@ -1,11 +1,10 @@
 package io.purgedb.replication.quorum;
 
-import io.purgedb.replication.copy.Refusals;
-import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.replication.copy.LocalCopies;
 import io.purgedb.replication.copy.QuorumContext;
+import io.purgedb.replication.copy.Refusals;
 import io.purgedb.replication.copy.ReplicaSet;
 import io.purgedb.replication.copy.ShardCopy;
 import io.purgedb.replication.quorum.ForwardedRead.Request;

@@ -87,7 +87,8 @@ final class DesignEditTest {
                     "text",
                     "asthma",
                     5,
-                    null));
+                    null,
+                    () -> false));
 
     assertThat(hits.totalCount()).isEqualTo(1);
   }

@@ -88,7 +88,9 @@ class SlowPhraseSearchTest {
 
   private void setTaskCost(Duration cost) {
     for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
-      cluster.getWorkers(nodeId).forEach(worker -> ((SimulatedEventLoop) worker.getLoop()).setTaskCost(cost));
+      cluster
+          .getWorkers(nodeId)
+          .forEach(worker -> ((SimulatedEventLoop) worker.getLoop()).setTaskCost(cost));
     }
   }
 
@@ -97,6 +99,16 @@ class SlowPhraseSearchTest {
   }
 
   private CompletableFuture<SearchHits> startSearch(String text) {
-    return cluster.getQueries(1).search(cluster.getDatabase(), null, "_design/search", "text", text, 1, null, () -> isAbandoned);
+    return cluster
+        .getQueries(1)
+        .search(
+            cluster.getDatabase(),
+            null,
+            "_design/search",
+            "text",
+            text,
+            1,
+            null,
+            () -> isAbandoned);
   }
 }

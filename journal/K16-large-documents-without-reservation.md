@@ -1,0 +1,17 @@
+# K16: large documents were held without a reservation
+
+**Found by** the developers, by reading the code.
+
+**Symptom.** None was observed. A scan reserved 8 KiB for each document, and any number of forwarded reads of large documents could wait for memory.
+
+**Cause.** The estimate of `DocumentLoader` ignored the record sizes, and only local reads checked the bound of 256.
+
+**Fix.** A scan also reserves its largest record. Every quorum read on a copy checks the bound, and its refusal is final, so that the coordinator does not read
+without a reservation instead.
+
+**Remains.** The first batch of a query has one document from each answering worker, and can exceed the reservation of its coordinator. A fix needs rows without
+bodies and a second fetch in every reader, and was not attempted. `expectedFailureFirstBatchFitsItsReservation` shows it.
+
+**Cost.** One more key lookup for each scanned document. Reasoned, not measured.
+
+**Tests.** `LargeDocumentMemoryTest`.

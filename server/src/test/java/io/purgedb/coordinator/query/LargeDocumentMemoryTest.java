@@ -1,0 +1,113 @@
+package io.purgedb.coordinator.query;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.purgedb.index.search.IdRange;
+import io.purgedb.model.Document;
+import io.purgedb.runtime.memory.MemoryPool;
+import io.purgedb.runtime.memory.MemoryShare;
+import io.purgedb.runtime.scheduler.WorkClass;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class LargeDocumentMemoryTest {
+  private static final int DOCUMENT_BYTES = 200_000;
+
+  private QueryCluster cluster = new QueryCluster(4, 1);
+  private final List<Integer> holderIds = cluster.getDatabase().placement().getFirst();
+
+  @Test
+  void scanReservesItsLargestDocument() {
+    cluster.write("large", createBody(DOCUMENT_BYTES));
+    List<MemoryShare.Reservation> reservations =
+        holderIds.stream()
+            .map(id -> reserveBatches(id, WorkClass.getCurrent(), DOCUMENT_BYTES / 2))
+            .toList();
+
+    CompletableFuture<List<Document>> batch = readFirstBatch();
+    cluster.scheduler.runFor(Duration.ofSeconds(2));
+    assertThat(batch).isNotDone();
+
+    reservations.forEach(MemoryShare.Reservation::release);
+    assertThat(cluster.await(batch)).hasSize(1);
+  }
+
+  @Test
+  void boundedNumberOfForwardedReadsWaitsForMemory() {
+    cluster.write("large", createBody(DOCUMENT_BYTES));
+    holderIds.forEach(id -> reserveBatches(id, WorkClass.READ, 0));
+    int coordinatorId =
+        IntStream.range(0, 4).filter(id -> !holderIds.contains(id)).findAny().orElseThrow();
+
+    WorkClass previousClass = WorkClass.READ.makeCurrent();
+    try {
+      for (int index = 0; index < 1000; index++) {
+        cluster
+            .getNode(coordinatorId)
+            .documents()
+            .read(cluster.getDatabase(), "large".getBytes(UTF_8), false);
+      }
+    } finally {
+      previousClass.makeCurrent();
+    }
+    cluster.scheduler.runFor(Duration.ofMillis(200));
+
+    assertThat(
+            holderIds.stream()
+                .mapToInt(id -> getShare(id, WorkClass.READ).getStatistics().waitingCount())
+                .max())
+        .hasValue(256);
+  }
+
+  /** Expected to fail: each answering worker sends one document, whatever its size. */
+  @Test
+  void expectedFailureFirstBatchFitsItsReservation() {
+    cluster = new QueryCluster(12, 32);
+    cluster.write(QueryCluster.createIds("large", 24), createBody(2 << 20));
+    cluster.scheduler.runFor(Duration.ofSeconds(5));
+    long[] receivedBytes = {0};
+    cluster.network.setFilter(
+        (_, targetId, message) -> {
+          receivedBytes[0] += targetId == 0 ? message.length : 0;
+          return true;
+        });
+
+    assertThat(cluster.await(readFirstBatch())).isNotEmpty();
+
+    assertThatThrownBy(() -> assertThat(receivedBytes[0]).isLessThan(10 << 20))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  private CompletableFuture<List<Document>> readFirstBatch() {
+    return cluster
+        .getQueries(0)
+        .openRange(cluster.getDatabase(), IdRange.ALL, 0, 100, true)
+        .readBatch();
+  }
+
+  private MemoryShare.Reservation reserveBatches(
+      int nodeId, WorkClass workClass, long remainingBytes) {
+    MemoryShare share = getShare(nodeId, workClass);
+    MemoryShare.Reservation reservation = share.createReservation();
+    reservation.forceResize(share.getLimitBytes() - remainingBytes);
+    return reservation;
+  }
+
+  private MemoryShare getShare(int nodeId, WorkClass workClass) {
+    return cluster
+        .getWorkers(nodeId)
+        .getFirst()
+        .getLoop()
+        .getMemoryBudget()
+        .getShare(MemoryPool.BATCH, workClass);
+  }
+
+  private static String createBody(int sizeBytes) {
+    return "{\"notes\":\"" + "x".repeat(sizeBytes) + "\"}";
+  }
+}
