@@ -17,4 +17,4 @@ s of CPU; now 0.6 s.
 **Cost.** Phrases get less of a busy loop: in the run with 8 clients, 17 finished instead of 32. The node protocol has a search id and a cancellation. A search
 parses its query twice.
 
-**Tests.** `SlowPhraseSearchTest`. The release of the batch is shown only by the measurement.
+**Tests.** `SlowPhraseSearchTest` and `PhraseFairnessTest`. The release of the batch is shown only by the measurement.

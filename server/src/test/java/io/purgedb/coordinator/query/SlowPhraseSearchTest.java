@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.model.DatabaseException;
 import io.purgedb.shard.SearchHits;
-import io.purgedb.testing.SimulatedEventLoop;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -28,18 +27,14 @@ class SlowPhraseSearchTest {
     cluster.write(createIds("common", CANDIDATE_COUNT), "{\"note\":\"J45.909\"}");
     cluster.write("rare", "{\"note\":\"gout\"}");
     cluster.scheduler.runFor(Duration.ofSeconds(30));
-    IntStream.range(0, NODE_COUNT).forEach(id -> cluster.getFileSystem(id).setCacheMissRate(1));
-  }
-
-  @Test
-  void sixteenPhraseSearchesDelayAnotherSearchLikeOne() {
-    setTaskCost(Duration.ofMillis(1));
-    assertThat(measureSearchNanos(16)).isLessThan(2 * measureSearchNanos(1));
+    for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
+      cluster.getFileSystem(nodeId).setCacheMissRate(1);
+      cluster.getNode(nodeId).process().setMaxOffloadDelay(Duration.ofMillis(500));
+    }
   }
 
   @Test
   void stopsOnAllCopiesWhenTheClientHasDisconnected() {
-    setTaskCost(Duration.ofMillis(50));
     CompletableFuture<SearchHits> search = startSearch(PHRASE);
     cluster.scheduler.runFor(Duration.ofSeconds(5));
     assertThat(countReadingNodes()).isOne();
@@ -53,7 +48,6 @@ class SlowPhraseSearchTest {
 
   @Test
   void timeoutGets503AndStopsAllCopies() {
-    setTaskCost(Duration.ofMillis(50));
     List<CompletableFuture<SearchHits>> searches = startPhraseSearches(8);
 
     for (CompletableFuture<SearchHits> search : searches) {
@@ -65,17 +59,6 @@ class SlowPhraseSearchTest {
     assertThat(countReadingNodes()).isZero();
   }
 
-  private long measureSearchNanos(int phraseSearchCount) {
-    List<CompletableFuture<SearchHits>> searches = startPhraseSearches(phraseSearchCount);
-    cluster.scheduler.runFor(Duration.ofMillis(20L * phraseSearchCount + 30));
-    long startNanos = cluster.scheduler.getNanos();
-    assertThat(cluster.await(startSearch("gout")).totalCount()).isOne();
-    long durationNanos = cluster.scheduler.getNanos() - startNanos;
-    assertThat(searches).noneMatch(CompletableFuture::isDone);
-    assertThat(searches).allMatch(each -> cluster.await(each).totalCount() == CANDIDATE_COUNT);
-    return durationNanos;
-  }
-
   private long countReadingNodes() {
     long[] readCounts = IntStream.range(0, NODE_COUNT).mapToLong(this::getReadCount).toArray();
     cluster.scheduler.runFor(Duration.ofSeconds(1));
@@ -84,14 +67,6 @@ class SlowPhraseSearchTest {
 
   private long getReadCount(int nodeId) {
     return cluster.getFileSystem(nodeId).getBlockingReadCount();
-  }
-
-  private void setTaskCost(Duration cost) {
-    for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
-      cluster
-          .getWorkers(nodeId)
-          .forEach(worker -> ((SimulatedEventLoop) worker.getLoop()).setTaskCost(cost));
-    }
   }
 
   private List<CompletableFuture<SearchHits>> startPhraseSearches(int count) {
