@@ -16,6 +16,10 @@ import org.junit.jupiter.api.Test;
 class SlowPhraseSearchTest {
   private static final int NODE_COUNT = 3;
   private static final int CANDIDATE_COUNT = 5000;
+
+  /** Periodic scans read a few records in a second; a search reads about a hundred. */
+  private static final int MAX_BACKGROUND_READ_COUNT = 10;
+
   private static final String PHRASE = "J45.909";
 
   private final QueryCluster cluster = new QueryCluster(NODE_COUNT, 1);
@@ -62,7 +66,9 @@ class SlowPhraseSearchTest {
   private long countReadingNodes() {
     long[] readCounts = IntStream.range(0, NODE_COUNT).mapToLong(this::getReadCount).toArray();
     cluster.scheduler.runFor(Duration.ofSeconds(1));
-    return IntStream.range(0, NODE_COUNT).filter(id -> getReadCount(id) > readCounts[id]).count();
+    return IntStream.range(0, NODE_COUNT)
+        .filter(id -> getReadCount(id) > readCounts[id] + MAX_BACKGROUND_READ_COUNT)
+        .count();
   }
 
   private long getReadCount(int nodeId) {
