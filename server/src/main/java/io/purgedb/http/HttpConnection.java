@@ -9,6 +9,7 @@ import io.netty.channel.ChannelProgressiveFuture;
 import io.netty.channel.ChannelProgressiveFutureListener;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.EventLoop;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpRequest;
@@ -20,6 +21,7 @@ import io.purgedb.runtime.linux.EpollEventLoop;
 import io.purgedb.runtime.memory.MemoryPool;
 import io.purgedb.runtime.scheduler.WorkClass;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.Queue;
@@ -355,6 +357,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   boolean isWaitingForClient() {
     return hasPendingWrite() || isWaitingForInput();
+  }
+
+  /** A slow reader can take far longer to free the socket's buffer for the next write. */
+  boolean hasSentWithin(Duration period) {
+    return channel.isActive()
+        && ((EpollSocketChannel) channel).tcpInfo().lastDataSent() < period.toMillis();
   }
 
   /** Returns a number that changes whenever the client sends or reads. */

@@ -1,6 +1,7 @@
 package io.purgedb.http;
 
 import io.purgedb.runtime.memory.MemoryShare;
+import java.time.Duration;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 
@@ -14,6 +15,9 @@ final class StalledClientMonitor {
 
   /** How long one database admin's body may take while another's purge or revocation waits. */
   private static final int MAX_ADMIN_TRANSFER_SECONDS = 5;
+
+  /** The time for which one of many downloads on a slow link may receive no packet. */
+  private static final Duration MAX_DOWNLOAD_PAUSE = Duration.ofSeconds(15);
 
   private final HttpConnection connection;
   private final RequestResources resources;
@@ -37,8 +41,11 @@ final class StalledClientMonitor {
   }
 
   private void checkProgress() {
+    boolean isDownloading = resources.isAttachmentTransfer() && connection.hasPendingWrite();
     boolean isStalled =
-        connection.isWaitingForClient() && connection.getProgressCount() == progressCount;
+        connection.isWaitingForClient()
+            && connection.getProgressCount() == progressCount
+            && !(isDownloading && connection.hasSentWithin(MAX_DOWNLOAD_PAUSE));
     stalledSeconds = isStalled ? stalledSeconds + 1 : 0;
     MemoryShare.Statistics share = resources.getClientShare().getStatistics();
     long blockedCount = Math.max(share.waitingCount(), share.exhaustionCount() - exhaustionCount);
@@ -54,7 +61,11 @@ final class StalledClientMonitor {
             && resources.usesDatabaseAdminPool()
             && connection.isWaitingForInput();
     if (isOverdue || stalledSeconds * blockedCount >= MAX_BLOCKED_REQUEST_SECONDS) {
-      connection.closeImmediately();
+      if (isDownloading) {
+        connection.resetConnection();
+      } else {
+        connection.closeImmediately();
+      }
     }
   }
 }

@@ -179,6 +179,7 @@ final class AttachmentRoutes {
     return UploadStream.readBody(
             request,
             attachments,
+            id,
             body -> {
               Document owner = documents.read(database, id, false).join();
               Leaf parent = revision == null ? null : owner.findLeaf(revision);
@@ -193,7 +194,6 @@ final class AttachmentRoutes {
                       : new ArrayList<>(Attachment.inheritAll(parent));
               next.removeIf(inherited -> inherited.name().equals(declared.name()));
               next.add(UploadStream.storeAttachment(attachments, database, owner, declared, body));
-              UploadStream.checkNoPurgeOverlap(attachments, database, id, owner, body);
               return AttachmentService.withAttachments(edit, next);
             })
         .thenCompose(edit -> DocumentResponses.saveEdit(documents, request, edit, 201));

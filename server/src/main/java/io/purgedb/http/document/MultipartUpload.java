@@ -61,10 +61,14 @@ final class MultipartUpload {
 
   /** Stores the parts, and returns the edit of {@code editFactory} with their attachments. */
   static CompletableFuture<Edit> readEdit(
-      AttachmentService attachments, Request request, Function<ParsedDocument, Edit> editFactory) {
+      AttachmentService attachments,
+      Request request,
+      byte[] id,
+      Function<ParsedDocument, Edit> editFactory) {
     return UploadStream.readBody(
         request,
         attachments,
+        id,
         body -> new MultipartUpload(attachments, request).readToEnd(body, editFactory));
   }
 
@@ -101,7 +105,6 @@ final class MultipartUpload {
     if (advanceToNextPart()) {
       throw createPartCountError();
     }
-    UploadStream.checkNoPurgeOverlap(attachments, database, edit.id(), owner, body);
     return AttachmentService.withAttachments(edit, stored);
   }
 

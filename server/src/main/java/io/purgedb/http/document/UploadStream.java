@@ -9,6 +9,7 @@ import io.purgedb.http.ContentMd5;
 import io.purgedb.http.Request;
 import io.purgedb.http.StrictGzipStream;
 import io.purgedb.model.Attachment;
+import io.purgedb.model.Covers;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.runtime.scheduler.WorkClass;
@@ -20,6 +21,7 @@ import java.security.DigestInputStream;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadFactory;
+import java.util.function.Supplier;
 
 /** A streamed request body as blocking input, for a virtual thread. */
 final class UploadStream extends InputStream {
@@ -38,9 +40,34 @@ final class UploadStream extends InputStream {
     this.source = source;
   }
 
-  /** Waits for the buffers of an attachment, and runs {@link #consumeBody} on a virtual thread. */
+  /**
+   * Waits for the buffers of an attachment, and runs {@link #consumeBody} on a virtual thread.
+   * Fails with status 503 if {@code id} is purged meanwhile, which the copies check only for a
+   * chunk.
+   */
   static <T> CompletableFuture<T> readBody(
-      Request request, AttachmentService attachments, BodyReader<T> reader) {
+      Request request, AttachmentService attachments, byte[] id, BodyReader<T> reader) {
+    Supplier<CompletableFuture<Covers>> readCovers =
+        () -> attachments.read(request.getDatabase(), id, false).thenApply(Document::covers);
+    return readCovers
+        .get()
+        .thenCompose(
+            initialCovers ->
+                awaitBuffers(request, attachments)
+                    .thenApplyAsync(
+                        _ -> {
+                          T result = consumeBody(request, reader);
+                          if (!readCovers.get().join().equals(initialCovers)) {
+                            throw DatabaseException.createUnavailable(
+                                "A purge of the document overlapped the upload.");
+                          }
+                          return result;
+                        },
+                        UploadStream::startThread));
+  }
+
+  private static CompletableFuture<Void> awaitBuffers(
+      Request request, AttachmentService attachments) {
     String length = request.findHeader(HttpHeaderNames.CONTENT_LENGTH);
     long bufferSizeBytes = attachments.getBufferSizeBytes();
     return request
@@ -48,8 +75,7 @@ final class UploadStream extends InputStream {
         .awaitTransferBuffers(
             isCompressed(request) || length == null
                 ? bufferSizeBytes
-                : Math.min(bufferSizeBytes, 2 * Long.parseLong(length)))
-        .thenApplyAsync(_ -> consumeBody(request, reader), UploadStream::startThread);
+                : Math.min(bufferSizeBytes, 2 * Long.parseLong(length)));
   }
 
   /** Runs {@code task} on a new virtual thread, in the current work class. */
@@ -113,23 +139,6 @@ final class UploadStream extends InputStream {
       upload.appendChunk(chunk).join();
     }
     return upload.finishUpload().join();
-  }
-
-  /**
-   * Waits for the end of {@code body}, and throws status 503 if {@code id} was purged since {@code
-   * owner} was read. The copies check that only when they store a chunk. Blocks.
-   */
-  static void checkNoPurgeOverlap(
-      AttachmentService attachments,
-      DatabaseInfo database,
-      byte[] id,
-      Document owner,
-      InputStream body)
-      throws IOException {
-    body.transferTo(OutputStream.nullOutputStream());
-    if (!attachments.read(database, id, false).join().covers().equals(owner.covers())) {
-      throw DatabaseException.createUnavailable("A purge of the document overlapped the upload.");
-    }
   }
 
   @Override

@@ -38,7 +38,7 @@ final class WriteHandlers {
       byte[] id = DocumentRequests.getId(request);
       if (MultipartUpload.isMultipart(request)) {
         return MultipartUpload.readEdit(
-                attachments, request, document -> createEdit(request, id, document))
+                attachments, request, id, document -> createEdit(request, id, document))
             .thenCompose(edit -> DocumentResponses.saveEdit(documents, request, edit, 201));
       }
       request.requireUtf8Charset();

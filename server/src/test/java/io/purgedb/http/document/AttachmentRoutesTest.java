@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.InMemoryMetadataService;
@@ -353,6 +354,50 @@ final class AttachmentRoutesTest implements ChunkService {
     assertThat(client.readToEnd()).isEmpty();
     assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
         .isGreaterThan(Duration.ofSeconds(4));
+  }
+
+  @Test
+  @Timeout(120)
+  void purgeDuringTheWaitForBuffersFailsTheUpload() throws Exception {
+    server.close();
+    startServer(64 << 10);
+    MemoryShare share = server.memoryBudget.getShare(MemoryPool.REQUEST, WorkClass.WRITE);
+    MemoryShare.Reservation otherTransfers = share.createReservation();
+    otherTransfers.forceResize(share.getLimitBytes());
+    client.writeText(TestConnection.formatHead("PUT", "/db/a/x", "Transfer-Encoding: chunked"));
+    client.writeChunk(TEXT.getBytes(UTF_8));
+    client.writeChunk(new byte[0]);
+    while (share.getStatistics().waitingCount() == 0) {
+      Thread.sleep(1);
+    }
+
+    assertThat(server.connect().sendJson("POST", "/db/_purge", "{\"a\":\"*\"}").status())
+        .isEqualTo(201);
+    otherTransfers.release();
+
+    assertThat(client.readReply().status()).isEqualTo(503);
+  }
+
+  @Test
+  @Timeout(120)
+  void downloadIsResetOnlyAfterALongPause() throws Exception {
+    server.close();
+    startServer(64 << 10);
+    putText("/db/a/x", "x".repeat(24 << 20));
+    MemoryShare share = server.memoryBudget.getShare(MemoryPool.REQUEST, WorkClass.READ);
+    long startNanos = System.nanoTime();
+    client.writeText(TestConnection.formatHead("GET", "/db/a/x"));
+    client.readHead();
+    share.createReservation().forceResize(share.getLimitBytes());
+    share.createReservation().awaitResize(share.getLimitBytes(), Runnable::run);
+
+    while (share.getStatistics().reservedBytes() > share.getLimitBytes()) {
+      Thread.sleep(10);
+    }
+
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThan(Duration.ofSeconds(15));
+    assertThatThrownBy(client::readToEnd).hasMessageContaining("reset");
   }
 
   @Test
