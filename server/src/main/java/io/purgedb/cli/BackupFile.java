@@ -149,8 +149,7 @@ final class BackupFile {
         if (type == null || length < 0 || length > BackupProtocol.MAX_BODY_BYTES) {
           throw createCorruptionError("the frame has type " + code + " and length " + length);
         }
-        byte[] payload = new byte[length];
-        stream.readFully(payload);
+        byte[] payload = stream.readNBytes(length);
         int expected = stream.readInt();
         int actual = updateChecksum(checksum, code, payload);
         if (actual != expected) {

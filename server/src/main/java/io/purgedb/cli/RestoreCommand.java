@@ -102,6 +102,9 @@ final class RestoreCommand implements Callable<Integer> {
               + replacesSurvivor
               + "&name="
               + ApiClient.encodeComponent(targetName);
+      if (!replacesSurvivor) {
+        Retries.callWithRetries(() -> client.sendBytes("PUT", "/_restores/deletion", beginBody));
+      }
       long previousId = readStagingId(client, targetName);
       Thread abortHook = new Thread(() -> abortRestore(client, targetName, previousId));
       Runtime.getRuntime().addShutdownHook(abortHook);

@@ -52,6 +52,11 @@ public final class DeletionRules {
     return deleting.name().substring(DELETING_PREFIX.length());
   }
 
+  /** Returns the databases with {@code hashKey} whose deletion is unfinished. */
+  public static List<DatabaseInfo> listDeleting(ClusterMetadata state, byte[] hashKey) {
+    return listByKey(state, hashKey).stream().filter(DeletionRules::isDeleting).toList();
+  }
+
   /** Returns the retained registries that have {@code hashKey}. */
   public static List<DatabaseInfo> listRetained(ClusterMetadata state, byte[] hashKey) {
     return listByKey(state, hashKey).stream()
@@ -119,15 +124,15 @@ public final class DeletionRules {
   public static void checkNotDeleting(ClusterMetadata state, String name) {
     if (findDeleting(state, name) != null) {
       throw DatabaseException.createUnavailable(
-          "The deletion of the database is still copying its purge registry.");
+          "The deletion of the database is still copying its purge registry. If `status` reports"
+              + " lost state, that waits for the disks, a restore or accept-loss.");
     }
   }
 
   /** Throws unless a backup with {@code hashKey} can keep the purges of a former {@code name}. */
   static void checkRestore(ClusterMetadata state, String name, byte[] hashKey) {
     checkNotDeleting(state, name);
-    listByKey(state, hashKey).stream()
-        .filter(DeletionRules::isDeleting)
+    listDeleting(state, hashKey)
         .forEach(deleting -> checkNotDeleting(state, getFormerName(deleting)));
     DatabaseInfo retained = findRetained(state, name);
     if (retained != null && !Arrays.equals(retained.hashKey(), hashKey)) {

@@ -23,6 +23,9 @@ public final class RestoreRules {
   /** A random value of a restored database, whose id and hash key may repeat in another cluster. */
   public static final String INSTANCE_PROPERTY = "_restore_instance";
 
+  /** A restored database's property that holds the id of the survivor that it replaced. */
+  public static final String REPLACED_PROPERTY = "_restore_replaced";
+
   /** The staging database's property that holds the id of its survivor. */
   private static final String SURVIVOR_PROPERTY = "_restore_survivor";
 
@@ -168,6 +171,16 @@ public final class RestoreRules {
       }
     }
     return CompletableFuture.completedFuture(null);
+  }
+
+  /** Returns the database that a restore has put in the place of {@code survivor}, or null. */
+  public static @Nullable DatabaseInfo findReplacement(
+      ClusterMetadata state, DatabaseInfo survivor) {
+    DatabaseInfo current = state.databases().get(survivor.name());
+    return current != null
+            && Long.toString(survivor.id()).equals(current.properties().get(REPLACED_PROPERTY))
+        ? current
+        : null;
   }
 
   /** Returns 0 if the restore replaces no database. */

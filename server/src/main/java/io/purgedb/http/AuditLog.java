@@ -23,6 +23,7 @@ public final class AuditLog {
           new Operation("delete_database", HttpMethod.DELETE, "/{db}", List.of("erase_registry")),
           new Operation("purge", HttpMethod.POST, "/{db}/_purge", List.of()),
           new Operation("begin_restore", HttpMethod.PUT, "/_restores", List.of("name", "replace")),
+          new Operation("finish_deletion", HttpMethod.PUT, "/_restores/deletion", List.of()),
           new Operation("finish_restore", HttpMethod.PUT, "/_restores/finish", List.of("id")),
           new Operation("abort_restore", HttpMethod.PUT, "/_restores/abort", List.of("id")),
           new Operation(

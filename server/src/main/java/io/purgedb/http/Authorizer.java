@@ -7,6 +7,7 @@ import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.DeletionRules;
 import io.purgedb.cluster.MetadataService;
+import io.purgedb.cluster.RestoreRules;
 import io.purgedb.http.auth.AccessLeases;
 import io.purgedb.http.auth.Account;
 import io.purgedb.http.auth.Authenticator;
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 public final class Authorizer {
   /** The route that serves a user's request for its own document in {@code _users}. */
   public static final String OWN_USER_PATTERN = "/_session/user";
+
+  private static final String DATABASE_NOT_FOUND_REASON =
+      DatabaseException.createDatabaseNotFound().getReason();
 
   private final RouteTable routes;
   private final Authenticator authenticator;
@@ -156,14 +160,31 @@ public final class Authorizer {
   }
 
   private DatabaseInfo refreshDatabase(DatabaseInfo admitted) {
-    DatabaseInfo current = findServingDatabase(metadata.getCurrent(), admitted.name());
+    ClusterMetadata state = metadata.getCurrent();
+    DatabaseInfo current = findServingDatabase(state, admitted.name());
     if (current == null) {
       throw DatabaseException.createDatabaseNotFound();
     }
-    if (current.id() != admitted.id()) {
-      throw DatabaseException.createUnavailable("The database was replaced during the request.");
+    if (current.id() != admitted.id() && RestoreRules.findReplacement(state, admitted) == null) {
+      throw createReplacementError();
     }
     return current;
+  }
+
+  /** Returns the error for {@code failure}, which never denies a database whose name exists. */
+  DatabaseException convertFailure(@Nullable Request request, Throwable failure) {
+    DatabaseException error = Failures.toError(failure);
+    DatabaseInfo admitted = request == null ? null : request.database;
+    return admitted != null
+            && error.getStatus() == 404
+            && error.getReason().equals(DATABASE_NOT_FOUND_REASON)
+            && findServingDatabase(metadata.getCurrent(), admitted.name()) != null
+        ? createReplacementError()
+        : error;
+  }
+
+  private static DatabaseException createReplacementError() {
+    return DatabaseException.createUnavailable("The database was replaced during the request.");
   }
 
   private CompletableFuture<Route> admitCaller(Caller caller, Route route, Request request) {

@@ -67,7 +67,7 @@ final class ResponseStreamer {
       } else if (isHeadSent) {
         exchange.writeLast(Unpooled.EMPTY_BUFFER, false);
       } else {
-        exchange.respond(Response.createError(error));
+        exchange.respondWithFailure(error);
       }
       return;
     }

@@ -100,7 +100,7 @@ final class HttpApi {
     List<Replication> replications = workers.stream().map(Worker::getReplication).toList();
     BackupService backups = new BackupService(replications, coordinator, metadata);
     RegistryRetention retention = new RegistryRetention(replications, backups, queries, metadata);
-    new BackupRoutes(backups, retention, queries, metadata).addTo(routes);
+
     new DatabaseRoutes(
             metadata, retention::finishDeletion, retained -> retention.prepareDatabase(retained, 0))
         .addTo(routes);
@@ -108,6 +108,7 @@ final class HttpApi {
     AdminService admin =
         new AdminService(workers.stream().map(Worker::getAdminWorker).toList(), metadata);
     new AdminRoutes(admin).addTo(routes);
+    new BackupRoutes(backups, retention, queries, metadata, admin).addTo(routes);
     new TopologyRoutes(metadata, admin::checkLossOfNodes).addTo(routes);
     new SecurityRoutes(metadata, documents, authenticator).addTo(routes);
     StatusPageRoutes.addTo(routes);

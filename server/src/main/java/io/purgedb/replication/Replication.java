@@ -101,7 +101,7 @@ public final class Replication implements ChangeCursors {
     long periodNanos = config.syncPeriod().toNanos();
     this.store = store;
     this.metadataService = metadataService;
-    context = new QuorumContext(loop, rpc, new RetryPolicy(loop, config));
+    context = new QuorumContext(loop, rpc, new RetryPolicy(loop, config, this::isShardDropped));
     copies = new LocalCopies(loop, rpc, store, workerIndex, workerCount);
     reader = new DocumentReader(context, copies);
     writer = new CopyWriter(store, context);
@@ -209,9 +209,18 @@ public final class Replication implements ChangeCursors {
     if (replicaSet != null) {
       return replicaSet;
     }
-    throw shard.databaseId() <= appliedVersion
+    throw isShardDropped(shard)
         ? DatabaseException.createDatabaseNotFound()
         : Refusals.createCopyUnavailable(NO_METADATA);
+  }
+
+  private boolean isShardDropped(ShardId shard) {
+    return shard.databaseId() <= appliedVersion && copies.findReplicaSet(shard) == null;
+  }
+
+  /** Thread-safe. */
+  public ClusterMetadata getMetadata() {
+    return metadataService.getCurrent();
   }
 
   /** Returns a state that is durable on a quorum and reflects every edit saved before the call. */

@@ -146,6 +146,19 @@ final class FileCommandsTest {
   }
 
   @Test
+  void frameHoldsADocumentWithLongHistories() throws IOException {
+    try (OutputFile file = options.openFile()) {
+      BackupFile.Writer writer = new BackupFile.Writer(file.getStream());
+      writer.writeFrame(BackupFile.FrameType.BACKUP_HEADER, new byte[0]);
+      writer.writeFrame(BackupFile.FrameType.STATES, new byte[65 << 20]);
+      writer.writeFrame(BackupFile.FrameType.END, new byte[0]);
+      file.commitFile();
+    }
+    assertThat(BackupFile.verifyFile(options.path).type())
+        .isEqualTo(BackupFile.FrameType.BACKUP_HEADER);
+  }
+
+  @Test
   void responseMayExceedTheTokenLimitOfARequest() throws Exception {
     addJsonRoute("/_cluster/status", _ -> "[" + "0,".repeat(2_000_000) + "0]");
     try (ApiClient client = connection.createClient()) {

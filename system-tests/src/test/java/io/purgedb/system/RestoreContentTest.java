@@ -1,7 +1,13 @@
 package io.purgedb.system;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.purgedb.system.harness.ClusterOptions;
+import io.purgedb.system.harness.TestCluster;
+import io.purgedb.system.harness.TestNode;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -114,7 +120,36 @@ class RestoreContentTest extends BackupTestBase {
     node.runCommand(0, "verify");
   }
 
-  private String createDocument(String id) {
+  @Test
+  void restoreFinishesADeletionThatWaitsForLostDisks() {
+    createDocument("visit");
+    String time = parseTime(node.runCommand(0, "backup", name, backup));
+    try (TestCluster target =
+        TestCluster.startCluster(directory.resolve("target"), ClusterOptions.THREE_SMALL_NODES)) {
+      TestNode survivor = target.getNode(0);
+      String[] restore = {"restore", backup, "--registry", backup, "--confirm-registry-time", time};
+      survivor.runCommand(0, restore);
+      List<TestNode> lostNodes = target.getNodes().subList(1, 3);
+      lostNodes.forEach(TestNode::stopProcess);
+      for (TestNode lostNode : lostNodes) {
+        lostNode.getFiles().deleteData();
+        lostNode.startProcess();
+      }
+      assertThat(survivor.sendUntilDefinite("DELETE", "/" + name, null).status()).isEqualTo(202);
+
+      survivor.runCommand(0, restore);
+
+      survivor.sendUntilDefinite("GET", database.getPath("visit"), null).expectStatus(200);
+    }
+  }
+
+  @Test
+void importReportsARevisionOfAPurgedIdAndStoresItsContentWithoutOne() throws IOException {
+sendRequest("POST", "_purge", Map.of("visit", "*"), 201);
+Files.writeString(Path.of(backup), "{\"_id\":\"visit\",\"_rev\":\"" + CONFLICT_REVISION + "\"}\n{\"_id\":\"visit\"}\n");
+assertThat(node.runCommand(1, "import", name, backup)).contains(":1: forbidden", "Imported 1 documents"); }
+
+private String createDocument(String id) {
     return sendRequest("PUT", id, Map.of("patient", "p1"), 201).path("rev").asString();
   }
 

@@ -1,6 +1,7 @@
 package io.purgedb.coordinator.document;
 
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.RestoreRules;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
@@ -20,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -49,9 +51,26 @@ public final class DocumentCoordinator implements DocumentService, ChunkService 
     // A read in another class may be a step of an erasure order.
     boolean isSheddable = WorkClass.getCurrent() == WorkClass.READ && !HiddenIds.isHidden(id);
     return runRequest(
-        database.getShard(key),
-        isSheddable,
-        (worker, replicaSet) -> worker.read(replicaSet, key, id, needsFullHistory));
+            database.getShard(key),
+            isSheddable,
+            (worker, replicaSet) -> worker.read(replicaSet, key, id, needsFullHistory))
+        .exceptionallyCompose(
+            failure ->
+                HiddenIds.isHidden(id)
+                    ? CompletableFuture.failedFuture(failure)
+                    : retryOnReplacement(
+                        database, failure, replacement -> read(replacement, id, needsFullHistory)));
+  }
+
+  /**
+   * Repeats a failed read on the database that a restore has put in the place of {@code database},
+   * if there is one.
+   */
+  private <T> CompletableFuture<T> retryOnReplacement(
+      DatabaseInfo database, Throwable failure, Function<DatabaseInfo, CompletableFuture<T>> read) {
+    DatabaseInfo replacement =
+        RestoreRules.findReplacement(workers.getFirst().getMetadata(), database);
+    return replacement == null ? CompletableFuture.failedFuture(failure) : read.apply(replacement);
   }
 
   @Override
@@ -131,9 +150,15 @@ public final class DocumentCoordinator implements DocumentService, ChunkService 
   public CompletableFuture<byte[]> readChunk(
       DatabaseInfo database, DocumentKey owner, long chunkId, Predicate<byte[]> isExpected) {
     return runOnWorker(
-        database.getShard(owner),
-        (worker, replicaSet) ->
-            worker.getChunkClient().readChunk(replicaSet, owner, chunkId, isExpected));
+            database.getShard(owner),
+            (worker, replicaSet) ->
+                worker.getChunkClient().readChunk(replicaSet, owner, chunkId, isExpected))
+        .exceptionallyCompose(
+            failure ->
+                retryOnReplacement(
+                    database,
+                    failure,
+                    replacement -> readChunk(replacement, owner, chunkId, isExpected)));
   }
 
   /** Runs {@code operation} on the loop of the worker that owns {@code shard}. */

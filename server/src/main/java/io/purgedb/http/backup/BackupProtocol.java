@@ -102,7 +102,8 @@ public final class BackupProtocol {
   public static final Codec<long[]> CHUNK_IDS =
       new Codec<>(Encoding::writeLongs, Encoding::readLongs);
 
-  public static final int MAX_BODY_BYTES = 64 << 20;
+  /** One document with its histories may be as large as a message between nodes. */
+  public static final int MAX_BODY_BYTES = 1 << 30;
 
   private BackupProtocol() {}
 

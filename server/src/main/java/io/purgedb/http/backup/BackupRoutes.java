@@ -6,9 +6,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.DeletionRules;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.cluster.RestoreRules;
+import io.purgedb.coordinator.admin.AdminService;
 import io.purgedb.coordinator.backup.BackupService;
 import io.purgedb.coordinator.backup.RegistryRetention;
 import io.purgedb.coordinator.query.QueryService;
@@ -21,6 +23,7 @@ import io.purgedb.http.auth.SecurityObject;
 import io.purgedb.http.query.CompatibilityRoutes;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
+import io.purgedb.runtime.Futures;
 import io.purgedb.shard.StateScan;
 import io.purgedb.transport.Codec;
 import java.time.Instant;
@@ -48,12 +51,15 @@ public final class BackupRoutes {
   private final RegistryRetention retention;
   private final QueryService queries;
   private final MetadataService metadata;
+  private final AdminService admin;
 
   public BackupRoutes(
       BackupService backups,
       RegistryRetention retention,
       QueryService queries,
-      MetadataService metadata) {
+      MetadataService metadata,
+      AdminService admin) {
+    this.admin = admin;
     this.backups = backups;
     this.retention = retention;
     this.queries = queries;
@@ -66,6 +72,7 @@ public final class BackupRoutes {
     routes.add(HttpMethod.PUT, "/{db}/_backup/chunk", Access.SERVER_ADMIN, this::readChunk);
     routes.add(HttpMethod.GET, "/_restores", Access.SERVER_ADMIN, _ -> listRestores());
     routes.add(HttpMethod.PUT, "/_restores", Access.SERVER_ADMIN, this::beginRestore);
+    routes.add(HttpMethod.PUT, "/_restores/deletion", Access.SERVER_ADMIN, this::finishDeletions);
     routes.add(
         HttpMethod.PUT,
         "/{db}/_backup/number",
@@ -175,6 +182,36 @@ public final class BackupRoutes {
     return metadata.readLatest().thenApply(BackupRoutes::describeRestores);
   }
 
+  /**
+   * Finishes the deletion of a backup's database. Its shards need not wait for lost disks, because
+   * the operator has confirmed that the restore's registry file holds every purge.
+   */
+  private CompletableFuture<Response> finishDeletions(Request request) {
+    byte[] hashKey = decodeBody(BackupProtocol.HEADER, request.getBody()).hashKey();
+    return acknowledgeStep(
+        metadata
+            .readLatest()
+            .thenCompose(
+                state ->
+                    Futures.awaitAll(
+                        DeletionRules.listDeleting(state, hashKey).stream()
+                            .map(this::finishDeletion)
+                            .toList())));
+  }
+
+  private CompletableFuture<Void> finishDeletion(DatabaseInfo deleting) {
+    return admin
+        .acceptLoss(deleting.name(), false)
+        .thenCompose(_ -> retention.finishDeletion(deleting))
+        .thenRun(() -> {})
+        .exceptionally(
+            failure -> {
+              // Another node has finished it.
+              DatabaseException.requireStatus(failure, 404);
+              return null;
+            });
+  }
+
   private CompletableFuture<Response> beginRestore(Request request) {
     BackupProtocol.Header header = decodeBody(BackupProtocol.HEADER, request.getBody());
     String name =
@@ -191,6 +228,7 @@ public final class BackupRoutes {
               settings.put(RestoreRules.INSTANCE_PROPERTY, "\"" + UUID.randomUUID() + "\"");
               DatabaseInfo survivor = RestoreRules.findSurvivor(state, header.hashKey());
               if (survivor != null) {
+                settings.put(RestoreRules.REPLACED_PROPERTY, Long.toString(survivor.id()));
                 // Rights that were revoked since the backup stay revoked.
                 settings.compute(
                     SecurityObject.PROPERTY_NAME, (key, _) -> survivor.properties().get(key));

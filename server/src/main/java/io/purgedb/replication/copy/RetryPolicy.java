@@ -1,9 +1,11 @@
 package io.purgedb.replication.copy;
 
 import io.purgedb.model.DatabaseException;
+import io.purgedb.model.ShardId;
 import io.purgedb.runtime.EventLoop;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 
 /** Decides whether and when a quorum operation tries again. */
 public final class RetryPolicy {
@@ -21,8 +23,10 @@ public final class RetryPolicy {
 
   private final EventLoop loop;
   private final long timeoutNanos;
+  private final Predicate<ShardId> isShardDropped;
 
-  public RetryPolicy(EventLoop loop, ReplicationConfig config) {
+  public RetryPolicy(EventLoop loop, ReplicationConfig config, Predicate<ShardId> isShardDropped) {
+    this.isShardDropped = isShardDropped;
     this.loop = loop;
     this.timeoutNanos = config.requestTimeout().toNanos();
   }
@@ -30,7 +34,7 @@ public final class RetryPolicy {
   /**
    * Runs {@code attempt} after a random backoff that grows with the operation's age, or fails
    * {@code result} with status 503 and the reason of {@code cause} if the operation has timed out,
-   * or the shard has no {@link RetryBudget} left.
+   * or the shard was dropped or has no {@link RetryBudget} left.
    */
   public void retry(
       ReplicaSet replicaSet,
@@ -40,7 +44,7 @@ public final class RetryPolicy {
       Runnable attempt) {
     long ageNanos = loop.getNanos() - startNanos;
     long remainingNanos = getTimeoutNanos(replicaSet) - ageNanos;
-    if (remainingNanos <= 0) {
+    if (remainingNanos <= 0 || isShardDropped.test(replicaSet.getShard())) {
       result.completeExceptionally(
           DatabaseException.createUnavailable(
               "Shard " + replicaSet.getShard() + " has no quorum. " + cause.getReason()));
