@@ -32,4 +32,4 @@ Reasoned, not measured: in a restored database, an order by id makes two purges 
 
 ## Test
 
-`RestoreContentTest.orderByIdAppliesToAnEpochThatOnlyAnEarlierBackupKnows`
+`RestoreContentTest.orderByIdAppliesToAnEpochThatOnlyAnEarlierBackupKnows`. The same class has an expected failure for a plain `_purge`.

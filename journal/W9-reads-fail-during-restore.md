@@ -28,4 +28,4 @@ Reasoned, not measured: one more future for each document read.
 
 ## Test
 
-`ReplacedDatabaseTest`
+`ReplacedDatabaseTest`, and `ServerRoutesTest.requestThatLosesItsDatabaseGets503WhileTheNameExists`

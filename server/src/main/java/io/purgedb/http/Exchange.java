@@ -532,8 +532,8 @@ final class Exchange {
     respond(response);
   }
 
-  private void respondWithFailure(Throwable failure) {
-    respond(Response.createError(Failures.toError(failure)));
+  void respondWithFailure(Throwable failure) {
+    respond(Response.createError(server.authorizer.convertFailure(request, failure)));
   }
 
   private void finishResponse(boolean keepsAlive) {

@@ -2,6 +2,7 @@ package io.purgedb.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.InMemoryMetadataService;
@@ -90,6 +91,11 @@ final class ServerRoutesTest {
             deleting -> metadata.submit(new MetadataCommand.FinishDeletion(deleting.id())),
             CompletableFuture::completedFuture)
         .addTo(routes);
+    routes.add(
+        HttpMethod.GET,
+        "/{db}/_replaced",
+        Access.SERVER_ADMIN,
+        _ -> CompletableFuture.failedFuture(DatabaseException.createDatabaseNotFound()));
     // No test of this class is admitted to these handlers.
     new DocumentRoutes(null, null, null).addTo(routes);
     new QueryRoutes(null, null).addTo(routes);
@@ -195,5 +201,11 @@ final class ServerRoutesTest {
 
     hasMajority = false;
     assertThat(client.sendRequest("GET", "/a/b").status()).isEqualTo(503);
+  }
+
+  @Test
+  void requestThatLosesItsDatabaseGets503WhileTheNameExists() throws IOException {
+    cluster.createDatabase("a", 1);
+    assertThat(client.sendRequest("GET", "/a/_replaced").status()).isEqualTo(503);
   }
 }

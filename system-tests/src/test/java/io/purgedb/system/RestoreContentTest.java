@@ -1,13 +1,14 @@
 package io.purgedb.system;
 
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.purgedb.system.harness.ClusterOptions;
 import io.purgedb.system.harness.TestCluster;
 import io.purgedb.system.harness.TestNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -72,12 +73,7 @@ class RestoreContentTest extends BackupTestBase {
 
   @Test
   void orderByIdAppliesToAnEpochThatOnlyAnEarlierBackupKnows() {
-    String time = parseTime(node.runCommand(0, "backup", name, backup));
-    sendRequest("POST", "_purge", Map.of("visit", "*", "spared", "*"), 201);
-    List.of("visit", "spared").forEach(this::createDocument);
-    node.runCommand(0, "backup", name, backup + ".second");
-    node.sendUntilDefinite("DELETE", "/" + name + "?erase_registry=true", null);
-    node.runCommand(0, "restore", backup, "--registry", backup, "--confirm-registry-time", time);
+    restoreBackupBeforeRecreation();
     String orderId =
         sendRequest(
                 "POST", "_erasures", Map.of("ids", List.of("visit"), "reference", "case 18"), 202)
@@ -144,12 +140,36 @@ class RestoreContentTest extends BackupTestBase {
   }
 
   @Test
-void importReportsARevisionOfAPurgedIdAndStoresItsContentWithoutOne() throws IOException {
-sendRequest("POST", "_purge", Map.of("visit", "*"), 201);
-Files.writeString(Path.of(backup), "{\"_id\":\"visit\",\"_rev\":\"" + CONFLICT_REVISION + "\"}\n{\"_id\":\"visit\"}\n");
-assertThat(node.runCommand(1, "import", name, backup)).contains(":1: forbidden", "Imported 1 documents"); }
+  void importReportsARevisionOfAPurgedIdAndStoresItsContentWithoutOne() throws IOException {
+    sendRequest("POST", "_purge", Map.of("visit", "*"), 201);
+    Files.writeString(
+        Path.of(backup),
+        "{\"_id\":\"visit\",\"_rev\":\"" + CONFLICT_REVISION + "\"}\n{\"_id\":\"visit\"}\n");
+    assertThat(node.runCommand(1, "import", name, backup))
+        .contains(":1: forbidden", "Imported 1 documents");
+  }
 
-private String createDocument(String id) {
+  /** Expected to fail: a cover has no time that would order it after another cluster's backup. */
+  @Test
+  void expectedFailurePurgeAppliesToAnEpochThatOnlyAnEarlierBackupKnows() {
+    restoreBackupBeforeRecreation();
+    sendRequest("POST", "_purge", Map.of("visit", "*"), 201);
+    node.runCommand(0, "restore", backup + ".second", "--replace");
+    assertThatThrownBy(() -> sendRequest("GET", "visit", null, 404))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  /** Leaves a database that has never seen the two re-created ids of its second backup. */
+  private void restoreBackupBeforeRecreation() {
+    String time = parseTime(node.runCommand(0, "backup", name, backup));
+    sendRequest("POST", "_purge", Map.of("visit", "*", "spared", "*"), 201);
+    List.of("visit", "spared").forEach(this::createDocument);
+    node.runCommand(0, "backup", name, backup + ".second");
+    node.sendUntilDefinite("DELETE", "/" + name + "?erase_registry=true", null);
+    node.runCommand(0, "restore", backup, "--registry", backup, "--confirm-registry-time", time);
+  }
+
+  private String createDocument(String id) {
     return sendRequest("PUT", id, Map.of("patient", "p1"), 201).path("rev").asString();
   }
 
