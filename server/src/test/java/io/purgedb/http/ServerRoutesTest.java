@@ -206,6 +206,7 @@ final class ServerRoutesTest {
   @Test
   void requestThatLosesItsDatabaseGets503WhileTheNameExists() throws IOException {
     cluster.createDatabase("a", 1);
+    metadata.cachedState = cluster.getCurrent();
     assertThat(client.sendRequest("GET", "/a/_replaced").status()).isEqualTo(503);
   }
 }
