@@ -13,6 +13,8 @@ import io.purgedb.simulator.history.KnownRevision;
 import io.purgedb.simulator.history.Observation;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,7 +47,8 @@ public final class Workload implements HistoryListener {
     this.client = client;
     random = cluster.scheduler.createRandom();
     contents = new Contents(random);
-    purgePercent = 2 << random.nextInt(5);
+    // Without purges, histories grow long enough to stem the revision of a delayed request.
+    purgePercent = random.nextInt(8) == 0 ? 0 : 2 << random.nextInt(5);
     replicatePercent = random.nextInt(3) == 0 ? 24 : 6;
     prefersPurgeAll = random.nextInt(4) == 0;
     meanGapNanos = Duration.ofMillis(random.nextInt(15, 50)).toNanos();
@@ -130,6 +133,9 @@ public final class Workload implements HistoryListener {
   private Edit createUpdate(DocumentHistory document, List<KnownRevision> revisions) {
     List<KnownRevision> leaves = getLastSeenLeaves(document);
     KnownRevision parent = leaves.isEmpty() ? null : pickElement(leaves);
+    if (purgePercent == 0 && parent != null) {
+      parent = Collections.max(leaves, Comparator.comparing(leaf -> leaf.revision));
+    }
     if (random.nextInt(12) == 0) {
       parent = revisions.isEmpty() || random.nextInt(4) == 0 ? null : pickRecent(revisions);
     }
