@@ -11,3 +11,5 @@
 **Cost** (reasoned, not measured). One linearizable read for each edit that changes indexes.
 
 **Test.** `DesignEditTest.designDocumentAboveIndexLimitsIsNotStored`.
+
+**Remains.** Every index segment stays open, so many databases can still exhaust the limits of a process. A bounded cache of open files was not attempted. `OpenFileCountTest` is the expected failure.

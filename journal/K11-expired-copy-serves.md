@@ -13,3 +13,5 @@
 **Cost** (reasoned, not measured). Such a shard has no quorum until the reseed from the one peer ends.
 
 **Test.** `CheckpointTest.copyToldOfOneExpiryIsUnavailableUntilItHasReseededFromThatPeer`.
+
+**Remains.** The copy serves before it has reseeded from the silent peer: `KnownIssueTest.expectedFailureCopyThatBothPeersExpiredWaitsForBoth`.

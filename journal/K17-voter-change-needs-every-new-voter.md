@@ -13,3 +13,5 @@ The failures with `takeSnapshot` in [metadata-raft.md](metadata-raft.md) were no
 **Cost** (reasoned, not measured). None.
 
 **Test.** `VoterMembershipTest.voterChangeCompletesWithoutOneOfTheNewVoters`; `MetadataFaultTest` checks for a single history while every voter is replaced.
+
+**Remains.** `VoterMembershipTest.expectedFailureVoterChangeCompletesWithOneFailedAndOneRestartedVoter` shows the restarted voter.

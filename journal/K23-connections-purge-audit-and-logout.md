@@ -11,3 +11,5 @@
 **Cost** (reasoned, not measured). Two log lines for each `_purge`. A logout takes one second and needs a quorum. Each node reads one more document twice a second for each active cookie user. Cookies of 0.3.0 are void.
 
 **Test.** `ResourceIsolationTest.newConnectionReplacesAnAnonymousOneAtTheLimit`, `AccessControlTest.auditLogHasPurgesWithExactUserNamesAndNoDocumentId` and `logoutVoidsCopiesOfItsCookieAndNoOtherSession`.
+
+**Remains.** `ResourceIsolationTest.expectedFailureOneAccountCannotTakeEveryConnection` and `AuthenticatorTest.expectedFailureIsolatedNodeRefusesTheEndedSessionOfTheAdministrator` show the two open cases.

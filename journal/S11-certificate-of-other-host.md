@@ -11,3 +11,5 @@
 **Cost** (reasoned, not measured). About 2 MB of libraries. A node whose certificate has the wrong name can no longer connect.
 
 **Test.** `TlsTest.certificateMustNameTheHostOfTheConnectingNode`.
+
+**Remains.** Unknown node ids: `TlsTest.expectedFailureCertificateOfAnotherHostIsRefusedForAnUnknownNodeId`.

@@ -11,3 +11,5 @@
 **Cost** (reasoned, not measured). One more quorum read for each write of a user, and the member `account_deleted` in the tombstone.
 
 **Test.** `AuthenticatorTest.unsavedEditDoesNotReviveADeletedUser`.
+
+**Remains.** Tombstones without the mark: `AuthenticatorTest.expectedFailureUnsavedEditDoesNotReviveAUserWithAnUnmarkedTombstone`.

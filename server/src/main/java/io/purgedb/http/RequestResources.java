@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class RequestResources implements Executor {
 
   /** The request slots bound the total of smaller buffers. */
-  static final int MAX_UNRESERVED_BYTES = 8 << 10;
+  public static final int MAX_UNRESERVED_BYTES = 8 << 10;
 
   private final EventLoop loop;
   private final WorkClass workClass;
@@ -120,7 +120,7 @@ public final class RequestResources implements Executor {
         : getBuffers().awaitResize(totalBytes, loop);
   }
 
-  /** Declares buffers for which the response waits. Until then it must retain no other memory. */
+  /** Declares buffers for which the response waits. Until then it must reserve what it retains. */
   public void setDownloadBufferBytes(long sizeBytes) {
     downloadBufferBytes = sizeBytes;
   }

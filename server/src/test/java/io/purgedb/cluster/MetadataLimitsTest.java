@@ -8,6 +8,7 @@ import io.purgedb.cluster.MetadataCommand.CreateDatabase;
 import io.purgedb.cluster.MetadataCommand.SetDatabaseProperty;
 import io.purgedb.cluster.MetadataCommand.SetIndexes;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.testing.KnownBugs;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -75,6 +76,19 @@ final class MetadataLimitsTest {
 
     assertThat(machine.getOutcome(1)).isEqualTo(Outcome.SUCCESS);
     assertThat(machine.getState().databases().get("patients").indexes()).hasSize(600);
+  }
+
+  @Test
+  void expectedFailureBytesWrittenPerCreationAreIndependentOfTheDatabaseCount() {
+    SimulatedMetadataGroup group = SimulatedMetadataGroup.startGroup(3);
+
+    IntStream.range(0, 50).forEach(index -> group.createDatabase(0, "a" + index));
+    long firstBatchBytes = group.disks[0].getWrittenBytes();
+    IntStream.range(0, 50).forEach(index -> group.createDatabase(0, "b" + index));
+    long secondBatchBytes = group.disks[0].getWrittenBytes() - firstBatchBytes;
+
+    KnownBugs.expectFailure(
+        "K16", () -> assertThat(secondBatchBytes).isLessThan(2 * firstBatchBytes));
   }
 
   private SetIndexes createIndexes(String designName, int count, String namePrefix, String field) {

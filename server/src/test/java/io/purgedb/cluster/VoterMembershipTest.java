@@ -1,8 +1,10 @@
 package io.purgedb.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.purgedb.cluster.MetadataCommand.ChangeNodes;
+import io.purgedb.testing.KnownBugs;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -78,6 +80,26 @@ final class VoterMembershipTest {
     group.scheduler.runFor(Duration.ofSeconds(10));
     group.killNode(failedId == 3 ? 4 : 3);
     assertThat(group.createDatabase(0, "third").databases()).hasSize(3);
+  }
+
+  @Test
+  void expectedFailureVoterChangeCompletesWithOneFailedAndOneRestartedVoter() {
+    SimulatedMetadataGroup group = SimulatedMetadataGroup.startGroup(5);
+    group.createDatabase(0, "first");
+    group.scheduler.runFor(Duration.ofSeconds(5));
+    group.killNode(3);
+    group.killNode(4);
+    group.services[0].submit(new MetadataCommand.SetVoters(0, List.of(1, 3, 4)));
+    group.scheduler.runFor(Duration.ofSeconds(5));
+    group.startNode(3);
+    group.scheduler.runFor(Duration.ofSeconds(60));
+
+    Throwable failure = catchThrowable(() -> group.createDatabase(0, "second"));
+
+    KnownBugs.expectFailure("K17", () -> assertThat(failure).isNull());
+    group.startNode(4);
+    group.scheduler.runFor(Duration.ofSeconds(20));
+    assertThat(group.createDatabase(0, "third").getVoterIds()).containsExactly(1, 3, 4);
   }
 
   private static SimulatedMetadataGroup startGroupAndAddZone() {

@@ -6,6 +6,7 @@ import static io.netty.handler.codec.http.HttpMethod.PUT;
 import static io.purgedb.http.TestConnection.formatHead;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.InMemoryMetadataService;
@@ -13,8 +14,11 @@ import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.runtime.memory.MemoryPool;
 import io.purgedb.runtime.memory.MemoryShare;
 import io.purgedb.runtime.scheduler.WorkClass;
+import io.purgedb.testing.KnownBugs;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -162,6 +166,23 @@ final class ResourceIsolationTest {
 
     assertThat(server.connect().sendJson("POST", "/db/_find", "{}").status()).isEqualTo(200);
     assertThat(server.connect().sendRequest("GET", "/db/_backup").status()).isEqualTo(200);
+  }
+
+  @Test
+  void expectedFailureOneAccountCannotTakeEveryConnection() throws IOException {
+    startServer(4, 10);
+    List<TestConnection> clients = new ArrayList<>();
+    for (int index = 0; index < 4; index++) {
+      clients.add(server.connect());
+      assertThat(clients.getLast().sendRequest("GET", "/").status()).isEqualTo(200);
+    }
+
+    Throwable failure = catchThrowable(() -> startAnonymousBody("/_session", 2));
+
+    for (TestConnection client : clients) {
+      assertThat(client.sendRequest("GET", "/").status()).isEqualTo(200);
+    }
+    KnownBugs.expectFailure("K23", () -> assertThat(failure).as("failure of a login").isNull());
   }
 
   private int openFeed(int stateBytes) throws IOException {

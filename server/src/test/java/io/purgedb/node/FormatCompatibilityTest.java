@@ -122,7 +122,7 @@ final class FormatCompatibilityTest {
   }
 
   /** Omits the nodes' configuration and keys. */
-  private static void copyDataDirectories(Path source, Path target) throws IOException {
+  static void copyDataDirectories(Path source, Path target) throws IOException {
     for (int nodeId = 0; nodeId < CLUSTER_SIZE; nodeId++) {
       try (Stream<Path> paths = Files.walk(source.resolve("node" + nodeId, "data"))) {
         for (Path file : paths.filter(Files::isRegularFile).toList()) {

@@ -5,7 +5,10 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.purgedb.testing.KnownBugs;
 import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -99,6 +102,24 @@ final class ReplacedDirectoryTest {
 
       sendRequest(cluster, "PUT", "/records?q=1", "");
       assertThat(eraseAndListDisks(cluster, "patient")).isEqualTo(REPLACED_DISK, 3);
+    }
+  }
+
+  @Test
+  void expectedFailureReceiptNamesADirectoryThatWasCopiedUnderRelease020() throws Exception {
+    Path archive =
+        Path.of(System.getProperty("purgedb.home"), "server/src/test/data-directories/0.2.0.zip");
+    try (FileSystem zip = FileSystems.newFileSystem(archive)) {
+      FormatCompatibilityTest.copyDataDirectories(zip.getPath("/"), directory.resolve("former"));
+    }
+    Path current = directory.resolve("current");
+    FormatCompatibilityTest.copyDataDirectories(directory.resolve("former"), current);
+
+    try (LocalCluster cluster = new LocalCluster(current, 3).startNodes()) {
+      sendRequest(cluster, "PUT", "/records?q=1", "");
+      String disks = eraseAndListDisks(cluster, "patient");
+
+      KnownBugs.expectFailure("N9", () -> assertThat(disks).contains("directory_replaced"));
     }
   }
 

@@ -10,6 +10,7 @@ import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import io.purgedb.runtime.linux.EpollEventLoop;
 import io.purgedb.runtime.scheduler.WorkClass;
+import io.purgedb.testing.KnownBugs;
 import io.purgedb.transport.Network;
 import io.purgedb.transport.tcp.TcpTransport;
 import java.net.InetAddress;
@@ -153,6 +154,15 @@ final class TlsTest {
     assertRefused("security.cluster_tls.certificate_file, key_file and ca_file");
   }
 
+  @Test
+  void expectedFailureCertificateOfAnotherHostIsRefusedForAnUnknownNodeId() throws Exception {
+    cluster.writeCertificate(0, cluster.authority, "127.0.0.2");
+
+    boolean isDelivered = isMessageDelivered(0, 1, 2);
+
+    KnownBugs.expectFailure("S11", () -> assertThat(isDelivered).isFalse());
+  }
+
   private static String sendHttp10Request(Socket socket) throws Exception {
     socket.getOutputStream().write("GET /_up HTTP/1.0\r\n\r\n".getBytes(UTF_8));
     return new String(socket.getInputStream().readAllBytes(), UTF_8);
@@ -176,6 +186,12 @@ final class TlsTest {
 
   /** Returns whether a message arrives before its sender reports a failed connection. */
   private boolean isMessageDelivered(int sourceNodeId, int targetNodeId) throws Exception {
+    return isMessageDelivered(sourceNodeId, targetNodeId, sourceNodeId);
+  }
+
+  /** The target has only the address of {@code knownNodeId}. */
+  private boolean isMessageDelivered(int sourceNodeId, int targetNodeId, int knownNodeId)
+      throws Exception {
     CompletableFuture<Boolean> result = new CompletableFuture<>();
     Network.Listener listener =
         new Network.Listener() {
@@ -197,9 +213,9 @@ final class TlsTest {
               InetAddress.getLoopbackAddress(), cluster.getClusterPort(targetNodeId));
       target.setAddresses(
           Map.of(
-              sourceNodeId,
+              knownNodeId,
               InetSocketAddress.createUnresolved(
-                  NodeConfig.LOOPBACK_HOST, cluster.getClusterPort(sourceNodeId))));
+                  NodeConfig.LOOPBACK_HOST, cluster.getClusterPort(knownNodeId))));
       source.setAddresses(Map.of(targetNodeId, target.listen(address)));
       loop.execute(
           () -> {

@@ -151,7 +151,7 @@ public final class Authenticator {
     }
     return users
         .getLogouts()
-        .readEndedSessions(caller.account())
+        .readEndedSessions(caller.account(), caller.sessionId())
         .thenApply(ended -> ended.containsSession(caller.sessionId()) ? Caller.ANONYMOUS : caller);
   }
 

@@ -1,20 +1,18 @@
 package io.purgedb.http.auth;
 
+import io.purgedb.model.DatabaseException;
 import java.time.Instant;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
-/**
- * The sessions of one account that a logout has ended, while their cookies may be unexpired.
- *
- * @param watermarkId every session up to this id has ended, which bounds the number of entries
- */
-record EndedSessions(long watermarkId, SortedMap<Long, Long> expirySecondsById) {
-  static final EndedSessions NONE = new EndedSessions(0, new TreeMap<>());
+/** One bucket of the sessions that logouts have ended, while their cookies may be unexpired. */
+record EndedSessions(SortedMap<Long, Long> expirySecondsById) {
+  static final EndedSessions NONE = new EndedSessions(new TreeMap<>());
 
-  private static final int MAX_ENTRY_COUNT = 1000;
+  /** The previous and the new value together must fit into one metadata command. */
+  static final int MAX_ENTRY_COUNT = 900;
 
   static EndedSessions parseJson(@Nullable String json) {
     return json == null ? NONE : JsonMapper.shared().readValue(json, EndedSessions.class);
@@ -25,13 +23,13 @@ record EndedSessions(long watermarkId, SortedMap<Long, Long> expirySecondsById) 
   }
 
   boolean containsSession(long sessionId) {
-    return sessionId <= watermarkId || expirySecondsById.containsKey(sessionId);
+    return expirySecondsById.containsKey(sessionId);
   }
 
   EndedSessions mergeSessions(EndedSessions other) {
     SortedMap<Long, Long> entries = new TreeMap<>(expirySecondsById);
     entries.putAll(other.expirySecondsById);
-    return new EndedSessions(Math.max(watermarkId, other.watermarkId), entries);
+    return new EndedSessions(entries);
   }
 
   /** Keeps the entry for two cookie lifetimes, which covers the offsets of the nodes' clocks. */
@@ -39,10 +37,9 @@ record EndedSessions(long watermarkId, SortedMap<Long, Long> expirySecondsById) 
     SortedMap<Long, Long> entries = new TreeMap<>(expirySecondsById);
     entries.values().removeIf(expirySeconds -> expirySeconds <= now.getEpochSecond());
     entries.put(sessionId, now.plus(SessionCookies.LIFETIME.multipliedBy(2)).getEpochSecond());
-    long newWatermarkId = watermarkId;
-    while (entries.size() > MAX_ENTRY_COUNT) {
-      newWatermarkId = Math.max(newWatermarkId, entries.pollFirstEntry().getKey());
+    if (entries.size() > MAX_ENTRY_COUNT) {
+      throw DatabaseException.createUnavailable("The account has too many recent logouts.");
     }
-    return new EndedSessions(newWatermarkId, entries);
+    return new EndedSessions(entries);
   }
 }

@@ -13,6 +13,7 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
 import io.purgedb.model.Leaf;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -20,52 +21,60 @@ import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 
 /**
- * Stores the {@link EndedSessions} of each user in a local document of {@code _users}, whose id has
- * a keyed hash of the name. Those of the server administrator, who needs no quorum to authenticate,
- * are a cluster property. Thread-safe.
+ * Stores the {@link EndedSessions} of each user in local documents of {@code _users}, whose ids
+ * have a keyed hash of the name and the bucket of the session id. Those of the server
+ * administrator, who needs no quorum to authenticate, are cluster properties. Thread-safe.
  */
 final class LogoutStore {
   private static final String ID_PREFIX = "_local/logouts-";
-  private static final String ADMIN_PROPERTY = "admin_logouts";
-  private static final int MAX_ATTEMPT_COUNT = 16;
+  private static final String ADMIN_PROPERTY_PREFIX = "admin_logouts-";
+  private static final int BUCKET_COUNT = 32;
+  private static final long RETRY_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
 
   private final MetadataService metadata;
   private final DocumentService documents;
+  private final LongSupplier nanoClock;
   private final LeasedDocuments<EndedSessions> cache;
   private final Executor afterLease = LeasedDocuments.createExpiryExecutor(UserDirectory.LEASE);
 
   LogoutStore(MetadataService metadata, DocumentService documents, LongSupplier nanoClock) {
     this.metadata = metadata;
     this.documents = documents;
+    this.nanoClock = nanoClock;
     cache =
         new LeasedDocuments<>(
             documents, nanoClock, ID_PREFIX, (_, document) -> Optional.of(mergeLeaves(document)));
   }
 
-  CompletableFuture<EndedSessions> readEndedSessions(Account account) {
+  CompletableFuture<EndedSessions> readEndedSessions(Account account, long sessionId) {
     if (account.isServerAdmin()) {
       return completedFuture(
-          EndedSessions.parseJson(metadata.getCurrent().properties().get(ADMIN_PROPERTY)));
+          EndedSessions.parseJson(
+              metadata.getCurrent().properties().get(formatPropertyName(sessionId))));
     }
     DatabaseInfo database = getUsersDatabase();
-    return cache.findValue(database, hashName(database, account)).thenApply(Optional::orElseThrow);
+    return cache
+        .findValue(database, formatIdSuffix(database, account, sessionId))
+        .thenApply(Optional::orElseThrow);
   }
 
   /** Completes once the nodes refuse the session, or fails with status 503. */
   CompletableFuture<Void> endSession(Account account, long sessionId, Instant now) {
-    return saveLogout(account, sessionId, now, 1).thenRunAsync(() -> {}, afterLease);
+    return saveLogout(account, sessionId, now, nanoClock.getAsLong())
+        .thenRunAsync(() -> {}, afterLease);
   }
 
   private CompletableFuture<Void> saveLogout(
-      Account account, long sessionId, Instant now, int attemptNumber) {
+      Account account, long sessionId, Instant now, long startNanos) {
     CompletableFuture<Void> attempt =
         account.isServerAdmin()
             ? metadata.readLatest().thenCompose(state -> updateProperty(state, sessionId, now))
             : updateDocument(account, sessionId, now);
     return attempt.exceptionallyCompose(
         failure -> {
-          if (DatabaseException.hasStatus(failure, 409) && attemptNumber < MAX_ATTEMPT_COUNT) {
-            return saveLogout(account, sessionId, now, attemptNumber + 1);
+          if (DatabaseException.hasStatus(failure, 409)
+              && nanoClock.getAsLong() - startNanos < RETRY_TIMEOUT_NANOS) {
+            return saveLogout(account, sessionId, now, startNanos);
           }
           throw DatabaseException.createUnavailable(
               "Copies of the cookie may still be valid: "
@@ -75,16 +84,16 @@ final class LogoutStore {
 
   private CompletableFuture<Void> updateProperty(
       ClusterMetadata state, long sessionId, Instant now) {
-    String stored = state.properties().get(ADMIN_PROPERTY);
+    String stored = state.properties().get(formatPropertyName(sessionId));
     String json = EndedSessions.parseJson(stored).addSession(sessionId, now).formatJson();
     return metadata
-        .submit(new MetadataCommand.SetClusterProperty(ADMIN_PROPERTY, stored, json))
+        .submit(new MetadataCommand.SetClusterProperty(formatPropertyName(sessionId), stored, json))
         .thenRun(() -> {});
   }
 
   private CompletableFuture<Void> updateDocument(Account account, long sessionId, Instant now) {
     DatabaseInfo database = getUsersDatabase();
-    byte[] id = (ID_PREFIX + hashName(database, account)).getBytes(UTF_8);
+    byte[] id = (ID_PREFIX + formatIdSuffix(database, account, sessionId)).getBytes(UTF_8);
     return documents
         .read(database, id, false)
         .thenCompose(
@@ -107,8 +116,13 @@ final class LogoutStore {
         .reduce(EndedSessions.NONE, EndedSessions::mergeSessions);
   }
 
-  private static String hashName(DatabaseInfo database, Account account) {
-    return Long.toHexString(database.computeKey(UserDocuments.encodeId(account.name())).low());
+  private static String formatPropertyName(long sessionId) {
+    return ADMIN_PROPERTY_PREFIX + Math.floorMod(sessionId, BUCKET_COUNT);
+  }
+
+  private static String formatIdSuffix(DatabaseInfo database, Account account, long sessionId) {
+    long nameHash = database.computeKey(UserDocuments.encodeId(account.name())).low();
+    return Long.toHexString(nameHash) + "-" + Math.floorMod(sessionId, BUCKET_COUNT);
   }
 
   private DatabaseInfo getUsersDatabase() {

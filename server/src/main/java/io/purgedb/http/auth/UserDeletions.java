@@ -16,8 +16,8 @@ import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Keeps a deleted user deleted when an unsaved edit appears beside its tombstone. The tombstone of
- * the last live leaf is final, unlike one that resolves a conflict: the user has no account while
- * it is a leaf.
+ * the winning leaf is final, unlike that of a losing one: the user has no account while it is a
+ * leaf.
  */
 final class UserDeletions {
   private static final String FINAL_MEMBER = "account_deleted";
@@ -47,9 +47,11 @@ final class UserDeletions {
     Leaf parent = update.parent() == null ? null : document.findLeaf(update.parent());
     ObjectNode body = UserDocuments.parseBody(update.content());
     body.remove(FINAL_MEMBER);
+    Leaf winner = document.getWinner();
     if ((parent != null && isFinalTombstone(parent))
-        || document.leaves().stream()
-            .allMatch(leaf -> leaf.isDeleted() || leaf.revision().equals(update.parent()))) {
+        || winner == null
+        || winner.isDeleted()
+        || winner.revision().equals(update.parent())) {
       body.put(FINAL_MEMBER, true);
     }
     Content content = UserDocuments.replaceBody(update.content(), body);

@@ -26,10 +26,17 @@ final class CompositeBody implements BodySource {
   /** The bytes that follow {@link #sources}. */
   private ByteArrayOutputStream tail = new ByteArrayOutputStream();
 
+  private long appendedBytes;
   private @Nullable Supplier<CompletableFuture<Boolean>> producer;
 
   void appendBytes(byte[] bytes) {
     tail.writeBytes(bytes);
+    appendedBytes += bytes.length;
+  }
+
+  /** Returns the total size of the rendered bytes, which excludes the streamed sources. */
+  long getAppendedBytes() {
+    return appendedBytes;
   }
 
   void appendText(String text) {

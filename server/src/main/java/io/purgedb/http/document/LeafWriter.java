@@ -7,6 +7,7 @@ import io.purgedb.http.DocumentRenderer;
 import io.purgedb.http.JsonWriter;
 import io.purgedb.http.Parameters;
 import io.purgedb.http.Request;
+import io.purgedb.http.RequestResources;
 import io.purgedb.http.Response;
 import io.purgedb.model.Attachment;
 import io.purgedb.model.Document;
@@ -31,6 +32,7 @@ public final class LeafWriter {
   private final JsonWriter json = new JsonWriter();
   private final CompositeBody body = new CompositeBody();
   private boolean isBufferReserved;
+  private boolean hasDownload;
 
   public LeafWriter(AttachmentService attachments, Request request, DocumentRenderer renderer) {
     this.attachments = attachments;
@@ -91,7 +93,7 @@ public final class LeafWriter {
     return body;
   }
 
-  /** Reserves the memory of the downloads, which run one at a time. */
+  /** Reserves the memory of the downloads of a result with rows. They run one at a time. */
   public void reserveBuffer() {
     if (!isBufferReserved) {
       request.reserveBytes(attachments.getBufferSizeBytes());
@@ -194,12 +196,24 @@ public final class LeafWriter {
     String boundary = createBoundary();
     writeParts(document, leaf, selectAttachments(leaf, knownRevisions), boundary);
     return AttachmentRoutes.addSandboxHeaders(
-        body.toResponse(formatMultipartType(MultipartUpload.CONTENT_TYPE, boundary)));
+        finishResponse(formatMultipartType(MultipartUpload.CONTENT_TYPE, boundary)));
   }
 
   Response createJsonResponse() {
     json.endLine();
-    return flushJson().toResponse(Response.JSON_CONTENT_TYPE);
+    return finishResponse(Response.JSON_CONTENT_TYPE);
+  }
+
+  /** Returns a response that waits for its download buffers, and reserves its rendered bytes. */
+  Response finishResponse(String contentType) {
+    flushJson();
+    if (hasDownload) {
+      if (body.getAppendedBytes() > RequestResources.MAX_UNRESERVED_BYTES) {
+        request.getResources().reserveResponse(Math.toIntExact(body.getAppendedBytes()));
+      }
+      request.getResources().setDownloadBufferBytes(attachments.getBufferSizeBytes());
+    }
+    return body.toResponse(contentType);
   }
 
   private void renderLeaf(
@@ -221,7 +235,7 @@ public final class LeafWriter {
   }
 
   private BodySource openDownload(Document document, Leaf leaf, Attachment attachment) {
-    reserveBuffer();
+    hasDownload = true;
     return attachments.startDownload(
             request.getDatabase(), document, leaf, attachment, 0, attachment.length())
         ::readBatch;

@@ -149,7 +149,7 @@ final class OpenRevisions {
     }
     body.appendText("--");
     return AttachmentRoutes.addSandboxHeaders(
-        body.toResponse(LeafWriter.formatMultipartType("multipart/mixed", boundary)));
+        output.finishResponse(LeafWriter.formatMultipartType("multipart/mixed", boundary)));
   }
 
   private static void beginPart(CompositeBody body, String contentType) {

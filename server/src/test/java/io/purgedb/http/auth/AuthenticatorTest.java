@@ -17,6 +17,7 @@ import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.Revision;
+import io.purgedb.testing.KnownBugs;
 import java.lang.reflect.Field;
 import java.net.InetAddress;
 import java.time.Duration;
@@ -385,6 +386,59 @@ final class AuthenticatorTest {
     assertThat(PasswordHash.parse(text).matches("secret")).isTrue();
     assertThat(PasswordHash.parse(text).matches("Secret")).isFalse();
     assertThatIllegalArgumentException().isThrownBy(() -> PasswordHash.parse("secret"));
+  }
+
+  @Test
+  void deletionOfTheWinningLeafDoesNotReactivateAnOldPassword() {
+    Revision revision = saveUser("ann", null, "old", "[]");
+    Edit.Replicate conflict = createSiblingEdit("ann");
+    Revision winner = saveUser("ann", revision, "new", "[]");
+    store.edit(database, conflict).join();
+
+    writer.edit(database, new Edit.Update(conflict.id(), winner, Content.TOMBSTONE)).join();
+
+    assertThat(getLoginStatus("ann:old")).isEqualTo(401);
+    saveUser("ann", null, "third", "[]");
+    assertThat(getLoginStatus("ann:third")).isEqualTo(200);
+  }
+
+  @Test
+  void expectedFailureUnsavedEditDoesNotReviveAUserWithAnUnmarkedTombstone() {
+    Revision revision = saveUser("ann", null, "old", "[]");
+    Edit.Replicate unsavedEdit = createSiblingEdit("ann");
+    List<Revision> path = List.of(new Revision(2, 0, 2), revision);
+    writer.edit(database, new Edit.Replicate(unsavedEdit.id(), path, Content.TOMBSTONE)).join();
+    assertThat(getLoginStatus("ann:old")).isEqualTo(401);
+
+    store.edit(database, unsavedEdit).join();
+
+    int status = getLoginStatus("ann:old");
+    KnownBugs.expectFailure("S2", () -> assertThat(status).isNotEqualTo(200));
+  }
+
+  @Test
+  void expectedFailureIsolatedNodeRefusesTheEndedSessionOfTheAdministrator() {
+    InMemoryMetadataService isolatedMetadata = new InMemoryMetadataService(1);
+    isolatedMetadata.createDatabase("_users", 1);
+    isolatedMetadata.setAvailability(false, false);
+    Authenticator isolatedNode =
+        new Authenticator(
+            admin,
+            new UserDirectory(isolatedMetadata, reader, () -> time.toNanos()),
+            createCookies("secret"),
+            new HashQueue(hashTasks::add));
+    String cookie = createCookie("admin:pä:ss");
+
+    authenticator.endSession(cookie).join();
+    time = time.plusMinutes(1);
+
+    assertThat(getCookieCaller(cookie)).isEqualTo(Caller.ANONYMOUS);
+    boolean isAdmitted =
+        isolatedNode
+            .authenticateCookie(cookie)
+            .handle((caller, failure) -> failure == null && caller.isServerAdmin())
+            .join();
+    KnownBugs.expectFailure("K23", () -> assertThat(isAdmitted).isFalse());
   }
 
   private SessionCookies createCookies(String secret) {

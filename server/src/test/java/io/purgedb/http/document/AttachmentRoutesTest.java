@@ -22,6 +22,7 @@ import io.purgedb.model.DocumentKey;
 import io.purgedb.runtime.memory.MemoryPool;
 import io.purgedb.runtime.memory.MemoryShare;
 import io.purgedb.runtime.scheduler.WorkClass;
+import io.purgedb.testing.KnownBugs;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
@@ -29,6 +30,7 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.FutureTask;
@@ -250,16 +252,13 @@ final class AttachmentRoutesTest implements ChunkService {
 
     boolean isDownload = workClass == WorkClass.READ;
     FutureTask<Reply> transfer =
-        new FutureTask<>(
+        startWaitingTransfer(
+            share,
             () ->
                 isDownload
                     ? client.sendRequest("GET", "/db/a/x")
                     : client.sendBody(
                         "PUT", "/db/b/x", text.getBytes(UTF_8), "Content-Type: text/html"));
-    Thread.startVirtualThread(transfer);
-    while (!transfer.isDone() && share.getStatistics().waitingCount() == 0) {
-      Thread.sleep(1);
-    }
     otherTransfers.release();
 
     assertThat(transfer.get().status()).isEqualTo(isDownload ? 200 : 201);
@@ -555,6 +554,58 @@ final class AttachmentRoutesTest implements ChunkService {
           .isEqualTo(201);
       assertThat(client.sendRequest("GET", "/db/a/x?rev=2-" + hash).text()).isEqualTo(TEXT);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"attachments=true", "open_revs=all"})
+  @Timeout(120)
+  void documentWithAttachmentsWaitsForItsBuffers(String query) throws Exception {
+    server.close();
+    startServer(64 << 10);
+    String text = TEXT.repeat(100);
+    putText("/db/a/x", text);
+    MemoryShare share = server.memoryBudget.getShare(MemoryPool.REQUEST, WorkClass.READ);
+    MemoryShare.Reservation otherTransfers = share.createReservation();
+    otherTransfers.forceResize(share.getLimitBytes());
+
+    FutureTask<Reply> download =
+        startWaitingTransfer(
+            share, () -> client.sendRequest("GET", "/db/a?" + query, "Accept: multipart/mixed"));
+    otherTransfers.release();
+
+    assertThat(download.get().text()).containsAnyOf(text, encodeBase64(text));
+  }
+
+  @Test
+  @Timeout(120)
+  void expectedFailureMultipartUploadWithLargeJsonWaitsForMemory() throws Exception {
+    server.close();
+    startServer(64 << 10);
+    byte[] body =
+        ("--edge\r\n\r\n{\"text\":\"" + "x".repeat(200_000) + "\"}\r\n--edge--").getBytes(UTF_8);
+    assertThat(client.sendBody("PUT", "/db/a", body, MULTIPART).status()).isEqualTo(201);
+    MemoryShare share = server.memoryBudget.getShare(MemoryPool.REQUEST, WorkClass.WRITE);
+    MemoryShare.Reservation otherTransfers = share.createReservation();
+    otherTransfers.forceResize(share.getLimitBytes() - 2L * body.length);
+
+    FutureTask<Reply> upload =
+        startWaitingTransfer(share, () -> client.sendBody("PUT", "/db/b", body, MULTIPART));
+    otherTransfers.release();
+
+    int status = upload.get().status();
+    assertThat(status).isIn(201, 503);
+    KnownBugs.expectFailure("N51", () -> assertThat(status).isEqualTo(201));
+  }
+
+  /** Returns once {@code request} waits for memory of {@code share}, or has ended. */
+  private static FutureTask<Reply> startWaitingTransfer(MemoryShare share, Callable<Reply> request)
+      throws InterruptedException {
+    FutureTask<Reply> transfer = new FutureTask<>(request);
+    Thread.startVirtualThread(transfer);
+    while (!transfer.isDone() && share.getStatistics().waitingCount() == 0) {
+      Thread.sleep(1);
+    }
+    return transfer;
   }
 
   private String putText(String target, String text) throws IOException {

@@ -5,24 +5,31 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.IndexDefinition;
+import io.purgedb.coordinator.find.FindReader;
+import io.purgedb.coordinator.find.FindRequest;
 import io.purgedb.coordinator.query.QueryCluster;
 import io.purgedb.http.Json;
 import io.purgedb.http.RouteTable;
 import io.purgedb.http.SimulatedClient;
 import io.purgedb.http.SimulatedClient.Reply;
+import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
 import io.purgedb.model.Revision;
 import io.purgedb.selector.Collation;
 import io.purgedb.selector.Selector;
+import io.purgedb.testing.KnownBugs;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -321,6 +328,28 @@ class FindRoutesTest {
       assertThat(reply.status()).as(line).isEqualTo(400);
       assertThat(reply.json().get("error").stringValue()).as(line).isEqualTo(columns[1]);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,99", "99,0"})
+  void expectedFailureDocumentWhoseIndexedValueChangesIsReturnedOnce(int oldValue, int newValue) {
+    createIndex("{'index':{'fields':['a']}}");
+    cluster.write("patient", "{\"a\":" + oldValue + "}");
+    // One batch reads at most 64 of these ranges.
+    String selector = "{'a':{'$in':" + IntStream.range(0, 100).boxed().toList() + "}}";
+    FindRequest request =
+        new FindRequest(
+            null, Selector.parse(parseJson(selector)), List.of(), List.of(), false, null, 0, 25);
+    FindReader reader =
+        cluster.await(cluster.getQueries(1).openFind(cluster.getDatabase(), request));
+
+    List<Document> rows = new ArrayList<>(cluster.await(reader.readBatch()));
+    cluster.write("patient", "{\"a\":" + newValue + "}");
+    while (!reader.isFinished()) {
+      rows.addAll(cluster.await(reader.readBatch()));
+    }
+
+    KnownBugs.expectFailure("K20", () -> assertThat(rows).hasSize(1));
   }
 
   private List<String> readAllPages(String query, int limit) {

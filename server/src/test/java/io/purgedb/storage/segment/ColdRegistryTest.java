@@ -4,6 +4,7 @@ import static io.purgedb.storage.segment.StoreFixture.SHARD;
 import static io.purgedb.storage.segment.StoreFixture.encode;
 import static io.purgedb.storage.segment.StoreFixture.toKey;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.purgedb.model.Covers;
 import io.purgedb.model.DatabaseException;
@@ -14,6 +15,7 @@ import io.purgedb.storage.ColdEntry;
 import io.purgedb.storage.ReleaseBounds;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.storage.registry.RegistryFormat;
+import io.purgedb.testing.KnownBugs;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -261,6 +263,43 @@ class ColdRegistryTest {
       fixture.runMaintenance();
       checkColdEntries();
     }
+  }
+
+  @Test
+  void expectedFailureRegistryCountIsExactAfterTheLossOfSupersededEntries() {
+    createColdStore(300);
+    Covers covers = new Covers(2, List.of());
+    IntStream.range(0, 10).forEach(index -> putCovers("id" + index, covers));
+    fixture.fileSystem.flipBit(getFile(), RegistryFormat.PAGE_BYTES + 8);
+    assertThatThrownBy(() -> fixture.load("id50")).isInstanceOf(DatabaseException.class);
+    fixture.runMaintenance();
+
+    // Restores the other entries of the damaged page, as a reseed does.
+    IntStream.range(10, 92).forEach(index -> putCovers("id" + index, covers));
+
+    long registryCount = fixture.getShard().getStatistics().registryCount();
+    KnownBugs.expectFailure("U7", () -> assertThat(registryCount).isEqualTo(300));
+  }
+
+  @Test
+  void expectedFailureFilterMemoryIsIndependentOfThePurgeCount() {
+    createColdStore(300);
+    long initialBytes = measureFilterBytes();
+
+    purgeNewKeys(2700);
+    fixture.runMaintenance();
+
+    long finalBytes = measureFilterBytes();
+    KnownBugs.expectFailure(
+        "K16", () -> assertThat(finalBytes).isLessThanOrEqualTo(5 * initialBytes));
+  }
+
+  private long measureFilterBytes() {
+    return ((SegmentShard) fixture.getShard())
+        .registry.getFiles().stream()
+            .map(file -> (long[]) assertThat((Object) file).extracting("summary.filter").actual())
+            .mapToLong(words -> (long) Long.BYTES * words.length)
+            .sum();
   }
 
   /** Purges two batches of keys, and damages the record that lists the last file. */

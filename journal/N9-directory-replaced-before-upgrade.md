@@ -1,0 +1,11 @@
+# N9: receipts omit a directory that was replaced under 0.2.0
+
+**Found by** an independent test of the operator's tools, run by a model.
+
+**Symptom.** After an upgrade, a receipt is `erased` with no `unerased_disks`, while the former directory holds the body.
+
+**Cause.** 0.2.0 recorded neither a replacement nor the identity of a directory.
+
+**Open.** Its files hold no unambiguous evidence of a replacement.
+
+**Test.** `ReplacedDirectoryTest.expectedFailureReceiptNamesADirectoryThatWasCopiedUnderRelease020`. It copies the directories; the reported trigger, a restart on an empty one, needs the 0.2.0 program.
