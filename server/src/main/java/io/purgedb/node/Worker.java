@@ -106,7 +106,8 @@ public final class Worker {
             loop,
             store,
             metadataService,
-            new StoreIdentity(rpc.getLocalNodeId(), workerIndex, store.getStoreId()));
+            new StoreIdentity(
+                rpc.getLocalNodeId(), workerIndex, ReplacedDirectory.computeInstanceId(store)));
     replication.start(this::updateCopies);
   }
 

@@ -21,6 +21,15 @@ public final class ReplacedDirectory {
     return store.getAttribute(FLAG_ATTRIBUTE) != null;
   }
 
+  /**
+   * Returns an id of {@code store} that also differs in a copy of its directory. Call it after
+   * {@link #checkDirectoryId}.
+   */
+  public static long computeInstanceId(Store store) {
+    byte[] directoryId = store.getAttribute(ID_ATTRIBUTE);
+    return store.getStoreId() ^ (directoryId == null ? 0 : ByteBuffer.wrap(directoryId).getLong());
+  }
+
   public static void recordReplacement(Store store) {
     if (!isRecorded(store)) {
       LOGGER.warn("This node has run on another data directory, which no purge erases");

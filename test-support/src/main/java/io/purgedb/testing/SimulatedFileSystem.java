@@ -77,6 +77,7 @@ public final class SimulatedFileSystem implements FileSystem {
   private boolean isCrashed;
   int processGeneration;
   int openHandleCount;
+  private long fileId = 1;
 
   public SimulatedFileSystem(RandomGenerator random) {
     this.random = random;
@@ -279,7 +280,12 @@ public final class SimulatedFileSystem implements FileSystem {
   /** Distinguishes no snapshots, as if each were a clone of one block device. */
   @Override
   public long getFileId(Path path) {
-    return 1;
+    return fileId;
+  }
+
+  /** Sets the id of every file. A new value simulates a copy to another disk. */
+  public void setFileId(long fileId) {
+    this.fileId = fileId;
   }
 
   @Override

@@ -6,15 +6,10 @@ import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.changes.ChangeFeed;
 import io.purgedb.coordinator.document.ReadWindow;
 import io.purgedb.coordinator.query.QueryService;
-import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
-import io.purgedb.model.Leaf;
 import io.purgedb.selector.Selector;
 import io.purgedb.shard.ChangeFilter;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -70,36 +65,16 @@ record TargetFinder(DatabaseInfo database, QueryService queries) {
   <T> CompletableFuture<List<T>> readRows(ChangeFeed scan, BiFunction<String, Document, T> mapper) {
     return scan.readBatch()
         .thenCompose(
-            rows -> {
-              Map<String, List<Leaf>> leavesById = new LinkedHashMap<>();
-              rows.stream()
-                  .map(row -> row.document())
-                  .filter(row -> !Document.isDesignId(row.id()))
-                  .forEach(
-                      row ->
-                          leavesById
-                              .computeIfAbsent(new String(row.id(), UTF_8), _ -> new ArrayList<>())
-                              .addAll(row.leaves()));
-              return readDocuments(
-                  List.copyOf(leavesById.keySet()),
-                  true,
-                  (id, document) -> {
-                    requireSavedLeaves(id, leavesById.getOrDefault(id, List.of()), document);
-                    return mapper.apply(id, document);
-                  });
-            });
-  }
-
-  /**
-   * The scan must not pass a leaf that only the scanned copy holds, because no later step visits
-   * its row.
-   */
-  private static void requireSavedLeaves(String id, List<Leaf> rowLeaves, Document saved) {
-    for (Leaf leaf : rowLeaves) {
-      if (!saved.holdsOrMayCover(id.getBytes(UTF_8), leaf.revision())) {
-        throw DatabaseException.createUnavailable("A matching revision is not yet on two copies.");
-      }
-    }
+            rows ->
+                readDocuments(
+                    rows.stream()
+                        .map(row -> row.document().id())
+                        .filter(id -> !Document.isDesignId(id))
+                        .map(id -> new String(id, UTF_8))
+                        .distinct()
+                        .toList(),
+                    true,
+                    mapper));
   }
 
   /** Reads each of {@code ids} from a quorum, and retains only the result of {@code mapper}. */

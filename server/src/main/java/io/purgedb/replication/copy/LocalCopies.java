@@ -78,7 +78,9 @@ public final class LocalCopies {
       appliedVersion = buffer.getLong();
     }
     appliedVersionAtOpen = appliedVersion;
-    identity = new StoreIdentity(rpc.getLocalNodeId(), workerIndex, store.getStoreId());
+    identity =
+        new StoreIdentity(
+            rpc.getLocalNodeId(), workerIndex, ReplacedDirectory.computeInstanceId(store));
   }
 
   public Collection<ShardCopy> getCopies() {

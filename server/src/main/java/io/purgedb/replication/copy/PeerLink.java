@@ -71,6 +71,13 @@ public final class PeerLink {
   /** Whether the copy refuses service until it has completed a round with this peer. */
   public boolean isSyncRequired;
 
+  /**
+   * The peer's latest {@link #durableUpdateCursor}, and the local incarnation that it belongs to.
+   */
+  private long acknowledgedUpdateSequence;
+
+  private int acknowledgedIncarnation;
+
   // Volatile fields.
 
   /** The synced value of {@link #purgeCursor}, which becomes the checkpoint on the peer. */
@@ -85,13 +92,6 @@ public final class PeerLink {
   /** A value of {@link #updateCursor} through which the peer's changes are synced on this copy. */
   private long durableUpdateCursor;
 
-  /**
-   * The peer's latest {@link #durableUpdateCursor}, and the local incarnation that it belongs to.
-   */
-  private long acknowledgedUpdateSequence;
-
-  private int acknowledgedIncarnation;
-
   /** Increases when the cursors are reset, which voids the round in flight. */
   public int resetCount;
 
@@ -102,6 +102,9 @@ public final class PeerLink {
 
   /** Whether the latest page left out purge records. */
   private boolean hasPendingPurges;
+
+  /** Whether the copy applied the purges of the latest page, but had no space for its changes. */
+  private boolean isBlockedByFullDisk;
 
   /** Whether the other peer expired this copy, and this peer's next answer is outstanding. */
   boolean isExpiryUnconfirmed;
@@ -221,6 +224,7 @@ public final class PeerLink {
   public void recordPage(SyncProtocol.Page page, boolean lacksManyChanges) {
     copy.markBusy();
     pendingCount = page.pendingCount();
+    isBlockedByFullDisk = false;
     hasPendingPurges = pendingCount > 0 && page.changes().length == 0 && !page.purges().isEmpty();
     if (isReseeding()) {
       enterBacklogState(false);
@@ -238,8 +242,9 @@ public final class PeerLink {
   }
 
   /** Leaves {@code changeCount} changes, many of which the copy lacks, to catch-up. */
-  public void recordBacklog(long changeCount) {
+  public void recordBacklog(long changeCount, boolean isDiskFull) {
     copy.markBusy();
+    isBlockedByFullDisk = isDiskFull;
     pendingCount = changeCount;
     hasPendingPurges = false;
     enterBacklogState(true);
@@ -260,7 +265,8 @@ public final class PeerLink {
   /**
    * Stops waiting for the peer, so that the copy can still serve with its other peer. A pending
    * confirmation lasts until its deadline, because the failure may predate the end of a partition,
-   * and until the copy has reseeded and caught up from its other peer.
+   * and until the copy has reseeded and caught up from its other peer, as far as its disk space
+   * permits.
    */
   public void recordFailure(long nowNanos) {
     copy.markBusy();
@@ -269,7 +275,10 @@ public final class PeerLink {
             || copy.links.stream()
                 .noneMatch(
                     link ->
-                        !link.equals(this) && link.state == State.CURRENT && !link.isReseeding());
+                        !link.equals(this)
+                            && (link.state == State.CURRENT || link.isBlockedByFullDisk)
+                            && !link.isReseeding());
+    isBlockedByFullDisk = false;
     peerService = PeerService.UNAVAILABLE;
     state = state == State.UNCONFIRMED ? state : State.INTERRUPTED;
     hasPendingPurges = false;
@@ -310,8 +319,12 @@ public final class PeerLink {
   /** Records the durable progress that the peer reports in {@code position}. */
   public void recordAcknowledgement(SyncProtocol.Position position) {
     acknowledgedPurgeSequence = position.checkpoint();
+    long previousSequence = getAcknowledgedUpdateSequence();
     acknowledgedUpdateSequence = position.durableUpdateCursor();
     acknowledgedIncarnation = position.sourceIncarnation();
+    if (getAcknowledgedUpdateSequence() != previousSequence) {
+      copy.markDirty();
+    }
   }
 
   /** Returns a sequence such that the peer has synced each local key that has not changed since. */
@@ -380,9 +393,19 @@ public final class PeerLink {
     state = State.UNCONFIRMED;
   }
 
+  void writeAcknowledgement(ByteBuf buffer) {
+    writeVarLong(buffer, getAcknowledgedUpdateSequence());
+  }
+
+  void readAcknowledgement(ByteBuf buffer) {
+    acknowledgedUpdateSequence = readVarLong(buffer);
+    acknowledgedIncarnation = copy.getIncarnation().number();
+  }
+
   void voidRound() {
     durablePurgeCursor = Math.min(durablePurgeCursor, purgeCursor);
     durableUpdateCursor = Math.min(durableUpdateCursor, updateCursor);
+    isBlockedByFullDisk = false;
     resetCount++;
     resumeRounds();
   }

@@ -449,6 +449,7 @@ public final class ShardCopy {
     Incarnation.write(buffer, incarnation);
     Encoding.writeList(buffer, lineage, Encoding::writeVarLong);
     links.forEach(link -> link.write(buffer));
+    links.forEach(link -> link.writeAcknowledgement(buffer));
     store.setAttribute(ATTRIBUTE, ByteBufUtil.getBytes(buffer));
     role.saveProgress();
     for (PeerLink link : role.getPulledLinks()) {
@@ -473,5 +474,9 @@ public final class ShardCopy {
     incarnation = Incarnation.read(buffer);
     lineage = Encoding.readList(buffer, Encoding::readVarLong);
     links.forEach(link -> link.read(buffer));
+    // The attribute ends here in format versions before 4.
+    if (buffer.isReadable()) {
+      links.forEach(link -> link.readAcknowledgement(buffer));
+    }
   }
 }

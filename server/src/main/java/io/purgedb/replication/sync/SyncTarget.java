@@ -292,11 +292,11 @@ public final class SyncTarget {
         List<DocumentKey> missingKeys) {
       if (!missingKeys.isEmpty() && writer.isOverloaded()) {
         delayRetry(link);
-        deferToCatchUp(link, resetCount, page);
+        deferToCatchUp(link, resetCount, page, false);
         return;
       }
       if (!isCatchUp && missingKeys.size() > getMaxRegularFetchCount()) {
-        deferToCatchUp(link, resetCount, page);
+        deferToCatchUp(link, resetCount, page, false);
         return;
       }
       context.handleOutcome(
@@ -313,7 +313,7 @@ public final class SyncTarget {
           error -> {
             if (Refusals.isDiskFull(error)) {
               delayRetry(link);
-              deferToCatchUp(link, resetCount, page);
+              deferToCatchUp(link, resetCount, page, true);
             } else {
               failLink(link);
             }
@@ -321,12 +321,12 @@ public final class SyncTarget {
     }
 
     /** Ends the round with the purges of {@code page}, but without its changes. */
-    private void deferToCatchUp(PeerLink link, int resetCount, Page page) {
+    private void deferToCatchUp(PeerLink link, int resetCount, Page page, boolean isDiskFull) {
       if (link.resetCount == resetCount && link.copy.isActive() && !link.isReseeding()) {
         link.advancePurgeCursor(page);
       }
       link.recordBacklog(
-          page.pendingCount() + page.changes().length / SyncProtocol.WORDS_PER_CHANGE);
+          page.pendingCount() + page.changes().length / SyncProtocol.WORDS_PER_CHANGE, isDiskFull);
       finishLink(link);
     }
 

@@ -144,9 +144,7 @@ public enum RemovedRule {
       "LateWriteTest#readRepairFromASinceLostDiskIsRefused",
       new Patch("replication/quorum/QuorumReplica", "copy.getVote()::voidsVote", "_ -> false")),
   SAVED_SCAN_ROWS(
-      "LateWriteTest#scanDoesNotPassAMatchThatOnlyItsCopyHolds",
-      new Patch("model/Document", "return findDescendant(revision) != null", "return true"),
-      Patch.NO_CHANGE_CONFIRMATION),
+      "LateWriteTest#scanDoesNotPassAMatchThatOnlyItsCopyHolds", Patch.NO_CHANGE_CONFIRMATION),
   CHANGE_CONFIRMATION(
       "UnsavedChangeTest#deletionThatAFilterRejectedSurvivesTheLossOfItsCopy",
       Patch.NO_CHANGE_CONFIRMATION),

@@ -117,6 +117,22 @@ class CheckpointTest {
     scenario.assertConvergesTo(revision);
   }
 
+  @SeededTest
+  void copyToldOfOneExpiryServesBelowItsDiskReserveOnceItHasThePurges(long seed) {
+    Scenario scenario = new Scenario(seed, CheckpointTest::createProductionConfig);
+    SimulatedNode full = scenario.third;
+    long reserveBytes = scenario.simulation.cluster.config.worker().store().minFreeBytes();
+    full.disk.setCapacityBytes(reserveBytes);
+    scenario.network.isolate(full.id);
+    KnownRevision revision = scenario.saveUpdate(scenario.first, null);
+    reconnectExpiredThirdToFirst(scenario);
+    scenario.scheduler.runUntil(() -> getState(full) == State.RESEEDING);
+    scenario.second.crashProcess();
+    scenario.runForSeconds(15);
+    assertThat(scenario.readLeaves(scenario.first)).containsExactly(revision);
+    scenario.saveEdit(scenario.first, Scenario.createPurge(revision));
+  }
+
   @Test
   void silenceAccumulatesOverRestartsButNotOverDowntime() {
     Scenario scenario =

@@ -109,15 +109,47 @@ class OperatorMistakeTest {
   void databaseCreatedOnTwoMountPointsRefusesServiceAfterTheRemount(long seed) {
     scenario = new Scenario(seed);
     scenario.runForSeconds(1);
+    assertLossAfterRemount(
+        OperatorMistakeTest::rebootWithFailedMount, SimulatedNode::remountDirectory);
+  }
+
+  @SeededTest
+  void databaseCreatedOnTheOriginalsOfTwoCopiedDirectoriesRefusesServiceAfterTheRemount(long seed) {
+    scenario = new Scenario(seed);
+    scenario.runForSeconds(1);
+    Map<SimulatedNode, SimulatedFileSystem.Snapshot> originals = createSnapshots();
+    restartNodes(
+        node -> {
+          node.crashProcess();
+          node.disk.setFileId(2);
+        },
+        scenario.first,
+        scenario.second);
+    scenario.runForSeconds(2);
+    assertLossAfterRemount(
+        node -> {
+          node.cutPower();
+          node.mountOtherDirectory(originals.get(node));
+          node.disk.setFileId(1);
+        },
+        node -> {
+          node.remountDirectory();
+          node.disk.setFileId(2);
+        });
+  }
+
+  /** Creates a database on two nodes between {@code failMount} and {@code repairMount}. */
+  private void assertLossAfterRemount(
+      Consumer<SimulatedNode> failMount, Consumer<SimulatedNode> repairMount) {
     scenario.third.crashProcess();
-    restartNodes(OperatorMistakeTest::rebootWithFailedMount, scenario.first, scenario.second);
+    restartNodes(failMount, scenario.first, scenario.second);
     scenario.runForSeconds(2);
     ShardId shard =
         new ShardId(scenario.simulation.cluster.metadata.createDatabase("visits", 1).id(), 0);
     scenario.runForSeconds(2);
     assertThat(getCopyStatus(scenario.first, shard).state()).isEqualTo(CopyStatus.State.SERVING);
 
-    restartNodes(SimulatedNode::remountDirectory, scenario.first, scenario.second);
+    restartNodes(repairMount, scenario.first, scenario.second);
     scenario.startNode(scenario.third);
     scenario.runForSeconds(8);
 

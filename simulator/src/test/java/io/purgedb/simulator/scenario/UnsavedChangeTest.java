@@ -2,6 +2,7 @@ package io.purgedb.simulator.scenario;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.changes.ChangeFeed;
@@ -17,11 +18,13 @@ import io.purgedb.shard.ChangeFilter;
 import io.purgedb.shard.DocumentLoader;
 import io.purgedb.shard.StateScan;
 import io.purgedb.simulator.cluster.SimulatedNode;
+import io.purgedb.testing.KnownBugs;
 import io.purgedb.testing.SimulatedFileSystem;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.junit.jupiter.api.Test;
 
 /** A scan passes a change only after a second copy has synced it. */
 class UnsavedChangeTest {
@@ -84,6 +87,48 @@ class UnsavedChangeTest {
     scenario.second.disk.setCapacityBytes(SimulatedFileSystem.UNLIMITED_CAPACITY_BYTES);
     scenario.startNode(scenario.first);
     assertRemovedAfterDiskLoss();
+  }
+
+  @SeededTest
+  void acknowledgedChangeNeedsNoSecondConfirmationAfterARestart(long seed) {
+    saveWithoutSecondCopy(seed, SyncProtocol.FETCH.id());
+    holder.crashProcess();
+    scenario.startNode(holder);
+    connectSecondCopyWithoutFetches();
+    assertThat(readFeed(ChangeFilter.NONE)).hasSize(1);
+  }
+
+  @Test
+  void feedListsASavedChangeThatNoPeerAcknowledgedOrCanStore() {
+    saveWithoutSecondCopy(1, SyncProtocol.PULL.id());
+    connectSecondCopyWithoutFetches();
+    KnownBugs.expectFailure(
+        "N62", () -> assertThatCode(() -> readFeed(ChangeFilter.NONE)).doesNotThrowAnyException());
+  }
+
+  /** Saves a document on the first and third copies, and then stops the third. */
+  private void saveWithoutSecondCopy(long seed, int droppedMethodId) {
+    scenario = new Scenario(seed);
+    holder = scenario.first;
+    database = scenario.simulation.cluster.getDatabase();
+    scenario.network.isolate(scenario.second.id);
+    dropCalls(droppedMethodId);
+    scenario.saveUpdate(holder, null);
+    scenario.runForSeconds(6);
+    scenario.third.crashProcess();
+  }
+
+  /** The second copy then forms a quorum, but stores no fetched document, as on a full disk. */
+  private void connectSecondCopyWithoutFetches() {
+    dropCalls(SyncProtocol.FETCH.id());
+    scenario.network.heal();
+    scenario.runForSeconds(6);
+    assertThat(Scenario.getCopy(scenario.second).getDigests())
+        .isNotEqualTo(Scenario.getCopy(holder).getDigests());
+  }
+
+  private void dropCalls(int methodId) {
+    scenario.network.setFilter((_, _, message) -> Scenario.getMethodId(message) != methodId);
   }
 
   private void storeUnsavedDeletion(long seed) {
