@@ -1,0 +1,12 @@
+# N64: `purge_seq` decreases when another copy answers (open)
+
+**Found by** an independent test of the fix for `purge_seq` after a reboot, run by a model.
+
+**Symptom.** On a node without a copy of the shard, it was 4294967314, and 4294967306 after a failover and one more purge.
+
+**Cause.** It sums the purge sequences of the answering copies. Each copy has its own sequence, whose counter restarts at that copy's reboots.
+
+**Rejected** (by reasoning; none was built). The number of registry entries does not grow with a second purge of an id. A maximum that the coordinator keeps would not grow
+while a lower copy answers, and would decrease at a restart. A fix needs a durable count that is a function of the registry alone.
+
+**Test.** `PurgeSequenceTest` is expected to fail.
