@@ -13,9 +13,11 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
+import io.purgedb.runtime.KeyedQueue;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,9 @@ public final class IndexSynchronizer extends DocumentServiceDecorator {
 
   private final MetadataService metadata;
   private final DefinitionCache definitionCache = new DefinitionCache();
+
+  /** Makes each check of the limits include the earlier edits through this node. */
+  private final KeyedQueue<Long, EditResult> indexChanges = new KeyedQueue<>();
 
   public IndexSynchronizer(DocumentService documents, MetadataService metadata) {
     super(documents);
@@ -55,9 +60,19 @@ public final class IndexSynchronizer extends DocumentServiceDecorator {
       }
     }
     String designId = new String(edit.id(), StandardCharsets.UTF_8);
+    Supplier<CompletableFuture<EditResult>> saveEdit =
+        () ->
+            documents
+                .edit(database, edit)
+                .thenCompose(result -> publishIndexes(database, designId).thenApply(_ -> result));
     return checkEdit(database, designId, edit)
-        .thenCompose(_ -> documents.edit(database, edit))
-        .thenCompose(result -> publishIndexes(database, designId).thenApply(_ -> result));
+        .thenCompose(
+            changesIndexes ->
+                changesIndexes
+                    ? indexChanges.runInSequence(
+                        database.id(),
+                        () -> checkEdit(database, designId, edit).thenCompose(_ -> saveEdit.get()))
+                    : saveEdit.get());
   }
 
   /**
@@ -74,21 +89,25 @@ public final class IndexSynchronizer extends DocumentServiceDecorator {
             });
   }
 
-  /** Fails if the metadata cannot take the indexes of {@code edit}. A purge is never refused. */
-  private CompletableFuture<?> checkEdit(DatabaseInfo database, String designId, Edit edit) {
+  /**
+   * Returns whether {@code edit} changes indexes, and fails if the metadata cannot take them. A
+   * purge is never refused.
+   */
+  private CompletableFuture<Boolean> checkEdit(DatabaseInfo database, String designId, Edit edit) {
     Content content = DesignDocuments.findContent(edit);
     if (content == null) {
-      return CompletableFuture.completedFuture(null);
+      return CompletableFuture.completedFuture(false);
     }
     List<IndexDefinition> definitions = DesignDocuments.getDefinitions(designId, content);
     if (DesignDocuments.hasIndexes(database, designId, definitions)) {
-      return CompletableFuture.completedFuture(null);
+      return CompletableFuture.completedFuture(false);
     }
     MetadataCommand.SetIndexes command =
         new MetadataCommand.SetIndexes(database.id(), designId, definitions, Long.MAX_VALUE);
     return metadata
         .readLatest()
         .thenAccept(state -> MetadataLimits.checkIndexes(state, command))
+        .thenApply(_ -> true)
         .exceptionallyCompose(
             failure ->
                 CompletableFuture.failedFuture(
@@ -119,6 +138,23 @@ public final class IndexSynchronizer extends DocumentServiceDecorator {
               }
               throw createMissingIndexError();
             });
+  }
+
+  /**
+   * As {@link #resolveIndex}. Without the design document's shard, it asks the metadata, which has
+   * every acknowledged edit.
+   */
+  public CompletableFuture<IndexDefinition> resolvePartitionIndex(
+      DatabaseInfo database, String designId, String name) {
+    return resolveIndex(database, designId, name)
+        .exceptionallyCompose(
+            failure ->
+                DatabaseException.hasStatus(failure, 503)
+                    ? metadata
+                        .readFromQuorum(database)
+                        .thenApply(
+                            state -> getIndex(state.getCurrentState(database), designId, name))
+                    : CompletableFuture.failedFuture(failure));
   }
 
   /** Returns the database once its indexes of {@code designId} equal that design document. */

@@ -149,12 +149,10 @@ public final class QueryService {
               : coordinator.run(0);
         };
     IndexDefinition cached = IndexSynchronizer.findTextIndex(database, designId, indexName);
-    if (cached != null && partition != null) {
-      // The design document may be in another shard. The metadata has its acknowledged edits.
-      return CompletableFuture.completedFuture(cached).thenCompose(startSearch);
-    }
     CompletableFuture<IndexDefinition> resolved =
-        synchronizer.resolveIndex(database, designId, indexName);
+        partition == null
+            ? synchronizer.resolveIndex(database, designId, indexName)
+            : synchronizer.resolvePartitionIndex(database, designId, indexName);
     if (cached == null) {
       return resolved.thenCompose(startSearch);
     }

@@ -93,6 +93,36 @@ final class DesignEditTest {
     assertThat(hits.totalCount()).isEqualTo(1);
   }
 
+  @Test
+  void partitionSearchWithStaleMetadataUsesTheCurrentIndex() {
+    cluster.write(DESIGN_ID, NOTE_INDEX);
+    cluster.write("c:p", "{\"note\":\"asthma\"}");
+    DatabaseInfo stale = cluster.getDatabase();
+    cluster.write(DESIGN_ID, NOTE_INDEX.replace("note", "title"));
+
+    SearchHits hits =
+        cluster.await(
+            cluster
+                .getQueries(0)
+                .search(
+                    stale, new Partition("c"), DESIGN_ID, "text", "asthma", 5, null, () -> false));
+
+    assertThat(hits.totalCount()).isZero();
+  }
+
+  @Test
+  void concurrentEditThatExceedsTheIndexLimitIsNotStored() {
+    String body =
+        IntStream.range(0, 130)
+            .mapToObj(index -> "\"" + index + "\":{\"fields\":[\"f\"]}")
+            .collect(Collectors.joining(",", "{\"nouveau\":{", "}}"));
+
+    cluster.startWrite("_design/first", createContent(body));
+
+    assertWriteFails(body, 413);
+    assertNotStored();
+  }
+
   private List<Integer> getNodeIds(String id) {
     DatabaseInfo database = cluster.getDatabase();
     return database
