@@ -12,3 +12,5 @@ An update that replaces or removes the attachment, or a purge, still gives 404, 
 **Cost** (reasoned). A download with `?rev=` loads the document's full history.
 
 **Test.** `InheritedAttachmentTest.supersededRevisionServesTheBytesThatALeafInheritedFromIt`.
+
+The history checker of `faults` counted every such download as a read of an older revision. It now permits one only if an edit that can still be a leaf kept the stub.

@@ -63,7 +63,36 @@ final class ReadChecks {
     // A DELETE has no unique body, so it may be acknowledged as the repetition of an earlier one.
     return observation.exchange().kind() != RecordedExchange.Kind.DELETE
         && observation.leaves().stream()
-            .anyMatch(leaf -> !leaf.equals(revision) && document.descendsFrom(revision, leaf));
+            .anyMatch(leaf -> !leaf.equals(revision) && document.descendsFrom(revision, leaf))
+        && !mayBeInheritedDownload(document, observation, revision);
+  }
+
+  /**
+   * A superseded revision serves an attachment while a leaf inherits it. An edit that {@code
+   * revision} has replaced cannot be that leaf.
+   */
+  private static boolean mayBeInheritedDownload(
+      RecordedDocument document, DocumentObservation observation, RecordedRevision revision) {
+    RecordedExchange download = observation.exchange();
+    return download.kind() == RecordedExchange.Kind.ATTACHMENT
+        && document.getEdits().stream()
+            .filter(edit -> edit.mayAffect(download))
+            .filter(
+                edit ->
+                    edit.exchange()
+                        .request()
+                        .path("_attachments")
+                        .path(download.parseLastSegment())
+                        .has("stub"))
+            .filter(
+                edit ->
+                    edit.parent() != null
+                        && document.mayDescendFrom(edit.parent(), observation.leaves().getFirst()))
+            .anyMatch(
+                edit ->
+                    edit.revision() == null
+                        || edit.revision().equals(revision)
+                        || !document.descendsFrom(revision, edit.revision()));
   }
 
   private static boolean lacksRevision(

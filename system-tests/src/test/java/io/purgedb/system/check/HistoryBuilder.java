@@ -42,6 +42,17 @@ final class HistoryBuilder {
     return addPut(Kind.PUT, writeId, parent, status, revision);
   }
 
+  /** Adds the saved child 2-b of 1-a, which keeps the attachment "scan". */
+  HistoryBuilder addPutWithStub() {
+    Object stubs = Map.of("scan", Map.of("stub", true));
+    return addExchange(
+        Kind.PUT,
+        "",
+        Map.of("_id", ID, "write", "w2", "_rev", "1-a", "_attachments", stubs),
+        201,
+        Map.of("rev", "2-b"));
+  }
+
   /** Adds an update of 1-a in a healthy cluster. */
   HistoryBuilder addRacingPut(String writeId, int status, String revision) {
     return addPut(Kind.RACING_PUT, writeId, "1-a", status, revision);

@@ -290,6 +290,18 @@ class PromiseTest {
               history -> history.addRacingPut("w3", 201, "2-c"),
               history -> history.addRacingPut("w3", 409, null)),
           new Case(
+              SUPERSEDED_REVISION_NEVER_RETURNS,
+              "attachment that the child lacks",
+              _ -> {},
+              history -> history.addPutWithStub().addDownload(200, "scan"),
+              history -> history.addPut("w2", "1-a", 201, "2-b").addDownload(200, "scan")),
+          new Case(
+              SUPERSEDED_REVISION_NEVER_RETURNS,
+              "attachment that the grandchild lacks",
+              HistoryBuilder::addPutWithStub,
+              history -> history.addPut("w3", "2-b", 503, null).addDownload(200, "scan"),
+              history -> history.addPut("w3", "2-b", 201, "3-c").addDownload(200, "scan")),
+          new Case(
               ATTACHMENT_STAYS_WITH_LEAF,
               "wrong content",
               _ -> {},
