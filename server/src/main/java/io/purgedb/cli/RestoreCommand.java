@@ -11,6 +11,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -108,6 +110,7 @@ final class RestoreCommand implements Callable<Integer> {
       long previousId = readStagingId(client, targetName);
       Thread abortHook = new Thread(() -> abortRestore(client, targetName, previousId));
       Runtime.getRuntime().addShutdownHook(abortHook);
+      ExecutorService heartbeatExecutor = Executors.newVirtualThreadPerTaskExecutor();
       long entryCount;
       try {
         StagingDatabase staging =
@@ -116,6 +119,7 @@ final class RestoreCommand implements Callable<Integer> {
                 beginRestore(client, beginPath, beginBody, targetName),
                 header.getBackupNumber(),
                 new AtomicBoolean());
+        heartbeatExecutor.execute(staging::sendHeartbeats);
         entryCount = fillDatabase(staging, targetName, backup, secondPass, registry);
         if (staging.hasDroppedLeaves().get() && !dropsAmbiguous) {
           throw new ConfigException(
@@ -126,6 +130,7 @@ final class RestoreCommand implements Callable<Integer> {
         abortRestore(client, targetName, previousId);
         throw failure;
       } finally {
+        heartbeatExecutor.shutdownNow();
         removeHook(abortHook);
       }
       System.out.printf(

@@ -4,6 +4,7 @@ import static io.purgedb.http.backup.BackupProtocol.decodeBody;
 import static io.purgedb.http.backup.BackupProtocol.encodeBody;
 
 import io.netty.buffer.Unpooled;
+import io.purgedb.coordinator.backup.RestoreMonitor;
 import io.purgedb.http.backup.BackupProtocol;
 import io.purgedb.model.Chunks;
 import io.purgedb.model.Document;
@@ -55,6 +56,24 @@ record StagingDatabase(
 
   void sendStep(String step) throws IOException, InterruptedException {
     sendStep(step, new byte[0]);
+  }
+
+  /**
+   * Keeps the {@link RestoreMonitor} from aborting the restore, until the thread is interrupted.
+   */
+  void sendHeartbeats() {
+    try {
+      while (true) {
+        try {
+          sendStep("heartbeat");
+        } catch (IOException _) {
+          // A lasting failure also fails the next step of the restore.
+        }
+        Thread.sleep(RestoreMonitor.HEARTBEAT_PERIOD);
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   /**

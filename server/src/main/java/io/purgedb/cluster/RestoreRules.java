@@ -26,6 +26,9 @@ public final class RestoreRules {
   /** A restored database's property that holds the id of the survivor that it replaced. */
   public static final String REPLACED_PROPERTY = "_restore_replaced";
 
+  /** The staging database's property that gets a random value at each heartbeat of its command. */
+  public static final String HEARTBEAT_PROPERTY = "_restore_heartbeat";
+
   /** The staging database's property that holds the id of its survivor. */
   private static final String SURVIVOR_PROPERTY = "_restore_survivor";
 
@@ -237,6 +240,7 @@ public final class RestoreRules {
     Map<String, String> properties = new TreeMap<>(staging.properties());
     boolean isFrozen = properties.remove(FROZEN_PROPERTY) != null;
     properties.remove(SURVIVOR_PROPERTY);
+    properties.remove(HEARTBEAT_PROPERTY);
     if (getSurvivorId(staging) != 0 && (survivor == null || !isFrozen)) {
       throw DatabaseException.createConflict(
           "The database `%s` was deleted, or is not frozen.".formatted(name));

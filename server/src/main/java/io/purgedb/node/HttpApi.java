@@ -6,6 +6,7 @@ import io.purgedb.coordinator.admin.AdminService;
 import io.purgedb.coordinator.attachment.AttachmentService;
 import io.purgedb.coordinator.backup.BackupService;
 import io.purgedb.coordinator.backup.RegistryRetention;
+import io.purgedb.coordinator.backup.RestoreMonitor;
 import io.purgedb.coordinator.document.DocumentCoordinator;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.coordinator.erasure.ErasureService;
@@ -107,6 +108,7 @@ final class HttpApi {
 
     AdminService admin =
         new AdminService(workers.stream().map(Worker::getAdminWorker).toList(), metadata);
+    new RestoreMonitor(backups, metadata).scheduleChecks(workers.getFirst().getLoop());
     new AdminRoutes(admin).addTo(routes);
     new BackupRoutes(backups, retention, queries, metadata, admin).addTo(routes);
     new TopologyRoutes(metadata, admin::checkLossOfNodes).addTo(routes);

@@ -100,6 +100,14 @@ public final class BackupRoutes {
                     staging, getBackupNumber(request), decodeStates(request))));
     addStep(routes, "needed_chunks", this::findNeededChunks);
     addStep(routes, "chunk", this::storeChunk);
+    addStep(
+        routes,
+        "heartbeat",
+        (staging, _) ->
+            acknowledgeStep(
+                metadata.submit(
+                    new MetadataCommand.SetDatabaseProperty(
+                        staging.id(), RestoreRules.HEARTBEAT_PROPERTY, createRandomValue()))));
     addStep(routes, "freeze", (staging, _) -> acknowledgeStep(backups.freezeSurvivor(staging)));
     addStep(
         routes,
@@ -225,7 +233,7 @@ public final class BackupRoutes {
         .thenCompose(
             state -> {
               Map<String, String> settings = selectSettings(header.properties());
-              settings.put(RestoreRules.INSTANCE_PROPERTY, "\"" + UUID.randomUUID() + "\"");
+              settings.put(RestoreRules.INSTANCE_PROPERTY, createRandomValue());
               DatabaseInfo survivor = RestoreRules.findSurvivor(state, header.hashKey());
               if (survivor != null) {
                 settings.put(RestoreRules.REPLACED_PROPERTY, Long.toString(survivor.id()));
@@ -273,6 +281,10 @@ public final class BackupRoutes {
 
   private static List<Document> decodeStates(Request request) {
     return decodeBody(StateScan.DOCUMENTS, request.getBody());
+  }
+
+  private static String createRandomValue() {
+    return "\"" + UUID.randomUUID() + "\"";
   }
 
   private static int getBackupNumber(Request request) {
