@@ -31,3 +31,6 @@ One raise of the fences for each restore or re-creation, and about 5 bytes in a 
 
 `DatabaseDeletionTest.recreatedDatabaseSuppressesOnlyTheDocumentsFromBeforeAnOrder`,
 `SuppressionTest.documentFromAfterTheOrderAdmitsABranchAfterAPurgeByRevision` and `FenceHistoryTest`
+
+**Still open:** `SuppressionTest.documentFromBeforeTheOrderAdmitsALaterBranchAfterAPurgeByRevision` and
+`documentFromAfterTheOrderIsAdmittedAfterTheRestoreOfAnOlderBackup` are expected to fail.

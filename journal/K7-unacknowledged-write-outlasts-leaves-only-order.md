@@ -34,5 +34,5 @@ orders of the database wait too.
 
 `LateWriteTest.orderWithoutAnEntryPurgesAnUnsavedMatchAndErasesItsSelector`.
 
-**Still open:** `unsavedMatchOnARemountedDirectoryStaysErased` is expected to fail. No search reads a replaced directory, which the receipt lists in
-`unerased_disks`. If it is mounted again, recovery merges its leaves, because it may hold the last instance of a saved write.
+**Still open:** `SuppressionTest.supersededMatchStaysErasedAfterAnOrderWithoutAnEntry` is expected to fail. See also
+[the remounted directory](K7-remounted-directory-returns-unsaved-match.md).

@@ -15,8 +15,8 @@ The search for late leaves recorded nothing.
 
 ## Fix
 
-The loss of the leaf cannot be prevented. A write with an unknown outcome may take effect, this one preceded the order, and the order would then have
-purged the whole document. Its receiver also cannot tell it from a saved write.
+The first fix took the loss of the document as unavoidable, and only reported it. The order now
+[fails instead of purging such an edit](N38-late-purge-removes-saved-document.md).
 
 Before each late purge, the order now adds a keyed digest of the id to `late_purge_digests` in its receipt. A set stays exact when a search is
 repeated, and a count would not.

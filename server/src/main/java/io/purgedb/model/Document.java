@@ -29,12 +29,28 @@ public record Document(
 
   public static final String DESIGN_PREFIX = "_design/";
 
+  /**
+   * A client's deletion of a local document. Any other tombstone only removes a leaf that has lost.
+   */
+  public static final Content FINAL_TOMBSTONE =
+      new Content(true, "{\"final\":true}".getBytes(StandardCharsets.UTF_8), new byte[0]);
+
   private static final byte[] DESIGN_PREFIX_BYTES = DESIGN_PREFIX.getBytes(StandardCharsets.UTF_8);
   private static final byte[] NO_ID = {};
   private static final byte[] LOCAL_PREFIX = "_local/".getBytes(StandardCharsets.UTF_8);
   private static final Comparator<Leaf> WINNER_FIRST =
       Comparator.comparing(Leaf::isDeleted)
           .thenComparing(Leaf::revision, Comparator.reverseOrder());
+
+  /** The last write first. An unsaved write is at most one generation above a saved one. */
+  private static final Comparator<Leaf> LOCAL_WINNER_FIRST =
+      Comparator.comparing(
+              (Leaf leaf) ->
+                  !leaf.isDeleted() || Arrays.equals(leaf.content().body(), FINAL_TOMBSTONE.body()))
+          .thenComparingInt(leaf -> leaf.revision().generation())
+          .thenComparing(Leaf::isDeleted)
+          .thenComparing(Leaf::revision)
+          .reversed();
 
   public static Document createAbsent(DocumentKey key) {
     return new Document(key, NO_ID, List.of(), Covers.NONE, 0, 0);
@@ -48,7 +64,7 @@ public record Document(
       Covers covers,
       long version,
       long stemVersion) {
-    leaves.sort(WINNER_FIRST);
+    leaves.sort(isLocalId(id) ? LOCAL_WINNER_FIRST : WINNER_FIRST);
     return new Document(key, leaves.isEmpty() ? NO_ID : id, leaves, covers, version, stemVersion);
   }
 

@@ -2,8 +2,8 @@ package io.purgedb.shard;
 
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
+import io.purgedb.model.DocumentSizes;
 import io.purgedb.model.Encoding;
-import io.purgedb.model.Leaf;
 import io.purgedb.replication.sync.ChangeCursors;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.transport.Codec;
@@ -14,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Returns the leaves below a fence number of the documents that changed after a sequence of one
+ * Returns the documents with a leaf below a fence number that changed after a sequence of one
  * particular copy. No other copy answers in its place, because this one may be the only holder of a
  * leaf.
  */
@@ -99,8 +99,7 @@ public final class LateLeafScan
               startSequence > copy.getUpdateSequence() ? 0 : startSequence, this::visitChange);
       int shard = copy.getShard().index();
       return loader
-          .visitDocuments(
-              targets, null, document -> addDocument(document) < loader.getMaxResponseBytes())
+          .visitHistories(targets, document -> addDocument(document) < loader.getMaxResponseBytes())
           .thenApply(
               _ ->
                   visitedCount < targets.size()
@@ -120,11 +119,10 @@ public final class LateLeafScan
     /** Returns the size of the documents so far. */
     private long addDocument(Document document) {
       visitedCount++;
-      List<Leaf> leaves = new ArrayList<>(document.leaves());
-      leaves.removeIf(leaf -> leaf.fences().getLatestNumber() >= fenceNumber);
-      if (!leaves.isEmpty()) {
-        documents.add(document.withLeaves(leaves));
-        sizeBytes += documents.getLast().getContentSizeBytes();
+      if (document.leaves().stream()
+          .anyMatch(leaf -> leaf.fences().getLatestNumber() < fenceNumber)) {
+        documents.add(document);
+        sizeBytes += DocumentSizes.estimateEncodedBytes(document);
       }
       return sizeBytes;
     }

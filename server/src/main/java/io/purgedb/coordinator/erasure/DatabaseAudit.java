@@ -35,7 +35,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An order first needs the {@link OrderBarrier} and, if it has a selector, the {@link
  * LateLeafPurger}. Only a later cohort covers the purges that those end with. While they are
- * blocked, a provisional cohort audits the available copies.
+ * blocked, a provisional cohort audits the available copies. After a clean audit, an order passes
+ * the barrier again if a later order may have stored its ids. It does so only once, or a stream of
+ * orders would keep it from finishing.
  */
 final class DatabaseAudit {
   private static final class SavedOrder {
@@ -58,6 +60,7 @@ final class DatabaseAudit {
 
     boolean retainsSelector;
     boolean hasPassedBarrier;
+    boolean hasRepeatedBarrier;
     boolean hasCohort;
 
     /** Whether the order joins the next cohort, which voids the findings of its present one. */
@@ -148,6 +151,19 @@ final class DatabaseAudit {
     if (order.hasSearch) {
       requestSearch(order);
     }
+    passBarrier(order);
+    loop.schedule(
+        WorkClass.QUERY,
+        MAX_DELAY_NANOS,
+        () -> {
+          if (!order.hasCohort) {
+            addToNextCohort(order);
+          }
+        });
+  }
+
+  private void passBarrier(SavedOrder order) {
+    order.hasPassedBarrier = false;
     barrier
         .awaitOrders()
         .thenAccept(
@@ -158,14 +174,6 @@ final class DatabaseAudit {
               }
               restartAuditIfReady(order);
             });
-    loop.schedule(
-        WorkClass.QUERY,
-        MAX_DELAY_NANOS,
-        () -> {
-          if (!order.hasCohort) {
-            addToNextCohort(order);
-          }
-        });
   }
 
   private void restartAuditIfReady(SavedOrder order) {
@@ -300,16 +308,36 @@ final class DatabaseAudit {
     storeProgress();
     return cleanOrders.isEmpty()
         ? completedFuture(null)
-        : audit
-            .findChangedShards(round, findings)
-            .thenAcceptAsync(
-                changedShards -> {
-                  List<UnerasedDisk> disks = audit.listUnerasedDisks();
-                  cleanOrders.stream()
-                      .filter(order -> !order.shards.intersects(changedShards))
-                      .forEach(order -> writeReceipt(order, List.of(), disks));
-                },
-                task -> loop.execute(WorkClass.QUERY, task));
+        : finishOrders(cleanOrders, round, findings);
+  }
+
+  private CompletableFuture<Void> finishOrders(
+      List<SavedOrder> cleanOrders, ClusterAudit.Round round, ClusterAudit.Findings findings) {
+    return cleanOrders.stream()
+        .filter(order -> !order.hasRepeatedBarrier)
+        .map(order -> order.id)
+        .min(String::compareTo)
+        .map(oldestId -> records.findNewestOverlappingOrder(oldestId, null))
+        .orElseGet(() -> completedFuture(""))
+        .thenCompose(
+            overlappingId ->
+                audit
+                    .findChangedShards(round, findings)
+                    .thenAcceptAsync(
+                        changedShards -> {
+                          List<UnerasedDisk> disks = audit.listUnerasedDisks();
+                          for (SavedOrder order : cleanOrders) {
+                            if (!order.hasRepeatedBarrier
+                                && order.id.compareTo(overlappingId) < 0) {
+                              order.hasRepeatedBarrier = true;
+                              order.cohortObligations = List.of();
+                              passBarrier(order);
+                            } else if (!order.shards.intersects(changedShards)) {
+                              writeReceipt(order, List.of(), disks);
+                            }
+                          }
+                        },
+                        task -> loop.execute(WorkClass.QUERY, task)));
   }
 
   /** Purges a retained selector once no further search can need it. The barrier waits for that. */

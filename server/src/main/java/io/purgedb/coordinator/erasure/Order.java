@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param databaseInstance identifies the database that the order counts and scans; null before
  *     0.4.0
  * @param backupNumber the number for the order's suppression entry, once its scan has ended
- * @param searchSelector the selector of a finished scan without a suppression entry, for the search
- *     for late leaves
+ * @param searchSelector the selector of a finished scan, with which the order confirms its
+ *     suppression entry or, without one, searches for late leaves
  */
 record Order(
     Receipt receipt,
@@ -138,7 +138,7 @@ record Order(
         targetProduct,
         databaseInstance,
         backupNumber,
-        needsSuppressionEntry() ? null : selector);
+        selector);
   }
 
   Receipt createSavedReceipt(String time, DigestKey key) {

@@ -268,8 +268,9 @@ final class OrderPurger {
   }
 
   /**
-   * Saves any suppression entry, raises the fences, and scans once more. That scan counts and
-   * bounds the writes that were saved below the fence, some without a test against the entry.
+   * Saves any suppression entry as pending, raises the fences, and scans once more. That scan
+   * counts and bounds the writes that were saved below the fence, some without a test against the
+   * entry.
    */
   private CompletableFuture<Receipt> completeScan(
       OrderRecords.StoredOrder stored, Selector selector, String endToken) {
@@ -302,7 +303,9 @@ final class OrderPurger {
                     steps.submitStep(
                         () ->
                             suppression.saveEntry(
-                                selector, Objects.requireNonNull(numbered.order().backupNumber()))),
+                                selector,
+                                orderId,
+                                Objects.requireNonNull(numbered.order().backupNumber()))),
                     ENTRY_ERROR,
                     _ ->
                         raiseFences(
@@ -438,10 +441,22 @@ final class OrderPurger {
     return records.replaceOrder(stored, last).thenCompose(_ -> markSaved(last));
   }
 
+  private CompletableFuture<?> confirmEntry(Order order) {
+    return order.needsSuppressionEntry() && order.error() == null && order.searchSelector() != null
+        ? suppression.confirmEntry(
+            order.parseSelector(), Objects.requireNonNull(order.backupNumber()))
+        : completedFuture(null);
+  }
+
   private CompletableFuture<Receipt> markSaved(Order order) {
-    return records.updateReceipt(
-        orderId,
-        Receipt.State.RUNNING,
-        _ -> order.createSavedReceipt(Receipt.formatTime(loop), records.deriveDigestKey(orderId)));
+    return confirmEntry(order)
+        .thenCompose(
+            _ ->
+                records.updateReceipt(
+                    orderId,
+                    Receipt.State.RUNNING,
+                    _ ->
+                        order.createSavedReceipt(
+                            Receipt.formatTime(loop), records.deriveDigestKey(orderId))));
   }
 }

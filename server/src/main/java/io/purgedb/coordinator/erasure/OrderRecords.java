@@ -295,6 +295,27 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
   }
 
   /**
+   * Returns the newest unfinished order between the exclusive bounds {@code afterId} and {@code
+   * beforeId} whose receipt {@link Receipt#mayNamePurgedIds}, or else {@code afterId}.
+   */
+  CompletableFuture<String> findNewestOverlappingOrder(String afterId, @Nullable String beforeId) {
+    return listOpenOrders(beforeId, RECEIPT_PAGE_SIZE)
+        .thenCompose(
+            orderIds ->
+                readReceiptPage(orderIds.stream().filter(id -> id.compareTo(afterId) > 0).toList()))
+        .thenCompose(
+            page ->
+                page.orderIds().isEmpty()
+                    ? completedFuture(afterId)
+                    : page.receipts().stream()
+                        .filter(Receipt::mayNamePurgedIds)
+                        .findFirst()
+                        .map(receipt -> completedFuture(receipt.id()))
+                        .orElseGet(
+                            () -> findNewestOverlappingOrder(afterId, page.orderIds().getLast())));
+  }
+
+  /**
    * Returns the unfinished orders below {@code beforeId}, newest first, from at most {@code limit}
    * documents.
    */
@@ -325,11 +346,12 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
   }
 
   private CompletableFuture<Page> readOpenPage(@Nullable String beforeId, int limit) {
-    return listOpenOrders(beforeId, limit)
-        .thenCompose(
-            orderIds ->
-                Futures.concatenateAll(orderIds.stream().map(this::readReceiptIfPresent).toList())
-                    .thenApply(receipts -> new Page(orderIds, receipts)));
+    return listOpenOrders(beforeId, limit).thenCompose(this::readReceiptPage);
+  }
+
+  private CompletableFuture<Page> readReceiptPage(List<String> orderIds) {
+    return Futures.concatenateAll(orderIds.stream().map(this::readReceiptIfPresent).toList())
+        .thenApply(receipts -> new Page(orderIds, receipts));
   }
 
   /** An order is stored before its receipt. */

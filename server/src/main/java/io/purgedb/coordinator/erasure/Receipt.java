@@ -142,6 +142,12 @@ public record Receipt(
     return Objects.equals(leavesOnly, true) && error == null;
   }
 
+  /** Returns whether the order may store an id that was already purged at its submission. */
+  boolean mayNamePurgedIds() {
+    return kind != Kind.IDS
+        || targetCount > matchedCount + Objects.requireNonNullElse(unknownCount, 0L);
+  }
+
   Receipt withCounts(long newTargetCount, long newMatchedCount, long newPurgedCount) {
     return new Receipt(
         id,

@@ -2,7 +2,9 @@ package io.purgedb.coordinator.suppression;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.purgedb.model.Document;
+import io.purgedb.coordinator.admin.AdminJson;
+import io.purgedb.model.HiddenIds;
+import io.purgedb.model.RegistryRecords;
 import io.purgedb.model.Revision;
 import io.purgedb.selector.Collation;
 import io.purgedb.selector.Condition;
@@ -13,6 +15,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -22,8 +25,14 @@ import tools.jackson.databind.JsonNode;
 /**
  * Finds the entries that revisions match, including every entry that was saved before the call. A
  * revision costs one quorum read for each of its values at an indexed path, at any entry count.
+ *
+ * @param includesPending whether the pending numbers of orders without an error apply
  */
-record EntryMatcher(SuppressionRecords records) {
+record EntryMatcher(SuppressionRecords records, boolean includesPending) {
+  EntryMatcher(SuppressionRecords records) {
+    this(records, false);
+  }
+
   /** A parsed {@link SuppressionEntry}. */
   record Match(
       Revision entryId, Condition condition, int firstBackupNumber, int lastBackupNumber) {}
@@ -75,16 +84,59 @@ record EntryMatcher(SuppressionRecords records) {
                 records
                     .mapConcurrently(
                         entryIdsByTerm.values().stream().flatMap(List::stream).toList(),
-                        records::readEntryDocument)
+                        this::readEntry)
                     .thenCompose(
-                        documents ->
+                        entries ->
                             records.offloadTask(
                                 () ->
                                     testEntries(
                                         revisions,
                                         entryIdsByTerm,
-                                        parseEntries(documents, fields),
+                                        parseEntries(entries, fields),
                                         fields))));
+  }
+
+  /** Returns nothing if the entry is absent, or if no order applies. */
+  private CompletableFuture<Optional<SuppressionEntry>> readEntry(Revision entryId) {
+    return records
+        .readEntryDocument(entryId)
+        .thenCompose(
+            document -> records.offloadTask(() -> SuppressionEntry.parseDocument(document)))
+        .thenCompose(
+            entry ->
+                includesPending && entry.isPresent()
+                    ? applyPendingNumbers(entry.get()).thenApply(Optional::of)
+                    : completedFuture(entry))
+        .thenApply(entry -> entry.filter(found -> found.lastBackupNumber() >= 0));
+  }
+
+  private CompletableFuture<SuppressionEntry> applyPendingNumbers(SuppressionEntry entry) {
+    return records
+        .mapConcurrently(entry.pendingNumbers().keySet(), this::hasReceiptWithoutError)
+        .thenApply(
+            appliesByOrderId ->
+                entry.pendingNumbers().entrySet().stream()
+                    .filter(pending -> appliesByOrderId.getOrDefault(pending.getKey(), false))
+                    .map(
+                        pending ->
+                            SuppressionEntry.createConfirmed(entry.selector(), pending.getValue()))
+                    .reduce(entry, SuppressionEntry::mergeEntry));
+  }
+
+  private CompletableFuture<Boolean> hasReceiptWithoutError(String orderId) {
+    return records
+        .documents()
+        .read(
+            records.database(), HiddenIds.createId(RegistryRecords.RECEIPT_PREFIX + orderId), false)
+        .thenApply(
+            receipt ->
+                !receipt.leaves().isEmpty()
+                    && receipt.leaves().stream()
+                        .noneMatch(
+                            leaf ->
+                                AdminJson.MAPPER
+                                    .readTree(leaf.content().body())
+                                    .hasNonNull("error")));
   }
 
   /**
@@ -92,11 +144,11 @@ record EntryMatcher(SuppressionRecords records) {
    * would take that member for absent.
    */
   private static Map<Revision, Match> parseEntries(
-      Map<Revision, Document> documents, Set<Revision> fields) {
+      Map<Revision, Optional<SuppressionEntry>> storedEntries, Set<Revision> fields) {
     Map<Revision, Match> entries = new HashMap<>();
-    documents.forEach(
-        (entryId, document) ->
-            SuppressionEntry.parseDocument(document)
+    storedEntries.forEach(
+        (entryId, stored) ->
+            stored
                 .map(
                     entry ->
                         new Match(

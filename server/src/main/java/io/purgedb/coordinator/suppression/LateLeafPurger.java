@@ -34,7 +34,8 @@ import org.jspecify.annotations.Nullable;
  * every copy is searched. The search passes a barrier, which gives the copy the order's fence: it
  * accepts no further such write.
  *
- * <p>A leaf is purged by revision, so the other leaves of its document remain.
+ * <p>A leaf is purged by revision, so the other leaves of its document remain. If it may have
+ * replaced a saved leaf, whose body no copy retains, the order fails instead.
  */
 public final class LateLeafPurger {
   /**
@@ -56,12 +57,17 @@ public final class LateLeafPurger {
     CompletableFuture<?> recordPurges(String orderId, List<String> documentIds);
   }
 
+  private record LateMatch(String orderId, Leaf leaf) {}
+
   private record PurgePlan(List<Edit> purges, Map<String, List<String>> idsByOrderId) {}
 
   private static final String RESTORE_ERROR =
       "The database was restored before the order was erased, and has a matching document. Check it with `dry_run`, and submit the order again.";
   private static final String UNDECIDED_ERROR =
       "A write from before the order may match the selector. Check it with `dry_run`, and submit the order again.";
+
+  private static final String REPLACEMENT_ERROR =
+      "An unacknowledged update from before the order has made a saved document match. Check it with `dry_run`, and submit the order again.";
 
   private final QueryService queries;
   private final DatabaseInfo database;
@@ -197,7 +203,7 @@ public final class LateLeafPurger {
       List<Document> documents, Iterator<List<EntryMatcher.Match>> matchesByLeaf, int gapCount) {
     PurgePlan plan = new PurgePlan(new ArrayList<>(), new TreeMap<>());
     for (Document document : documents) {
-      Set<Revision> revisions = new LinkedHashSet<>();
+      List<LateMatch> matches = new ArrayList<>();
       for (Leaf leaf : document.leaves()) {
         List<String> entryIds =
             matchesByLeaf.next().stream().map(match -> match.entryId().formatHash()).toList();
@@ -209,11 +215,21 @@ public final class LateLeafPurger {
           if (search.precedesRestore(gapCount)) {
             errorsByOrderId.put(search.orderId, RESTORE_ERROR);
           } else {
-            revisions.add(leaf.revision());
-            plan.idsByOrderId
-                .computeIfAbsent(search.orderId, _ -> new ArrayList<>())
-                .add(new String(document.id(), UTF_8));
+            matches.add(new LateMatch(search.orderId, leaf));
           }
+        }
+      }
+      List<Leaf> retained = new ArrayList<>(document.leaves());
+      matches.forEach(match -> retained.remove(match.leaf));
+      Set<Revision> revisions = new LinkedHashSet<>();
+      for (LateMatch match : matches) {
+        if (mayReplaceSavedLeaf(document, match.leaf, retained)) {
+          errorsByOrderId.put(match.orderId, REPLACEMENT_ERROR);
+        } else {
+          revisions.add(match.leaf.revision());
+          plan.idsByOrderId
+              .computeIfAbsent(match.orderId, _ -> new ArrayList<>())
+              .add(new String(document.id(), UTF_8));
         }
       }
       if (!revisions.isEmpty()) {
@@ -221,6 +237,13 @@ public final class LateLeafPurger {
       }
     }
     return plan;
+  }
+
+  /** The first edit of a document replaces nothing, even if it brings a history. */
+  private static boolean mayReplaceSavedLeaf(Document document, Leaf leaf, List<Leaf> retained) {
+    return document.version() > 1
+        && leaf.getAncestorCount() > 0
+        && retained.stream().noneMatch(other -> other.contains(leaf.getAncestor(1)));
   }
 
   /** Returns false, and fails the order, if its selector cannot decide. */

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.model.Content;
+import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Edit;
@@ -63,18 +64,36 @@ public final class SuppressionEntries {
   }
 
   /**
-   * Saves the entry of {@code selector}, or extends it.
+   * Saves the entry of {@code selector}, or extends it, as pending: until {@link #confirmEntry} the
+   * order affects no restore, and affects writes only while its receipt has no error.
    *
    * @param backupNumber a result of {@link #readBackupNumber} from after the order's scan and
    *     before the order was saved
    */
-  public CompletableFuture<?> saveEntry(Selector selector, int backupNumber) {
+  public CompletableFuture<?> saveEntry(Selector selector, String orderId, int backupNumber) {
     return hashSelector(selector)
         .thenCompose(
             hashed ->
                 planIndexUpdate(hashed, EditRules.MAX_LEAF_COUNT)
                     .thenCompose(update -> applyIndexUpdate(hashed.entryId(), update))
-                    .thenCompose(_ -> writeEntry(hashed, backupNumber)));
+                    .thenCompose(
+                        _ ->
+                            writeEntry(
+                                hashed.entryId(),
+                                SuppressionEntry.createPending(
+                                    hashed.json(), Map.of(orderId, backupNumber)))));
+  }
+
+  /**
+   * Makes an entry permanent. Call it after {@link #saveEntry}, once the order's scan cannot fail.
+   */
+  public CompletableFuture<?> confirmEntry(Selector selector, int backupNumber) {
+    return hashSelector(selector)
+        .thenCompose(
+            hashed ->
+                writeEntry(
+                    hashed.entryId(),
+                    SuppressionEntry.createConfirmed(hashed.json(), backupNumber)));
   }
 
   /** Returns the id of the entry of {@code selector}. */
@@ -181,32 +200,40 @@ public final class SuppressionEntries {
                 term -> records.addElement(SuppressionRecords.getSetName(term), entryId)));
   }
 
-  private CompletableFuture<?> writeEntry(HashedSelector hashed, int backupNumber) {
+  /** Repeats until the stored entry includes {@code addition}. */
+  private CompletableFuture<Void> writeEntry(Revision entryId, SuppressionEntry addition) {
     return records
-        .readEntryDocument(hashed.entryId())
+        .readEntryDocument(entryId)
         .thenCompose(
-            stored -> records.offloadTask(() -> createEntryEdit(hashed, stored, backupNumber)))
+            stored -> records.offloadTask(() -> createEntryEdit(entryId, stored, addition)))
         .thenCompose(
             edit ->
                 edit.isEmpty()
                     ? completedFuture(null)
-                    : records.documents().edit(records.database(), edit.get()));
+                    : records
+                        .documents()
+                        .edit(records.database(), edit.get())
+                        .exceptionally(
+                            failure -> {
+                              DatabaseException.requireStatus(failure, 409);
+                              return null;
+                            })
+                        .thenCompose(_ -> writeEntry(entryId, addition)));
   }
 
-  /** Returns no edit if {@code stored} already applies to the backup {@code backupNumber}. */
+  /** The first revision is the same for all orders, so concurrent ones create no conflict. */
   private static Optional<Edit> createEntryEdit(
-      HashedSelector hashed, Document stored, int backupNumber) {
-    Optional<SuppressionEntry> previous = SuppressionEntry.parseDocument(stored);
-    if (previous.filter(entry -> entry.lastBackupNumber() >= backupNumber).isPresent()) {
-      return Optional.empty();
-    }
-    byte[] id = SuppressionRecords.getEntryDocumentId(hashed.entryId());
-    SuppressionEntry current = new SuppressionEntry(hashed.json(), backupNumber, backupNumber);
-    Content content = previous.map(current::mergeEntry).orElse(current).toContent();
+      Revision entryId, Document stored, SuppressionEntry addition) {
+    byte[] id = SuppressionRecords.getEntryDocumentId(entryId);
     Leaf parent = stored.getWinner();
-    return Optional.of(
-        parent == null
-            ? new Edit.Replicate(id, List.of(new Revision(1, 0, backupNumber)), content)
-            : new Edit.Update(id, parent.revision(), content));
+    if (parent == null) {
+      Content content = SuppressionEntry.createPending(addition.selector(), Map.of()).toContent();
+      return Optional.of(new Edit.Replicate(id, List.of(entryId), content));
+    }
+    SuppressionEntry previous = SuppressionEntry.parseDocument(stored).orElseThrow();
+    SuppressionEntry merged = previous.mergeEntry(addition);
+    return merged.equals(previous)
+        ? Optional.empty()
+        : Optional.of(new Edit.Update(id, parent.revision(), merged.toContent()));
   }
 }

@@ -83,7 +83,7 @@ public final class SuppressionGuard extends DocumentServiceDecorator {
       IncomingRevision revision,
       int fenceNumber,
       Function<String, DatabaseException> createError) {
-    return new EntryMatcher(new SuppressionRecords(loop, documents, database))
+    return new EntryMatcher(new SuppressionRecords(loop, documents, database), true)
         .findMatches(List.of(revision))
         .thenAccept(
             matches -> {
@@ -130,7 +130,7 @@ public final class SuppressionGuard extends DocumentServiceDecorator {
     Revision branchPoint = findBranchPoint(document, edit);
     listSiblingLeaves(document, branchPoint)
         .forEach(leaf -> revisions.add(new IncomingRevision(document, leaf)));
-    return new EntryMatcher(records)
+    return new EntryMatcher(records, true)
         .findMatches(revisions)
         .thenCombine(
             loadGaps(records)

@@ -16,15 +16,12 @@ import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.Revision;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Gives {@code _local} documents CouchDB's semantics: the last write wins, whatever revision it
@@ -34,16 +31,6 @@ import org.jspecify.annotations.Nullable;
 public final class LocalDocuments extends DocumentServiceDecorator {
   /** How long a write may wait for, and retry after, concurrent writes of the same document. */
   private static final long TIMEOUT_SECONDS = 30;
-
-  /** A client's deletion. Any other tombstone only removes a leaf that has lost. */
-  private static final Content FINAL_TOMBSTONE =
-      new Content(true, "{\"final\":true}".getBytes(UTF_8), new byte[0]);
-
-  /** An unsaved write is at most one generation above a saved one. */
-  private static final Comparator<Leaf> WRITE_ORDER =
-      Comparator.comparingInt((Leaf leaf) -> leaf.revision().generation())
-          .thenComparing(Leaf::isDeleted)
-          .thenComparing(Leaf::revision);
 
   private static final Pattern LOCAL_REVISION = Pattern.compile("0-[0-9]+");
 
@@ -69,7 +56,7 @@ public final class LocalDocuments extends DocumentServiceDecorator {
           "`revs` and `open_revs` are not supported, because a local document has no history.");
     }
     String revision = parameters.findString("rev");
-    Leaf winner = findLastWrite(document);
+    Leaf winner = document.getWinner();
     if (winner == null
         || winner.isDeleted()
         || (revision != null && !revision.equals("0-" + winner.revision().generation()))) {
@@ -85,21 +72,6 @@ public final class LocalDocuments extends DocumentServiceDecorator {
     return edit instanceof Edit.Update update && Document.isLocalId(update.id())
         ? enqueueWrite(database, update)
         : documents.edit(database, edit);
-  }
-
-  /** Returns whether the last write of the local {@code document} was not a deletion. */
-  public static boolean isLive(Document document) {
-    Leaf lastWrite = findLastWrite(document);
-    return lastWrite != null && !lastWrite.isDeleted();
-  }
-
-  private static @Nullable Leaf findLastWrite(Document document) {
-    return document.leaves().stream()
-        .filter(
-            leaf ->
-                !leaf.isDeleted() || Arrays.equals(leaf.content().body(), FINAL_TOMBSTONE.body()))
-        .max(WRITE_ORDER)
-        .orElse(null);
   }
 
   /** Runs the writes of one id in sequence, so that only those of other nodes cause retries. */
@@ -138,7 +110,7 @@ public final class LocalDocuments extends DocumentServiceDecorator {
   /** A write with an unknown outcome can leave another live leaf, which is deleted first. */
   private CompletableFuture<EditResult> replaceLeaves(
       DatabaseInfo database, Edit.Update update, Document document) {
-    Leaf lastWrite = findLastWrite(document);
+    Leaf lastWrite = document.getWinner();
     Revision parent = lastWrite == null ? null : lastWrite.revision();
     CompletableFuture<?> cleanup = CompletableFuture.completedFuture(null);
     for (Leaf leaf : document.leaves()) {
@@ -152,11 +124,11 @@ public final class LocalDocuments extends DocumentServiceDecorator {
           if (!update.content().isDeleted()) {
             return documents.edit(database, new Edit.Update(update.id(), parent, update.content()));
           }
-          if (!isLive(document)) {
+          if (lastWrite == null || lastWrite.isDeleted()) {
             throw DatabaseException.createNotFound("missing");
           }
           return documents
-              .edit(database, new Edit.Update(update.id(), parent, FINAL_TOMBSTONE))
+              .edit(database, new Edit.Update(update.id(), parent, Document.FINAL_TOMBSTONE))
               .thenApply(_ -> DELETED);
         });
   }

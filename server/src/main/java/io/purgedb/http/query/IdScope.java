@@ -4,7 +4,6 @@ import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.design.DesignDocuments;
 import io.purgedb.coordinator.query.DatabaseSummary;
 import io.purgedb.coordinator.query.QueryService;
-import io.purgedb.http.document.LocalDocuments;
 import io.purgedb.index.search.IdRange;
 import io.purgedb.model.Document;
 import io.purgedb.model.HiddenIds;
@@ -25,7 +24,7 @@ enum IdScope {
         && switch (this) {
           case ALL -> !document.isLocal();
           case DESIGN -> Document.isDesignId(document.id());
-          case LOCAL -> document.isLocal() && LocalDocuments.isLive(document);
+          case LOCAL -> document.isLocal() && !winner.isDeleted();
         };
   }
 

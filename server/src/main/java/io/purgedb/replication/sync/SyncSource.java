@@ -89,7 +89,9 @@ public final class SyncSource {
                 new SyncProtocol.IncarnationResponse(
                     link.getObservedProgress(),
                     link.copy.isActive(),
-                    hadLostState || link.copy.lossGuard.hasLostState()));
+                    hadLostState || link.copy.lossGuard.hasLostState(),
+                    link.copy.lossGuard.hasAcceptedLoss(),
+                    link.copy.fence.getNumber() > 0));
   }
 
   private CompletableFuture<SyncProtocol.PullResponse> pull(int targetNodeId, PullRequest request) {

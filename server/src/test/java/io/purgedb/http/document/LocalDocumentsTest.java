@@ -8,6 +8,7 @@ import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.InMemoryMetadataService;
 import io.purgedb.model.Content;
 import io.purgedb.model.Edit;
+import io.purgedb.model.Leaf;
 import io.purgedb.model.Revision;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -30,6 +31,8 @@ final class LocalDocumentsTest {
     List<Revision> unsavedPath = List.of(new Revision(2, 0, 1), first);
     store.edit(database, new Edit.Replicate(ID, unsavedPath, createContent(2))).join();
 
+    // Listings and counts use the winner.
+    assertThat(store.read(database, ID, false).join().leaves()).first().matches(Leaf::isDeleted);
     assertThatThrownBy(writeContent(Content.TOMBSTONE)::join).hasMessageContaining("missing");
     assertThat(writeContent(createContent(3)).join().generation()).isEqualTo(4);
   }

@@ -38,6 +38,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -332,12 +333,11 @@ class ErasureOrderTest {
     fixture.saveDocument("long", "{\"notes\":\"" + "a".repeat(60_000) + "\"}");
     String selector = "{\"notes\":{\"$regex\":\"" + SELECTOR_MARKER + "b{900}c{900}\"}}";
     submitOrder(createBackgroundScope(selector, 1));
-    assertThat(waitForState(State.FAILED).error()).contains("cost limit");
-    for (int pollCount = 0; readReceipt().erasedAt() == null && pollCount < 6000; pollCount++) {
-      fixture.scheduler.runFor(Duration.ofMillis(20));
-    }
-    assertThat(readReceipt().erasedAt()).isNotNull();
+    Receipt receipt = waitForReceipt(current -> current.erasedAt() != null);
     assertThat(fixture.findNodesWithMarker(SELECTOR_MARKER)).isEmpty();
+    assertThat(receipt.state()).isEqualTo(State.FAILED);
+    assertThat(receipt.error()).contains("cost limit");
+    assertThat(receipt.owed()).isEmpty();
   }
 
   @SeededTest
@@ -455,12 +455,16 @@ class ErasureOrderTest {
   }
 
   private Receipt waitForState(State state) {
+    return waitForReceipt(receipt -> receipt.state() == state);
+  }
+
+  private Receipt waitForReceipt(Predicate<Receipt> condition) {
     Receipt receipt = readReceipt();
-    for (int pollCount = 0; receipt.state() != state && pollCount < 6000; pollCount++) {
+    for (int pollCount = 0; !condition.test(receipt) && pollCount < 6000; pollCount++) {
       fixture.scheduler.runFor(Duration.ofMillis(20));
       receipt = readReceipt();
     }
-    assertThat(receipt.state()).as("%s", receipt).isEqualTo(state);
+    assertThat(receipt).matches(condition);
     return receipt;
   }
 

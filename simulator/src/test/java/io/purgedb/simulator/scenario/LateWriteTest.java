@@ -4,7 +4,6 @@ import static io.purgedb.simulator.scenario.SuppressionFixture.createContent;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.coordinator.erasure.Receipt;
@@ -18,12 +17,14 @@ import io.purgedb.shard.LateLeafScan;
 import io.purgedb.simulator.cluster.ClusterConfig;
 import io.purgedb.simulator.cluster.SimulatedCluster;
 import io.purgedb.simulator.cluster.SimulatedNode;
+import io.purgedb.testing.KnownBugs;
 import io.purgedb.testing.Scheduler;
 import java.math.BigInteger;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 
 /** A write from before a selector order does not outlast it, and a write after it is retained. */
 class LateWriteTest {
@@ -122,7 +123,7 @@ class LateWriteTest {
   }
 
   @SeededTest
-  void receiptListsADocumentWhoseOnlyLeafWasAnUnsavedMatch(long seed) {
+  void orderFailsInsteadOfPurgingAnUnsavedMatchThatReplacedASavedLeaf(long seed) {
     startCluster(seed);
     Revision saved = fixture.pushRevision(ID, CORRECTED);
     storeOnLastHolderOnly(new Edit.Update(ID.getBytes(UTF_8), saved, LATE));
@@ -136,16 +137,38 @@ class LateWriteTest {
     cluster.network.setFilter((_, _, _) -> true);
     Receipt receipt = fixture.waitForState(orderId, Receipt.State.ERASED);
 
+    List<Revision> leaves = fixture.readDocument(ID).leaves().stream().map(Leaf::revision).toList();
+    assertThat(leaves).hasSize(1);
+    assertThat(receipt.state()).isEqualTo(Receipt.State.FAILED);
+    assertThat(receipt.error()).contains("submit the order again");
+    assertThat(receipt.latePurgeDigests()).isNull();
+    KnownBugs.expectFailure("K8", () -> assertThat(leaves).containsExactly(saved));
+
+    String repeatedId = fixture.saveOrder(SELECTOR, seed % 2 == 0);
+    assertThat(fixture.waitForState(repeatedId, Receipt.State.ERASED).purgedCount()).isOne();
+    assertLeaves();
+  }
+
+  @SeededTest
+  void receiptListsADocumentWhoseOnlyLeafWasAnUnsavedMatch(long seed) {
+    startCluster(seed);
+    storeOnLastHolderOnly(
+        seed % 4 < 2 ? LATE_CREATE : fixture.createExternalEdit(ID, LATE, new Revision(1, 1, 1)));
+
+    String orderId = fixture.saveOrder(SELECTOR, seed % 2 == 0);
+    holders.getLast().start();
+    Receipt receipt = fixture.waitForState(orderId, Receipt.State.ERASED);
+
     DigestKey key = DigestKey.deriveForOrder(cluster.getDatabase().hashKey(), orderId);
     assertThat(AdminJson.MAPPER.valueToTree(receipt).path("late_purge_digests").toString())
         .isEqualTo("[\"%s\"]", key.digestTargets(key.multiplyIds(BigInteger.ONE, List.of(ID))));
     assertLeaves();
   }
 
-  /** Expected to fail: no search reads a directory that the receipt lists as unerased. */
   @SeededTest
   void unsavedMatchOnARemountedDirectoryStaysErased(long seed) {
     startCluster(seed);
+    Revision saved = fixture.pushRevision("saved", CORRECTED);
     storeOnLastHolderOnly(LATE_CREATE);
     SimulatedNode holder = holders.getLast();
     holder.unmountDirectory();
@@ -157,8 +180,36 @@ class LateWriteTest {
     holder.start();
     scheduler.runFor(Duration.ofSeconds(10));
 
+    assertLeaves();
+    assertThat(cluster.findDivergence()).isNull();
+    assertThat(fixture.readDocument("saved").findLeaf(saved)).isNotNull();
+  }
+
+  @Test
+  void remountAfterAnAcceptedLossReturnsOnlySavedWrites() {
+    startCluster(1);
+    Revision saved = fixture.pushRevision("saved", CORRECTED);
+    storeOnLastHolderOnly(LATE_CREATE);
+    holders.forEach(SimulatedNode::unmountDirectory);
+    holders.forEach(SimulatedNode::start);
+    scheduler.runFor(Duration.ofSeconds(5));
+    scheduler.await(coordinator.callAdmin(admin -> admin.acceptLoss(null, false)));
+    fixture.waitUntilErased(fixture.saveOrder(SELECTOR));
+    // The successors of the copies that accepted the loss must know of it too.
+    for (SimulatedNode node : holders.subList(0, 2)) {
+      node.crashProcess();
+      node.eraseDisk();
+      node.start();
+      scheduler.runFor(Duration.ofSeconds(10));
+    }
+
+    holders.getLast().remountDirectory();
+    holders.getLast().start();
+    scheduler.runFor(Duration.ofSeconds(10));
+
+    assertThat(fixture.readDocument("saved").findLeaf(saved)).isNotNull();
     List<Leaf> leaves = fixture.readDocument(ID).leaves();
-    assertThatThrownBy(() -> assertThat(leaves).isEmpty()).isInstanceOf(AssertionError.class);
+    KnownBugs.expectFailure("K7", () -> assertThat(leaves).isEmpty());
   }
 
   @SeededTest

@@ -16,6 +16,7 @@ import io.purgedb.coordinator.erasure.ReceiptFilter;
 import io.purgedb.model.Content;
 import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
+import io.purgedb.model.Revision;
 import io.purgedb.runtime.Futures;
 import io.purgedb.selector.Selector;
 import io.purgedb.shard.ChangesEvaluator;
@@ -23,6 +24,7 @@ import io.purgedb.shard.StateScan;
 import io.purgedb.simulator.cluster.ClusterConfig;
 import io.purgedb.simulator.cluster.SimulatedCluster;
 import io.purgedb.simulator.cluster.SimulatedNode;
+import io.purgedb.testing.KnownBugs;
 import io.purgedb.testing.Scheduler;
 import java.time.Duration;
 import java.util.List;
@@ -109,6 +111,65 @@ class OrderEvidenceTest {
         .isEqualTo(maxMatchCount == 1 ? 0 : 3);
     assertThat(receipt.state())
         .isEqualTo(maxMatchCount == 1 ? Receipt.State.FAILED : Receipt.State.ERASED);
+  }
+
+  @SeededTest
+  void orderThatFailsInItsFinalScanSuppressesNothing(long seed) {
+    startCluster(seed, 3, 1);
+    if (seed % 2 == 0) {
+      fixture.saveOrder(SELECTOR);
+    }
+    Revision old = fixture.pushRevision("corrected", MATCHING);
+    int backupNumber = allocateBackupNumber();
+    List<Document> backup = fixture.scanStates(StateScan.Scope.ALL);
+    fixture.pushRevision("corrected", createContent("{}"), old);
+    IntStream.range(0, 3).forEach(_ -> allocateBackupNumber());
+    String orderId = submitOrder(holders.getFirst(), createScope(1, Duration.ofSeconds(5)));
+    cluster.scheduler.runFor(Duration.ofMillis(400));
+    saveMatches("visit", 3);
+    assertThat(fixture.waitForState(orderId, Receipt.State.SAVED).error()).contains("max_matches");
+
+    Revision branch = fixture.pushRevision("corrected", MATCHING, old);
+    fixture.replaceDatabase(backupNumber, backup);
+
+    assertThat(countPurged(List.of("corrected"))).isZero();
+    assertThat(branch).isNotNull();
+  }
+
+  @SeededTest
+  void orderWaitsForALaterOrderThatHoldsItsId(long seed) {
+    startCluster(seed, 4, 1);
+    SimulatedNode blocked = blockScansOfNodeWithoutCopy();
+    holders.getLast().crashProcess();
+    String orderId =
+        submitOrder(holders.getFirst(), new ErasureService.IdScope(List.of("qzvalue")));
+    runForSeconds(10);
+
+    submitOrder(blocked, createScope(1, Duration.ZERO));
+    holders.getLast().start();
+    runForSeconds(15);
+
+    assertThat(holders).anyMatch(node -> node.disk.containsText("qzvalue"));
+    assertThat(readReceipt(orderId).state()).isEqualTo(Receipt.State.SAVED);
+    cluster.network.setFilter((_, _, _) -> true);
+    fixture.waitUntilErased(orderId);
+    assertThat(holders).noneMatch(node -> node.disk.containsText("qzvalue"));
+  }
+
+  @Test
+  void orderIsErasedUnderAStreamOfOrdersWithItsId() {
+    startCluster(1, 3, 1);
+    ErasureService.Scope scope = new ErasureService.IdScope(List.of("qzvalue"));
+    String orderId = submitOrder(holders.getFirst(), scope);
+
+    for (int count = 0; readReceipt(orderId).state() != Receipt.State.ERASED; count++) {
+      assertThat(count).isLessThan(600);
+      cluster.scheduler.runFor(Duration.ofMillis(100));
+      submitOrder(holders.getFirst(), scope);
+    }
+
+    KnownBugs.expectFailure(
+        "N37", () -> assertThat(holders).noneMatch(node -> node.disk.containsText("qzvalue")));
   }
 
   @SeededTest
@@ -227,12 +288,7 @@ class OrderEvidenceTest {
   @SeededTest
   void orderWaitsForARunningOrderThatHoldsItsId(long seed) {
     startCluster(seed, 4, 1);
-    SimulatedNode blocked =
-        cluster.nodes.stream().filter(node -> !holders.contains(node)).findFirst().orElseThrow();
-    Set<Integer> scanMethodIds = Set.of(COUNT_METHOD_ID, ChangesEvaluator.METHOD.method().id());
-    cluster.network.setFilter(
-        (sourceId, _, message) ->
-            sourceId != blocked.id || !scanMethodIds.contains(Scenario.getMethodId(message)));
+    SimulatedNode blocked = blockScansOfNodeWithoutCopy();
     submitOrder(blocked, createScope(1, Duration.ZERO));
 
     String orderId =
@@ -364,6 +420,16 @@ class OrderEvidenceTest {
     fixture = new SuppressionFixture(cluster);
     holders =
         cluster.getDatabase().placement().getFirst().stream().map(cluster.nodes::get).toList();
+  }
+
+  private SimulatedNode blockScansOfNodeWithoutCopy() {
+    SimulatedNode blocked =
+        cluster.nodes.stream().filter(node -> !holders.contains(node)).findFirst().orElseThrow();
+    Set<Integer> scanMethodIds = Set.of(COUNT_METHOD_ID, ChangesEvaluator.METHOD.method().id());
+    cluster.network.setFilter(
+        (sourceId, _, message) ->
+            sourceId != blocked.id || !scanMethodIds.contains(Scenario.getMethodId(message)));
+    return blocked;
   }
 
   /** Adds {@code target}, which pre-copies, and cannot report that for a cut-over. */

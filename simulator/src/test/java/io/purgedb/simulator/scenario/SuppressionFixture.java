@@ -53,6 +53,9 @@ final class SuppressionFixture {
   private final IdentityHashMap<QueryService, ErasureService> erasureServices =
       new IdentityHashMap<>();
 
+  private final IdentityHashMap<QueryService, RegistryRetention> retentions =
+      new IdentityHashMap<>();
+
   private final Map<String, ErasedContentDoesNotReturn.Order> ordersById = new HashMap<>();
 
   SuppressionFixture(SimulatedCluster cluster) {
@@ -216,7 +219,7 @@ final class SuppressionFixture {
     callBackups(backups -> backups.storeDocuments(staging, registry));
     callBackups(backups -> backups.restoreDocuments(staging, backupNumber, backup, false));
     callBackups(backups -> backups.freezeSurvivor(staging));
-    callBackups(backups -> backups.recordHistoryGap(staging, backupNumber));
+    callAnyNode(node -> getRetention(node).prepareDatabase(staging, backupNumber));
     callBackups(backups -> backups.finishRestore(staging));
     cluster.scheduler.runFor(Duration.ofSeconds(1));
   }
@@ -231,13 +234,7 @@ final class SuppressionFixture {
     callAnyNode(
         node ->
             cluster.metadata.getCurrent().databases().containsKey(deleting.name())
-                ? new RegistryRetention(
-                        node.getWorkers().stream().map(Worker::getReplication).toList(),
-                        createBackups(node),
-                        node.getQueries(),
-                        node.metadata)
-                    .finishDeletion(deleting)
-                    .thenApply(_ -> true)
+                ? getRetention(node).finishDeletion(deleting).thenApply(_ -> true)
                 : CompletableFuture.completedFuture(true));
     return database;
   }
@@ -246,7 +243,7 @@ final class SuppressionFixture {
     DatabaseInfo retained =
         DeletionRules.findRetained(cluster.metadata.getCurrent(), deleted.name());
     if (retained != null) {
-      callBackups(backups -> backups.recordHistoryGap(retained, 0));
+      callAnyNode(node -> getRetention(node).prepareDatabase(retained, 0));
     }
     cluster.metadata.createDatabase(deleted.name(), deleted.getShardCount());
     cluster.scheduler.runFor(Duration.ofSeconds(1));
@@ -261,6 +258,17 @@ final class SuppressionFixture {
         node.getWorkers().stream().map(Worker::getReplication).toList(),
         createCoordinator(node),
         cluster.metadata);
+  }
+
+  private RegistryRetention getRetention(SimulatedNode node) {
+    return retentions.computeIfAbsent(
+        node.getQueries(),
+        queries ->
+            new RegistryRetention(
+                node.getWorkers().stream().map(Worker::getReplication).toList(),
+                createBackups(node),
+                queries,
+                node.metadata));
   }
 
   ErasureService getErasures(SimulatedNode node) {

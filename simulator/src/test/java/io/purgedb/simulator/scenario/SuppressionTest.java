@@ -18,9 +18,11 @@ import io.purgedb.shard.LateLeafScan;
 import io.purgedb.shard.StateScan;
 import io.purgedb.simulator.cluster.ClusterConfig;
 import io.purgedb.simulator.cluster.SimulatedCluster;
+import io.purgedb.testing.KnownBugs;
 import io.purgedb.testing.Scheduler;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 
 /** Content that was superseded before a selector order does not return. */
 class SuppressionTest {
@@ -236,7 +238,29 @@ class SuppressionTest {
   }
 
   @SeededTest
-  void restoredOrderFailsInsteadOfPurgingALaterWrite(long seed) {
+  void restoredOrderFailsInsteadOfPurgingAMatchThatItNeverCounted(long seed) {
+    startCluster(seed);
+    Revision old = fixture.pushRevision(ID, MATCHING);
+    int backupNumber =
+        fixture.callBackups(backups -> backups.allocateBackupNumber(cluster.getDatabase()));
+    List<Document> backup = fixture.scanStates(StateScan.Scope.ALL);
+    Edit correction = new Edit.Update(ID.getBytes(UTF_8), old, CORRECTED);
+    fixture.callAnyNode(node -> node.getDocuments().edit(cluster.getDatabase(), correction));
+    cluster.network.setFilter(
+        (_, _, message) -> Scenario.getMethodId(message) != LateLeafScan.METHOD.method().id());
+    String orderId = fixture.saveOrder(SELECTOR, true);
+    fixture.replaceDatabase(backupNumber, backup, StateScan.Scope.REGISTRY_AND_HIDDEN);
+
+    cluster.network.setFilter((_, _, _) -> true);
+    fixture.callAnyNode(
+        node -> fixture.getErasures(node).resumeOrder(cluster.getDatabase(), orderId));
+
+    assertThat(fixture.waitForState(orderId, Receipt.State.ERASED).error()).contains("restored");
+    assertThat(fixture.readDocument(ID).findLeaf(old)).isNotNull();
+  }
+
+  @SeededTest
+  void restoredOrderRetainsALaterWrite(long seed) {
     startCluster(seed);
     cluster.network.setFilter(
         (_, _, message) -> Scenario.getMethodId(message) != LateLeafScan.METHOD.method().id());
@@ -250,7 +274,7 @@ class SuppressionTest {
     fixture.callAnyNode(
         node -> fixture.getErasures(node).resumeOrder(cluster.getDatabase(), orderId));
 
-    assertThat(fixture.waitForState(orderId, Receipt.State.ERASED).error()).contains("restored");
+    fixture.waitUntilErased(orderId);
     assertThat(fixture.readDocument(ID).findLeaf(later)).isNotNull();
   }
 
@@ -305,6 +329,45 @@ class SuppressionTest {
 
     cluster.scheduler.runFor(Duration.ofSeconds(10));
     assertThat(fixture.readDocument(ID).leaves()).hasSize(1);
+  }
+
+  @Test
+  void supersededMatchStaysErasedAfterAnOrderWithoutAnEntry() {
+    Revision old = startWithSupersededMatch(1);
+    fixture.waitUntilErased(fixture.saveOrder(SELECTOR, true));
+
+    Revision branch = fixture.pushRevision(ID, MATCHING, old);
+
+    KnownBugs.expectFailure("K7", () -> assertThat(branch).isNull());
+  }
+
+  @Test
+  void documentFromBeforeTheOrderAdmitsALaterBranchAfterAPurgeByRevision() {
+    startCluster(1);
+    Revision root = fixture.pushRevision(ID, CORRECTED);
+    fixture.saveOrder(SELECTOR);
+    fixture.pushRevision(ID, CORRECTED, root);
+    Edit purge =
+        new Edit.Purge(ID.getBytes(UTF_8), List.of(fixture.pushRevision(ID, CORRECTED, root)));
+    fixture.callAnyNode(node -> node.getDocuments().edit(cluster.getDatabase(), purge));
+
+    Revision branch = fixture.pushRevision(ID, MATCHING, root);
+
+    KnownBugs.expectFailure("K21", () -> assertThat(branch).isNotNull());
+  }
+
+  @Test
+  void documentFromAfterTheOrderIsAdmittedAfterTheRestoreOfAnOlderBackup() {
+    startCluster(1);
+    int backupNumber =
+        fixture.callBackups(backups -> backups.allocateBackupNumber(cluster.getDatabase()));
+    List<Document> backup = fixture.scanStates(StateScan.Scope.ALL);
+    fixture.saveOrder(SELECTOR);
+    fixture.replaceDatabase(backupNumber, backup);
+
+    Revision root = fixture.pushRevision(ID, MATCHING);
+
+    KnownBugs.expectFailure("K21", () -> assertThat(root).isNotNull());
   }
 
   private void startCluster(long seed) {

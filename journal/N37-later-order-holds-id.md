@@ -1,0 +1,16 @@
+# A receipt said `erased` while a later order's document held the id
+
+**Found by** an independent test of the fix of [E8](E8-other-order-holds-id.md) on real processes, run by a model.
+
+**Symptom.** A saved order waited for a purge consumer. A second order with the same id was stored, and the first became `erased` while three files held the id.
+
+**Cause.** The `OrderBarrier` ran only at `saved`.
+
+**Fix.** After a clean audit, an order reads the receipts of the later unfinished orders. If one has a selector, or names an id that was already purged, the order repeats the barrier and the audit.
+
+**What remains.** It does so once, so an order that is submitted during the repeat is covered only by its own receipt. No complete fix exists: under a stream of orders that name one id,
+some file holds it at every moment. A saved order has no ids left to compare, so unbounded repeats would let any such stream block all receipts.
+
+**Cost** (reasoned, not measured). One listing for each group of finished orders, and one read for each later unfinished order. Under a stream of selector orders or repeated ids, `erased` takes about twice as long.
+
+**Tests.** `OrderEvidenceTest.orderWaitsForALaterOrderThatHoldsItsId`. `orderIsErasedUnderAStreamOfOrdersWithItsId` shows progress, and the remainder as an expected failure.
