@@ -123,16 +123,6 @@ public record Document(
   }
 
   /**
-   * Returns whether a leaf descends from {@code revision}, or a purge may have removed it. Needs
-   * full history.
-   */
-  public boolean holdsOrMayCover(byte[] documentId, Revision revision) {
-    return findDescendant(revision) != null
-        || revision.generation() < covers.getRootGeneration()
-        || covers.coversExactly(documentId, revision);
-  }
-
-  /**
    * Returns a lower bound of the fence number of the first edit that superseded {@code ancestor},
    * or that created the document if that is null. Needs full history.
    */

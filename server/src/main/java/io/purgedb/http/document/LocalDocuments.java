@@ -16,10 +16,9 @@ import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.Revision;
+import io.purgedb.runtime.KeyedQueue;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 
@@ -40,7 +39,7 @@ public final class LocalDocuments extends DocumentServiceDecorator {
 
   private record QueueKey(long databaseId, String id) {}
 
-  private final Map<QueueKey, CompletableFuture<EditResult>> lastWrites = new ConcurrentHashMap<>();
+  private final KeyedQueue<QueueKey, EditResult> writes = new KeyedQueue<>();
 
   LocalDocuments(DocumentService documents) {
     super(documents);
@@ -78,17 +77,7 @@ public final class LocalDocuments extends DocumentServiceDecorator {
   private CompletableFuture<EditResult> enqueueWrite(DatabaseInfo database, Edit.Update update) {
     long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(TIMEOUT_SECONDS);
     QueueKey key = new QueueKey(database.id(), new String(update.id(), UTF_8));
-    // Keeps the write from starting under the lock of the map.
-    CompletableFuture<Void> enqueued = new CompletableFuture<>();
-    CompletableFuture<EditResult> write =
-        lastWrites.compute(
-            key,
-            (_, previous) ->
-                (previous == null ? enqueued : CompletableFuture.allOf(previous, enqueued))
-                    .handle((_, _) -> update)
-                    .thenCompose(next -> overwriteDocument(database, next, deadlineNanos)));
-    enqueued.complete(null);
-    return write.whenComplete((_, _) -> lastWrites.remove(key, write));
+    return writes.runInSequence(key, () -> overwriteDocument(database, update, deadlineNanos));
   }
 
   private CompletableFuture<EditResult> overwriteDocument(
