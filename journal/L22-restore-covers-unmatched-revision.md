@@ -15,13 +15,19 @@ The first restore closed the whole epoch of a match, and the second inherited th
 
 ## Fix
 
-The restore covers exactly the matching leaves and their ancestors, and omits the document. A device's revision that descends from them is still
+The restore covers exactly the leaves of a matching document and their ancestors. A device's revision that descends from them is still
 refused, because it attaches to no stored tree.
 
 ## Cost
 
 Reasoned, not measured: such a document takes one cover for each known revision instead of one watermark, and a new document under its id starts at
 generation 1.
+
+## Still open
+
+If a leaf that did not match is the same revision in both backups, beside a matching leaf in the older one, it is still lost. Leaving it uncovered
+was tried, and let the purged document return ([N92](N92-conflict-of-suppressed-document-returns.md)).
+`RestoreContentTest.expectedFailureLaterBackupRestoresTheConflictOfAMatchingLeaf` shows it.
 
 ## Test
 

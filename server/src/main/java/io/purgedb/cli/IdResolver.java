@@ -63,7 +63,7 @@ record IdResolver(IdListFile file, List<Entry> entries, boolean isVerbatim) {
     return List.copyOf(entriesById.values());
   }
 
-  private static List<String> listValidEmbeddedIds(Entry entry) {
+  static List<String> listValidEmbeddedIds(Entry entry) {
     return entry.embeddedIds().stream().filter(IdResolver::isValidId).toList();
   }
 

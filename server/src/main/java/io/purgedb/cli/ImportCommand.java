@@ -8,16 +8,21 @@ import io.purgedb.selector.JsonTrees;
 import it.unimi.dsi.fastutil.io.FastBufferedInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -35,6 +40,7 @@ final class ImportCommand implements Callable<Integer> {
   private static final int MAX_BATCH_COUNT = 2000;
   private static final int MAX_BATCH_BYTES = 4 << 20;
   private static final int MAX_LINE_BYTES = 63 << 20;
+  private static final int MAX_RESPONSE_BYTES = 2 * MAX_LINE_BYTES;
   private static final int MAX_ERROR_COUNT = 100;
   private static final List<Integer> INVALID_DOCUMENT_STATUSES = List.of(400, 403, 413);
 
@@ -216,50 +222,58 @@ final class ImportCommand implements Callable<Integer> {
   private int compareWithStored(
       ApiClient client, List<ImportLine> lines, Map<String, String> errorsById)
       throws IOException, InterruptedException {
-    if (lines.isEmpty()) {
-      return 0;
-    }
-    JsonNode results = readStoredDocuments(client, lines);
-    int matchCount = 0;
-    for (int index = 0; index < lines.size(); index++) {
-      ImportLine line = lines.get(index);
-      JsonNode stored = results.path(index).at("/docs/0/ok");
-      if (stored.isObject() && line.hasContentOf(stored)) {
-        matchCount++;
-      } else if (!batchKeepsRevisions) {
-        errorsById.put(
-            line.id(),
-            "conflict: To replace a document, give its current `_rev` and use --update.");
-      } else if (stored.isObject()) {
-        errorsById.put(
-            line.id(),
-            "conflict: This `_rev` is stored with other content. To replace it, use --update.");
-      } else {
-        errorsById.put(line.id(), "conflict: A newer revision has replaced this `_rev`.");
-      }
-    }
-    return matchCount;
+    Set<String> matchingIds = new HashSet<>();
+    readStoredDocuments(
+        client,
+        lines,
+        (line, stored) -> {
+          if (stored.has("_rev") && line.hasContentOf(stored)) {
+            matchingIds.add(line.id());
+          } else if (!batchKeepsRevisions) {
+            errorsById.put(
+                line.id(),
+                "conflict: To replace a document, give its current `_rev` and use --update.");
+          } else if (stored.isObject()) {
+            errorsById.put(
+                line.id(),
+                "conflict: This `_rev` is stored with other content. To replace it, use --update.");
+          } else {
+            errorsById.put(line.id(), "conflict: A newer revision has replaced this `_rev`.");
+          }
+        });
+    return matchingIds.size();
   }
 
   /** Omits each line that would replace the winning revision by the same content. */
   private List<ImportLine> selectChangedLines(ApiClient client, List<ImportLine> lines)
       throws IOException, InterruptedException {
-    JsonNode results = readStoredDocuments(client, lines);
-    List<ImportLine> changed = new ArrayList<>();
-    for (int index = 0; index < lines.size(); index++) {
-      ImportLine line = lines.get(index);
-      JsonNode stored = results.path(index).at("/docs/0/ok");
-      if (!stored.isObject()
-          || !stored.path("_rev").asString().equals(line.revision())
-          || !line.hasContentOf(stored)) {
-        changed.add(line);
-      }
-    }
-    return changed;
+    Set<String> unchangedIds = new HashSet<>();
+    readStoredDocuments(
+        client,
+        lines.stream()
+            .filter(line -> line.revision() != null && !line.hasAttachmentStub())
+            .toList(),
+        (line, stored) -> {
+          if (stored.has("_rev")
+              && stored.path("_rev").asString().equals(line.revision())
+              && line.hasContentOf(stored)
+              && line.hasBodyOf(stored)) {
+            unchangedIds.add(line.id());
+          }
+        });
+    return lines.stream().filter(line -> !unchangedIds.contains(line.id())).toList();
   }
 
-  private JsonNode readStoredDocuments(ApiClient client, List<ImportLine> lines)
+  /**
+   * Passes each line and its stored document to {@code consumer}: a missing node if there is none,
+   * and an empty object if it is larger than any line. Bisects {@code lines} to bound a response.
+   */
+  private void readStoredDocuments(
+      ApiClient client, List<ImportLine> lines, BiConsumer<ImportLine, JsonNode> consumer)
       throws IOException, InterruptedException {
+    if (lines.isEmpty()) {
+      return;
+    }
     List<Map<String, String>> requests =
         lines.stream()
             .map(
@@ -268,14 +282,39 @@ final class ImportCommand implements Callable<Integer> {
                         ? Map.of("id", line.id(), "rev", Objects.requireNonNull(line.revision()))
                         : Map.of("id", line.id()))
             .toList();
-    return postJson(client, "_bulk_get?attachments=true", Json.serialize(Map.of("docs", requests)))
-        .path("results");
+    byte[] body = Json.serialize(Map.of("docs", requests));
+    byte[] response =
+        Retries.callWithRetries(
+            () -> {
+              try (InputStream stream =
+                  client.openStream(
+                      "POST",
+                      getPath("_bulk_get?attachments=true"),
+                      BodyPublishers.ofByteArray(body))) {
+                byte[] bytes = stream.readNBytes(MAX_RESPONSE_BYTES);
+                return bytes.length < MAX_RESPONSE_BYTES ? bytes : new byte[0];
+              }
+            });
+    if (response.length > 0) {
+      JsonNode results = parseResponse("_bulk_get", response).path("results");
+      for (int index = 0; index < lines.size(); index++) {
+        consumer.accept(lines.get(index), results.path(index).at("/docs/0/ok"));
+      }
+    } else if (lines.size() == 1) {
+      consumer.accept(lines.getFirst(), ApiClient.MAPPER.createObjectNode());
+    } else {
+      readStoredDocuments(client, lines.subList(0, lines.size() / 2), consumer);
+      readStoredDocuments(client, lines.subList(lines.size() / 2, lines.size()), consumer);
+    }
   }
 
   private JsonNode postJson(ApiClient client, String endpoint, byte[] body)
       throws IOException, InterruptedException {
-    byte[] response =
-        Retries.callWithRetries(() -> client.sendBytes("POST", getPath(endpoint), body));
+    return parseResponse(
+        endpoint, Retries.callWithRetries(() -> client.sendBytes("POST", getPath(endpoint), body)));
+  }
+
+  private static JsonNode parseResponse(String endpoint, byte[] response) throws IOException {
     try {
       return JsonTrees.parseWithRawNumbers(response);
     } catch (JacksonException error) {

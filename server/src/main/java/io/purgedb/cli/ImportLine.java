@@ -62,6 +62,24 @@ record ImportLine(long number, byte[] json, String id, @Nullable String revision
         .equals(extractContent(stored.deepCopy()));
   }
 
+  /** Returns whether the body of {@code stored} equals this line's, in member order too. */
+  boolean hasBodyOf(JsonNode stored) {
+    return Arrays.equals(
+        serializeBody(JsonTrees.parseWithRawNumbers(json)), serializeBody(stored.deepCopy()));
+  }
+
+  boolean hasAttachmentStub() {
+    return JsonTrees.parseWithRawNumbers(json)
+        .path("_attachments")
+        .valueStream()
+        .anyMatch(attachment -> !attachment.has("data"));
+  }
+
+  private static byte[] serializeBody(JsonNode document) {
+    return ApiClient.MAPPER.writeValueAsBytes(
+        ((ObjectNode) document).remove(METADATA_MEMBERS).without("_attachments"));
+  }
+
   private static JsonNode extractContent(JsonNode document) {
     ObjectNode content = ((ObjectNode) document).remove(METADATA_MEMBERS);
     for (JsonNode attachment : content.path("_attachments")) {

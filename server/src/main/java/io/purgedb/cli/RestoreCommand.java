@@ -8,7 +8,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -67,7 +69,7 @@ final class RestoreCommand implements Callable<Integer> {
    */
   private final CompletableFuture<@Nullable Long> stagingId = new CompletableFuture<>();
 
-  private List<String> unfinishedOrderIds = List.of();
+  private final Map<String, Path> pathsByUnfinishedOrderId = new TreeMap<>();
   private final RegistryObserver observer = new RegistryObserver();
   private boolean isAborted;
 
@@ -186,13 +188,13 @@ final class RestoreCommand implements Callable<Integer> {
 
   private void resumeOrders(ApiClient client, String targetName)
       throws IOException, InterruptedException {
-    for (String orderId : unfinishedOrderIds) {
+    for (String orderId : pathsByUnfinishedOrderId.keySet()) {
       String resumePath =
           "/" + ApiClient.encodeComponent(targetName) + "/_backup/resume/" + orderId;
       Retries.callWithRetries(() -> client.sendBytes("PUT", resumePath, new byte[0]));
       System.out.printf(
           "Erasure order %s was unfinished in %s. Submit it again if its receipt becomes failed.%n",
-          orderId, registryPath);
+          orderId, pathsByUnfinishedOrderId.get(orderId));
     }
   }
 
@@ -234,17 +236,24 @@ final class RestoreCommand implements Callable<Integer> {
 
     if (registry != null) {
       staging.loadRegistry(registry, observer);
-      unfinishedOrderIds = observer.listUnfinishedOrderIds();
+      observer
+          .listUnfinishedOrderIds()
+          .forEach(id -> pathsByUnfinishedOrderId.put(id, Objects.requireNonNull(registryPath)));
     }
+    RegistryObserver backupObserver = new RegistryObserver();
     if (!replacesSurvivor) {
-      return staging.loadBackup(backup);
+      return staging.loadBackup(backup, backupObserver);
     }
     DatabaseScanner survivor = new DatabaseScanner(staging.client(), targetName);
     DatabaseScanner.PageConsumer mergePage =
         states -> staging.storeStates(observer.recordStates(states));
     survivor.scanStates(StateScan.Scope.REGISTRY, mergePage);
     int appliedStateCount = observer.getSuppressionStateCount();
-    long entryCount = staging.loadBackup(backup);
+    long entryCount = staging.loadBackup(backup, backupObserver);
+    // A backup may hold an unfinished receipt and the later purge of its order's marker.
+    backupObserver
+        .listUnfinishedOrderIds()
+        .forEach(id -> pathsByUnfinishedOrderId.putIfAbsent(id, path));
     System.err.println("Freezing " + targetName + " to merge its latest purges");
     staging.sendStep("freeze");
     survivor.scanStates(StateScan.Scope.REGISTRY_AND_HIDDEN, mergePage);

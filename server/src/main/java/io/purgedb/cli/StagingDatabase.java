@@ -136,7 +136,8 @@ record StagingDatabase(
   }
 
   /** Merges the states of a backup, and returns their number. */
-  long loadBackup(BackupFile.Reader reader) throws IOException, InterruptedException {
+  long loadBackup(BackupFile.Reader reader, RegistryObserver observer)
+      throws IOException, InterruptedException {
     Progress progress = new Progress("Entries restored");
     Map<DocumentKey, Upload> uploads = new HashMap<>();
     try (TaskPool pool = new TaskPool()) {
@@ -144,7 +145,11 @@ record StagingDatabase(
         byte[] payload = frame.payload();
         switch (frame.type()) {
           case STATES -> {
-            pool.submitTask(() -> sendStep("states", payload));
+            pool.submitTask(
+                () -> {
+                  observer.recordStates(decodeBody(StateScan.DOCUMENTS, payload));
+                  return sendStep("states", payload);
+                });
             progress.addCount(Encoding.readVarLong(Unpooled.wrappedBuffer(payload)));
           }
           case OWNER_START ->

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -108,8 +109,17 @@ final class VerifyReceiptCommand implements Callable<Integer> {
   }
 
   private void checkIds(List<ObjectNode> receipts, Path file) throws IOException {
-    List<String> texts =
-        new IdListFile(file).readEntries(columnName).stream().map(IdListFile.Entry::text).toList();
+    IdListFile list = new IdListFile(file);
+    List<IdListFile.Entry> entries = list.readEntries(columnName);
+    List<String> texts = entries.stream().map(IdListFile.Entry::text).toList();
+    Set<String> listedTexts = Set.copyOf(texts);
+    for (IdListFile.Entry entry : entries) {
+      // Without the database, any embedded id may be that of a live document.
+      if (!listedTexts.containsAll(IdResolver.listValidEmbeddedIds(entry))) {
+        throw list.createError(
+            entry.lineNumber(), IdListFile.STRAY_QUOTE_PROBLEM + ", or remove its line breaks");
+      }
+    }
     List<String> distinctTexts = texts.stream().distinct().toList();
     if (!hasTargets(receipts, texts)
         && !hasTargets(receipts, distinctTexts)

@@ -47,13 +47,13 @@ public record RestoreMerge(Document state, boolean isAmbiguous) {
   }
 
   /**
-   * Returns {@code state} without leaves, and with covers of {@code matches} and their ancestors.
+   * Returns {@code state} without leaves, and with covers of all its leaves and their ancestors.
    * Their descendants stay uncovered, because a later backup may hold one that does not match.
    */
-  public static Document suppressLeaves(Document state, List<Leaf> matches) {
+  public static Document suppressLeaves(Document state) {
     List<ExactCover> covers = new ArrayList<>();
     AncestorCollector ancestors = new AncestorCollector(state.id(), state.covers(), covers);
-    matches.forEach(leaf -> ancestors.addPath(leaf, 0));
+    state.leaves().forEach(leaf -> ancestors.addPath(leaf, 0));
     return state.applyCovers(Covers.createExact(covers)).withLeaves(new ArrayList<>());
   }
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
+import io.purgedb.http.Json;
 import io.purgedb.http.backup.BackupProtocol;
 import io.purgedb.model.Content;
 import io.purgedb.model.DatabaseException;
@@ -19,6 +20,7 @@ import io.purgedb.model.RegistryRecords;
 import io.purgedb.model.Verdict;
 import io.purgedb.shard.StateScan;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -103,6 +105,43 @@ final class FileCommandsTest {
 
     assertThatThrownBy(command::call).isInstanceOf(ApiException.class);
     assertThat(aborts).singleElement().asString().startsWith("id=7&");
+  }
+
+  @Test
+  void importSplitsAnOversizedReadAndDoesNotReadForStubs() throws Exception {
+    addJsonRoute("/patients/_revs_limit", _ -> "1000");
+    addJsonRoute("/patients/_bulk_docs", _ -> "[]");
+    List<List<String>> requestedIds = new CopyOnWriteArrayList<>();
+    server.createContext(
+        "/patients/_bulk_get",
+        exchange -> {
+          List<String> ids =
+              Json.parse(exchange.getRequestBody().readAllBytes()).findValuesAsString("id");
+          requestedIds.add(ids);
+          exchange.sendResponseHeaders(200, 0);
+          try (OutputStream output = exchange.getResponseBody()) {
+            byte[] padding = " ".repeat(1 << 20).getBytes(UTF_8);
+            for (int index = 0; ids.size() > 1 && index < 128; index++) {
+              output.write(padding);
+            }
+            output.write("{\"results\":[]}".getBytes(UTF_8));
+          }
+        });
+    ImportCommand command = new ImportCommand();
+    command.connection = connection;
+    command.name = "patients";
+    command.updatesRevisions = true;
+    command.path =
+        Files.writeString(
+            options.path,
+            """
+        {"_id":"p1","_rev":"1-a"}
+        {"_id":"p2","_rev":"1-a"}
+        {"_id":"p3","_rev":"1-a","_attachments":{"scan":{"stub":true}}}
+        """);
+
+    assertThat(command.call()).isZero();
+    assertThat(requestedIds).containsExactly(List.of("p1", "p2"), List.of("p1"), List.of("p2"));
   }
 
   @Test

@@ -117,6 +117,14 @@ final class VerifyReceiptCommandTest {
     assertThat(verifyReceipt(null)).isZero();
   }
 
+  @Test
+  void refusesRowsInsideStrayQuotes() throws IOException {
+    command.columnName = "id";
+    assertThat(verifyReceipt("id,name\np1,\"Jane\nDoe\"\np2,Roe\n")).isZero();
+    assertThatThrownBy(() -> verifyReceipt("id,name\np1,\"Doe\np3,Poe\"\np2,Roe\n"))
+        .hasMessageContaining(IdListFile.STRAY_QUOTE_PROBLEM);
+  }
+
   private int verifyReceipt(String ids) throws IOException {
     command.receiptFile = writeFile("receipt", "\uFEFF" + receipt.toPrettyString());
     command.idFile = ids == null ? null : writeFile("ids", ids);

@@ -72,6 +72,37 @@ class RestoreContentTest extends BackupTestBase {
   }
 
   @Test
+  void restoreCoversTheConflictOfAMatchingLeaf() {
+    deleteMatchingLeafAfterBackup();
+
+    node.runCommand(0, "restore", backup, "--replace");
+
+    sendRequest("PUT", "chart?new_edits=false", Map.of("_rev", CONFLICT_REVISION), 403);
+    sendRequest("GET", "chart", null, 404);
+  }
+
+  /** Expected to fail: the first restore purges the whole document, and a cover is permanent. */
+  @Test
+  void expectedFailureLaterBackupRestoresTheConflictOfAMatchingLeaf() {
+    deleteMatchingLeafAfterBackup();
+    node.runCommand(0, "backup", name, backup + ".latest");
+    node.runCommand(0, "restore", backup, "--replace");
+    node.runCommand(0, "restore", backup + ".latest", "--replace");
+    assertThatThrownBy(() -> sendRequest("GET", "chart", null, 200))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  @Test
+  void importUpdatesTheMemberOrder() throws IOException {
+    String line = "{\"_id\":\"visit\",\"_rev\":\"" + CONFLICT_REVISION + "\",\"name\":";
+    Files.writeString(Path.of(backup), line + "{\"a\":1,\"b\":2}}");
+    node.runCommand(0, "import", name, backup);
+    assertThat(node.runCommand(0, "import", name, backup, "--update")).contains("Imported 0 ");
+    Files.writeString(Path.of(backup), line + "{\"b\":2,\"a\":1}}");
+    assertThat(node.runCommand(0, "import", name, backup, "--update")).contains("Imported 1 ");
+  }
+
+  @Test
   void orderByIdAppliesToAnEpochThatOnlyAnEarlierBackupKnows() {
     restoreBackupBeforeRecreation();
     String orderId =
@@ -106,6 +137,19 @@ class RestoreContentTest extends BackupTestBase {
     assertThat(
             node.runCommand(0, "restore", backup, "--replace", "--registry", backup + ".registry"))
         .contains(orderId);
+    waitForReceipt(receiptPath, "erased");
+  }
+
+  @Test
+  void replacementResumesTheUnfinishedOrdersOfTheBackup() {
+    createDocument("visit");
+    node.sendUntilDefinite("PUT", database.getPath("_purge_consumers/search"), null);
+    String receiptPath = submitOrder(Map.of("patient", "p1"));
+    String orderId = waitForReceipt(receiptPath, "saved").path("id").asString();
+    node.runCommand(0, "backup", name, backup);
+    node.sendUntilDefinite("DELETE", database.getPath("_purge_consumers/search"), null);
+
+    assertThat(node.runCommand(0, "restore", backup, "--replace")).contains(orderId);
     waitForReceipt(receiptPath, "erased");
   }
 
@@ -167,6 +211,16 @@ class RestoreContentTest extends BackupTestBase {
     node.runCommand(0, "backup", name, backup + ".second");
     node.sendUntilDefinite("DELETE", "/" + name + "?erase_registry=true", null);
     node.runCommand(0, "restore", backup, "--registry", backup, "--confirm-registry-time", time);
+  }
+
+  /** Leaves an order that matches one of two leaves in the backup, and none in the database. */
+  private void deleteMatchingLeafAfterBackup() {
+    String revision = createDocument("chart");
+    createConflict("chart");
+    node.runCommand(0, "backup", name, backup);
+    sendRequest("DELETE", "chart?rev=" + revision, null, 200);
+    waitForReceipt(submitOrder(Map.of("patient", "p1")), "erased");
+    sendRequest("GET", "chart", null, 200);
   }
 
   private String createDocument(String id) {

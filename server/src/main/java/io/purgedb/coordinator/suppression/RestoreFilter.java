@@ -56,16 +56,11 @@ public final class RestoreFilter {
       List<Document> states, Iterator<List<EntryMatcher.Match>> matchesByLeaf) {
     List<Document> results = new ArrayList<>(states.size());
     for (Document state : states) {
-      List<Leaf> suppressed = new ArrayList<>();
-      for (Leaf leaf : listTestedLeaves(state)) {
-        if (matchesByLeaf.next().stream().anyMatch(this::appliesToBackup)) {
-          suppressed.add(leaf);
-        }
+      boolean isSuppressed = false;
+      for (int index = 0; index < listTestedLeaves(state).size(); index++) {
+        isSuppressed |= matchesByLeaf.next().stream().anyMatch(this::appliesToBackup);
       }
-      results.add(
-          suppressed.isEmpty()
-              ? clampFenceNumbers(state)
-              : RestoreMerge.suppressLeaves(state, suppressed));
+      results.add(isSuppressed ? RestoreMerge.suppressLeaves(state) : clampFenceNumbers(state));
     }
     return results;
   }
