@@ -80,6 +80,21 @@ public interface Store {
    */
   boolean hasReadySpace(long sizeBytes);
 
+  /** As {@link #hasReadySpace}, for a document that a purge rewrites. */
+  boolean hasReadySpaceForPurge(long sizeBytes);
+
+  /** Reserves {@code deltaBytes} of the ready space, or releases it if negative. */
+  void adjustReservedBytes(long deltaBytes);
+
+  /** Returns whether no file can be allocated. */
+  boolean isDiskFull();
+
+  /**
+   * Completes when files for {@code sizeBytes} were allocated, or {@link #isDiskFull} is true. It
+   * reserves nothing, so the caller checks {@link #hasReadySpace} again.
+   */
+  CompletableFuture<Void> awaitAllocation(long sizeBytes);
+
   DiskUsage getDiskUsage();
 
   /** Returns whether so many bytes await their sync that callers should refuse or delay changes. */

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 public final class CopyWriter {
   private static final int FORMER_DIGEST_COUNT = 1 << 15;
 
+  /** The approximate size of a stored leaf without its content and its ancestors. */
+  private static final int LEAF_OVERHEAD_BYTES = 64;
+
   private final Store store;
   private final int localNodeId;
   private final LongSupplier clock;
@@ -62,6 +65,58 @@ public final class CopyWriter {
     checkBacklog();
   }
 
+  /**
+   * Returns null if the log has space to replace {@code previous} by {@code next} in this task, or
+   * else its allocation, after which the caller starts again. That fails with a definite refusal if
+   * the disk is full.
+   */
+  public @Nullable CompletableFuture<Void> allocateMissingSpace(Document previous, Document next) {
+    long sizeBytes = estimateSizeBytes(next);
+    if (next.leaves().isEmpty() || store.hasReadySpace(sizeBytes)) {
+      return null;
+    }
+    boolean isPurge =
+        next.leaves().stream().allMatch(leaf -> previous.findLeaf(leaf.revision()) != null);
+    return allocateMissingSpace(sizeBytes, isPurge);
+  }
+
+  private @Nullable CompletableFuture<Void> allocateMissingSpace(long sizeBytes, boolean isPurge) {
+    if (isPurge ? store.hasReadySpaceForPurge(sizeBytes) : store.hasReadySpace(sizeBytes)) {
+      return null;
+    }
+    if (!store.isDiskFull()) {
+      return store.awaitAllocation(sizeBytes);
+    }
+    return CompletableFuture.failedFuture(
+        isPurge
+            ? Refusals.createCopyUnavailable(
+                "The disk of node "
+                    + localNodeId
+                    + " is full, and the purge must rewrite "
+                    + sizeBytes
+                    + " bytes.")
+            : Refusals.createDiskFull(localNodeId));
+  }
+
+  /**
+   * Retains the space that {@link #allocateMissingSpace} found for {@code next} beyond this task.
+   *
+   * @return the action that releases it
+   */
+  public Runnable reserveSpace(Document next) {
+    long sizeBytes = estimateSizeBytes(next);
+    store.adjustReservedBytes(sizeBytes);
+    return () -> store.adjustReservedBytes(-sizeBytes);
+  }
+
+  private static long estimateSizeBytes(Document document) {
+    long sizeBytes = document.getContentSizeBytes();
+    for (Leaf leaf : document.leaves()) {
+      sizeBytes += LEAF_OVERHEAD_BYTES + 2L * Long.BYTES * leaf.getAncestorCount();
+    }
+    return sizeBytes;
+  }
+
   /** Throws a definite refusal if {@code mutation} is a purge and the eraser is overdue. */
   public void checkErasureBacklog(Mutation mutation) {
     if (mutation instanceof Mutation.AddCovers && store.isErasureOverdue()) {
@@ -100,12 +155,15 @@ public final class CopyWriter {
                                 : loadSynced(copy, key, needsFullHistory)));
   }
 
-  /** Returns null if {@code copy} has the chunks of {@code mutation}, or else their fetch. */
-  public @Nullable CompletableFuture<Void> fetchMissingChunks(
-      ShardCopy copy, Document document, Mutation mutation) {
+  /**
+   * Returns null if {@code copy} has the chunks of {@code mutation} and the space for its result
+   * {@code next}, or else the fetch or the allocation.
+   */
+  public @Nullable CompletableFuture<Void> prepareEdit(
+      ShardCopy copy, Document document, Mutation mutation, Document next) {
     LongList missingIds = copy.chunks.findMissingIds(document, mutation);
     return missingIds.isEmpty()
-        ? null
+        ? allocateMissingSpace(document, next)
         : chunkFetcher
             .fetchChunks(copy, document, missingIds, MergePolicy.DEFAULT)
             .thenAccept(
@@ -138,6 +196,10 @@ public final class CopyWriter {
               checkBacklog();
               if (chunkId == owner.key().low()) {
                 throw Chunks.createCollisionError();
+              }
+              CompletableFuture<Void> allocation = allocateMissingSpace(bytes.length, false);
+              if (allocation != null) {
+                return allocation.thenCompose(_ -> storeChunk(copy, owner, chunkId, bytes, policy));
               }
               boolean isNew = !copy.chunks.hasChunk(owner.key(), chunkId);
               copy.chunks.putChunk(owner.key(), chunkId, bytes, clock.getAsLong());
@@ -234,6 +296,11 @@ public final class CopyWriter {
                           .thenCompose(isComplete -> merge(copy, incoming, id, policy, isComplete))
                       : merge(copy, incoming.toRegistryEntry(), id)
                           .thenCompose(_ -> merge(copy, incoming, id, policy));
+                }
+                CompletableFuture<Void> allocation = allocateMissingSpace(previous, merged);
+                if (allocation != null) {
+                  return allocation.thenCompose(
+                      _ -> merge(copy, incoming, id, policy, requiresChunks));
                 }
                 // The merge may be a recovery's, before which the synced state was not current.
                 copy.syncedStates.remove(previous.key());

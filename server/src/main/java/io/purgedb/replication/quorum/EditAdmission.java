@@ -175,7 +175,14 @@ public final class EditAdmission {
           } else if (services.locks().tryLock(request.key(), this::restart)) {
             Mutation markers =
                 new Mutation.AddCovers(document.id(), UnresolvedPurges.computeMarkers(document));
-            new Proposal(services, replicaSet, copy, document, request.requestId(), markers)
+            new Proposal(
+                    services,
+                    replicaSet,
+                    copy,
+                    document,
+                    request.requestId(),
+                    markers,
+                    markers.applyTo(document))
                 .start(_ -> readQuorum(null));
           }
         },
@@ -207,20 +214,21 @@ public final class EditAdmission {
       fail(refusal);
       return;
     }
-    CompletableFuture<Void> fetch =
-        services.writer().fetchMissingChunks(copy, document, admitted.mutation());
-    if (fetch != null) {
-      context.handleOutcome(fetch, _ -> restart(), this::fail);
+    Mutation mutation = admitted.mutation();
+    if (request.edit() instanceof Edit.Purge purge && copy.getVote().isSoleCopy()) {
+      // A sole copy is its own quorum, so it stores both phases in one commit.
+      mutation =
+          new Mutation.AddCovers(
+              purge.id(), PurgeRules.computeSecondPhase(mutation.applyTo(document), purge));
+    }
+    Document next = mutation.applyTo(document);
+    CompletableFuture<Void> preparation =
+        services.writer().prepareEdit(copy, document, mutation, next);
+    if (preparation != null) {
+      context.handleOutcome(preparation, _ -> restart(), this::fail);
     } else if (services.locks().tryLock(request.key(), this::restart)) {
-      Mutation mutation = admitted.mutation();
-      if (request.edit() instanceof Edit.Purge purge && copy.getVote().isSoleCopy()) {
-        // A sole copy is its own quorum, so it stores both phases in one commit.
-        mutation =
-            new Mutation.AddCovers(
-                purge.id(), PurgeRules.computeSecondPhase(mutation.applyTo(document), purge));
-      }
       Proposal proposal =
-          new Proposal(services, replicaSet, copy, document, request.requestId(), mutation);
+          new Proposal(services, replicaSet, copy, document, request.requestId(), mutation, next);
       proposal.start(outcome -> handleOutcome(admitted, proposal, outcome));
     }
   }

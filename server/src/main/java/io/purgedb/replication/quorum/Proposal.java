@@ -42,6 +42,7 @@ final class Proposal implements HedgeTimer.Operation {
   private final long previousDigest;
   private final long requestId;
   private final Mutation mutation;
+  private final Document nextState;
   private final Vote localVote;
   private final List<Vote> acknowledgements = new ArrayList<>(2);
   private Consumer<Outcome> onOutcome = _ -> {};
@@ -53,7 +54,7 @@ final class Proposal implements HedgeTimer.Operation {
   /** One bit for each peer that has applied the mutation. */
   private int matchingCopies;
 
-  private @Nullable Document nextState;
+  private Runnable releaseSpace = () -> {};
   private int diskFullCount;
   private boolean isLocked = true;
   private boolean mayBeStored;
@@ -71,7 +72,8 @@ final class Proposal implements HedgeTimer.Operation {
       ShardCopy copy,
       Document previous,
       long requestId,
-      Mutation mutation) {
+      Mutation mutation,
+      Document nextState) {
     this.services = services;
     this.context = services.context();
     this.replicaSet = replicaSet;
@@ -81,12 +83,14 @@ final class Proposal implements HedgeTimer.Operation {
     this.previousDigest = previous.computeDigest();
     this.requestId = requestId;
     this.mutation = mutation;
+    this.nextState = nextState;
     this.localVote = copy.getVote();
   }
 
   /** The caller has locked the key. */
   void start(Consumer<Outcome> outcomeConsumer) {
     onOutcome = outcomeConsumer;
+    releaseSpace = services.writer().reserveSpace(nextState);
     if (localVote.isSoleCopy()) {
       applyLocally();
       return;
@@ -122,9 +126,6 @@ final class Proposal implements HedgeTimer.Operation {
 
   /** Returns the state of each copy immediately after it applied the mutation. */
   Document getNextState() {
-    if (nextState == null) {
-      nextState = mutation.applyTo(previous);
-    }
     return nextState;
   }
 
@@ -287,6 +288,7 @@ final class Proposal implements HedgeTimer.Operation {
   private void unlock() {
     if (isLocked) {
       isLocked = false;
+      releaseSpace.run();
       services.locks().unlock(key);
     }
   }

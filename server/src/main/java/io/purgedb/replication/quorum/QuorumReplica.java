@@ -117,12 +117,14 @@ public final class QuorumReplica {
               if (!document.hasFullHistory() && mutation.needsFullHistory(document)) {
                 return serveProposeRequest(request, true, sendInterim);
               }
-              CompletableFuture<Void> fetch = writer.fetchMissingChunks(copy, document, mutation);
-              if (fetch != null) {
-                return fetch.thenCompose(
+              Document next = mutation.applyTo(document);
+              CompletableFuture<Void> preparation =
+                  writer.prepareEdit(copy, document, mutation, next);
+              if (preparation != null) {
+                return preparation.thenCompose(
                     _ -> serveProposeRequest(request, needsFullHistory, sendInterim));
               }
-              writer.putEdit(copy, document, mutation.applyTo(document), mutation.id());
+              writer.putEdit(copy, document, next, mutation.id());
               if (mutation instanceof Mutation.AddLeaf write) {
                 appliedRequests.addTag(
                     AppliedRequests.computeTag(request.requestId(), write.path().getFirst()));
@@ -166,9 +168,7 @@ public final class QuorumReplica {
       return CompletableFuture.completedFuture(createResponse(copy, false));
     }
     if (request.isSecondPhase()) {
-      return writer
-          .loadSynced(copy, request.document().key(), true)
-          .thenCompose(current -> storeSecondPhase(copy, current, request))
+      return mergeSecondPhase(copy, request)
           .thenCompose(
               isStored ->
                   respondAfterSync(
@@ -190,6 +190,12 @@ public final class QuorumReplica {
                     createResponse(copy, copy.isServing() && previous.canAcknowledge(incoming))));
   }
 
+  private CompletableFuture<Boolean> mergeSecondPhase(ShardCopy copy, MergeRequest request) {
+    return writer
+        .loadSynced(copy, request.document().key(), true)
+        .thenCompose(current -> storeSecondPhase(copy, current, request));
+  }
+
   /**
    * Refuses a second phase that would remove a leaf of {@code current}, because the purge may have
    * been abandoned. If another copy stored it, it arrives by anti-entropy.
@@ -203,6 +209,10 @@ public final class QuorumReplica {
     Document next = current.merge(entry);
     boolean isAccepted = copy.isServing() && next.leaves().size() == current.leaves().size();
     if (isAccepted) {
+      CompletableFuture<Void> allocation = writer.allocateMissingSpace(current, next);
+      if (allocation != null) {
+        return allocation.thenCompose(_ -> mergeSecondPhase(copy, request));
+      }
       writer.putEdit(copy, current, next, request.id());
     }
     return CompletableFuture.completedFuture(isAccepted);

@@ -161,7 +161,7 @@ public final class Compactor {
   private boolean isReadySpaceLow() {
     return files.isExhausted(
         SpaceTier.PRIORITY_RECORDS,
-        log.getEndPosition() + files.getMaxRecordBytes() + config.minSegmentBytes() / 8);
+        log.getEndPosition() + files.getRewriteBytes() + config.minSegmentBytes() / 8);
   }
 
   /** Runs after each commit, because a maintenance period of writes may exceed the margin. */

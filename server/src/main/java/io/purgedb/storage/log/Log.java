@@ -46,6 +46,7 @@ public final class Log {
   private final CachedLogReader cachedReader;
   private final CommitPacer pacer;
   private final CommitWriter commitWriter;
+  private final LogSpace space;
   private ByteBuf metadataBuffer = createBuffer();
   private ByteBuf payloadBuffer = createBuffer();
   private Batch openBatch = new Batch();
@@ -76,6 +77,7 @@ public final class Log {
     pacer = new CommitPacer(loop, config.commitIntervalNanos());
     cachedReader = new CachedLogReader(files);
     commitWriter = new CommitWriter(loop, files);
+    space = new LogSpace(loop, this, files);
     try {
       files.finishRecovery(endPosition);
     } catch (IOException failure) {
@@ -108,6 +110,10 @@ public final class Log {
     return files;
   }
 
+  public LogSpace getSpace() {
+    return space;
+  }
+
   public long getEndPosition() {
     return openBatch.getEndPosition();
   }
@@ -127,7 +133,7 @@ public final class Log {
   }
 
   public boolean isOverloaded() {
-    return getEndPosition() - syncedPosition > config.maxUnsyncedBytes()
+    return getEndPosition() + space.getWaitingBytes() - syncedPosition > config.maxUnsyncedBytes()
         || (openBatch.buffer.writerIndex() > config.maxUnsyncedBytes() / SLOW_DISK_BACKLOG_DIVISOR
             && pacer.isCommitOverdue());
   }
@@ -318,6 +324,7 @@ public final class Log {
         .thenCompose(_ -> files.close())
         .thenRun(
             () -> {
+              space.completeWaiters();
               for (Batch batch : List.of(closedBatch, openBatch)) {
                 while (!batch.waiters.isEmpty()) {
                   batch
@@ -373,11 +380,12 @@ public final class Log {
   }
 
   /** Keeps segments allocated ahead, and writes the closed batch once they can hold it. */
-  private void adjustAllocation() {
+  void adjustAllocation() {
     if (isAwaitingSpace && closedBatch.getEndPosition() <= files.getAllocatedPosition()) {
       isAwaitingSpace = false;
       loop.runAs(COMMIT_QUEUE_CLASS, this::writeClosedBatch);
     }
+    space.completeWaiters();
     // In the class of a commit's steps, the zeros of a segment would bypass the disk queue.
     loop.runAs(WorkClass.WRITE, this::startAllocationStep);
   }

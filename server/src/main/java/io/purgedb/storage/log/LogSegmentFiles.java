@@ -77,6 +77,7 @@ public final class LogSegmentFiles {
   private long allocatedPosition;
   private long largestCapacityBytes;
   private long maxRecordBytes;
+  private long requestedPosition;
   private boolean isAllocating;
   private boolean isDiskFull;
   private boolean isClosed;
@@ -205,6 +206,11 @@ public final class LogSegmentFiles {
     return !isDiskFull && freeBytes >= config.minFreeBytes();
   }
 
+  /** Returns whether the latest allocation failed, and no space was freed since. */
+  public boolean isDiskFull() {
+    return isDiskFull;
+  }
+
   public boolean isClosed() {
     return isClosed;
   }
@@ -319,9 +325,19 @@ public final class LogSegmentFiles {
     return Math.floorMod(-fileOffset, getBlockBytes(config));
   }
 
-  /** Adds the space for one copy of the largest live record to the ready segments. */
+  /** Sets the size of the largest live record; see {@link #getRewriteBytes}. */
   public void setMaxRecordBytes(long sizeBytes) {
     maxRecordBytes = sizeBytes;
+  }
+
+  /** Returns the ready space in which a purge and compaction each rewrite the largest record. */
+  public long getRewriteBytes() {
+    return 2 * maxRecordBytes;
+  }
+
+  /** Makes allocation proceed at least as for a log that ends at {@code endPosition}. */
+  void requestAllocation(long endPosition) {
+    requestedPosition = Math.max(requestedPosition, endPosition);
   }
 
   public long getMaxRecordBytes() {
@@ -355,8 +371,7 @@ public final class LogSegmentFiles {
   /** Returns the ready bytes beyond those that a log that ends at {@code endPosition} needs. */
   private long computeSurplusBytes(long endPosition) {
     return allocatedPosition
-        - endPosition
-        - maxRecordBytes
+        - Math.max(endPosition + getRewriteBytes(), requestedPosition)
         - RESERVE_SEGMENT_COUNT * Math.max(computeCapacity(endPosition), largestCapacityBytes);
   }
 
@@ -486,6 +501,7 @@ public final class LogSegmentFiles {
   private CompletableFuture<Void> recordDiskFull(Throwable failure) {
     if (DatabaseException.unwrap(failure) instanceof DiskFullException) {
       isDiskFull = true;
+      requestedPosition = 0;
       builder = null;
       return CompletableFuture.completedFuture(null);
     }

@@ -14,7 +14,10 @@ public enum SpaceTier {
    */
   PURGES(2),
 
-  /** Small records that an erasure, a revocation or a read depends on. Leaves space for purges. */
+  /**
+   * New leaves: below the disk reserve, only those that an erasure, a revocation or a read depends
+   * on. Leaves space for purges.
+   */
   PRIORITY_RECORDS(2.25);
 
   /** The ready space that must remain, in units of the largest segment. */

@@ -251,10 +251,27 @@ public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner 
 
   @Override
   public boolean hasReadySpace(long sizeBytes) {
-    LogSegmentFiles files = log.getFiles();
-    long copyBytes = Math.max(sizeBytes, files.getMaxRecordBytes());
-    return files.hasReadySpace(
-        SpaceTier.PRIORITY_RECORDS, log.getEndPosition() + sizeBytes + copyBytes);
+    return log.getSpace().hasReadySpace(SpaceTier.PRIORITY_RECORDS, sizeBytes);
+  }
+
+  @Override
+  public boolean hasReadySpaceForPurge(long sizeBytes) {
+    return log.getSpace().hasReadySpace(SpaceTier.PURGES, sizeBytes);
+  }
+
+  @Override
+  public void adjustReservedBytes(long deltaBytes) {
+    log.getSpace().adjustReservedBytes(deltaBytes);
+  }
+
+  @Override
+  public boolean isDiskFull() {
+    return log.getFiles().isDiskFull();
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitAllocation(long sizeBytes) {
+    return log.getSpace().awaitAllocation(sizeBytes);
   }
 
   @Override

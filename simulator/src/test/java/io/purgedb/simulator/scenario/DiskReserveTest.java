@@ -3,12 +3,14 @@ package io.purgedb.simulator.scenario;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.purgedb.coordinator.erasure.ErasureService;
 import io.purgedb.coordinator.erasure.Receipt;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.replication.sync.ConfirmationProtocol;
 import io.purgedb.selector.Selector;
+import io.purgedb.testing.KnownBugs;
 import io.purgedb.testing.SimulatedFileSystem;
 import java.time.Duration;
 import java.util.List;
@@ -72,6 +74,19 @@ class DiskReserveTest {
     fixture.purgeDocuments(2, missedIds.subList(1, 2));
 
     assertThat(missedIds).map(this::countLeaves).containsExactly(0, 0, 1);
+  }
+
+  @SeededTest
+  void readSucceedsIfItsRepairExceedsTheReserve(long seed) {
+    startCluster(seed, 2);
+    List<String> missedIds =
+        fixture.saveDocuments("missed", 1, "{\"text\":\"" + "x".repeat(RESERVE_BYTES / 3) + "\"}");
+    fixture.getNode(1).crashProcess();
+
+    Throwable failure = catchThrowable(() -> countLeaves(missedIds.getFirst()));
+
+    assertThat(failure == null || DatabaseException.hasStatus(failure, 503)).isTrue();
+    KnownBugs.expectFailure("N81", () -> assertThat(failure).isNull());
   }
 
   private int countLeaves(String id) {

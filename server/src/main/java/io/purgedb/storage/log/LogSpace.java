@@ -1,0 +1,76 @@
+package io.purgedb.storage.log;
+
+import io.purgedb.runtime.EventLoop;
+import io.purgedb.runtime.scheduler.WorkClass;
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Admits records to the ready segments before they are appended. On a full disk, a commit that
+ * exceeded those segments would block the commits that free space.
+ */
+public final class LogSpace {
+  private record Waiter(
+      long sizeBytes, long endPosition, WorkClass workClass, CompletableFuture<Void> future) {}
+
+  private final EventLoop loop;
+  private final Log log;
+  private final LogSegmentFiles files;
+  private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+  private long reservedBytes;
+  private long waitingBytes;
+
+  LogSpace(EventLoop loop, Log log, LogSegmentFiles files) {
+    this.loop = loop;
+    this.log = log;
+    this.files = files;
+  }
+
+  /** Returns whether {@code sizeBytes} more leave the ready space that {@code tier} must. */
+  public boolean hasReadySpace(SpaceTier tier, long sizeBytes) {
+    return files.hasReadySpace(tier, computeEndPosition(sizeBytes));
+  }
+
+  /** Adds {@code deltaBytes} to the size of the admitted records that are not yet appended. */
+  public void adjustReservedBytes(long deltaBytes) {
+    reservedBytes += deltaBytes;
+  }
+
+  /**
+   * Completes when segments for {@code sizeBytes} were allocated, or the disk is full. It reserves
+   * nothing, so the caller checks {@link #hasReadySpace} again.
+   */
+  public CompletableFuture<Void> awaitAllocation(long sizeBytes) {
+    if (files.isClosed()) {
+      return CompletableFuture.failedFuture(LogSegmentFiles.createClosedFailure());
+    }
+    long endPosition = computeEndPosition(sizeBytes) + waitingBytes;
+    CompletableFuture<Void> future = new CompletableFuture<>();
+    waiters.add(new Waiter(sizeBytes, endPosition, loop.getWorkClass(), future));
+    waitingBytes += sizeBytes;
+    files.requestAllocation(endPosition);
+    log.adjustAllocation();
+    return future;
+  }
+
+  long getWaitingBytes() {
+    return waitingBytes;
+  }
+
+  void completeWaiters() {
+    while (!waiters.isEmpty()
+        && (files.isClosed()
+            || files.isDiskFull()
+            || files.hasReadySpace(SpaceTier.PRIORITY_RECORDS, waiters.element().endPosition))) {
+      Waiter waiter = waiters.remove();
+      waitingBytes -= waiter.sizeBytes;
+      loop.execute(waiter.workClass, () -> waiter.future.complete(null));
+    }
+  }
+
+  /** Includes the space in which compaction copies the largest record. */
+  private long computeEndPosition(long sizeBytes) {
+    long copyBytes = Math.max(sizeBytes, files.getMaxRecordBytes());
+    return log.getEndPosition() + reservedBytes + sizeBytes + copyBytes;
+  }
+}
