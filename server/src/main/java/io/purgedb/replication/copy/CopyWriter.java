@@ -3,6 +3,7 @@ package io.purgedb.replication.copy;
 import io.purgedb.model.Chunks;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
+import io.purgedb.model.HiddenIds;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.Mutation;
 import io.purgedb.storage.Store;
@@ -19,6 +20,9 @@ public final class CopyWriter {
 
   /** The approximate size of a stored leaf without its content and its ancestors. */
   private static final int LEAF_OVERHEAD_BYTES = 64;
+
+  /** Order records up to this size do not wait for an allocation, which queues behind writes. */
+  private static final int MAX_EXEMPT_BYTES = 64 << 10;
 
   private final Store store;
   private final int localNodeId;
@@ -72,7 +76,9 @@ public final class CopyWriter {
    */
   public @Nullable CompletableFuture<Void> allocateMissingSpace(Document previous, Document next) {
     long sizeBytes = estimateSizeBytes(next);
-    if (next.leaves().isEmpty() || store.hasReadySpace(sizeBytes)) {
+    boolean isExempt =
+        HiddenIds.isHidden(next.id()) && sizeBytes <= MAX_EXEMPT_BYTES && store.hasSpaceForWrites();
+    if (next.leaves().isEmpty() || isExempt || store.hasReadySpace(sizeBytes)) {
       return null;
     }
     boolean isPurge =
