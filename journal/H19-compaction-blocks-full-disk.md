@@ -12,8 +12,8 @@ also starts whenever the ready space runs low: a large log with less than 5% of 
 **Failed attempt.** With the former margin of 1.5 segments, a pass over 140 segments of live records stopped halfway: the padding of its commits used up the
 ready space. Purges now leave two segments, and such a pass uses larger commits.
 
-**Remains.** A log of very many segments without any obsolete bytes or padding can still use up that margin; purges then get 503 until space is freed. A large
-write that is admitted in the second before the node notices a suddenly full disk can still block the log. Both are reasoned.
+**Remains.** A log of very many segments without any obsolete bytes or padding can still use up that margin; purges then get 503 until space is freed.
+That is reasoned. N77 and N79 describe two further causes of a blocked log.
 
 **Cost.** Each worker keeps the size of its largest record allocated, until a restart after that record is gone. Reasoned, not measured.
 
