@@ -13,6 +13,7 @@ allocation, and gets 507 if that fails. The admitting copy reserves the bytes du
 **Failed attempt.** Order records first waited too. Allocation queues behind writes, so `orderIsAcceptedWhileTheCopiesShedWrites` failed. Hidden records of up
 to 64 KiB now skip the wait while the disk is above its reserve.
 
-**Cost.** A write waits for allocation before its proposal, instead of during its commit, which slows bursts of large documents into a small log. Reasoned.
+**Cost.** A write waits for allocation before its proposal, instead of during its commit. One run with documents of 1 kB to 8 MB, on a loaded machine,
+took as long as on 0.3.0. Latency was not measured.
 
 **Test.** `FullDiskAdmissionTest.insertsLeaveSpaceForPurges`.

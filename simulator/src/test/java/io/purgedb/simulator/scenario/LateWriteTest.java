@@ -159,10 +159,38 @@ class LateWriteTest {
     holders.getLast().start();
     Receipt receipt = fixture.waitForState(orderId, Receipt.State.ERASED);
 
-    DigestKey key = DigestKey.deriveForOrder(cluster.getDatabase().hashKey(), orderId);
+    assertLatePurgeListed(receipt);
+    assertLeaves();
+  }
+
+  @SeededTest
+  void orderRacesTheReplicationOfAnUnsavedMatchThatReplacedASavedLeaf(long seed) {
+    startCluster(seed);
+    Revision saved = fixture.pushRevision(ID, CORRECTED);
+    storeOnLastHolderOnly(new Edit.Update(ID.getBytes(UTF_8), saved, LATE));
+
+    String orderId = fixture.saveOrder(SELECTOR, seed % 2 == 0);
+    holders.getLast().start();
+    Receipt receipt = fixture.waitForState(orderId, Receipt.State.ERASED);
+
+    if (receipt.state() == Receipt.State.ERASED) {
+      // The purge preceded the replication, so the other copies retain the parent.
+      assertLatePurgeListed(receipt);
+      assertLeaves(saved);
+    } else {
+      assertThat(receipt.state()).isEqualTo(Receipt.State.FAILED);
+      assertThat(receipt.error()).contains("submit the order again");
+      assertThat(receipt.latePurgeDigests()).isNull();
+      String repeatedId = fixture.saveOrder(SELECTOR, seed % 2 == 0);
+      assertThat(fixture.waitForState(repeatedId, Receipt.State.ERASED).purgedCount()).isOne();
+      assertLeaves();
+    }
+  }
+
+  private void assertLatePurgeListed(Receipt receipt) {
+    DigestKey key = DigestKey.deriveForOrder(cluster.getDatabase().hashKey(), receipt.id());
     assertThat(AdminJson.MAPPER.valueToTree(receipt).path("late_purge_digests").toString())
         .isEqualTo("[\"%s\"]", key.digestTargets(key.multiplyIds(BigInteger.ONE, List.of(ID))));
-    assertLeaves();
   }
 
   @SeededTest
