@@ -27,6 +27,4 @@ Removing a move's target as lost after the cut-over makes the source erase its c
 
 ## K6: two removed nodes that still run
 
-The argument holds. Until a message from a member arrives, the two see the same events as in a partition, in which they must serve. A lease from the metadata group would
-stop every shard whenever the group has no majority. The removal needs `--accept-loss`; that check missed the source of a move (`L18-declare-lost-ignores-move-source.md`).
-`MoveTest.expectedFailureTwoLostNodesThatStillRunAreNoQuorum` shows what remains.
+See [its entry](K6-removed-nodes-remain-a-quorum.md).

@@ -14,3 +14,5 @@ The client's repeat is a new write. Without the 250 ms, the delay of the refusal
 **Cost** (reasoned). One clock reading for each edit, and one test against the entries for a write that stalls across an order.
 
 **Test.** `LateWriteTest.liveCoordinatorDoesNotResendAMatchFromBeforeTheOrder`.
+
+`OpenOrderBugTest.stalledMatchDoesNotOutlastAnOrderWithoutAnEntry` and `matchThatIsResentWithin250MillisecondsDoesNotOutlastTheOrder` are expected to fail.

@@ -9,8 +9,10 @@
 **Fix.** A repeat of a stored leaf gets 403 if the leaf matches an order that followed its number, as it would after the purge. Giving the leaf the new number was rejected:
 the numbers also prove when its parent was superseded.
 
-**What remains.** The leaf can still arrive in the milliseconds between the coordinator's read and the admission. An order that leaves no suppression entry cannot be tested.
+**What remains.** The leaf can still arrive between the coordinator's read and the admission: usually milliseconds, but longer if the forwarded edit is delayed. An order that leaves no suppression entry cannot be tested.
 
 **Cost** (reasoned). One test against the entries for each repeat of a stored leaf, which replicators avoid through `_revs_diff`.
 
 **Test.** `LateWriteTest.repeatedUnsavedMatchIsNotAcknowledgedAndThenPurged`.
+
+`OpenOrderBugTest.orderWithoutAnEntryDoesNotPurgeAnAcknowledgedRepeat` and `orderDoesNotPurgeAnAcknowledgedRepeatWhoseLeafArrivedAfterItsCheck` are expected to fail.

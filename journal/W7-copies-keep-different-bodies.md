@@ -20,3 +20,5 @@ Copies that diverged under an earlier release have no stamps; `verify` reports t
 **Cost.** 9 bytes in each replicated leaf, in data files and backups. Stored leaves keep their digests.
 
 **Test.** `AttachmentTest.copiesConvergeOnTheSavedContentOfAReplicatedRevision`.
+
+`OpenEditBugTest.savedBodyWinsWithClockSkew` is expected to fail. The same history with equal clocks passes. Overlapping attempts have no test.

@@ -1,0 +1,18 @@
+# The hash key confirms a guessed id, value or history
+
+**Found by** reading [the two-phase design](two-phase-purge.md), and shown for an id in the simulator.
+
+**Symptom.** Whoever has a data directory or a backup can test whether a guessed id or selector value was erased. An exact cover likewise confirms a guessed history.
+
+**Cause.** The registry keeps keyed hashes forever, and the key is stored with it. Data directories hold covers from before 0.3.0 unhashed.
+
+**Not fixed, and no fix was attempted.** A model that had not written "What a hash cannot hide" checked its argument:
+
+- It holds while a backup suffices for a restore. The restored cluster must refuse erased content and accept other content, so its answer confirms a guess under any encoding.
+  The argument names only revisions, but applies to ids and selector values too.
+- It does not show that no fix exists. Encrypting the registry and the key with a secret outside the data directories and backups would protect against anyone who has only those files.
+  That needs key management, and the loss of the secret would make every backup useless. A client that may write could still test guesses against the running cluster.
+- Random revision ids would hide only histories, and only those that the server generates.
+- Hashing the old covers in place gains nothing against a guess: the id that would key the hash is either erased or stored beside them.
+
+**Test.** `OpenEditBugTest.registryAndHashKeyDoNotConfirmAPurgedId` is expected to fail. Values, histories and old covers have no such test.

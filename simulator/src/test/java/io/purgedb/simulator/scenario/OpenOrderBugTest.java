@@ -1,0 +1,163 @@
+package io.purgedb.simulator.scenario;
+
+import static io.purgedb.simulator.scenario.SuppressionFixture.createContent;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.purgedb.coordinator.document.WriteRouting;
+import io.purgedb.coordinator.suppression.SuppressionGuard;
+import io.purgedb.model.Edit;
+import io.purgedb.model.Leaf;
+import io.purgedb.replication.quorum.EditProtocol;
+import io.purgedb.shard.LateLeafScan;
+import io.purgedb.simulator.cluster.ClusterConfig;
+import io.purgedb.simulator.cluster.SimulatedCluster;
+import io.purgedb.simulator.cluster.SimulatedNode;
+import io.purgedb.testing.KnownBugs;
+import io.purgedb.testing.Scheduler;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Known issues of writes that overlap a selector order. {@link LateWriteTest} has the controls. */
+class OpenOrderBugTest {
+  private static final String ID = "visit";
+  private static final String BODY = "{\"qzfield\":\"qzvalue\",\"qzlate\":1}";
+  private static final Edit CREATE = new Edit.Update(ID.getBytes(UTF_8), null, createContent(BODY));
+
+  private final Scheduler scheduler = new Scheduler(1);
+  private SimulatedCluster cluster;
+  private SuppressionFixture fixture;
+
+  /** The nodes by copy index. The second coordinates, and forwards each edit to the first. */
+  private List<SimulatedNode> holders;
+
+  @BeforeEach
+  void startCluster() {
+    ClusterConfig base = ClusterConfig.createSingleShard(scheduler.createRandom());
+    ClusterConfig config =
+        new ClusterConfig(3, 1, 1, base.revsLimit(), WriteRouting.FIRST_COPY, base.worker());
+    cluster = new SimulatedCluster(scheduler, config, null);
+    scheduler.runUntil(() -> cluster.findDivergence() == null);
+    scheduler.runFor(Duration.ofSeconds(3));
+    fixture = new SuppressionFixture(cluster);
+    holders =
+        cluster.getDatabase().placement().getFirst().stream().map(cluster.nodes::get).toList();
+  }
+
+  @Test
+  void stalledMatchDoesNotOutlastAnOrderWithoutAnEntry() {
+    CompletableFuture<?> write = sendHeldEdit(CREATE);
+    scheduler.runFor(Duration.ofSeconds(1));
+
+    List<Leaf> leaves = readLeavesAfterErasure(write, saveOrderWithoutEntry());
+
+    KnownBugs.expectFailure("K7", () -> assertThat(leaves).isEmpty());
+  }
+
+  @Test
+  void matchThatIsResentWithin250MillisecondsDoesNotOutlastTheOrder() {
+    // With the simulator's initial wall clock, each order waits a second for its fence.
+    holders.forEach(node -> node.getProcess().jumpWallClock(Duration.ofDays(60 * 365)));
+    long startNanos = scheduler.getNanos();
+    CompletableFuture<?> write = sendHeldEdit(CREATE);
+    String orderId = saveOrderWithEntry();
+    assertThat(Duration.ofNanos(scheduler.getNanos() - startNanos))
+        .isLessThan(Duration.ofMillis(250));
+
+    List<Leaf> leaves = readLeavesAfterErasure(write, orderId);
+
+    KnownBugs.expectFailure("K7", () -> assertThat(leaves).isEmpty());
+  }
+
+  @Test
+  void orderWithoutAnEntryDoesNotPurgeAnAcknowledgedRepeat() {
+    Edit edit = storeMatchOnLastHolderOnly();
+    String orderId = saveOrderWithoutEntry();
+    replicateMatchWithoutScan();
+    CompletableFuture<?> repeat = sendHeldEdit(edit);
+
+    boolean isLost = isAcknowledgedAndPurged(repeat, orderId);
+
+    KnownBugs.expectFailure("U2", () -> assertThat(isLost).isFalse());
+  }
+
+  @Test
+  void orderDoesNotPurgeAnAcknowledgedRepeatWhoseLeafArrivedAfterItsCheck() {
+    Edit edit = storeMatchOnLastHolderOnly();
+    String orderId = saveOrderWithEntry();
+    CompletableFuture<?> repeat = sendHeldEdit(edit);
+    replicateMatchWithoutScan();
+
+    boolean isLost = isAcknowledgedAndPurged(repeat, orderId);
+
+    KnownBugs.expectFailure("U2", () -> assertThat(isLost).isFalse());
+  }
+
+  private String saveOrderWithEntry() {
+    return fixture.saveOrder("{\"qzfield\":\"qzvalue\"}");
+  }
+
+  private String saveOrderWithoutEntry() {
+    return fixture.saveOrder("{\"qzfield\":{\"$gt\":\"qzbound\"}}", true);
+  }
+
+  /** Returns once {@code edit} has passed its coordinator's check and its message is held. */
+  private CompletableFuture<?> sendHeldEdit(Edit edit) {
+    SimulatedNode node = holders.get(1);
+    SuppressionGuard guard =
+        new SuppressionGuard(
+            node.getWorkers().getFirst().getLoop(), fixture.createCoordinator(node));
+    cluster.network.holdMessagesUnless(
+        (_, _, message) ->
+            Scenario.getMethodId(message) != EditProtocol.EDIT.id()
+                || !new String(message, UTF_8).contains(BODY));
+    CompletableFuture<?> response = node.call(() -> guard.edit(cluster.getDatabase(), edit));
+    scheduler.runUntil(cluster.network::hasHeldMessages);
+    return response;
+  }
+
+  /** Returns a replicated edit that only the last holder stored. That node is then down. */
+  private Edit storeMatchOnLastHolderOnly() {
+    Edit edit = fixture.createExternalEdit(ID, createContent(BODY));
+    SimulatedNode proposer = holders.getFirst();
+    cluster.network.isolate(holders.get(1).id);
+    cluster.network.blockOneWay(holders.getLast().id, proposer.id);
+    CompletableFuture<?> response =
+        proposer.call(() -> proposer.getDocuments().edit(cluster.getDatabase(), edit));
+    scheduler.runUntil(response::isDone);
+    holders.getLast().crashProcess();
+    scheduler.runFor(Duration.ofSeconds(1));
+    cluster.network.heal();
+    scheduler.runFor(Duration.ofSeconds(10));
+    assertThat(holders)
+        .filteredOn(node -> node.disk.containsText(BODY))
+        .containsExactly(holders.getLast());
+    return edit;
+  }
+
+  /** Starts the last holder, and drops the order's scans while every copy receives the match. */
+  private void replicateMatchWithoutScan() {
+    cluster.network.setFilter(
+        (_, _, message) -> Scenario.getMethodId(message) != LateLeafScan.METHOD.method().id());
+    holders.getLast().start();
+    scheduler.runUntil(() -> holders.stream().allMatch(node -> node.disk.containsText(BODY)));
+  }
+
+  private boolean isAcknowledgedAndPurged(CompletableFuture<?> heldWrite, String orderId) {
+    return readLeavesAfterErasure(heldWrite, orderId).isEmpty()
+        && !heldWrite.isCompletedExceptionally();
+  }
+
+  /** Lets {@code heldWrite} finish, and then the saved order. */
+  private List<Leaf> readLeavesAfterErasure(CompletableFuture<?> heldWrite, String orderId) {
+    assertThat(heldWrite).isNotDone();
+    cluster.network.releaseHeldMessages();
+    scheduler.runUntil(heldWrite::isDone);
+    cluster.network.setFilter((_, _, _) -> true);
+    fixture.waitUntilErased(orderId);
+    return fixture.readDocument(ID).leaves();
+  }
+}
