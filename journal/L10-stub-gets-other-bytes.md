@@ -11,6 +11,6 @@ Raising `revpos` itself was rejected, because documents must arrive unchanged an
 
 A stub now prefers the leaf with its digest. It accepts another digest only with equal length, and only if one of the two is that of CouchDB's compressed form; otherwise the answer is 412.
 
-**Cost** (reasoned). About one byte in such an attachment's stored form. After a push that skips generations, a target gets the bytes once more. Attachments that earlier releases stored keep their claimed `revpos`.
+**Cost** (reasoned). About one byte in such an attachment's stored form. After a push that skips generations, a target gets the bytes once more. For the attachments of earlier releases, see [the later fix](N101-old-revpos-serves-later-bytes.md).
 
 **Tests.** `InheritedAttachmentTest`.

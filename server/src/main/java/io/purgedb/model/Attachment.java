@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param hasForeignDigest whether {@code digest} came from a replicator and is not the MD5 of the
  *     bytes. CouchDB reports that of their compressed form
  * @param length the number of bytes, or -1 while it is unknown
- * @param verifiedPosition if a replicated {@code revpos} is below the generation from which the
- *     ancestors are known to have had these bytes, that generation; otherwise 0
+ * @param verifiedPosition the generation from which the ancestors are known to have had these
+ *     bytes, or 0 for that of the leaf that holds it. Releases before 0.4.0 stored only 0
  */
 public record Attachment(
     String name,
@@ -96,13 +96,14 @@ public record Attachment(
 
   /** Returns the generation from which the ancestors of {@code leaf} had these bytes. */
   public int getVerifiedPosition(Leaf leaf) {
-    return Math.max(verifiedPosition, getRevisionPosition(leaf));
+    return Math.max(
+        verifiedPosition != 0 ? verifiedPosition : leaf.revision().generation(),
+        getRevisionPosition(leaf));
   }
 
   public Attachment withVerifiedPosition(int position) {
-    int stored = revisionPosition != 0 && position > revisionPosition ? position : 0;
     return new Attachment(
-        name, contentType, revisionPosition, digest, hasForeignDigest, length, location, stored);
+        name, contentType, revisionPosition, digest, hasForeignDigest, length, location, position);
   }
 
   /** Compares two stored attachments by their data, because a replicated digest is only a claim. */
@@ -127,7 +128,10 @@ public record Attachment(
   /** Returns the attachments of {@code leaf} as a descendant of it holds them. */
   public static List<Attachment> inheritAll(Leaf leaf) {
     return decodeAll(leaf.content()).stream()
-        .map(next -> next.withRevisionPosition(next.getRevisionPosition(leaf)))
+        .map(
+            next ->
+                next.withRevisionPosition(next.getRevisionPosition(leaf))
+                    .withVerifiedPosition(next.getVerifiedPosition(leaf)))
         .toList();
   }
 

@@ -14,6 +14,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.Unpooled;
+import io.purgedb.testing.KnownBugs;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -197,6 +198,19 @@ class EditRulesTest {
     assertThat(applyEdits(stored, createReplicate(path.toArray(Revision[]::new))).leaves())
         .hasSize(2);
     assertRefused(stored, createChain(33, 28), 403);
+  }
+
+  @Test
+  void acceptsAStemmedBranchWhoseHistoryIncludesTheAncestorOfAPurgedConflict() {
+    int revsLimit = 5;
+    Document current =
+        Documents.updateWinner(applyEdits(conflicted, createPurge(tip)), 200, revsLimit);
+
+    Verdict verdict =
+        EditRules.evaluate(
+            current, createReplicate(createRevision(3, 1), sibling, root), revsLimit);
+
+    KnownBugs.expectFailure("N104", () -> assertThat(verdict).isInstanceOf(Verdict.Admitted.class));
   }
 
   @Test

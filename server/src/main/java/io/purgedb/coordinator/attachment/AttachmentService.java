@@ -198,7 +198,7 @@ public final class AttachmentService extends DocumentServiceDecorator {
           attachment.withVerifiedPosition(
               parent != null && inherited != null && inherited.hasEqualBytes(attachment)
                   ? inherited.getVerifiedPosition(parent)
-                  : path.getFirst().generation()));
+                  : 0));
     }
     return verified;
   }
@@ -265,10 +265,10 @@ public final class AttachmentService extends DocumentServiceDecorator {
       return true;
     }
     // Each CouchDB has its own digest of a compressed attachment, so ancestry also counts.
-    int position = stored.revisionPosition();
+    int position = stored.getVerifiedPosition(leaf);
     return (stub.digest().isEmpty() || stub.hasForeignDigest() || stored.hasForeignDigest())
         && (stub.length() < 0 || stub.length() == stored.length())
-        && (stub.revisionPosition() == 0 || stub.revisionPosition() == position)
+        && (stub.revisionPosition() == 0 || stub.revisionPosition() == stored.revisionPosition())
         && replicate.path().stream()
             .anyMatch(ancestor -> ancestor.generation() >= position && leaf.contains(ancestor));
   }

@@ -3,6 +3,7 @@ package io.purgedb.http.document;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.InMemoryMetadataService;
 import io.purgedb.coordinator.attachment.AttachmentService;
 import io.purgedb.http.HttpLimits;
@@ -10,8 +11,14 @@ import io.purgedb.http.RouteTable;
 import io.purgedb.http.TestConnection;
 import io.purgedb.http.TestConnection.Reply;
 import io.purgedb.http.TestServer;
+import io.purgedb.model.Attachment;
+import io.purgedb.model.Content;
+import io.purgedb.model.Edit;
+import io.purgedb.model.Revision;
+import io.purgedb.testing.KnownBugs;
 import java.io.IOException;
 import java.util.Base64;
+import java.util.List;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -20,16 +27,18 @@ import tools.jackson.databind.JsonNode;
 
 /** Which revisions share the bytes of the attachment x. A history is a string of hash digits. */
 final class InheritedAttachmentTest {
+  private final InMemoryDocumentService documents = new InMemoryDocumentService();
+  private DatabaseInfo database;
   private TestServer server;
   private TestConnection client;
 
   @BeforeEach
   void startServer() throws IOException {
     InMemoryMetadataService metadata = new InMemoryMetadataService(3);
-    metadata.createDatabase("db", 8);
+    database = metadata.createDatabase("db", 8);
     // Every attachment is inline, so there is no chunk service.
     AttachmentService attachments =
-        new AttachmentService(new InMemoryDocumentService(), null, AttachmentService.Sizes.DEFAULT);
+        new AttachmentService(documents, null, AttachmentService.Sizes.DEFAULT);
     RouteTable routes = new RouteTable();
     new DocumentRoutes(attachments, attachments, attachments).addTo(routes);
     server = new TestServer(routes, metadata, HttpLimits.DEFAULT);
@@ -84,6 +93,48 @@ final class InheritedAttachmentTest {
 
     sendJson("POST", "/db/_purge", "{'a':['" + formatRevision("ba") + "']}");
     assertThat(downloadAttachment("ba").status()).isEqualTo(404);
+  }
+
+  @Test
+  void revposThatAnEarlierReleaseStoredProvesNoInheritance() throws IOException {
+    Attachment.Inline data = new Attachment.Inline("two".getBytes(UTF_8));
+    byte[] unverified =
+        Attachment.encodeAll(List.of(new Attachment("x", "a/b", 1, "md5-two", false, 3, data)));
+    List<Revision> path =
+        List.of(Revision.parse(formatRevision("ba")), Revision.parse(formatRevision("a")));
+    Content content = new Content(false, Content.TOMBSTONE.body(), unverified);
+    documents.edit(database, new Edit.Replicate("a".getBytes(UTF_8), path, content)).join();
+
+    assertThat(downloadAttachment("a").status()).isEqualTo(404);
+    assertThat(readAttachment("atts_since=[%22" + formatRevision("a") + "%22]").has("data"))
+        .isTrue();
+
+    pushData("cba", "two");
+    updateDocument("cba");
+
+    assertThat(downloadAttachment("a").status()).isEqualTo(404);
+    assertThat(downloadAttachment("ba").text()).isEqualTo("two");
+  }
+
+  @Test
+  void compressedStubDoesNotGetTheBytesOfAConflictWithAFalseRevpos() throws IOException {
+    pushData("ba", "two");
+    pushData("cba", "two");
+    String stub = "'stub':true,'digest':'md5-other','length':3,'encoding':'gzip'";
+
+    assertThat(pushRevision("da", stub).status()).isEqualTo(412);
+
+    assertThat(pushRevision("dba", stub).status()).isEqualTo(201);
+    assertThat(downloadAttachment("dba").text()).isEqualTo("two");
+  }
+
+  @Test
+  void supersededRevisionServesItsBytesAfterAPushOfTwoEdits() throws IOException {
+    pushData("cba", "one");
+
+    Reply download = downloadAttachment("a");
+
+    KnownBugs.expectFailure("N103", () -> assertThat(download.text()).isEqualTo("one"));
   }
 
   private void updateDocument(String history) throws IOException {
