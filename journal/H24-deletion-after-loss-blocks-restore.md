@@ -18,6 +18,14 @@ A restore with `--registry` first accepts the loss in the database that is being
 deletion. The operator has confirmed by then that the file holds every purge, and the purges on the remaining copy are merged too. Until a restore,
 `accept-loss` or the return of a disk, the deletion waits, and so does the erasure of its bodies.
 
+The first version accepted the loss even if the restore was then refused, as for an invalid or occupied name. An independent test, run by a model,
+found that in the code. The request now evaluates the restore's preconditions first.
+
+## Still open
+
+A restore that is interrupted or fails later has accepted the loss too. A new database of that name then lacks the purges that only the lost disks
+held. `RestoreContentTest.expectedFailureInterruptedRestoreAcceptsNoLoss` shows that its creation is no longer refused.
+
 ## Rejected options
 
 Refusing the `DELETE`: the operator would have to accept the loss in a database that still serves.

@@ -107,7 +107,12 @@ final class RestoreCommand implements Callable<Integer> {
               + "&name="
               + ApiClient.encodeComponent(targetName);
       if (!replacesSurvivor) {
-        Retries.callWithRetries(() -> client.sendBytes("PUT", "/_restores/deletion", beginBody));
+        Retries.callWithRetries(
+            () ->
+                client.sendBytes(
+                    "PUT",
+                    "/_restores/deletion?name=" + ApiClient.encodeComponent(targetName),
+                    beginBody));
       }
       long previousId = readStagingId(client, targetName);
       Thread abortHook = new Thread(() -> abortRestore(client, targetName, previousId));

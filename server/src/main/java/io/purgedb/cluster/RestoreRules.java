@@ -191,6 +191,24 @@ public final class RestoreRules {
     return Long.parseLong(staging.properties().getOrDefault(SURVIVOR_PROPERTY, "0"));
   }
 
+  /** Throws if {@code command} would be refused even after the deletions of its hash key. */
+  public static void checkRestoreAfterDeletions(
+      ClusterMetadata state, MetadataCommand.BeginRestore command) {
+    SortedMap<String, DatabaseInfo> databases = new TreeMap<>(state.databases());
+    if (databases.values().removeAll(DeletionRules.listDeleting(state, command.hashKey()))) {
+      createStagingDatabase(
+          new ClusterMetadata(
+              state.version(),
+              state.clusterId(),
+              state.voterEpoch(),
+              state.nodes(),
+              state.removedNodeIds(),
+              databases,
+              state.properties()),
+          command);
+    }
+  }
+
   static DatabaseInfo createStagingDatabase(
       ClusterMetadata state, MetadataCommand.BeginRestore command) {
     MetadataRules.checkName(command.name());

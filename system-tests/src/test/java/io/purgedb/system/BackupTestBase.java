@@ -68,18 +68,23 @@ abstract class BackupTestBase {
   }
 
   static byte[] sendBytes(String method, String path, byte[] body) throws Exception {
+    HttpResponse<byte[]> response = sendBinaryRequest(node, method, path, body);
+    assertThat(response.statusCode()).isEqualTo(200);
+    return response.body();
+  }
+
+  static HttpResponse<byte[]> sendBinaryRequest(
+      TestNode target, String method, String path, byte[] body) {
     String credentials = Launcher.USER + ":" + Launcher.PASSWORD;
     HttpRequest request =
-        HttpRequest.newBuilder(URI.create(node.getUrl() + path))
+        HttpRequest.newBuilder(URI.create(target.getUrl() + path))
             .header(
                 "Authorization",
                 "Basic " + Base64.getEncoder().encodeToString(credentials.getBytes(UTF_8)))
             .method(method, HttpRequest.BodyPublishers.ofByteArray(body))
             .build();
     try (HttpClient client = HttpEndpoint.createClient()) {
-      HttpResponse<byte[]> response = client.send(request, HttpResponse.BodyHandlers.ofByteArray());
-      assertThat(response.statusCode()).isEqualTo(200);
-      return response.body();
+      return client.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray()).join();
     }
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.purgedb.system.harness.ClusterOptions;
+import io.purgedb.system.harness.Polling;
 import io.purgedb.system.harness.TestCluster;
 import io.purgedb.system.harness.TestNode;
 import java.io.IOException;
@@ -169,17 +170,47 @@ class RestoreContentTest extends BackupTestBase {
       TestNode survivor = target.getNode(0);
       String[] restore = {"restore", backup, "--registry", backup, "--confirm-registry-time", time};
       survivor.runCommand(0, restore);
-      List<TestNode> lostNodes = target.getNodes().subList(1, 3);
-      lostNodes.forEach(TestNode::stopProcess);
-      for (TestNode lostNode : lostNodes) {
-        lostNode.getFiles().deleteData();
-        lostNode.startProcess();
-      }
-      assertThat(survivor.sendUntilDefinite("DELETE", "/" + name, null).status()).isEqualTo(202);
+      deleteDatabaseAfterDiskLoss(target);
+      survivor.runCommand(
+          1,
+          "restore",
+          backup,
+          "--name=Invalid",
+          "--registry",
+          backup,
+          "--confirm-registry-time",
+          time);
+      survivor.sendRequest("PUT", "/" + name, null).expectStatus(503);
 
       survivor.runCommand(0, restore);
 
       survivor.sendUntilDefinite("GET", database.getPath("visit"), null).expectStatus(200);
+    }
+  }
+
+  /** Expected to fail: a restore accepts the loss before it has merged its registry file. */
+  @Test
+  void expectedFailureInterruptedRestoreAcceptsNoLoss() throws Exception {
+    try (TestCluster target =
+        TestCluster.startCluster(
+            directory.resolve("interrupted"), ClusterOptions.THREE_SMALL_NODES)) {
+      TestNode survivor = target.getNode(0);
+      createDocument("visit");
+      String time = parseTime(node.runCommand(0, "backup", name, backup));
+      survivor.runCommand(
+          0, "restore", backup, "--registry", backup, "--confirm-registry-time", time);
+      deleteDatabaseAfterDiskLoss(target);
+
+      byte[] header = sendBytes("GET", database.getPath("_backup"), new byte[0]);
+      // The command also repeats this request after a status of 503.
+      Polling.waitUntil(
+          "the first step of a restore",
+          () -> sendBinaryRequest(survivor, "PUT", "/_restores/deletion", header).statusCode(),
+          statusCode -> statusCode == 200);
+
+      int status = survivor.sendUntilDefinite("PUT", "/" + name, null).status();
+      assertThatThrownBy(() -> assertThat(status).isNotIn(201, 202, 412))
+          .isInstanceOf(AssertionError.class);
     }
   }
 
@@ -221,6 +252,16 @@ class RestoreContentTest extends BackupTestBase {
     sendRequest("DELETE", "chart?rev=" + revision, null, 200);
     waitForReceipt(submitOrder(Map.of("patient", "p1")), "erased");
     sendRequest("GET", "chart", null, 200);
+  }
+
+  private void deleteDatabaseAfterDiskLoss(TestCluster target) {
+    List<TestNode> lostNodes = target.getNodes().subList(1, 3);
+    lostNodes.forEach(TestNode::stopProcess);
+    for (TestNode lostNode : lostNodes) {
+      lostNode.getFiles().deleteData();
+      lostNode.startProcess();
+    }
+    target.getNode(0).sendUntilDefinite("DELETE", "/" + name, null).expectStatus(202);
   }
 
   private String createDocument(String id) {

@@ -195,16 +195,30 @@ public final class BackupRoutes {
    * the operator has confirmed that the restore's registry file holds every purge.
    */
   private CompletableFuture<Response> finishDeletions(Request request) {
-    byte[] hashKey = decodeBody(BackupProtocol.HEADER, request.getBody()).hashKey();
+    BackupProtocol.Header header = decodeBody(BackupProtocol.HEADER, request.getBody());
+    MetadataCommand.BeginRestore command =
+        new MetadataCommand.BeginRestore(
+            getTargetName(request, header),
+            header.shardCount(),
+            header.hashKey(),
+            header.revsLimit(),
+            Map.of(),
+            false);
     return acknowledgeStep(
         metadata
             .readLatest()
             .thenCompose(
-                state ->
-                    Futures.awaitAll(
-                        DeletionRules.listDeleting(state, hashKey).stream()
-                            .map(this::finishDeletion)
-                            .toList())));
+                state -> {
+                  RestoreRules.checkRestoreAfterDeletions(state, command);
+                  return Futures.awaitAll(
+                      DeletionRules.listDeleting(state, header.hashKey()).stream()
+                          .map(this::finishDeletion)
+                          .toList());
+                }));
+  }
+
+  private static String getTargetName(Request request, BackupProtocol.Header header) {
+    return Objects.requireNonNullElse(request.getParameters().findString("name"), header.name());
   }
 
   private CompletableFuture<Void> finishDeletion(DatabaseInfo deleting) {
@@ -222,8 +236,7 @@ public final class BackupRoutes {
 
   private CompletableFuture<Response> beginRestore(Request request) {
     BackupProtocol.Header header = decodeBody(BackupProtocol.HEADER, request.getBody());
-    String name =
-        Objects.requireNonNullElse(request.getParameters().findString("name"), header.name());
+    String name = getTargetName(request, header);
     boolean replacesSurvivor = request.getParameters().getBoolean("replace", false);
     // Without a survivor, a node may still hold the deleted database that the backup was taken of.
     return (replacesSurvivor
