@@ -5,7 +5,9 @@
 const assert = require('node:assert/strict');
 const { execFile } = require('node:child_process');
 const crypto = require('node:crypto');
+const { once } = require('node:events');
 const fs = require('node:fs/promises');
+const http = require('node:http');
 const os = require('node:os');
 const { test } = require('node:test');
 const { setTimeout: sleep } = require('node:timers/promises');
@@ -271,4 +273,20 @@ defineTest('a pull completes with an empty attachment', async ({ couch, purge })
   await runReplicator(purge, couch);
 
   assert.equal((await couch.fetchJson('GET', '/visit'))._attachments.notes.length, 0);
+});
+
+defineTest('expected failure: a pull skips a document that is purged after its change was listed', async ({ context, couch, purge }) => {
+  await purge.fetchJson('PUT', '/purged', {});
+  const { origin, pathname } = new URL(purge.url);
+  const proxy = http.createServer(async (request, response) => {
+    if (request.url.includes('/_bulk_get')) await purge.fetchJson('POST', '/_purge', { purged: '*' });
+    const forwardResponse = (upstream) => upstream.pipe(response.writeHead(upstream.statusCode, upstream.headers));
+    const options = { method: request.method, headers: request.headers };
+    request.pipe(http.request(origin + request.url, options, forwardResponse).on('error', () => response.destroy()));
+  });
+  await once(proxy.listen(0, '127.0.0.1'), 'listening');
+  context.after(() => proxy.close().closeAllConnections());
+  const source = { url: `http://127.0.0.1:${proxy.address().port}${pathname}`, authorization: purge.authorization };
+
+  await assert.rejects(runReplicator(source, couch), /missing_doc/);
 });

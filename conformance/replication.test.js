@@ -293,3 +293,16 @@ defineTest('the example consumer applies a batch of over 8 MiB of ids', async ({
 
   assert.match(await runConsumer(), /^0 documents/m);
 });
+
+defineTest('expected failure: a pull skips a document that is purged before its attachment is read', async ({ database, device, remote }) => {
+  await remote.putAttachment('visit', 'scan', Buffer.from('scan'), 'image/png');
+  const source = new PouchDB(database.urlWithCredentials, {
+    async fetch(url, init) {
+      if (url.includes('/visit/scan')) await database.fetchJson('POST', '/_purge', { visit: '*' });
+      return PouchDB.fetch(url, init);
+    },
+  });
+
+  await assert.rejects(device.replicate.from(source), { message: 'batch processing terminated with error' });
+  assert.equal((await device.replicate.from(source)).ok, true);
+});

@@ -108,8 +108,15 @@ class PurgeRulesTest {
     assertThat(entry.covers().coversExactly("other".getBytes(UTF_8), tip)).isFalse();
   }
 
+  @Test
+  void scanOfErasureRecordsExportsNoCoverOfADocument() {
+    Document stored = conflicted.applyCovers(new Covers(0, List.of(root, tip)));
+
+    assertThat(StateScan.projectStates(List.of(stored), StateScan.Scope.ERASURE_RECORDS)).isEmpty();
+  }
+
   @ParameterizedTest
-  @EnumSource(StateScan.Scope.class)
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "ERASURE_RECORDS")
   void exportedLegacyCoverConfirmsARevisionOnlyWithItsDocumentId(StateScan.Scope scope) {
     Document stored = conflicted.applyCovers(new Covers(0, List.of(root, tip)));
 

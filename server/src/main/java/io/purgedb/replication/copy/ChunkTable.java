@@ -19,11 +19,13 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
@@ -70,6 +72,9 @@ public final class ChunkTable {
 
   /** The time of each owner's last change, oldest first. */
   private final LinkedHashMap<DocumentKey, Long> pendingOwners = new LinkedHashMap<>();
+
+  /** The pending owners that received a chunk after their last change. */
+  private final Set<DocumentKey> uploadingOwners = new HashSet<>();
 
   private long completeIntegrityId;
 
@@ -163,6 +168,7 @@ public final class ChunkTable {
     }
     addOwner(owner);
     markPending(owner, nowNanos);
+    uploadingOwners.add(owner);
   }
 
   /** Precedes the replacement of {@code previous} by {@code next}, in the same task. */
@@ -171,6 +177,7 @@ public final class ChunkTable {
       return;
     }
     addOwner(next.key());
+    uploadingOwners.remove(next.key());
     if (!listCollidingOwners(next.key()).isEmpty()) {
       markPending(next.key(), clock.getAsLong());
       if (next.requiresErasureOf(previous)) {
@@ -190,10 +197,17 @@ public final class ChunkTable {
       return deferredOwners.getFirst();
     }
     Map.Entry<DocumentKey, Long> oldest = pendingOwners.firstEntry();
-    return oldest != null
-            && (pendingOwners.size() > MAX_PENDING_OWNER_COUNT
-                || nowNanos - oldest.getValue() >= UNUSED_TIMEOUT_NANOS)
-        ? oldest.getKey()
+    if (oldest == null) {
+      return null;
+    }
+    if (nowNanos - oldest.getValue() >= UNUSED_TIMEOUT_NANOS) {
+      return oldest.getKey();
+    }
+    return pendingOwners.size() > MAX_PENDING_OWNER_COUNT
+        ? pendingOwners.keySet().stream()
+            .filter(owner -> !uploadingOwners.contains(owner))
+            .findFirst()
+            .orElse(oldest.getKey())
         : null;
   }
 
@@ -239,6 +253,7 @@ public final class ChunkTable {
     }
     if (!hasUnusedChunk) {
       deferredOwners.remove(owner);
+      uploadingOwners.remove(owner);
       if (pendingOwners.remove(owner) != null) {
         saveState();
       }

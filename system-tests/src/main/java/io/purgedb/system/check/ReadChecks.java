@@ -2,12 +2,14 @@ package io.purgedb.system.check;
 
 import io.purgedb.system.history.DocumentObservation;
 import io.purgedb.system.history.RecordedDocument;
+import io.purgedb.system.history.RecordedEdit;
 import io.purgedb.system.history.RecordedExchange;
 import io.purgedb.system.history.RecordedRevision;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** A response reflects every revision that was saved or read before its request started. */
 final class ReadChecks {
@@ -90,9 +92,21 @@ final class ReadChecks {
                         && document.mayDescendFrom(edit.parent(), observation.leaves().getFirst()))
             .anyMatch(
                 edit ->
-                    edit.revision() == null
-                        || edit.revision().equals(revision)
-                        || !document.descendsFrom(revision, edit.revision()));
+                    streamRevisions(document, edit)
+                        .noneMatch(
+                            created ->
+                                document.isSupersededBefore(created, download)
+                                    || (!created.equals(revision)
+                                        && document.descendsFrom(revision, created))));
+  }
+
+  /** An edit with an unknown outcome has a revision only if a read has shown it. */
+  private static Stream<RecordedRevision> streamRevisions(
+      RecordedDocument document, RecordedEdit edit) {
+    return Stream.concat(
+        Stream.ofNullable(edit.revision()),
+        document.getFirstReads().keySet().stream()
+            .filter(read -> edit.equals(document.findCreator(read))));
   }
 
   private static boolean lacksRevision(

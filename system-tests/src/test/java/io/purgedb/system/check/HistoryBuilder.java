@@ -44,13 +44,17 @@ final class HistoryBuilder {
 
   /** Adds the saved child 2-b of 1-a, which keeps the attachment "scan". */
   HistoryBuilder addPutWithStub() {
+    return addPutWithStub("w2", 201, "2-b");
+  }
+
+  HistoryBuilder addPutWithStub(String writeId, int status, String revision) {
     Object stubs = Map.of("scan", Map.of("stub", true));
     return addExchange(
         Kind.PUT,
         "",
-        Map.of("_id", ID, "write", "w2", "_rev", "1-a", "_attachments", stubs),
-        201,
-        Map.of("rev", "2-b"));
+        Map.of("_id", ID, "write", writeId, "_rev", "1-a", "_attachments", stubs),
+        status,
+        status == 201 ? Map.of("rev", revision) : Map.of("error", "e", "reason", "r"));
   }
 
   /** Adds an update of 1-a in a healthy cluster. */

@@ -302,6 +302,23 @@ class PromiseTest {
               history -> history.addPut("w3", "2-b", 503, null).addDownload(200, "scan"),
               history -> history.addPut("w3", "2-b", 201, "3-c").addDownload(200, "scan")),
           new Case(
+              SUPERSEDED_REVISION_NEVER_RETURNS,
+              "attachment of a replaced edit with an unknown outcome",
+              history -> history.addPutWithStub("w2", 503, null).addRead("2-b", "w2"),
+              history -> history.addDownload(200, "scan"),
+              history -> history.addPut("w3", "2-b", 201, "3-c").addDownload(200, "scan")),
+          new Case(
+              SUPERSEDED_REVISION_NEVER_RETURNS,
+              "attachment that two branches have dropped",
+              history ->
+                  history
+                      .addPutWithStub()
+                      .overlapPrevious()
+                      .addPutWithStub("w4", 201, "2-d")
+                      .addPut("w3", "2-b", 201, "3-c"),
+              history -> history.addDownload(200, "scan"),
+              history -> history.addPut("w5", "2-d", 201, "3-e").addDownload(200, "scan")),
+          new Case(
               ATTACHMENT_STAYS_WITH_LEAF,
               "wrong content",
               _ -> {},
