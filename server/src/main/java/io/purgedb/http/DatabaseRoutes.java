@@ -35,6 +35,9 @@ public final class DatabaseRoutes {
   /** A deletion that takes longer is answered with 202, and continues. */
   private static final long DELETION_TIMEOUT_SECONDS = 15;
 
+  private static final int MAX_DELETION_ATTEMPT_COUNT = 8;
+  private static final long DELETION_RETRY_DELAY_MILLIS = 500;
+
   private final MetadataService metadata;
   private final Function<DatabaseInfo, CompletableFuture<?>> deletionFinisher;
   private final Function<DatabaseInfo, CompletableFuture<?>> registryPreparer;
@@ -112,19 +115,41 @@ public final class DatabaseRoutes {
         .thenApply(isFinished -> Response.createOk(isFinished ? 200 : 202));
   }
 
-  /** A failure may mean that another node has finished the deletion. Otherwise one resumes it. */
+  /** Returns whether the deletion has finished. Otherwise a node resumes it. */
   private CompletableFuture<Boolean> finishDeletion(@Nullable DatabaseInfo deleting) {
     return deleting == null
         ? completedFuture(true)
-        : deletionFinisher
-            .apply(deleting)
-            .thenApply(_ -> true)
-            .exceptionallyCompose(
-                _ ->
-                    metadata
-                        .readLatest()
-                        .thenApply(state -> !state.databases().containsKey(deleting.name())))
+        : attemptDeletion(deleting, 1)
             .completeOnTimeout(false, DELETION_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+  }
+
+  /** A failure may be transient, or mean that another node has finished the deletion. */
+  private CompletableFuture<Boolean> attemptDeletion(DatabaseInfo deleting, int attemptNumber) {
+    return deletionFinisher
+        .apply(deleting)
+        .thenApply(_ -> true)
+        .exceptionallyCompose(
+            failure ->
+                metadata
+                    .readLatest()
+                    .thenCompose(
+                        state -> {
+                          if (!state.databases().containsKey(deleting.name())) {
+                            return completedFuture(true);
+                          }
+                          LOGGER.info(
+                              "Attempt {} to delete database {} failed: {}",
+                              attemptNumber,
+                              deleting.id(),
+                              DatabaseException.unwrap(failure).getMessage());
+                          return attemptNumber == MAX_DELETION_ATTEMPT_COUNT
+                              ? completedFuture(false)
+                              : completedFuture(attemptNumber + 1)
+                                  .thenComposeAsync(
+                                      next -> attemptDeletion(deleting, next),
+                                      CompletableFuture.delayedExecutor(
+                                          DELETION_RETRY_DELAY_MILLIS, TimeUnit.MILLISECONDS));
+                        }));
   }
 
   /**
