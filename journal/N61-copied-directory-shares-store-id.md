@@ -15,3 +15,8 @@ the third node was down was empty after the remount, and reported as converged.
 It recovers from its peers, or needs `accept-loss` if two of a shard's nodes were copied at once.
 
 **Test.** `OperatorMistakeTest.databaseCreatedOnTheOriginalsOfTwoCopiedDirectoriesRefusesServiceAfterTheRemount`.
+
+**Still open,** found by the same test as [N111](N111-discarded-copy-loses-saved-changes.md). `LocalCopies.openCopy` treats another registered store id as a loss only if the copy is missing.
+A stale copy in the original directory therefore counts as intact. If one peer missed the later changes and the other starts on an empty mount point, the shard answers 404 for saved writes
+and 200 for a purged document, instead of 503, until a mount is repaired. No fix has been attempted.
+`LateWriteTest.staleOriginalOfACopiedDirectoryDoesNotServeAPurgedDocument` is expected to fail.

@@ -9,8 +9,8 @@ import java.nio.ByteBuffer;
  * answer with an earlier state, or accept a purged revision.
  *
  * <p>Its attribute holds the loss id and the integrity id of the store, the initial of the {@link
- * State} that applies to them, the last loss proof id, and the flags {@code hasAcceptedLoss} and
- * {@code predatesFlags}. Formats 1 and 2 end after the integrity id, and format 3 before the flags.
+ * State} that applies to them, and the last loss proof id. Formats 1 and 2 end after the integrity
+ * id.
  */
 public final class LossGuard {
   private enum State {
@@ -28,10 +28,6 @@ public final class LossGuard {
   private long integrityId;
   private long lossProofId;
   private State state = State.INTACT;
-  private boolean hasAcceptedLoss;
-
-  /** Whether the copy last recovered under a release that did not record an accepted loss. */
-  private boolean predatesFlags;
 
   /** The ids are those of the intact copy, and apply only if the attribute is missing. */
   LossGuard(ShardStore store, long initialLossId, long initialIntegrityId) {
@@ -49,8 +45,6 @@ public final class LossGuard {
         state = parseState(buffer.get());
         lossProofId = buffer.getLong();
       }
-      hasAcceptedLoss = buffer.hasRemaining() && buffer.get() != 0;
-      predatesFlags = !buffer.hasRemaining() || buffer.get() != 0;
     }
     checkStoreIds();
   }
@@ -65,26 +59,7 @@ public final class LossGuard {
 
   /** Requires {@link #hasUnacceptedLoss}. */
   public void acceptLoss() {
-    hasAcceptedLoss = true;
     saveState(State.ACCEPTED);
-  }
-
-  /** Returns whether an operator has ever accepted a loss of this shard. */
-  public boolean hasAcceptedLoss() {
-    return hasAcceptedLoss;
-  }
-
-  /** Records that a peer {@link #hasAcceptedLoss}. */
-  public void inheritAcceptedLoss() {
-    if (!hasAcceptedLoss) {
-      hasAcceptedLoss = true;
-      saveState(state);
-    }
-  }
-
-  /** Returns whether the copy may hold a saved change that even intact peers lack. */
-  public boolean mayHoldAbandonedChanges() {
-    return hasAcceptedLoss || predatesFlags;
   }
 
   /** Records a loss if the store has found one since the last call. */
@@ -109,18 +84,16 @@ public final class LossGuard {
   }
 
   void recordRecovery() {
-    if (hasLostState() || predatesFlags) {
-      predatesFlags = false;
+    if (hasLostState()) {
       saveState(State.INTACT);
     }
   }
 
   private void saveState(State next) {
     state = next;
-    ByteBuffer buffer = ByteBuffer.allocate(3 * Long.BYTES + 3);
+    ByteBuffer buffer = ByteBuffer.allocate(3 * Long.BYTES + 1);
     buffer.putLong(lossId).putLong(integrityId).put((byte) next.name().charAt(0));
-    buffer.putLong(lossProofId).put((byte) (hasAcceptedLoss ? 1 : 0));
-    store.setAttribute(ATTRIBUTE, buffer.put((byte) (predatesFlags ? 1 : 0)).array());
+    store.setAttribute(ATTRIBUTE, buffer.putLong(lossProofId).array());
   }
 
   private static State parseState(byte initial) {

@@ -126,14 +126,9 @@ public final class SyncProtocol {
    *
    * @param observed what the peer has seen of that copy
    * @param isActive whether the peer has an incarnation; until then it may not know of its own loss
-   * @param hasFence whether a selector order may have run
    */
   public record IncarnationResponse(
-      CopyProgress observed,
-      boolean isActive,
-      boolean hasLostState,
-      boolean hasAcceptedLoss,
-      boolean hasFence) {}
+      CopyProgress observed, boolean isActive, boolean hasLostState) {}
 
   public static final Unavailable UNAVAILABLE = new Unavailable();
 
@@ -190,17 +185,10 @@ public final class SyncProtocol {
                   (buffer, response) -> {
                     CopyProgress.write(buffer, response.observed());
                     buffer.writeBoolean(response.isActive()).writeBoolean(response.hasLostState());
-                    buffer
-                        .writeBoolean(response.hasAcceptedLoss())
-                        .writeBoolean(response.hasFence());
                   },
                   buffer ->
                       new IncarnationResponse(
-                          CopyProgress.read(buffer),
-                          buffer.readBoolean(),
-                          buffer.readBoolean(),
-                          buffer.readBoolean(),
-                          buffer.readBoolean())))
+                          CopyProgress.read(buffer), buffer.readBoolean(), buffer.readBoolean())))
           .withRouting(WorkerRouting.toOwner(IncarnationRequest::shard));
 
   private SyncProtocol() {}

@@ -150,9 +150,6 @@ public final class CopyRecovery {
             .toList();
     boolean wasRefusing = copy.hasUnacceptedLoss();
     responses.forEach(response -> copy.checkObservedProgress(response.observed()));
-    if (responses.stream().anyMatch(SyncProtocol.IncarnationResponse::hasAcceptedLoss)) {
-      copy.lossGuard.inheritAcceptedLoss();
-    }
     copy.hasLostPeer =
         copy.links.stream().anyMatch(link -> !link.isSyncRequired)
             || responses.stream().anyMatch(SyncProtocol.IncarnationResponse::hasLostState);
@@ -166,37 +163,16 @@ public final class CopyRecovery {
         LOGGER.error("The copy of shard {} {}", copy.getShard(), CopyStatus.LOSS_REASON);
       }
     } else if (responses.size() == calls.size() && !awaitsPeers) {
-      int highestKnown =
+      startIncarnation(
+          copy,
           responses.stream()
               .mapToInt(response -> response.observed().incarnation())
               .max()
-              .orElse(0);
-      if (isRedundantFormerCopy(copy, highestKnown)
-          && responses.stream().anyMatch(SyncProtocol.IncarnationResponse::hasFence)) {
-        // The search of a selector order may have read the successor instead of this copy.
-        LOGGER.warn(
-            "The copy of shard {} is from a replaced directory, and recovers from its peers alone",
-            copy.getShard());
-        recreateCopy.accept(copy);
-      } else {
-        startIncarnation(copy, highestKnown);
-      }
+              .orElse(0));
       if (askingCopies.isEmpty()) {
         copy.store.awaitSync().thenRunAsync(antiEntropy::requestRounds, context.loop());
       }
     }
-  }
-
-  /**
-   * Returns whether another directory has succeeded {@code copy}, whose peers have all answered and
-   * hold every saved change. Any leaf that only it holds is then unsaved.
-   */
-  private static boolean isRedundantFormerCopy(ShardCopy copy, int highestKnown) {
-    return copy.requiresIntactPeers()
-        && !copy.hasLostPeer
-        && !copy.lossGuard.mayHoldAbandonedChanges()
-        && copy.store.getOrdinalCount() > 0
-        && copy.getHighestOwnIncarnation() < highestKnown;
   }
 
   private void startIncarnation(ShardCopy copy, int highestKnown) {

@@ -89,9 +89,7 @@ public final class SyncSource {
                 new SyncProtocol.IncarnationResponse(
                     link.getObservedProgress(),
                     link.copy.isActive(),
-                    hadLostState || link.copy.lossGuard.hasLostState(),
-                    link.copy.lossGuard.hasAcceptedLoss(),
-                    link.copy.fence.getNumber() > 0));
+                    hadLostState || link.copy.lossGuard.hasLostState()));
   }
 
   private CompletableFuture<SyncProtocol.PullResponse> pull(int targetNodeId, PullRequest request) {

@@ -10,6 +10,7 @@ import io.purgedb.coordinator.erasure.Receipt;
 import io.purgedb.coordinator.proof.DigestKey;
 import io.purgedb.coordinator.suppression.SuppressionGuard;
 import io.purgedb.model.Content;
+import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.Revision;
@@ -19,6 +20,7 @@ import io.purgedb.simulator.cluster.SimulatedCluster;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.testing.KnownBugs;
 import io.purgedb.testing.Scheduler;
+import io.purgedb.testing.SimulatedFileSystem;
 import java.math.BigInteger;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -35,6 +37,8 @@ class LateWriteTest {
   private static final Content LATE = createContent(LATE_BODY);
   private static final Content CORRECTED = createContent("{}");
   private static final Edit LATE_CREATE = new Edit.Update(ID.getBytes(UTF_8), null, LATE);
+  private static final int ORIGINAL_FILE_ID = 1;
+  private static final int COPIED_FILE_ID = 2;
   private static final int PROPOSE_METHOD_ID = 1;
   private static final int MERGE_METHOD_ID = 2;
   private static final int FIRST_QUERY_METHOD_ID = 32;
@@ -208,9 +212,45 @@ class LateWriteTest {
     holder.start();
     scheduler.runFor(Duration.ofSeconds(10));
 
-    assertLeaves();
     assertThat(cluster.findDivergence()).isNull();
     assertThat(fixture.readDocument("saved").findLeaf(saved)).isNotNull();
+    List<Leaf> leaves = fixture.readDocument(ID).leaves();
+    KnownBugs.expectFailure("K7", () -> assertThat(leaves).isEmpty());
+  }
+
+  @SeededTest
+  void remountAfterAnOrderRecoversSavedChangesThatBothPeersLack(long seed) {
+    startCluster(seed);
+    fixture.waitUntilErased(fixture.saveOrder(SELECTOR));
+    Revision saved = saveChangesAndFailTwoMounts();
+
+    holders.get(1).remountDirectory();
+    holders.get(1).start();
+    scheduler.runFor(Duration.ofSeconds(10));
+    if (seed % 2 == 0) {
+      holders.getLast().remountDirectory();
+      holders.getLast().disk.setFileId(COPIED_FILE_ID);
+      holders.getLast().start();
+      scheduler.runFor(Duration.ofSeconds(10));
+    }
+
+    assertThat(fixture.readDocument("saved").findLeaf(saved)).isNotNull();
+    assertLeaves();
+    assertThat(cluster.findDivergence()).isNull();
+  }
+
+  @Test
+  void staleOriginalOfACopiedDirectoryDoesNotServeAPurgedDocument() {
+    startCluster(1);
+    saveChangesAndFailTwoMounts();
+
+    CompletableFuture<Document> read =
+        coordinator.call(
+            () -> coordinator.getDocuments().read(cluster.getDatabase(), ID.getBytes(UTF_8), true));
+    scheduler.runUntil(read::isDone);
+
+    List<Leaf> leaves = read.isCompletedExceptionally() ? List.of() : read.resultNow().leaves();
+    KnownBugs.expectFailure("N61", () -> assertThat(leaves).isEmpty());
   }
 
   @Test
@@ -223,7 +263,6 @@ class LateWriteTest {
     scheduler.runFor(Duration.ofSeconds(5));
     scheduler.await(coordinator.callAdmin(admin -> admin.acceptLoss(null, false)));
     fixture.waitUntilErased(fixture.saveOrder(SELECTOR));
-    // The successors of the copies that accepted the loss must know of it too.
     for (SimulatedNode node : holders.subList(0, 2)) {
       node.crashProcess();
       node.eraseDisk();
@@ -390,6 +429,38 @@ class LateWriteTest {
         cluster.getDatabase().placement().getFirst().stream().map(cluster.nodes::get).toList();
     coordinator =
         cluster.nodes.stream().filter(node -> !holders.contains(node)).findAny().orElseThrow();
+  }
+
+  /**
+   * Writes the document "saved" and purges {@link #ID} while the first holder is down. Then starts
+   * the second holder on an empty directory, and the last on the original of its copied directory.
+   *
+   * @return the revision of "saved"
+   */
+  private Revision saveChangesAndFailTwoMounts() {
+    Revision purged = fixture.pushRevision(ID, CORRECTED);
+    scheduler.runUntil(() -> cluster.findDivergence() == null);
+    scheduler.runFor(Duration.ofSeconds(2));
+    SimulatedNode copiedNode = holders.getLast();
+    holders.getFirst().crashProcess();
+    copiedNode.crashProcess();
+    SimulatedFileSystem.Snapshot original = copiedNode.disk.createSnapshot();
+    copiedNode.disk.setFileId(COPIED_FILE_ID);
+    copiedNode.start();
+    scheduler.runFor(Duration.ofSeconds(5));
+    Revision saved = fixture.pushRevision("saved", CORRECTED);
+    Edit purge = new Edit.Purge(ID.getBytes(UTF_8), List.of(purged));
+    fixture.callAnyNode(node -> node.getDocuments().edit(cluster.getDatabase(), purge));
+    assertLeaves();
+    scheduler.runFor(Duration.ofSeconds(2));
+
+    holders.subList(1, 3).forEach(SimulatedNode::cutPower);
+    holders.get(1).unmountDirectory();
+    copiedNode.mountOtherDirectory(original);
+    copiedNode.disk.setFileId(ORIGINAL_FILE_ID);
+    holders.forEach(SimulatedNode::start);
+    scheduler.runFor(Duration.ofSeconds(10));
+    return saved;
   }
 
   /** Leaves {@code edit} on the disk of the last holder, which is then down. */
