@@ -13,3 +13,5 @@
 **Cost.** A waiting upload holds a request slot and a connection. An overloaded node receives each multipart upload that it refuses.
 
 **Test.** `HttpOverloadTest.readsARefusedUploadToItsEnd`; `AttachmentRoutesTest.transferWaitsForItsBuffers` and `startedMultipartUploadNeedsNoFurtherMemory`, and `waitingTransfersDoNotShortenThePauseOfAnUpload`.
+
+**Remains.** With all these changes and a load average near 100, the pushes still stopped at 141 of 144 documents. The cause was not traced.

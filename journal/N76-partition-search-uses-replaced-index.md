@@ -11,3 +11,5 @@
 **Cost.** A partition search reads one document of another shard when it can, as in 0.3.0.
 
 **Test.** `DesignEditTest.partitionSearchWithStaleMetadataUsesTheCurrentIndex`.
+
+The same fix covers N80, in which a duplicate edit was acknowledged before the leases had expired.
