@@ -1,0 +1,81 @@
+package io.purgedb.node;
+
+import static io.purgedb.node.LocalCluster.ADMIN;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.purgedb.testing.KnownBugs;
+import java.io.BufferedReader;
+import java.io.InputStreamReader;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** An upload whose body arrives after an erasure order. */
+@Timeout(120)
+final class StalledUploadTest {
+  private static final String DOCUMENT_PART =
+      "--B\r\nContent-Type: application/json\r\n\r\n"
+          + "{\"patient\":\"p1\",\"_attachments\":{\"scan\":{\"follows\":true,\"length\":4}}}";
+  private static final String ATTACHMENT_PART = "\r\n--B\r\n\r\nscan\r\n--B--";
+
+  @Test
+  void uploadThatPrecedesASelectorOrderCreatesNoMatch(@TempDir Path directory) throws Exception {
+    try (LocalCluster cluster = new LocalCluster(directory, 1)) {
+      Files.writeString(cluster.getConfigFile(0), "erasure_deadline: 2s\n", APPEND);
+      cluster.startNodes().createDatabase("db");
+      try (Socket upload = startUpload(cluster);
+          BufferedReader response =
+              new BufferedReader(new InputStreamReader(upload.getInputStream(), UTF_8))) {
+        assertThat(response.readLine()).isEqualTo("HTTP/1.1 100 Continue");
+        assertThat(response.readLine()).isEmpty();
+        erasePatient(cluster);
+        upload.getOutputStream().write(ATTACHMENT_PART.getBytes(UTF_8));
+        assertThat(response.readLine()).startsWith("HTTP/1.1 ");
+      }
+
+      int status = cluster.sendGet(0, ADMIN, "/db/visit").getStatus();
+
+      KnownBugs.expectFailure("N105", () -> assertThat(status).isEqualTo(404));
+    }
+  }
+
+  private static Socket startUpload(LocalCluster cluster) throws Exception {
+    Socket socket =
+        cluster
+            .client
+            .sslContext()
+            .getSocketFactory()
+            .createSocket(InetAddress.getLoopbackAddress(), cluster.getHttpPort(0));
+    socket.setSoTimeout(60_000);
+    String request =
+        String.join(
+            "\r\n",
+            "PUT /db/visit HTTP/1.1",
+            "Host: localhost",
+            "Authorization: " + ADMIN.get("Authorization"),
+            "Expect: 100-continue",
+            "Content-Type: multipart/related; boundary=B",
+            "Content-Length: " + (DOCUMENT_PART.length() + ATTACHMENT_PART.length()),
+            "",
+            DOCUMENT_PART);
+    socket.getOutputStream().write(request.getBytes(UTF_8));
+    return socket;
+  }
+
+  private static void erasePatient(LocalCluster cluster) throws Exception {
+    String order = "{\"selector\":{\"patient\":\"p1\"},\"reference\":\"r\"}";
+    JsonNode receipt = cluster.send(0, ADMIN, "POST", "/db/_erasures", order).expectStatus(202);
+    String path = "/db/_erasures/" + receipt.required("id").asString();
+    while (!receipt.path("state").asString("").equals("erased")) {
+      Thread.sleep(50);
+      receipt = cluster.sendGet(0, ADMIN, path).expectStatus(200);
+    }
+  }
+}
