@@ -14,4 +14,4 @@
 
 **Test.** `HttpOverloadTest.readsARefusedUploadToItsEnd`; `AttachmentRoutesTest.transferWaitsForItsBuffers` and `startedMultipartUploadNeedsNoFurtherMemory`, and `waitingTransfersDoNotShortenThePauseOfAnUpload`.
 
-**Remains.** With all these changes and a load average near 100, the pushes still stopped at 141 of 144 documents. The cause was not traced.
+**Remains.** With all these changes, on a busy machine, the pushes still stopped at 141 of 144 documents in two of three runs. The cause was not traced.

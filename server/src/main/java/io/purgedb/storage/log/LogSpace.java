@@ -13,6 +13,8 @@ public final class LogSpace {
   private record Waiter(
       long sizeBytes, long endPosition, WorkClass workClass, CompletableFuture<Void> future) {}
 
+  private static final int MAX_SMALL_PURGE_BYTES = 64 << 10;
+
   private final EventLoop loop;
   private final Log log;
   private final LogSegmentFiles files;
@@ -28,7 +30,10 @@ public final class LogSpace {
 
   /** Returns whether {@code sizeBytes} more leave the ready space that {@code tier} must. */
   public boolean hasReadySpace(SpaceTier tier, long sizeBytes) {
-    return files.hasReadySpace(tier, computeEndPosition(sizeBytes));
+    // Like a purge that leaves no leaf, a small one needs no space for the largest record.
+    boolean isSmallPurge = tier == SpaceTier.PURGES && sizeBytes <= MAX_SMALL_PURGE_BYTES;
+    return files.hasReadySpace(
+        tier, computeEndPosition(sizeBytes, isSmallPurge ? 0 : files.getMaxRecordBytes()));
   }
 
   /** Adds {@code deltaBytes} to the size of the admitted records that are not yet appended. */
@@ -44,7 +49,7 @@ public final class LogSpace {
     if (files.isClosed()) {
       return CompletableFuture.failedFuture(LogSegmentFiles.createClosedFailure());
     }
-    long endPosition = computeEndPosition(sizeBytes) + waitingBytes;
+    long endPosition = computeEndPosition(sizeBytes, files.getMaxRecordBytes()) + waitingBytes;
     CompletableFuture<Void> future = new CompletableFuture<>();
     waiters.add(new Waiter(sizeBytes, endPosition, loop.getWorkClass(), future));
     waitingBytes += sizeBytes;
@@ -69,8 +74,8 @@ public final class LogSpace {
   }
 
   /** Includes the space in which compaction copies the largest record. */
-  private long computeEndPosition(long sizeBytes) {
-    long copyBytes = Math.max(sizeBytes, files.getMaxRecordBytes());
+  private long computeEndPosition(long sizeBytes, long maxRecordBytes) {
+    long copyBytes = Math.max(sizeBytes, maxRecordBytes);
     return log.getEndPosition() + reservedBytes + sizeBytes + copyBytes;
   }
 }

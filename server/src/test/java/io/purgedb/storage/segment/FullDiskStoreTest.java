@@ -3,6 +3,7 @@ package io.purgedb.storage.segment;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.storage.StoreConfig;
+import io.purgedb.testing.KnownBugs;
 import io.purgedb.testing.SimulatedFileSystem;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -43,6 +44,18 @@ class FullDiskStoreTest {
     fixture.purge("large");
     fixture.runMaintenance();
     assertThat(compaction).isCompleted();
+  }
+
+  @Test
+  void admitsASmallRewriteOfAPurgeWhileNoReadySpaceHoldsTheLargestRecord() {
+    disk.setCapacityBytes(10L * SEGMENT_BYTES + SEGMENT_BYTES / 2);
+    fixture.write("large", LARGE_TEXT);
+    writeDocuments(5);
+
+    assertThat(fixture.store.hasReadySpaceForPurge(1000)).isTrue();
+    assertThat(fixture.store.hasReadySpace(1000)).isFalse();
+    boolean admitsLargeRewrite = fixture.store.hasReadySpaceForPurge(LARGE_TEXT.length());
+    KnownBugs.expectFailure("N121", () -> assertThat(admitsLargeRewrite).isTrue());
   }
 
   @Test
