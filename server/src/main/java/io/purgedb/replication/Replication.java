@@ -246,6 +246,11 @@ public final class Replication implements ChangeCursors {
         .toList();
   }
 
+  /** {@code listener} runs whenever a copy starts a recovery. */
+  public void setRecoveryListener(Runnable listener) {
+    copies.activity.setRecoveryListener(listener);
+  }
+
   /** Returns the shards whose copies may be out of service, behind, or retaining purge records. */
   public List<ShardId> listBusyShards() {
     return copies.activity.listBusyCopies().stream().map(ShardCopy::getShard).toList();

@@ -18,6 +18,13 @@ final class ConvergenceTracker {
   private long startNanos;
   private @Nullable Double lastDurationSeconds;
 
+  /** Records the start of a catch-up, which may end before the next sample. */
+  void startCatchUp(long nowNanos) {
+    if (window.isEmpty()) {
+      addSample(nowNanos, false, 0);
+    }
+  }
+
   void addSample(long nowNanos, boolean isServing, long pendingCount) {
     if (isServing && (pendingCount == 0 || window.isEmpty())) {
       if (!window.isEmpty()) {

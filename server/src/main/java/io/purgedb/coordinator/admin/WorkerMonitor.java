@@ -46,6 +46,9 @@ final class WorkerMonitor {
   }
 
   void startSampling() {
+    parts
+        .replication()
+        .setRecoveryListener(() -> convergence.startCatchUp(parts.loop().getNanos()));
     takeSample(parts.listCopies());
     parts
         .loop()

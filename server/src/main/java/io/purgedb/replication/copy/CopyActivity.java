@@ -22,6 +22,7 @@ public final class CopyActivity {
   private final long firstVersion;
 
   private long version;
+  private Runnable recoveryListener = () -> {};
 
   CopyActivity(RandomGenerator random) {
     firstVersion = random.nextLong(1, Long.MAX_VALUE / 2);
@@ -63,6 +64,15 @@ public final class CopyActivity {
   /** Returns a version that all later changes have or exceed, and no earlier one. */
   public long startVersion() {
     return ++version;
+  }
+
+  /** {@code listener} runs whenever a copy starts a recovery. */
+  public void setRecoveryListener(Runnable listener) {
+    recoveryListener = listener;
+  }
+
+  void reportRecovery() {
+    recoveryListener.run();
   }
 
   void markBusy(ShardCopy copy) {

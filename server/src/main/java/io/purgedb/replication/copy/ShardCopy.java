@@ -313,6 +313,7 @@ public final class ShardCopy {
     continuityId = store.getContinuityId();
     integrityId = store.getIntegrityId();
     isRecovering = true;
+    activity.reportRecovery();
     needsIncarnation = true;
     for (PeerLink link : Stream.concat(links.stream(), Stream.of(role.sourceLink)).toList()) {
       link.isSyncRequired = true;

@@ -1,0 +1,22 @@
+package io.purgedb.coordinator.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.purgedb.coordinator.admin.ClusterStatus;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class ShortRecoveryTest {
+  @Test
+  void statusReportsARecoveryThatEndsBetweenTwoSamples() {
+    QueryCluster cluster = new QueryCluster(3, 1);
+    cluster.getNode(2).process().crash();
+    cluster.startNode(2, cluster.createFileSystem());
+    cluster.scheduler.runFor(Duration.ofSeconds(5));
+
+    ClusterStatus status =
+        cluster.await(cluster.createAdminService(0).collectReport(ClusterStatus::create));
+
+    assertThat(status.convergence().lastDurationSeconds()).isNotNull();
+  }
+}
