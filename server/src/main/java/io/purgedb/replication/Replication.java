@@ -246,7 +246,7 @@ public final class Replication implements ChangeCursors {
         .toList();
   }
 
-  /** {@code listener} runs whenever a copy starts a recovery. */
+  /** {@code listener} runs now if a copy is recovering, and whenever one starts to. */
   public void setRecoveryListener(Runnable listener) {
     copies.activity.setRecoveryListener(listener);
   }

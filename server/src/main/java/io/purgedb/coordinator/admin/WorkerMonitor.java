@@ -43,12 +43,12 @@ final class WorkerMonitor {
 
   WorkerMonitor(WorkerParts parts) {
     this.parts = parts;
-  }
-
-  void startSampling() {
     parts
         .replication()
         .setRecoveryListener(() -> convergence.startCatchUp(parts.loop().getNanos()));
+  }
+
+  void startSampling() {
     takeSample(parts.listCopies());
     parts
         .loop()

@@ -66,9 +66,12 @@ public final class CopyActivity {
     return ++version;
   }
 
-  /** {@code listener} runs whenever a copy starts a recovery. */
+  /** {@code listener} runs now if a copy is recovering, and whenever one starts to. */
   public void setRecoveryListener(Runnable listener) {
     recoveryListener = listener;
+    if (busyCopies.stream().anyMatch(ShardCopy::isRecovering)) {
+      listener.run();
+    }
   }
 
   void reportRecovery() {

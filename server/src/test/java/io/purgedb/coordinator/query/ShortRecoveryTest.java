@@ -2,20 +2,21 @@ package io.purgedb.coordinator.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.purgedb.coordinator.admin.AdminService;
 import io.purgedb.coordinator.admin.ClusterStatus;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class ShortRecoveryTest {
   @Test
-  void statusReportsARecoveryThatEndsBetweenTwoSamples() {
+  void statusReportsARecoveryThatNoSampleObserves() {
     QueryCluster cluster = new QueryCluster(3, 1);
     cluster.getNode(2).process().crash();
     cluster.startNode(2, cluster.createFileSystem());
     cluster.scheduler.runFor(Duration.ofSeconds(5));
+    AdminService admin = cluster.createAdminService(2);
 
-    ClusterStatus status =
-        cluster.await(cluster.createAdminService(0).collectReport(ClusterStatus::create));
+    ClusterStatus status = cluster.await(admin.collectReport(ClusterStatus::create));
 
     assertThat(status.convergence().lastDurationSeconds()).isNotNull();
   }
