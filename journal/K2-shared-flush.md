@@ -11,9 +11,9 @@ at the start does not prove that: `e4defrag` replaces extents at any time.
 The version of 2023 always requests one. By their dates, these patches belong to Linux 5.5 and 6.5. In between, each sync on such a file system is now followed by `syncfs`, which always flushes
 (`ext4_sync_fs`). Refusing to start would have stopped existing installations. No affected kernel was available, so only the detection is tested.
 
-**A failed mapped read** raised `InternalError`, which stopped the node without invalidating its marker. It now falls back to a blocking read, which reports the I/O error.
+A failed mapped read is [N123](N123-failed-mapped-read.md).
 
 **Cost.** `group-commit.md` measured 569 us of CPU for four files with a sync each, against 252 us with one. A group also waits for its flushes in sequence.
 
 **Tests.** `CommitQueueTest.syncsEachFileAfterAllWriteBacksAndBeforeAnyCompletion`, `OverwriteSupportTest`, and in `LinuxFileSystemTest`,
-`syncOfSeveralFilesSyncsEach` and `mappedReadThatFaultsLeavesTheErrorToABlockingRead`.
+`syncOfSeveralFilesSyncsEach`.

@@ -41,14 +41,9 @@ final class MappedFileHandle extends LinuxFileHandle {
       return Libc.isResident(mapping.asSlice(offset, length))
           && super.tryReadCached(target, length, offset);
     }
-    try {
-      MemorySegment.copy(mapping, ValueLayout.JAVA_BYTE, offset, target, 0, length);
-      guard.recordRead(startNanos, System.nanoTime());
-      return true;
-    } catch (InternalError _) {
-      // The JVM reports SIGBUS this way. The caller's blocking read gets the IOException.
-      return false;
-    }
+    MemorySegment.copy(mapping, ValueLayout.JAVA_BYTE, offset, target, 0, length);
+    guard.recordRead(startNanos, System.nanoTime());
+    return true;
   }
 
   @Override
