@@ -7,9 +7,9 @@
 **Cause.** They reserved their buffers without a wait.
 
 **Fix.** A read of one document waits for its download buffers. Meanwhile its rendered JSON is reserved in the result pool.
-
-**Remains.** A multipart upload whose JSON exceeds 64 KiB, and `_bulk_get` or a query with attachments. They already hold memory, so a wait for more could deadlock. No fix was attempted.
+A multipart upload whose JSON exceeds 64 KiB, `_bulk_get` and queries already hold request memory, so a wait in that pool could deadlock. They wait in a later pool,
+`TRANSFER`, and release their batch meanwhile. A client that stalls for 15 s while others wait for that pool is closed.
 
 **Cost.** A waiting read of a large document holds result memory. Reasoned, not measured.
 
-**Test.** `AttachmentRoutesTest.documentWithAttachmentsWaitsForItsBuffers` and `expectedFailureMultipartUploadWithLargeJsonWaitsForMemory`.
+**Test.** `AttachmentRoutesTest.documentWithAttachmentsWaitsForItsBuffers`, `bulkGetWithAttachmentsWaitsForItsBuffers` and `multipartUploadWithLargeJsonWaitsForMemory`.

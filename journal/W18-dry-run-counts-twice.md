@@ -27,4 +27,4 @@ Reasoned, not measured: 11 to 21 bytes of heap for each match during a scan, and
 
 ## Test
 
-`OrderEvidenceTest.dryRunCountsADocumentThatIsUpdatedDuringItsScanOnce`
+`OrderEvidenceTest.dryRunCountsADocumentThatIsUpdatedDuringItsScanOnce`. `SharedScanTest` is the expected failure beyond 3 million matches.

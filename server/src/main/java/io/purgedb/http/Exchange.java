@@ -484,7 +484,6 @@ final class Exchange {
       Request admitted = Objects.requireNonNull(request);
       if (body != null) {
         admitted.body = body.decode(admitted.findHeader(HttpHeaderNames.CONTENT_MD5));
-        admitted.getResources().finishBody();
       }
       result = Objects.requireNonNull(route).handler().handle(admitted);
     } catch (RuntimeException | VirtualMachineError failure) {

@@ -22,6 +22,9 @@ public final class RequestResources implements Executor {
   /** The request slots bound the total of smaller buffers. */
   public static final int MAX_UNRESERVED_BYTES = 8 << 10;
 
+  /** The reservation of a batch covers this much state of its reader. */
+  private static final int MAX_UNRESERVED_STATE_BYTES = 512 << 10;
+
   private final EventLoop loop;
   private final WorkClass workClass;
   private final BatchSizeEstimates estimates;
@@ -31,8 +34,7 @@ public final class RequestResources implements Executor {
   private MemoryPool resultPool;
   private long bufferSizeBytes;
 
-  /** The part of {@link #bufferSizeBytes} for the body and its parsed form. */
-  private long bodySizeBytes;
+  private long rowBufferBytes;
 
   /** A feed's attachment buffers, which it reserves only with a batch. */
   private long batchBufferBytes;
@@ -41,8 +43,13 @@ public final class RequestResources implements Executor {
   private long downloadBufferBytes;
   private boolean isTransfer;
   private @Nullable Reservation buffers;
+  private volatile @Nullable Reservation transfer;
   private @Nullable Reservation batch;
   private @Nullable Reservation output;
+
+  // Guarded by this.
+  private @Nullable Reservation readerState;
+  private boolean isReleased;
 
   /** Takes one of {@code slots}, or throws status 503. */
   RequestResources(
@@ -125,7 +132,42 @@ public final class RequestResources implements Executor {
     downloadBufferBytes = sizeBytes;
   }
 
+  /** Declares the attachment buffers for which a response with rows waits. */
+  public void setRowBufferBytes(long sizeBytes) {
+    rowBufferBytes = sizeBytes;
+  }
+
+  /** Completes once a request that holds its body or buffers may take {@code totalBytes} more. */
+  public CompletableFuture<Void> awaitTransferMemory(long totalBytes) {
+    Reservation reservation = transfer;
+    if (reservation == null) {
+      reservation = getShare(MemoryPool.TRANSFER).createReservation();
+      transfer = reservation;
+    }
+    return reservation.awaitResize(totalBytes, loop);
+  }
+
+  public void shrinkTransferMemory(long totalBytes) {
+    Objects.requireNonNull(transfer).forceResize(totalBytes);
+  }
+
+  boolean blocksOtherTransfers() {
+    Reservation reservation = transfer;
+    return reservation != null
+        && reservation.getSizeBytes() > 0
+        && getShare(MemoryPool.TRANSFER).getStatistics().waitingCount() > 0;
+  }
+
   CompletableFuture<Void> awaitDownloadBuffers() {
+    if (rowBufferBytes > 0) {
+      CompletableFuture<Void> grant = awaitTransferMemory(rowBufferBytes);
+      if (grant.isDone()) {
+        return grant;
+      }
+      // The batch is in a later pool, so a wait with it could deadlock.
+      releaseBatch();
+      return grant.thenCompose(_ -> transfer == null ? grant : reserveBatch());
+    }
     return downloadBufferBytes == 0
         ? CompletableFuture.completedFuture(null)
         : awaitTransferBuffers(downloadBufferBytes);
@@ -150,6 +192,22 @@ public final class RequestResources implements Executor {
     bufferSizeBytes = totalBytes;
   }
 
+  /**
+   * Reserves the {@code totalBytes} that a reader retains between batches, or throws status 503.
+   * Any thread may call it, also after the request has ended.
+   */
+  public synchronized void reserveReaderState(long totalBytes) {
+    if (isReleased || totalBytes <= MAX_UNRESERVED_STATE_BYTES) {
+      return;
+    }
+    if (readerState == null) {
+      readerState = getShare(bufferPool).createReservation();
+    }
+    if (!readerState.tryResize(totalBytes) || readerState.getSizeBytes() < totalBytes) {
+      throw createMemoryError();
+    }
+  }
+
   /** Reserves a response of {@code sizeBytes} before it is rendered, or throws status 503. */
   public void reserveResponse(int sizeBytes) {
     if (!getOutput().tryResize(sizeBytes)) {
@@ -163,11 +221,6 @@ public final class RequestResources implements Executor {
       output = getShare(resultPool).createReservation();
     }
     return output;
-  }
-
-  /** Reports that further buffers belong to the handler. */
-  void finishBody() {
-    bodySizeBytes = bufferSizeBytes;
   }
 
   /** Declares the memory that the request retains if it becomes a waiting change feed. */
@@ -189,7 +242,7 @@ public final class RequestResources implements Executor {
     slots = feedSlots;
     releaseInput();
     resultPool = MemoryPool.FEED;
-    batchBufferBytes = Math.max(0, bufferSizeBytes - bodySizeBytes);
+    batchBufferBytes = rowBufferBytes;
     bufferPool = MemoryPool.FEED_STATE;
     bufferSizeBytes = 0;
     reserveBytes(feedStateBytes);
@@ -210,6 +263,8 @@ public final class RequestResources implements Executor {
   void releaseInput() {
     releaseReservation(buffers);
     buffers = null;
+    releaseReservation(transfer);
+    transfer = null;
     releaseBatch();
   }
 
@@ -218,6 +273,10 @@ public final class RequestResources implements Executor {
     slots.releaseSlot();
     releaseInput();
     releaseReservation(output);
+    synchronized (this) {
+      isReleased = true;
+      releaseReservation(readerState);
+    }
   }
 
   private Reservation getBuffers() {

@@ -60,7 +60,11 @@ final class StalledClientMonitor {
             && blockedCount > 0
             && resources.usesDatabaseAdminPool()
             && connection.isWaitingForInput();
-    if (isOverdue || stalledSeconds * blockedCount >= MAX_BLOCKED_REQUEST_SECONDS) {
+    boolean blocksTransfers =
+        stalledSeconds >= MAX_DOWNLOAD_PAUSE.toSeconds() && resources.blocksOtherTransfers();
+    if (isOverdue
+        || blocksTransfers
+        || stalledSeconds * blockedCount >= MAX_BLOCKED_REQUEST_SECONDS) {
       if (isDownloading) {
         connection.resetConnection();
       } else {

@@ -9,6 +9,7 @@ import io.purgedb.model.Document;
 import io.purgedb.model.DocumentCodec;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Encoding;
+import io.purgedb.replication.sync.ChangeCursors;
 import io.purgedb.selector.Selector;
 import io.purgedb.shard.DocumentLoader.Target;
 import io.purgedb.storage.ShardStore;
@@ -67,21 +68,46 @@ public final class FindEvaluator
    * @param matches unordered: every match through {@code boundary}, and possibly later ones
    * @param boundary the entry after which the next page begins, or null if the ranges are exhausted
    * @param examinedCount the number of documents that were loaded
+   * @param heads for each answered shard, a position before its scan
+   * @param isSnapshot whether each copy scanned all ranges in one state of its index
    */
-  public record Page(List<Match> matches, byte @Nullable [] boundary, int examinedCount) {
+  public record Page(
+      List<Match> matches,
+      byte @Nullable [] boundary,
+      int examinedCount,
+      List<ShardHead> heads,
+      boolean isSnapshot) {
     static Page read(ByteBuf buffer) {
       return new Page(
           Encoding.readList(buffer, Match::read),
           IdRanges.readOptionalId(buffer),
-          Encoding.readVarInt(buffer));
+          Encoding.readVarInt(buffer),
+          Encoding.readList(buffer, ShardHead::read),
+          buffer.readBoolean());
     }
 
     static void write(ByteBuf buffer, Page page) {
       Encoding.writeList(buffer, page.matches, Match::write);
       IdRanges.writeOptionalId(buffer, page.boundary);
       Encoding.writeVarLong(buffer, page.examinedCount);
+      Encoding.writeList(buffer, page.heads, ShardHead::write);
+      buffer.writeBoolean(page.isSnapshot);
     }
   }
+
+  /** A change feed from {@code position} has every change that a scan of {@code shard} lacked. */
+  public record ShardHead(int shard, ShardPosition position) {
+    static ShardHead read(ByteBuf buffer) {
+      return new ShardHead(Encoding.readVarInt(buffer), ShardPosition.read(buffer));
+    }
+
+    static void write(ByteBuf buffer, ShardHead head) {
+      Encoding.writeVarLong(buffer, head.shard);
+      head.position.write(buffer);
+    }
+  }
+
+  private record CopyScan(CopyPage page, ShardHead head, boolean isSnapshot) {}
 
   /** The first entries of one copy. {@code boundary} is null if it has no others. */
   private record CopyPage(List<Candidate> candidates, byte @Nullable [] boundary) {}
@@ -98,20 +124,39 @@ public final class FindEvaluator
   private static final int MAX_EXAMINED_BYTES = 2 << 20;
 
   private final IndexManager indexes;
+  private final ChangeCursors cursors;
 
-  public FindEvaluator(IndexManager indexes) {
+  public FindEvaluator(IndexManager indexes, ChangeCursors cursors) {
+    this.cursors = cursors;
     this.indexes = indexes;
   }
 
   @Override
   public CompletableFuture<Page> evaluate(Evaluation evaluation, Parameters parameters) {
     return evaluation
-        .<CopyPage>mapCopies(copy -> scanRanges(evaluation, copy, parameters, 0, new ArrayList<>()))
-        .thenCompose(pages -> new Filter(evaluation.getLoader(), parameters, pages).loadMatches());
+        .<CopyScan>mapCopies(copy -> scanCopy(evaluation, copy, parameters))
+        .thenCompose(scans -> new Filter(evaluation.getLoader(), parameters, scans).loadMatches());
+  }
+
+  private CompletableFuture<@Nullable CopyScan> scanCopy(
+      Evaluation evaluation, ShardStore copy, Parameters parameters) {
+    long startSequence = copy.getUpdateSequence();
+    ShardHead head =
+        new ShardHead(
+            copy.getShard().index(),
+            ShardPosition.INITIAL.advanceToHead(
+                evaluation.getCopyIndex(copy), cursors.getPeerCursors(copy.getShard())));
+    return scanRanges(evaluation, copy, parameters, 0, new ArrayList<>())
+        .thenApply(
+            page ->
+                new CopyScan(
+                    page,
+                    head,
+                    parameters.ranges().size() == 1 || copy.getUpdateSequence() == startSequence));
   }
 
   /** Appends the entries of the ranges from {@code rangeIndex} on to {@code candidates}. */
-  private CompletableFuture<@Nullable CopyPage> scanRanges(
+  private CompletableFuture<CopyPage> scanRanges(
       Evaluation evaluation,
       ShardStore copy,
       Parameters parameters,
@@ -152,6 +197,7 @@ public final class FindEvaluator
     private final Parameters parameters;
     private final DocumentLoader loader;
     private final JsonAnalyzer analyzer;
+    private final List<CopyScan> scans;
     private final List<Candidate> candidates = new ArrayList<>();
     private final List<Match> matches = new ArrayList<>();
     private byte @Nullable [] boundary;
@@ -159,14 +205,15 @@ public final class FindEvaluator
     private long examinedBytes;
     private long matchBytes;
 
-    Filter(DocumentLoader loader, Parameters parameters, List<CopyPage> pages) {
+    Filter(DocumentLoader loader, Parameters parameters, List<CopyScan> scans) {
+      this.scans = scans;
       this.loader = loader;
       this.parameters = parameters;
       this.analyzer = new JsonAnalyzer(parameters.fields());
       IdRange range = parameters.ranges().getFirst();
-      for (CopyPage next : pages) {
-        candidates.addAll(next.candidates());
-        boundary = IdRanges.selectEarlierBoundary(range, boundary, next.boundary());
+      for (CopyScan scan : scans) {
+        candidates.addAll(scan.page().candidates());
+        boundary = IdRanges.selectEarlierBoundary(range, boundary, scan.page().boundary());
       }
       candidates.removeIf(next -> IdRanges.isAfterBoundary(range, next.entry(), boundary));
       candidates.sort(Comparator.comparing(Candidate::entry, IdRanges.getScanOrder(range)));
@@ -185,7 +232,9 @@ public final class FindEvaluator
                       examinedCount < candidates.size()
                           ? candidates.get(examinedCount - 1).entry()
                           : boundary,
-                      examinedCount));
+                      examinedCount,
+                      scans.stream().map(CopyScan::head).toList(),
+                      scans.stream().allMatch(CopyScan::isSnapshot)));
     }
 
     /** The entry is computed again, because the document may have changed since the scan. */
@@ -194,7 +243,7 @@ public final class FindEvaluator
       examinedBytes += document.getContentSizeBytes();
       byte[] entry = analyzer.computeEntry(document);
       if (entry != null
-          && parameters.ranges().stream().anyMatch(range -> IdRanges.containsId(range, entry))
+          && IdRanges.containsId(parameters.ranges(), entry)
           && parameters.selector().matches(document, document.leaves().getFirst())) {
         matches.add(new Match(entry, DocumentLoader.project(document, true)));
         matchBytes += document.getContentSizeBytes();

@@ -26,6 +26,10 @@ public final class IdRanges {
     return order > 0 || (order == 0 && range.isStartInclusive());
   }
 
+  public static boolean containsId(List<IdRange> ranges, byte[] id) {
+    return ranges.stream().anyMatch(range -> containsId(range, id));
+  }
+
   static boolean containsId(IdRange range, byte[] id) {
     return isAtOrAfterStart(range, id) && !isAfterEnd(range, id);
   }

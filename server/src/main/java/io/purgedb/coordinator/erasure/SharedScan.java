@@ -46,10 +46,10 @@ final class SharedScan {
   }
 
   /** {@code keyHash} has 64 bits of the document's key. */
-  private record MatchedTarget(Target target, long keyHash, List<Count> counts) {}
+  record MatchedTarget(Target target, long keyHash, List<Count> counts) {}
 
   /** Bounds the sets of one scan to 64 MB. A later match is counted once for each of its rows. */
-  private static final int MAX_COUNTED_KEY_COUNT = 3_000_000;
+  static final int MAX_COUNTED_KEY_COUNT = 3_000_000;
 
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final int MAX_FAILURE_COUNT = 30;
@@ -65,7 +65,7 @@ final class SharedScan {
   private int consecutiveFailureCount;
   private int countedKeyCount;
 
-  private SharedScan(EventLoop loop, TargetFinder finder, List<Count> counts, String since) {
+  SharedScan(EventLoop loop, TargetFinder finder, List<Count> counts, String since) {
     this.loop = loop;
     this.finder = finder;
     this.counts = counts;
@@ -113,7 +113,7 @@ final class SharedScan {
         });
   }
 
-  private void addMatch(Count count, MatchedTarget match) {
+  void addMatch(Count count, MatchedTarget match) {
     if (count.countedKeys.contains(match.keyHash)) {
       count.targetsById.replace(match.target.id(), match.target);
       return;
@@ -128,7 +128,7 @@ final class SharedScan {
     }
   }
 
-  private void finishCounts(boolean isAtEnd) {
+  void finishCounts(boolean isAtEnd) {
     for (Count count : counts) {
       if (isAtEnd || count.matchCount > count.maxMatchCount) {
         count.result.complete(

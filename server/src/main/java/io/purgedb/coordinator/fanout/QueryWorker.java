@@ -80,7 +80,7 @@ public final class QueryWorker {
     responder.register(ChangesEvaluator.METHOD, new ChangesEvaluator(cursors, peerPositions));
     responder.register(SummaryEvaluator.METHOD, new SummaryEvaluator(cursors));
     responder.register(IdScanEvaluator.METHOD, new IdScanEvaluator(indexes));
-    responder.register(FindEvaluator.METHOD, new FindEvaluator(indexes));
+    responder.register(FindEvaluator.METHOD, new FindEvaluator(indexes, cursors));
     responder.register(IndexInfoEvaluator.METHOD, new IndexInfoEvaluator(indexes));
     SearchCancellations cancellations = new SearchCancellations();
     responder.register(

@@ -1,42 +1,60 @@
 package io.purgedb.coordinator.find;
 
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.coordinator.changes.ChangeFeed;
+import io.purgedb.coordinator.changes.ChangeWatcher;
 import io.purgedb.coordinator.fanout.FanOut;
 import io.purgedb.coordinator.range.RangeReader;
 import io.purgedb.index.analysis.JsonAnalyzer;
 import io.purgedb.index.search.IdRange;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Partition;
 import io.purgedb.shard.Bookmark;
+import io.purgedb.shard.ChangeFilter;
+import io.purgedb.shard.ChangeToken;
 import io.purgedb.shard.FindEvaluator;
 import io.purgedb.shard.FindEvaluator.Match;
 import io.purgedb.shard.FindEvaluator.Page;
 import io.purgedb.shard.IdRanges;
+import io.purgedb.shard.ShardPosition;
 import io.purgedb.shard.ShardQuery;
 import io.purgedb.shard.ShardQuery.Answer;
+import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the results of a {@link FindRequest} in index order. Each batch follows a new barrier, and
  * no document is kept for a later batch. A caller has at most one read pending.
+ *
+ * <p>An update can move an entry of a JSON index across the cursor. So the reader remembers the
+ * keys of its matches, and after the scan an unsorted query appends the other matches that have
+ * changed since its first page.
  */
 public final class FindReader {
   private static final int MAX_PAGE_SIZE = 4096;
   private static final int MAX_PAGE_RANGE_COUNT = 64;
   private static final int PAGE_GROWTH_FACTOR = 4;
 
+  /** A {@link DocumentKey} and its slots in {@link #matchedKeys}. */
+  private static final int BYTES_PER_KEY = 48;
+
   private final FanOut fanOut;
+  private final ChangeWatcher watcher;
   private final DatabaseInfo database;
   private final FindPlanner planner;
   private final boolean isSorted;
   private final BitSet shards;
+  private final Set<DocumentKey> matchedKeys = new ObjectOpenHashSet<>();
+  private final ShardPosition[] startPositions;
 
   private FindPlan plan;
   private List<IdRange> unscannedRanges;
@@ -46,8 +64,13 @@ public final class FindReader {
   private int pageSize;
   private long examinedCount;
   private boolean hasReadPage;
+  private @Nullable ChangeFeed concurrentChanges;
 
-  public FindReader(FanOut fanOut, DatabaseInfo database, FindRequest request) {
+  public FindReader(
+      FanOut fanOut, ChangeWatcher watcher, DatabaseInfo database, FindRequest request) {
+    this.watcher = watcher;
+    this.startPositions = new ShardPosition[database.getShardCount()];
+    Arrays.fill(startPositions, ShardPosition.INITIAL);
     this.fanOut = fanOut;
     this.database = database;
     Partition partition = request.partition();
@@ -71,10 +94,17 @@ public final class FindReader {
   }
 
   public boolean isFinished() {
-    return remainingRowCount == 0 || unscannedRanges.isEmpty();
+    return remainingRowCount == 0
+        || (unscannedRanges.isEmpty()
+            && (concurrentChanges == null || concurrentChanges.isFinished()));
   }
 
-  /** Returns the position of the last match that was returned or skipped. */
+  /** Returns the memory that the reader retains between batches. */
+  public long getStateBytes() {
+    return (long) matchedKeys.size() * BYTES_PER_KEY;
+  }
+
+  /** Returns the position of the last match in index order that was returned or skipped. */
   public @Nullable Bookmark getBookmark() {
     return bookmark;
   }
@@ -87,6 +117,9 @@ public final class FindReader {
   public CompletableFuture<List<Document>> readBatch() {
     if (isFinished()) {
       return CompletableFuture.completedFuture(List.of());
+    }
+    if (concurrentChanges != null) {
+      return concurrentChanges.readBatch().thenApply(this::acceptChanges);
     }
     return readPage().thenCompose(documents -> checkLastRow().thenApply(_ -> documents));
   }
@@ -138,7 +171,12 @@ public final class FindReader {
     IdRange range = unscannedRanges.getFirst();
     List<Match> matches = new ArrayList<>();
     byte[] boundary = null;
+    boolean isSnapshot = !hasReadPage;
     for (Answer<Page> answer : answers) {
+      if (!hasReadPage) {
+        answer.result().heads().forEach(head -> startPositions[head.shard()] = head.position());
+      }
+      isSnapshot &= answer.result().isSnapshot();
       matches.addAll(answer.result().matches());
       boundary = IdRanges.selectEarlierBoundary(range, boundary, answer.result().boundary());
       examinedCount += answer.result().examinedCount();
@@ -155,19 +193,63 @@ public final class FindReader {
       if (IdRanges.isAfterBoundary(range, match.entry(), boundary)) {
         break;
       }
+      if (matchedKeys.contains(match.document().key())) {
+        continue;
+      }
       requireExactOrder(match);
       if (remainingRowCount == 0) {
         break;
       }
-      bookmark = new Bookmark(plan.getIndexId(), match.entry());
-      if (remainingSkipCount > 0) {
-        remainingSkipCount--;
-      } else {
-        remainingRowCount--;
-        documents.add(match.document());
+      acceptMatch(match, documents);
+    }
+    if (unscannedRanges.isEmpty() && !isSnapshot && !isSorted && plan.index() != null) {
+      concurrentChanges = openConcurrentChanges();
+    }
+    return documents;
+  }
+
+  private ChangeFeed openConcurrentChanges() {
+    ChangeFilter filter = new ChangeFilter(null, plan.selector(), false);
+    ChangeFeed feed =
+        new ChangeFeed(
+            fanOut,
+            watcher,
+            database,
+            new ChangeFeed.Options("0", Long.MAX_VALUE, Integer.MAX_VALUE, true, filter),
+            new ChangeToken(database, startPositions),
+            true);
+    feed.resume(new ChangeFeed.Wakeup(database, shards));
+    return feed;
+  }
+
+  private List<Document> acceptChanges(List<ChangeFeed.Row> rows) {
+    JsonAnalyzer analyzer = new JsonAnalyzer(plan.getFields());
+    List<Document> documents = new ArrayList<>();
+    for (ChangeFeed.Row row : rows) {
+      if (remainingRowCount > 0 && !matchedKeys.contains(row.document().key())) {
+        byte[] entry = analyzer.computeEntry(row.document());
+        if (entry != null && IdRanges.containsId(plan.ranges(), entry)) {
+          acceptMatch(new Match(entry, row.document()), documents);
+        }
       }
     }
     return documents;
+  }
+
+  private void acceptMatch(Match match, List<Document> documents) {
+    if (plan.index() != null) {
+      matchedKeys.add(match.document().key());
+    }
+    if (bookmark == null
+        || IdRanges.isAfterBoundary(plan.ranges().getFirst(), match.entry(), bookmark.entry())) {
+      bookmark = new Bookmark(plan.getIndexId(), match.entry());
+    }
+    if (remainingSkipCount > 0) {
+      remainingSkipCount--;
+    } else {
+      remainingRowCount--;
+      documents.add(match.document());
+    }
   }
 
   /** Entries whose truncated keys are equal are in id order, which is not the requested one. */

@@ -191,7 +191,7 @@ public final class QueryService {
   public CompletableFuture<FindReader> openFind(DatabaseInfo database, FindRequest request) {
     // The cached metadata may lack an index that was just created through another node.
     return CompletableFuture.completedFuture(database)
-        .thenApply(cached -> new FindReader(fanOut, cached, request))
+        .thenApply(cached -> new FindReader(fanOut, watcher, cached, request))
         .exceptionallyCompose(
             _ ->
                 metadata
@@ -201,6 +201,7 @@ public final class QueryService {
                           DatabaseInfo latest = state.databases().get(database.name());
                           return new FindReader(
                               fanOut,
+                              watcher,
                               latest != null && latest.id() == database.id() ? latest : database,
                               request);
                         }));

@@ -96,7 +96,7 @@ public final class LeafWriter {
   /** Reserves the memory of the downloads of a result with rows. They run one at a time. */
   public void reserveBuffer() {
     if (!isBufferReserved) {
-      request.reserveBytes(attachments.getBufferSizeBytes());
+      request.getResources().setRowBufferBytes(attachments.getBufferSizeBytes());
       isBufferReserved = true;
     }
   }

@@ -127,20 +127,24 @@ final class MultipartUpload {
   }
 
   private byte[] readJson(InputStream part) throws IOException {
-    ByteArrayOutputStream json = new ByteArrayOutputStream();
-    for (byte[] bytes = part.readNBytes(JSON_READ_BYTES);
-        bytes.length > 0;
-        bytes = part.readNBytes(JSON_READ_BYTES)) {
-      // The first block fits the upload's buffers. A reservation fails while other uploads wait.
-      if (json.size() > 0) {
-        request.reserveBytes(bytes.length);
-      }
-      json.writeBytes(bytes);
-      if (json.size() > DocumentParser.MAX_REQUEST_BYTES) {
-        throw DatabaseException.createTooLarge(
-            "The first part exceeds the limit of " + DocumentParser.MAX_REQUEST_BYTES + " bytes.");
-      }
+    // The first block fits the upload's buffers.
+    byte[] firstBlock = part.readNBytes(JSON_READ_BYTES);
+    if (firstBlock.length < JSON_READ_BYTES) {
+      return firstBlock;
     }
+    request
+        .getResources()
+        .awaitTransferMemory(
+            UploadStream.computeBufferBytes(request, DocumentParser.MAX_REQUEST_BYTES))
+        .join();
+    ByteArrayOutputStream json = new ByteArrayOutputStream();
+    json.writeBytes(firstBlock);
+    json.writeBytes(part.readNBytes(DocumentParser.MAX_REQUEST_BYTES + 1 - JSON_READ_BYTES));
+    if (json.size() > DocumentParser.MAX_REQUEST_BYTES) {
+      throw DatabaseException.createTooLarge(
+          "The first part exceeds the limit of " + DocumentParser.MAX_REQUEST_BYTES + " bytes.");
+    }
+    request.getResources().shrinkTransferMemory(json.size());
     return json.toByteArray();
   }
 

@@ -68,14 +68,17 @@ final class UploadStream extends InputStream {
 
   private static CompletableFuture<Void> awaitBuffers(
       Request request, AttachmentService attachments) {
-    String length = request.findHeader(HttpHeaderNames.CONTENT_LENGTH);
-    long bufferSizeBytes = attachments.getBufferSizeBytes();
     return request
         .getResources()
-        .awaitTransferBuffers(
-            isCompressed(request) || length == null
-                ? bufferSizeBytes
-                : Math.min(bufferSizeBytes, 2 * Long.parseLong(length)));
+        .awaitTransferBuffers(computeBufferBytes(request, attachments.getBufferSizeBytes()));
+  }
+
+  /** Returns {@code maxSizeBytes}, or less if the body is known to need less. */
+  static long computeBufferBytes(Request request, long maxSizeBytes) {
+    String length = request.findHeader(HttpHeaderNames.CONTENT_LENGTH);
+    return isCompressed(request) || length == null
+        ? maxSizeBytes
+        : Math.min(maxSizeBytes, 2 * Long.parseLong(length));
   }
 
   /** Runs {@code task} on a new virtual thread, in the current work class. */

@@ -83,7 +83,10 @@ final class FindRoutes {
                         reader
                             .readBatch()
                             .thenApply(
-                                documents -> renderer.renderBatch(writer, reader, documents))));
+                                documents -> {
+                                  request.getResources().reserveReaderState(reader.getStateBytes());
+                                  return renderer.renderBatch(writer, reader, documents);
+                                })));
   }
 
   private CompletableFuture<Response> explainQuery(Request request) {

@@ -13,6 +13,8 @@ import java.util.function.BooleanSupplier;
  * can use the share of another. Thread-safe.
  */
 public final class MemoryBudget {
+  private static final int BURST_HEAP_PERCENT = 25;
+
   private final Map<MemoryPool, List<MemoryShare>> sharesByPool = new EnumMap<>(MemoryPool.class);
   private final long maxHeapBytes;
 
@@ -24,6 +26,7 @@ public final class MemoryBudget {
   /** Once {@code hasHeapHeadroom} has returned false, a call of {@link #grantWaiters} is due. */
   public MemoryBudget(long maxHeapBytes, BooleanSupplier hasHeapHeadroom) {
     this.maxHeapBytes = maxHeapBytes;
+    BurstLimit burstLimit = new BurstLimit(maxHeapBytes / 100 * BURST_HEAP_PERCENT);
     for (MemoryPool pool : MemoryPool.values()) {
       // Every query reserves a batch of results. If its rows are large, their loads wait instead.
       BooleanSupplier mayAllocate =
@@ -36,7 +39,10 @@ public final class MemoryBudget {
               .map(
                   each ->
                       new MemoryShare(
-                          each, maxHeapBytes / 100 * pool.getHeapPercent(each), mayAllocate))
+                          each,
+                          maxHeapBytes / 100 * pool.getHeapPercent(each),
+                          burstLimit,
+                          mayAllocate))
               .toList());
     }
   }

@@ -14,6 +14,8 @@ public enum MemoryPool {
   DATABASE_ADMIN_REQUEST,
   /** As {@link #REQUEST}, for the purges and administration of the server administrator. */
   SERVER_ADMIN_REQUEST,
+  /** The attachment buffers of a result with rows, and the large JSON part of an upload. */
+  TRANSFER,
   /** The positions and filters of waiting change feeds. */
   FEED_STATE,
   /** Results that a coordinator collects and renders, until the client has received them. */
@@ -47,6 +49,11 @@ public enum MemoryPool {
             case WRITE -> 4;
             case QUERY -> 2;
             case READ, BULK, CATCH_UP, MAINTENANCE -> 0;
+          };
+      case TRANSFER ->
+          switch (workClass) {
+            case WRITE, QUERY, BULK -> 8;
+            case CONTROL, READ, CATCH_UP, MAINTENANCE -> 0;
           };
       case FEED_STATE -> workClass == WorkClass.BULK ? 16 : 0;
       case RESULT ->

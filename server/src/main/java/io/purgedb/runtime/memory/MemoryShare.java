@@ -12,7 +12,10 @@ import java.util.function.LongSupplier;
  * The bytes that one work class may reserve in one pool. Waiting reservations are granted in FIFO
  * order. A reservation counts as at most 60% of the limit, so one of any size can be granted, and
  * small ones, which do not queue while they fit, proceed beside it. The others also wait while the
- * heap lacks headroom. Thread-safe.
+ * heap lacks headroom.
+ *
+ * <p>The limits of all shares exceed the heap. So once a fifth of a share is reserved, a further
+ * reservation also needs capacity in the common {@link BurstLimit}. Thread-safe.
  */
 public final class MemoryShare {
   /**
@@ -29,20 +32,29 @@ public final class MemoryShare {
 
   private static final int MAX_RESERVATION_PERCENT = 60;
   private static final int SMALL_RESERVATION_PERCENT = 1;
+  private static final int GUARANTEED_PERCENT = 20;
 
   private final WorkClass workClass;
   private final long limitBytes;
+  private final long guaranteedBytes;
   private final BooleanSupplier hasHeapHeadroom;
+  private final BurstLimit burstLimit;
 
   // Guarded by this.
   private final LinkedHashMap<Reservation, Waiter> waiters = new LinkedHashMap<>();
   private long reservedBytes;
   private long exhaustionCount;
 
-  MemoryShare(WorkClass workClass, long limitBytes, BooleanSupplier hasHeapHeadroom) {
+  MemoryShare(
+      WorkClass workClass,
+      long limitBytes,
+      BurstLimit burstLimit,
+      BooleanSupplier hasHeapHeadroom) {
+    this.burstLimit = burstLimit;
     this.hasHeapHeadroom = hasHeapHeadroom;
     this.workClass = workClass;
     this.limitBytes = limitBytes;
+    this.guaranteedBytes = limitBytes * GUARANTEED_PERCENT / 100;
   }
 
   /** Returns a reservation of 0 bytes. */
@@ -60,6 +72,14 @@ public final class MemoryShare {
 
   private long capSize(long sizeBytes) {
     return Math.min(sizeBytes, limitBytes * MAX_RESERVATION_PERCENT / 100);
+  }
+
+  /**
+   * Returns the change of the bytes above the guarantee if the share grows by {@code growthBytes}.
+   */
+  private long computeBurstGrowth(long growthBytes) {
+    return Math.clamp(reservedBytes + growthBytes, guaranteedBytes, limitBytes)
+        - Math.clamp(reservedBytes, guaranteedBytes, limitBytes);
   }
 
   private boolean isSmall(long sizeBytes) {
@@ -151,11 +171,16 @@ public final class MemoryShare {
       forceResize(0);
     }
 
+    /** A reservation waits only beside another of its share, whose release resumes it. */
     private boolean hasCapacityFor(long sizeBytes) {
-      return reservedBytes - heldBytes + sizeBytes <= limitBytes;
+      long growthBytes = sizeBytes - heldBytes;
+      return reservedBytes + growthBytes <= limitBytes
+          && (reservedBytes - heldBytes < guaranteedBytes
+              || burstLimit.hasCapacityFor(computeBurstGrowth(growthBytes)));
     }
 
     private void recordSize(long sizeBytes) {
+      burstLimit.addBytes(computeBurstGrowth(sizeBytes - heldBytes));
       reservedBytes += sizeBytes - heldBytes;
       heldBytes = sizeBytes;
     }

@@ -22,7 +22,6 @@ import io.purgedb.model.DocumentKey;
 import io.purgedb.runtime.memory.MemoryPool;
 import io.purgedb.runtime.memory.MemoryShare;
 import io.purgedb.runtime.scheduler.WorkClass;
-import io.purgedb.testing.KnownBugs;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
@@ -578,7 +577,7 @@ final class AttachmentRoutesTest implements ChunkService {
 
   @Test
   @Timeout(120)
-  void expectedFailureMultipartUploadWithLargeJsonWaitsForMemory() throws Exception {
+  void multipartUploadWithLargeJsonWaitsForMemory() throws Exception {
     server.close();
     startServer(64 << 10);
     byte[] body =
@@ -592,9 +591,30 @@ final class AttachmentRoutesTest implements ChunkService {
         startWaitingTransfer(share, () -> client.sendBody("PUT", "/db/b", body, MULTIPART));
     otherTransfers.release();
 
-    int status = upload.get().status();
-    assertThat(status).isIn(201, 503);
-    KnownBugs.expectFailure("N51", () -> assertThat(status).isEqualTo(201));
+    assertThat(upload.get().status()).isEqualTo(201);
+  }
+
+  @Test
+  @Timeout(120)
+  void bulkGetWithAttachmentsWaitsForItsBuffers() throws Exception {
+    server.close();
+    startServer(64 << 10);
+    String text = TEXT.repeat(100);
+    putText("/db/a/x", text);
+    MemoryShare bodyShare = server.memoryBudget.getShare(MemoryPool.REQUEST, WorkClass.BULK);
+    bodyShare.createReservation().forceResize(bodyShare.getLimitBytes());
+    MemoryShare share = server.memoryBudget.getShare(MemoryPool.TRANSFER, WorkClass.BULK);
+    MemoryShare.Reservation otherTransfers = share.createReservation();
+    otherTransfers.forceResize(share.getLimitBytes());
+
+    FutureTask<Reply> download =
+        startWaitingTransfer(
+            share,
+            () -> sendJson("POST", "/db/_bulk_get?attachments=true", "{'docs':[{'id':'a'}]}"));
+    assertThat(download.isDone()).isFalse();
+    otherTransfers.release();
+
+    assertThat(download.get().text()).contains(encodeBase64(text));
   }
 
   /** Returns once {@code request} waits for memory of {@code share}, or has ended. */

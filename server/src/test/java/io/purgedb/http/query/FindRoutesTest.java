@@ -17,6 +17,7 @@ import io.purgedb.model.Edit;
 import io.purgedb.model.Revision;
 import io.purgedb.selector.Collation;
 import io.purgedb.selector.Selector;
+import io.purgedb.selector.SortField;
 import io.purgedb.testing.KnownBugs;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -331,15 +332,39 @@ class FindRoutesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0,99", "99,0"})
-  void expectedFailureDocumentWhoseIndexedValueChangesIsReturnedOnce(int oldValue, int newValue) {
+  @CsvSource({"0,99,false", "99,0,false", "0,1,false", "0,99,true"})
+  void documentWhoseIndexedValueChangesIsReturnedOnce(
+      int oldValue, int newValue, boolean isSorted) {
+    assertThat(findDuringUpdate(oldValue, newValue, isSorted)).hasSize(1);
+  }
+
+  @Test
+  void documentThatStopsMatchingIsNotAppended() {
+    assertThat(findDuringUpdate(99, -1, false)).isEmpty();
+  }
+
+  @Test
+  void expectedFailureSortedResultHasDocumentThatMovesBeforeTheCursor() {
+    List<Document> rows = findDuringUpdate(99, 0, true);
+
+    KnownBugs.expectFailure("K20", () -> assertThat(rows).hasSize(1));
+  }
+
+  private List<Document> findDuringUpdate(int oldValue, int newValue, boolean isSorted) {
     createIndex("{'index':{'fields':['a']}}");
     cluster.write("patient", "{\"a\":" + oldValue + "}");
     // One batch reads at most 64 of these ranges.
     String selector = "{'a':{'$in':" + IntStream.range(0, 100).boxed().toList() + "}}";
     FindRequest request =
         new FindRequest(
-            null, Selector.parse(parseJson(selector)), List.of(), List.of(), false, null, 0, 25);
+            null,
+            Selector.parse(parseJson(selector)),
+            isSorted ? List.of(new SortField("a", false)) : List.of(),
+            List.of(),
+            false,
+            null,
+            0,
+            25);
     FindReader reader =
         cluster.await(cluster.getQueries(1).openFind(cluster.getDatabase(), request));
 
@@ -348,8 +373,7 @@ class FindRoutesTest {
     while (!reader.isFinished()) {
       rows.addAll(cluster.await(reader.readBatch()));
     }
-
-    KnownBugs.expectFailure("K20", () -> assertThat(rows).hasSize(1));
+    return rows;
   }
 
   private List<String> readAllPages(String query, int limit) {

@@ -9,7 +9,8 @@ import org.junit.jupiter.api.Test;
 
 class MemoryShareTest {
   private boolean hasHeapHeadroom = true;
-  private final MemoryShare share = new MemoryShare(WorkClass.QUERY, 100, () -> hasHeapHeadroom);
+  private final MemoryShare share =
+      new MemoryShare(WorkClass.QUERY, 100, new BurstLimit(100), () -> hasHeapHeadroom);
   private final Reservation first = share.createReservation();
   private final Reservation second = share.createReservation();
   private final Reservation third = share.createReservation();
@@ -44,6 +45,38 @@ class MemoryShareTest {
     hasHeapHeadroom = true;
     share.grantWaiters();
     assertThat(large).isDone();
+  }
+
+  @Test
+  void allSharesTogetherStayBelowTheHeapAndEachGetsItsGuarantee() {
+    MemoryBudget budget = new MemoryBudget(1_000_000);
+    long reservedBytes = 0;
+    for (MemoryPool pool : MemoryPool.values()) {
+      for (WorkClass workClass : WorkClass.values()) {
+        MemoryShare next = budget.getShare(pool, workClass);
+        for (int count = 0; count < 100; count++) {
+          next.createReservation().tryResize(next.getLimitBytes() / 100);
+        }
+        assertThat(next.getStatistics().reservedBytes())
+            .isGreaterThanOrEqualTo(next.getLimitBytes() / 5);
+        reservedBytes += next.getStatistics().reservedBytes();
+      }
+    }
+
+    assertThat(reservedBytes).isLessThanOrEqualTo(550_000);
+  }
+
+  @Test
+  void grantsOneReservationAtATimeWhileTheBurstLimitIsReached() {
+    MemoryShare limited = new MemoryShare(WorkClass.QUERY, 100, new BurstLimit(0), () -> true);
+    Reservation holder = limited.createReservation();
+    assertThat(holder.awaitResize(30, Runnable::run)).isDone();
+    CompletableFuture<Void> next = limited.createReservation().awaitResize(30, Runnable::run);
+    assertThat(next).isNotDone();
+
+    holder.release();
+
+    assertThat(next).isDone();
   }
 
   @Test
