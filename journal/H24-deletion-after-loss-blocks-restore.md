@@ -21,10 +21,8 @@ deletion. The operator has confirmed by then that the file holds every purge, an
 The first version accepted the loss even if the restore was then refused, as for an invalid or occupied name. An independent test, run by a model,
 found that in the code. The request now evaluates the restore's preconditions first.
 
-## Still open
-
-A restore that is interrupted or fails later has accepted the loss too. A new database of that name then lacks the purges that only the lost disks
-held. `RestoreContentTest.expectedFailureInterruptedRestoreAcceptsNoLoss` shows that its creation is no longer refused.
+A restore can still be interrupted after that. So it first marks the retained registry as incomplete, and creating the name gets 409 until a restore
+succeeds or the registry is erased.
 
 ## Rejected options
 
@@ -32,7 +30,7 @@ Refusing the `DELETE`: the operator would have to accept the loss in a database 
 
 ## Cost
 
-One more request. If that restore is then aborted, the retained registry may lack the lost purges.
+One more request, and two more metadata commands after a loss.
 
 ## Test
 

@@ -14,8 +14,8 @@ Only the command ended a restore.
 
 ## Fix
 
-The command writes a heartbeat into the metadata every 15 s, and any node aborts a restore whose heartbeat has not changed for 5 minutes. A command
-that is killed before its first heartbeat has frozen nothing, and still needs `abort-restore`.
+The command writes a heartbeat into the metadata every 15 s, and any node aborts a restore whose heartbeat has not changed for 5 minutes. The
+creation of the staging database counts as a heartbeat. The command therefore sends them while its first request still merges retained registries.
 
 ## Rejected options
 
@@ -27,4 +27,4 @@ Reasoned, not measured: one metadata command every 15 s during a restore. A comm
 
 ## Test
 
-`ReplacedDatabaseTest.frozenRestoreIsAbortedOnlyOnceItsHeartbeatsStop`
+`ReplacedDatabaseTest.frozenRestoreIsAbortedOnlyOnceItsHeartbeatsStop` and `restoreWithoutAnyHeartbeatIsAborted`

@@ -15,20 +15,22 @@ The first restore closed the whole epoch of a match, and the second inherited th
 
 ## Fix
 
-The restore covers exactly the leaves of a matching document and their ancestors. A device's revision that descends from them is still
-refused, because it attaches to no stored tree.
+The restore covers exactly the matching leaves, and the ancestors of all leaves. A device's revision that descends from them is still refused.
+
+A leaf that did not match gets an omission marker: an exact cover under another hash key, which refuses a replicated revision but removes no leaf in
+a merge. So a later backup restores that leaf. An order that arrives during a restore covers every loaded leaf, as it would after the restore.
+
+## Failed attempts
+
+Leaving the other leaves uncovered let the purged document return by replication ([N92](N92-conflict-of-suppressed-document-returns.md)). Covering
+them lost them from later backups again.
 
 ## Cost
 
 Reasoned, not measured: such a document takes one cover for each known revision instead of one watermark, and a new document under its id starts at
-generation 1.
-
-## Still open
-
-If a leaf that did not match is the same revision in both backups, beside a matching leaf in the older one, it is still lost. Leaving it uncovered
-was tried, and let the purged document return ([N92](N92-conflict-of-suppressed-document-returns.md)).
-`RestoreContentTest.expectedFailureLaterBackupRestoresTheConflictOfAMatchingLeaf` shows it.
+generation 1. A replicated write to a document with exact covers makes one more lookup for each new revision.
 
 ## Test
 
-`RestoreContentTest.restoreOfAnOlderBackupDoesNotCoverARevisionThatNoOrderMatched`
+`RestoreContentTest.restoreOfAnOlderBackupDoesNotCoverARevisionThatNoOrderMatched` and `conflictOfAMatchingLeafReturnsOnlyWithALaterBackup`;
+`ReplacedDatabaseTest.orderDuringARestoreRemovesEveryLoadedLeafOfAMatch`.

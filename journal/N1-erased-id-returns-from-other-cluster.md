@@ -15,21 +15,29 @@ The order closed the epoch that the standby knew, and the backup held the next o
 
 ## Fix
 
-In a restored database, an order by id stores a backup number for each target, and raises the backup counter to it. A restore omits a re-created
-document if its backup is not above that number. Only the clocks order the events of two clusters.
+In a restored database, an order by id and a `_purge` with `"*"` store a backup number for each id, and raise the backup counter to it. A restore
+omits a re-created document if its backup is not above that number, and checks the loaded ones again once the replaced database is frozen. Only the
+clocks order the events of two clusters. A purge by revision needs no number, because it names the tree that it removes.
 
-This does not reach a plain `_purge`, an order in a database that this release did not restore, or an order that arrives after the restore has loaded
-the document.
+## Still open
+
+A database that this release did not restore, such as the original in a failback, stores no numbers. Its covers are the same whether the purge
+preceded or followed the other cluster's re-creation, so no restore can decide about the purges that it already holds.
 
 ## Rejected options
 
-Closing an epoch that follows the clock: a delayed order would then remove a document that was re-created after another purge. Refusing the restore:
-the covers do not distinguish this case from the ordinary refresh of a standby.
+None of these was built.
+
+- Closing an epoch that follows the clock: a delayed order would remove a document that was re-created after another purge.
+- Refusing the restore: the covers do not distinguish this case from the ordinary refresh of a standby.
+- Storing the numbers in every database: it would close the open case for new purges, and double the work and registry size of every erasure.
 
 ## Cost
 
-Reasoned, not measured: in a restored database, an order by id makes two purges and two registry entries for each target.
+Reasoned, not measured: in a restored database, each such id takes two purges and two registry entries, and also needs a quorum of the shards of its
+record and of the counter. The command keeps about 40 bytes for each re-created document of a backup.
 
 ## Test
 
-`RestoreContentTest.orderByIdAppliesToAnEpochThatOnlyAnEarlierBackupKnows`. The same class has an expected failure for a plain `_purge`.
+`RestoreContentTest.orderByIdAndPurgeApplyToAnEpochThatOnlyAnEarlierBackupKnows` and
+`ReplacedDatabaseTest.purgeDuringARestoreRemovesALoadedDocumentOfALaterEpoch`. The second class has the expected failure for the open case.

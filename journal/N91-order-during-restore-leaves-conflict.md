@@ -15,7 +15,7 @@ The fix of L22 covered only the matching leaves and omitted the others. An omiss
 
 ## Fix
 
-`RestoreMerge.suppressLeaves` covers every leaf of the backup's document and their ancestors. Descendants stay uncovered.
+The recheck covers every loaded leaf of a matching document and their ancestors. Descendants stay uncovered.
 
 ## Cost
 
@@ -23,5 +23,4 @@ That of [N92](N92-conflict-of-suppressed-document-returns.md).
 
 ## Test
 
-`RestoreContentTest.restoreCoversTheConflictOfAMatchingLeaf` shows the missing cover. The order's arrival during the restore was checked on real
-processes only.
+`ReplacedDatabaseTest.orderDuringARestoreRemovesEveryLoadedLeafOfAMatch`

@@ -14,14 +14,13 @@ The fix of L22 gave the leaves that did not match no cover.
 
 ## Fix
 
-The restore covers every leaf of the backup's document. Undoing the fix of L22 was rejected, because its watermark also covers the descendants in
-later backups.
+Each leaf that did not match gets an [omission marker](L22-restore-covers-unmatched-revision.md), which refuses it from a replicator. The first fix
+covered those leaves, and so lost them from later backups.
 
 ## Cost
 
-A part of L22 is open again, as in 0.3.0: a leaf that did not match is missing from a later backup that holds the same revision and is restored
-afterwards. The return of a purged document is worse.
+One registry entry for each such leaf.
 
 ## Test
 
-`RestoreContentTest.restoreCoversTheConflictOfAMatchingLeaf`
+`RestoreContentTest.conflictOfAMatchingLeafReturnsOnlyWithALaterBackup`

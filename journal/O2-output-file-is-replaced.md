@@ -14,16 +14,17 @@ The file was checked only at the start.
 
 ## Fix
 
-It is checked again between the sync and the rename. Two commands that end within the same few system calls can still race.
+It is checked again between the sync and the rename. The command holds a lock on `<file>.purgedb-lock` from that check through the
+rename, and deletes the lock file once the target exists. The check alone left a race of a few system calls.
 
 ## Rejected options
 
-A hard link, which is atomic, but which many file systems for backups lack.
+A hard link, which is atomic, but which many file systems for backups lack. Reserving the name with an empty file, which a crash would leave behind.
 
 ## Cost
 
-None.
+The directory must support file locks.
 
 ## Test
 
-`FileCommandsTest.fileThatAppearsDuringACommandIsNotReplaced`
+`FileCommandsTest.fileThatAppearsDuringACommandIsNotReplaced` and `checkAndRenameNeedTheLockOfTheFile`. The race itself was not reproduced.

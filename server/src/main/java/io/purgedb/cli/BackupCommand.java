@@ -42,6 +42,7 @@ class BackupCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     try (ApiClient client = connection.createClient();
         OutputFile file = options.openFile()) {
+      NodeVersion.checkVersion(client);
       DatabaseScanner scanner = new DatabaseScanner(client, options.database);
       BackupFile.Writer writer = new BackupFile.Writer(file.getStream());
       boolean isBackup = getScope() == StateScan.Scope.ALL;

@@ -8,13 +8,19 @@ import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.UUID;
 
 /** A file that only its owner can read, and that gets its name only once it is complete. */
 final class OutputFile implements AutoCloseable {
+  /** Names the file whose lock makes the last check and the rename atomic among commands. */
+  private static final String LOCK_SUFFIX = ".purgedb-lock";
+
   private static final int BUFFER_BYTES = 1 << 16;
 
   private final Path path;
@@ -55,8 +61,22 @@ final class OutputFile implements AutoCloseable {
     stream.flush();
     // The sync may take minutes, during which another command can create the file.
     temporaryFile.sync();
-    checkTarget(path, overwrites);
-    file.commitTemporary(temporaryFile);
+    Path lockPath = Path.of(path + LOCK_SUFFIX);
+    try (FileChannel lockFile =
+            FileChannel.open(
+                lockPath,
+                StandardOpenOption.CREATE,
+                StandardOpenOption.WRITE,
+                LinkOption.NOFOLLOW_LINKS);
+        FileLock _ = lockFile.lock()) {
+      checkTarget(path, overwrites);
+      file.commitTemporary(temporaryFile);
+    } finally {
+      // Once the target exists, every check finds it, whichever lock file its command has opened.
+      if (Files.exists(path)) {
+        Files.deleteIfExists(lockPath);
+      }
+    }
   }
 
   @Override

@@ -14,6 +14,7 @@ import java.util.TreeSet;
 final class RegistryObserver {
   private final LongSet suppressionDigests = new LongOpenHashSet();
   private final Set<String> unfinishedOrderIds = new TreeSet<>();
+  private final Set<String> finishedOrderIds = new TreeSet<>();
 
   /** Returns {@code states}. */
   synchronized List<Document> recordStates(List<Document> states) {
@@ -23,9 +24,7 @@ final class RegistryObserver {
       } else if (RegistryRecords.isReceipt(state)) {
         Receipt receipt =
             AdminJson.MAPPER.readValue(state.leaves().getFirst().content().body(), Receipt.class);
-        if (receipt.erasedAt() == null) {
-          unfinishedOrderIds.add(receipt.id());
-        }
+        (receipt.erasedAt() == null ? unfinishedOrderIds : finishedOrderIds).add(receipt.id());
       }
     }
     return states;
@@ -34,6 +33,11 @@ final class RegistryObserver {
   /** Returns the orders of which an unfinished receipt was merged. */
   synchronized List<String> listUnfinishedOrderIds() {
     return List.copyOf(unfinishedOrderIds);
+  }
+
+  /** Returns whether a final receipt of {@code orderId} was merged. */
+  synchronized boolean isOrderFinished(String orderId) {
+    return finishedOrderIds.contains(orderId);
   }
 
   /** Returns a count that grows with each new or changed suppression record. */

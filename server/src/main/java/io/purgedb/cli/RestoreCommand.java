@@ -1,5 +1,6 @@
 package io.purgedb.cli;
 
+import io.purgedb.coordinator.backup.RestoreMonitor;
 import io.purgedb.http.Json;
 import io.purgedb.http.backup.BackupProtocol;
 import io.purgedb.node.ConfigException;
@@ -96,6 +97,7 @@ final class RestoreCommand implements Callable<Integer> {
       BackupProtocol.Header registryHeader =
           registry == null ? null : decodeHeader(registry.readHeader());
       checkRegistry(header, registryHeader);
+      NodeVersion.checkVersion(client);
       // The registry is the newer file, so its security object has the later revocations.
       byte[] beginBody =
           BackupProtocol.encodeBody(
@@ -120,13 +122,13 @@ final class RestoreCommand implements Callable<Integer> {
       ExecutorService heartbeatExecutor = Executors.newVirtualThreadPerTaskExecutor();
       long entryCount;
       try {
+        heartbeatExecutor.execute(() -> sendHeartbeats(client, targetName, previousId));
         StagingDatabase staging =
             new StagingDatabase(
                 client,
                 beginRestore(client, beginPath, beginBody, targetName),
                 header.getBackupNumber(),
                 new AtomicBoolean());
-        heartbeatExecutor.execute(staging::sendHeartbeats);
         entryCount = fillDatabase(staging, targetName, backup, secondPass, registry);
         if (staging.hasDroppedLeaves().get() && !dropsAmbiguous) {
           throw new ConfigException(
@@ -191,15 +193,36 @@ final class RestoreCommand implements Callable<Integer> {
     }
   }
 
+  /**
+   * Keeps the {@link RestoreMonitor} from aborting the restore, until the thread is interrupted.
+   */
+  private void sendHeartbeats(ApiClient client, String targetName, long previousId) {
+    try {
+      while (true) {
+        try {
+          new StagingDatabase(client, resolveStagingId(client, targetName, previousId))
+              .sendStep("heartbeat");
+        } catch (IOException _) {
+          // A lasting failure also fails the next step of the restore.
+        }
+        Thread.sleep(RestoreMonitor.HEARTBEAT_PERIOD);
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
   private void resumeOrders(ApiClient client, String targetName)
       throws IOException, InterruptedException {
     for (String orderId : pathsByUnfinishedOrderId.keySet()) {
       String resumePath =
           "/" + ApiClient.encodeComponent(targetName) + "/_backup/resume/" + orderId;
       Retries.callWithRetries(() -> client.sendBytes("PUT", resumePath, new byte[0]));
-      System.out.printf(
-          "Erasure order %s was unfinished in %s. Submit it again if its receipt becomes failed.%n",
-          orderId, pathsByUnfinishedOrderId.get(orderId));
+      if (!observer.isOrderFinished(orderId)) {
+        System.out.printf(
+            "Erasure order %s was unfinished in %s. Submit it again if its receipt becomes failed.%n",
+            orderId, pathsByUnfinishedOrderId.get(orderId));
+      }
     }
   }
 
@@ -246,15 +269,20 @@ final class RestoreCommand implements Callable<Integer> {
           .forEach(id -> pathsByUnfinishedOrderId.put(id, Objects.requireNonNull(registryPath)));
     }
     RegistryObserver backupObserver = new RegistryObserver();
+    BackupInventory inventory = new BackupInventory();
     if (!replacesSurvivor) {
-      return staging.loadBackup(backup, backupObserver);
+      long entryCount = staging.loadBackup(backup, inventory::recordStates);
+      staging.createIndexes(inventory.listDesignIds());
+      return entryCount;
     }
     DatabaseScanner survivor = new DatabaseScanner(staging.client(), targetName);
     DatabaseScanner.PageConsumer mergePage =
         states -> staging.storeStates(observer.recordStates(states));
     survivor.scanStates(StateScan.Scope.REGISTRY, mergePage);
     int appliedStateCount = observer.getSuppressionStateCount();
-    long entryCount = staging.loadBackup(backup, backupObserver);
+    long entryCount =
+        staging.loadBackup(
+            backup, states -> inventory.recordStates(backupObserver.recordStates(states)));
     // A backup may hold an unfinished receipt and the later purge of its order's marker.
     backupObserver
         .listUnfinishedOrderIds()
@@ -266,6 +294,8 @@ final class RestoreCommand implements Callable<Integer> {
       System.err.println("Applying the selector orders that arrived during the restore");
       staging.recheckBackup(secondPass);
     }
+    staging.recheckKeys(inventory.listRecreatedKeyBatches());
+    staging.createIndexes(inventory.listDesignIds());
     return entryCount;
   }
 

@@ -4,7 +4,6 @@ import static io.purgedb.http.backup.BackupProtocol.decodeBody;
 import static io.purgedb.http.backup.BackupProtocol.encodeBody;
 
 import io.netty.buffer.Unpooled;
-import io.purgedb.coordinator.backup.RestoreMonitor;
 import io.purgedb.http.backup.BackupProtocol;
 import io.purgedb.model.Chunks;
 import io.purgedb.model.Document;
@@ -15,6 +14,7 @@ import io.purgedb.shard.StateScan;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
 /**
@@ -56,24 +57,6 @@ record StagingDatabase(
 
   void sendStep(String step) throws IOException, InterruptedException {
     sendStep(step, new byte[0]);
-  }
-
-  /**
-   * Keeps the {@link RestoreMonitor} from aborting the restore, until the thread is interrupted.
-   */
-  void sendHeartbeats() {
-    try {
-      while (true) {
-        try {
-          sendStep("heartbeat");
-        } catch (IOException _) {
-          // A lasting failure also fails the next step of the restore.
-        }
-        Thread.sleep(RestoreMonitor.HEARTBEAT_PERIOD);
-      }
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-    }
   }
 
   /**
@@ -116,6 +99,35 @@ record StagingDatabase(
     sendStates(reader, "recheck", "Entries rechecked", UnaryOperator.identity());
   }
 
+  /** Purges the loaded documents whose ids were purged during the restore. */
+  void recheckKeys(List<List<DocumentKey>> batches) throws IOException, InterruptedException {
+    try (TaskPool pool = new TaskPool()) {
+      for (List<DocumentKey> batch : batches) {
+        pool.submitTask(() -> sendStep("recheck_keys", encodeBody(BackupProtocol.KEYS, batch)));
+      }
+      pool.awaitTasks();
+    }
+  }
+
+  /** Defines the indexes of loaded design documents, and names those that the metadata refuses. */
+  void createIndexes(List<String> designIds) throws IOException, InterruptedException {
+    for (String designId : designIds) {
+      try {
+        sendStep("indexes", designId.getBytes(StandardCharsets.UTF_8));
+      } catch (ApiException error) {
+        if (error.getStatus() != 400 && error.getStatus() != 413) {
+          throw error;
+        }
+        System.err.println(
+            TextTable.removeControls(
+                "purgedb: "
+                    + designId
+                    + " is restored without its indexes: "
+                    + error.getMessage()));
+      }
+    }
+  }
+
   private void sendStates(
       BackupFile.Reader reader,
       String step,
@@ -136,7 +148,7 @@ record StagingDatabase(
   }
 
   /** Merges the states of a backup, and returns their number. */
-  long loadBackup(BackupFile.Reader reader, RegistryObserver observer)
+  long loadBackup(BackupFile.Reader reader, Consumer<List<Document>> observer)
       throws IOException, InterruptedException {
     Progress progress = new Progress("Entries restored");
     Map<DocumentKey, Upload> uploads = new HashMap<>();
@@ -147,7 +159,7 @@ record StagingDatabase(
           case STATES -> {
             pool.submitTask(
                 () -> {
-                  observer.recordStates(decodeBody(StateScan.DOCUMENTS, payload));
+                  observer.accept(decodeBody(StateScan.DOCUMENTS, payload));
                   return sendStep("states", payload);
                 });
             progress.addCount(Encoding.readVarLong(Unpooled.wrappedBuffer(payload)));
@@ -171,6 +183,7 @@ record StagingDatabase(
           }
           case OWNER_END -> {
             Document owner = decodeBody(BackupProtocol.DOCUMENT, payload);
+            observer.accept(List.of(owner));
             Upload upload = Objects.requireNonNull(uploads.remove(owner.key()));
             pool.submitTask(
                 () -> {

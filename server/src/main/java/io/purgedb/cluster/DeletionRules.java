@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * </ol>
  */
 public final class DeletionRules {
+  /** Marks a retained registry whose lost purges only the registry file of a restore holds. */
+  public static final String INCOMPLETE_PROPERTY = "_registry_incomplete";
+
   private static final String DELETING_PREFIX = "_deleting/";
   private static final String RETAINED_PREFIX = "_deleted/";
 
@@ -116,6 +119,10 @@ public final class DeletionRules {
       if (!other.name().startsWith(RETAINED_PREFIX)) {
         throw createConflict(command.name(), "its backup was restored as `" + other.name() + "`");
       }
+    }
+    if (retained.properties().containsKey(INCOMPLETE_PROPERTY)) {
+      throw createConflict(
+          command.name(), "it lacks the purges of lost disks until `restore --registry` succeeds");
     }
     return renameDatabase(state, retained, command.name());
   }

@@ -44,6 +44,11 @@ public final class MetadataLimits {
           checkChange(previous, conditional.command(), next);
       case MetadataCommand.CreateDatabase _, MetadataCommand.SetConsumer _ ->
           checkStateGrowth(previous, next, MAX_STATE_BYTES);
+      // A backup may hold more indexes than a database can gain by edits.
+      case SetIndexes set
+          when RestoreRules.isStagingName(
+              MetadataRules.getDatabase(next, set.databaseId()).name()) ->
+          checkStateGrowth(previous, next, MAX_STATE_BYTES_WITH_RESERVE);
       case SetIndexes set -> {
         checkIndexGrowth(
             MetadataRules.getDatabase(previous, set.databaseId()),

@@ -126,7 +126,10 @@ public final class EditRules {
             : mayDescendFromPurged(document, path);
     if (hasPurgedBase
         || path.subList(0, newCount).stream()
-            .anyMatch(revision -> covers.covers(edit.id(), epoch, revision))) {
+            .anyMatch(
+                revision ->
+                    covers.covers(edit.id(), epoch, revision)
+                        || RestoreMerge.hasOmissionMarker(covers, edit.id(), revision))) {
       return createPurgedRefusal();
     }
     int pathLength =

@@ -58,6 +58,11 @@ public record ExactCover(Revision keyedHash, int epoch, Kind kind) {
     return appendByte(id, 0xFD);
   }
 
+  /** Returns the hash key of the markers of {@link RestoreMerge#suppressLeaves}. */
+  static byte[] toOmissionKey(byte[] id) {
+    return appendByte(id, 0xF8);
+  }
+
   /** UTF-8 never contains {@code suffix}, so the result differs from every id. */
   private static byte[] appendByte(byte[] id, int suffix) {
     byte[] key = Arrays.copyOf(id, id.length + 1);

@@ -4,7 +4,9 @@ import io.purgedb.model.ExactCover.Kind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * The merge of a backup's state with a registry entry. The entry's stem version stands for the
@@ -17,8 +19,13 @@ public record RestoreMerge(Document state, boolean isAmbiguous) {
   /** The error of a request that would drop an ambiguous leaf. */
   public static final String AMBIGUITY_ERROR = "ambiguous_ancestry";
 
-  /** Commutative. Needs full history. */
-  public static RestoreMerge mergeStates(Document first, Document second) {
+  /**
+   * Commutative. Needs full history.
+   *
+   * @param liveRevisions leaves of the replaced database, which no purged revision has superseded
+   */
+  public static RestoreMerge mergeStates(
+      Document first, Document second, List<Revision> liveRevisions) {
     Document merged = first.merge(second);
     if (first.leaves().isEmpty() == second.leaves().isEmpty()) {
       return new RestoreMerge(merged, false);
@@ -31,7 +38,9 @@ public record RestoreMerge(Document state, boolean isAmbiguous) {
       if (merged.findLeaf(leaf.revision()) != null || merged.covers().covers(backup.id(), leaf)) {
         continue;
       }
-      if (mayPrecedePurge(leaf, listAddedCovers(backup.covers(), merged.covers(), leaf.epoch()))) {
+      if (!liveRevisions.contains(leaf.revision())
+          && mayPrecedePurge(
+              leaf, listAddedCovers(backup.covers(), merged.covers(), leaf.epoch()))) {
         // A local document has one branch.
         isAmbiguous = !backup.isLocal();
       } else {
@@ -47,14 +56,33 @@ public record RestoreMerge(Document state, boolean isAmbiguous) {
   }
 
   /**
-   * Returns {@code state} without leaves, and with covers of all its leaves and their ancestors.
-   * Their descendants stay uncovered, because a later backup may hold one that does not match.
+   * Returns {@code state} without leaves, and with covers of their ancestors and of each leaf that
+   * {@code isPurged}. Any other leaf gets an <em>omission marker</em>, which refuses it from a
+   * replicator but not from another backup. Descendants stay uncovered, because a later backup may
+   * hold one that does not match.
    */
-  public static Document suppressLeaves(Document state) {
+  public static Document suppressLeaves(Document state, Predicate<Leaf> isPurged) {
     List<ExactCover> covers = new ArrayList<>();
     AncestorCollector ancestors = new AncestorCollector(state.id(), state.covers(), covers);
-    state.leaves().forEach(leaf -> ancestors.addPath(leaf, 0));
+    for (Leaf leaf : state.leaves()) {
+      if (isPurged.test(leaf)) {
+        ancestors.addPath(leaf, 0);
+      } else {
+        ancestors.addPath(leaf, 1);
+        covers.add(
+            ExactCover.create(
+                ExactCover.toOmissionKey(state.id()),
+                leaf.revision(),
+                leaf.epoch(),
+                Kind.ANCESTOR));
+      }
+    }
     return state.applyCovers(Covers.createExact(covers)).withLeaves(new ArrayList<>());
+  }
+
+  static boolean hasOmissionMarker(Covers covers, byte[] id, Revision revision) {
+    return covers.getExactCount() > 0
+        && covers.findExactCover(ExactCover.toOmissionKey(id), revision) != null;
   }
 
   /** Omits the purges of unknown revisions, which cover no ancestor. */
@@ -82,8 +110,11 @@ public record RestoreMerge(Document state, boolean isAmbiguous) {
         added.stream()
             .filter(cover -> cover.includesKind(Kind.NAMED) || !cover.hasKnownEpoch())
             .toList();
+    Set<Integer> coveredGenerations =
+        added.stream().map(cover -> cover.keyedHash().generation()).collect(Collectors.toSet());
     return named.stream().anyMatch(cover -> cover.keyedHash().generation() > generation)
         && (named.size() > 1
-            || added.stream().noneMatch(cover -> cover.keyedHash().generation() == generation));
+            || !IntStream.range(generation, named.getFirst().keyedHash().generation())
+                .allMatch(coveredGenerations::contains));
   }
 }

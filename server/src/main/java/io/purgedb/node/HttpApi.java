@@ -12,6 +12,7 @@ import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.coordinator.erasure.ErasureService;
 import io.purgedb.coordinator.feed.PurgeFeed;
 import io.purgedb.coordinator.query.QueryService;
+import io.purgedb.coordinator.suppression.PurgeTimeRecorder;
 import io.purgedb.coordinator.suppression.SuppressionGuard;
 import io.purgedb.http.AuditLog;
 import io.purgedb.http.Authorizer;
@@ -75,7 +76,8 @@ final class HttpApi {
             workers.stream().map(Worker::getReplication).toList(), config.tuning().writeRouting());
     AttachmentService attachments =
         new AttachmentService(
-            new SuppressionGuard(loops.getFirst(), coordinator),
+            new PurgeTimeRecorder(
+                loops.getFirst(), new SuppressionGuard(loops.getFirst(), coordinator)),
             coordinator,
             AttachmentService.Sizes.DEFAULT);
     DocumentService documents =

@@ -23,8 +23,12 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,11 +50,13 @@ final class FileCommandsTest {
   private final ConnectionOptions connection = new ConnectionOptions();
   private final DatabaseOutputOptions options = new DatabaseOutputOptions();
   private HttpServer server;
+  private volatile String nodeVersion = "unpackaged";
 
   @BeforeEach
   void startServer(@TempDir Path directory) throws IOException {
     server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
     server.start();
+    addJsonRoute("/", _ -> "{\"vendor\":{\"version\":\"" + nodeVersion + "\"}}");
     connection.url = "http://127.0.0.1:" + server.getAddress().getPort();
     connection.password = "password";
     options.database = "patients";
@@ -182,6 +188,30 @@ final class FileCommandsTest {
       assertThatThrownBy(file::commitFile).hasMessageContaining("--overwrite");
     }
     assertThat(options.path).hasContent("newer");
+  }
+
+  @Test
+  void checkAndRenameNeedTheLockOfTheFile() throws IOException {
+    Path lockPath = Path.of(options.path + ".purgedb-lock");
+    try (OutputFile file = options.openFile()) {
+      try (FileChannel lockFile =
+              FileChannel.open(Files.createFile(lockPath), StandardOpenOption.WRITE);
+          FileLock _ = lockFile.lock()) {
+        // Another process would wait for the lock instead.
+        assertThatThrownBy(file::commitFile).isInstanceOf(OverlappingFileLockException.class);
+        assertThat(options.path).doesNotExist();
+      }
+      file.commitFile();
+    }
+    assertThat(options.path).exists();
+    assertThat(lockPath).doesNotExist();
+  }
+
+  @Test
+  void backupNamesTheVersionOfAnotherRelease() {
+    nodeVersion = "0.3.0";
+    assertThatThrownBy(this::writeBackupDuringOrders).hasMessageContaining("version 0.3.0");
+    assertThat(options.path).doesNotExist();
   }
 
   @Test

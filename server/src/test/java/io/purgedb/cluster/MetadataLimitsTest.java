@@ -10,6 +10,7 @@ import io.purgedb.cluster.MetadataCommand.SetIndexes;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.testing.KnownBugs;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -34,6 +35,20 @@ final class MetadataLimitsTest {
     assertThat(isAccepted(createIndexes("first", 256, "i", "f"))).isTrue();
     assertThat(isAccepted(createIndexes("second", 1, "i", "f"))).isFalse();
     assertThat(isAccepted(createIndexes("first", 256, "i", "other"))).isTrue();
+  }
+
+  @Test
+  void restoreKeepsIndexesAboveTheLimitsOfAnEdit() {
+    byte[] hashKey = metadata.getCurrent().databases().get("patients").hashKey();
+    ClusterMetadata state =
+        metadata
+            .submit(new MetadataCommand.BeginRestore("patients", 1, hashKey, 1, Map.of(), true))
+            .join();
+    long stagingId = RestoreRules.getStagingDatabase(state, "patients").id();
+    List<IndexDefinition> indexes = createIndexes("d", 700, "i", "f").indexes();
+
+    assertThat(isAccepted(new SetIndexes(stagingId, "_design/d", indexes, Long.MAX_VALUE)))
+        .isTrue();
   }
 
   @Test

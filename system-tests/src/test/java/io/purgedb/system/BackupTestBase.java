@@ -23,32 +23,31 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.parallel.ResourceLock;
 import tools.jackson.databind.JsonNode;
 
 /** Three small nodes, with a new database and the path of its backup for each test. */
-@ResourceLock("BackupTestBase.cluster")
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
 abstract class BackupTestBase {
-  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
-  static Path directory;
-
-  static TestCluster cluster;
-  static TestNode node;
+  Path directory;
+  TestCluster cluster;
+  TestNode node;
 
   TestDatabase database;
   String name;
   String backup;
 
   @BeforeAll
-  static void startCluster() {
+  void startCluster(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path temporaryDirectory) {
+    directory = temporaryDirectory;
     cluster = TestCluster.startCluster(directory, ClusterOptions.THREE_SMALL_NODES);
     node = cluster.getNode(0);
   }
 
   @AfterAll
-  static void stopCluster() {
+  void stopCluster() {
     if (cluster != null) {
       cluster.close();
     }
@@ -67,7 +66,7 @@ abstract class BackupTestBase {
         .expectStatus(expectedStatus);
   }
 
-  static byte[] sendBytes(String method, String path, byte[] body) throws Exception {
+  byte[] sendBytes(String method, String path, byte[] body) throws Exception {
     HttpResponse<byte[]> response = sendBinaryRequest(node, method, path, body);
     assertThat(response.statusCode()).isEqualTo(200);
     return response.body();
@@ -114,7 +113,7 @@ abstract class BackupTestBase {
     }
   }
 
-  static void waitUntilErased(List<String> markers) {
+  void waitUntilErased(List<String> markers) {
     for (TestNode each : cluster.getNodes()) {
       Polling.waitUntil(
           "the erasure of " + markers + " on " + each,

@@ -1,7 +1,6 @@
 package io.purgedb.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.purgedb.system.harness.ClusterOptions;
 import io.purgedb.system.harness.Polling;
@@ -13,6 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
 
 /** A restore keeps every revision that no purge reached, and none that one did. */
 class RestoreContentTest extends BackupTestBase {
@@ -57,6 +57,26 @@ class RestoreContentTest extends BackupTestBase {
   }
 
   @Test
+  void liveLeafOfTheReplacedDatabaseIsNotAmbiguousAndIndexesAreDefinedAtOnce() {
+    sendRequest("PUT", "_revs_limit", 2, 200);
+    sendRequest("POST", "_index", Map.of("index", Map.of("fields", List.of("patient"))), 200);
+    String revision =
+        sendRequest("PUT", "chart", createAttachment("LIVE"), 201).path("rev").asString();
+    String leafPath = "chart?attachments=true&rev=" + revision;
+    JsonNode expectedLeaf = sendRequest("GET", leafPath, null, 200);
+    createConflict("chart");
+    node.runCommand(0, "backup", name, backup);
+    sendRequest(
+        "POST", "_purge", Map.of("chart", List.of(stemRevision("chart", CONFLICT_REVISION))), 201);
+
+    node.runCommand(0, "restore", backup, "--replace", "--drop-ambiguous");
+
+    assertThat(sendRequest("GET", leafPath, null, 200)).isEqualTo(expectedLeaf);
+    sendRequest("GET", "chart?rev=" + CONFLICT_REVISION, null, 404);
+    assertThat(sendRequest("GET", "_index", null, 200).path("indexes")).hasSize(2);
+  }
+
+  @Test
   void restoreOfAnOlderBackupDoesNotCoverARevisionThatNoOrderMatched() {
     String revision = createDocument("result");
     node.runCommand(0, "backup", name, backup);
@@ -73,24 +93,19 @@ class RestoreContentTest extends BackupTestBase {
   }
 
   @Test
-  void restoreCoversTheConflictOfAMatchingLeaf() {
+  void conflictOfAMatchingLeafReturnsOnlyWithALaterBackup() {
     deleteMatchingLeafAfterBackup();
+    node.runCommand(0, "backup", name, backup + ".latest");
 
     node.runCommand(0, "restore", backup, "--replace");
 
     sendRequest("PUT", "chart?new_edits=false", Map.of("_rev", CONFLICT_REVISION), 403);
     sendRequest("GET", "chart", null, 404);
-  }
 
-  /** Expected to fail: the first restore purges the whole document, and a cover is permanent. */
-  @Test
-  void expectedFailureLaterBackupRestoresTheConflictOfAMatchingLeaf() {
-    deleteMatchingLeafAfterBackup();
-    node.runCommand(0, "backup", name, backup + ".latest");
-    node.runCommand(0, "restore", backup, "--replace");
     node.runCommand(0, "restore", backup + ".latest", "--replace");
-    assertThatThrownBy(() -> sendRequest("GET", "chart", null, 200))
-        .isInstanceOf(AssertionError.class);
+
+    sendRequest("GET", "chart", null, 200);
+    sendRequest("PUT", "chart?rev=" + CONFLICT_REVISION, Map.of(), 201);
   }
 
   @Test
@@ -104,7 +119,7 @@ class RestoreContentTest extends BackupTestBase {
   }
 
   @Test
-  void orderByIdAppliesToAnEpochThatOnlyAnEarlierBackupKnows() {
+  void orderByIdAndPurgeApplyToAnEpochThatOnlyAnEarlierBackupKnows() {
     restoreBackupBeforeRecreation();
     String orderId =
         sendRequest(
@@ -112,14 +127,17 @@ class RestoreContentTest extends BackupTestBase {
             .path("id")
             .asString();
     waitForReceipt("_erasures/" + orderId, "erased");
+    sendRequest("POST", "_purge", Map.of("purged", "*"), 201);
 
     node.runCommand(0, "restore", backup + ".second", "--replace");
     sendRequest("GET", "visit", null, 404);
+    sendRequest("GET", "purged", null, 404);
     sendRequest("GET", "spared", null, 200);
 
-    createDocument("visit");
+    List.of("visit", "purged").forEach(this::createDocument);
     node.runCommand(0, "backup", name, backup + ".third");
     node.runCommand(0, "restore", backup + ".third", "--replace");
+    sendRequest("GET", "purged", null, 200);
     sendRequest("GET", "visit", null, 200);
   }
 
@@ -148,9 +166,11 @@ class RestoreContentTest extends BackupTestBase {
     String receiptPath = submitOrder(Map.of("patient", "p1"));
     String orderId = waitForReceipt(receiptPath, "saved").path("id").asString();
     node.runCommand(0, "backup", name, backup);
-    node.sendUntilDefinite("DELETE", database.getPath("_purge_consumers/search"), null);
 
     assertThat(node.runCommand(0, "restore", backup, "--replace")).contains(orderId);
+    waitForReceipt(receiptPath, "erased");
+
+    assertThat(node.runCommand(0, "restore", backup, "--replace")).doesNotContain(orderId);
     waitForReceipt(receiptPath, "erased");
   }
 
@@ -162,7 +182,7 @@ class RestoreContentTest extends BackupTestBase {
   }
 
   @Test
-  void restoreFinishesADeletionThatWaitsForLostDisks() {
+  void restoreFinishesADeletionThatWaitsForLostDisks() throws Exception {
     createDocument("visit");
     String time = parseTime(node.runCommand(0, "backup", name, backup));
     try (TestCluster target =
@@ -182,35 +202,17 @@ class RestoreContentTest extends BackupTestBase {
           time);
       survivor.sendRequest("PUT", "/" + name, null).expectStatus(503);
 
-      survivor.runCommand(0, restore);
-
-      survivor.sendUntilDefinite("GET", database.getPath("visit"), null).expectStatus(200);
-    }
-  }
-
-  /** Expected to fail: a restore accepts the loss before it has merged its registry file. */
-  @Test
-  void expectedFailureInterruptedRestoreAcceptsNoLoss() throws Exception {
-    try (TestCluster target =
-        TestCluster.startCluster(
-            directory.resolve("interrupted"), ClusterOptions.THREE_SMALL_NODES)) {
-      TestNode survivor = target.getNode(0);
-      createDocument("visit");
-      String time = parseTime(node.runCommand(0, "backup", name, backup));
-      survivor.runCommand(
-          0, "restore", backup, "--registry", backup, "--confirm-registry-time", time);
-      deleteDatabaseAfterDiskLoss(target);
-
       byte[] header = sendBytes("GET", database.getPath("_backup"), new byte[0]);
       // The command also repeats this request after a status of 503.
       Polling.waitUntil(
-          "the first step of a restore",
+          "the first step of an interrupted restore",
           () -> sendBinaryRequest(survivor, "PUT", "/_restores/deletion", header).statusCode(),
           statusCode -> statusCode == 200);
+      survivor.sendUntilDefinite("PUT", "/" + name, null).expectStatus(409);
 
-      int status = survivor.sendUntilDefinite("PUT", "/" + name, null).status();
-      assertThatThrownBy(() -> assertThat(status).isNotIn(201, 202, 412))
-          .isInstanceOf(AssertionError.class);
+      survivor.runCommand(0, restore);
+
+      survivor.sendUntilDefinite("GET", database.getPath("visit"), null).expectStatus(200);
     }
   }
 
@@ -224,21 +226,11 @@ class RestoreContentTest extends BackupTestBase {
         .contains(":1: forbidden", "Imported 1 documents");
   }
 
-  /** Expected to fail: a cover has no time that would order it after another cluster's backup. */
-  @Test
-  void expectedFailurePurgeAppliesToAnEpochThatOnlyAnEarlierBackupKnows() {
-    restoreBackupBeforeRecreation();
-    sendRequest("POST", "_purge", Map.of("visit", "*"), 201);
-    node.runCommand(0, "restore", backup + ".second", "--replace");
-    assertThatThrownBy(() -> sendRequest("GET", "visit", null, 404))
-        .isInstanceOf(AssertionError.class);
-  }
-
-  /** Leaves a database that has never seen the two re-created ids of its second backup. */
+  /** Leaves a database that has never seen the re-created ids of its second backup. */
   private void restoreBackupBeforeRecreation() {
     String time = parseTime(node.runCommand(0, "backup", name, backup));
-    sendRequest("POST", "_purge", Map.of("visit", "*", "spared", "*"), 201);
-    List.of("visit", "spared").forEach(this::createDocument);
+    sendRequest("POST", "_purge", Map.of("visit", "*", "purged", "*", "spared", "*"), 201);
+    List.of("visit", "purged", "spared").forEach(this::createDocument);
     node.runCommand(0, "backup", name, backup + ".second");
     node.sendUntilDefinite("DELETE", "/" + name + "?erase_registry=true", null);
     node.runCommand(0, "restore", backup, "--registry", backup, "--confirm-registry-time", time);

@@ -10,6 +10,7 @@ import io.purgedb.cluster.NodeInfo;
 import io.purgedb.cluster.RestoreRules;
 import io.purgedb.coordinator.document.DocumentCoordinator;
 import io.purgedb.coordinator.suppression.BackupNumbers;
+import io.purgedb.coordinator.suppression.ErasedIds;
 import io.purgedb.coordinator.suppression.HistoryGap;
 import io.purgedb.coordinator.suppression.RestoreFilter;
 import io.purgedb.model.Chunks;
@@ -19,10 +20,12 @@ import io.purgedb.model.DocumentKey;
 import io.purgedb.model.HiddenIds;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.RestoreMerge;
+import io.purgedb.model.Revision;
 import io.purgedb.model.ShardId;
 import io.purgedb.replication.Replication;
 import io.purgedb.replication.copy.QuorumContext;
 import io.purgedb.replication.quorum.RestoreProtocol;
+import io.purgedb.replication.quorum.RestoreProtocol.MergeInput;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.Futures;
 import io.purgedb.selector.JsonTrees;
@@ -81,8 +84,52 @@ public final class BackupService {
             documents.stream().filter(each -> !each.leaves().isEmpty()).toList())
         .thenCompose(
             states ->
+                purgeLoadedLeaves(
+                    staging,
+                    states.stream()
+                        .filter(each -> each.leaves().isEmpty())
+                        .map(Document::key)
+                        .toList()));
+  }
+
+  /**
+   * Applies the {@link ErasedIds} that reached {@code staging} after the documents of {@code keys}.
+   */
+  public CompletableFuture<?> recheckKeys(
+      DatabaseInfo staging, int backupNumber, List<DocumentKey> keys) {
+    return new ErasedIds(getLoop(), coordinator, staging)
+        .findErasedKeys(keys, backupNumber)
+        .thenCompose(erasedKeys -> purgeLoadedLeaves(staging, erasedKeys));
+  }
+
+  private CompletableFuture<?> purgeLoadedLeaves(DatabaseInfo staging, List<DocumentKey> keys) {
+    return Futures.collectAll(
+            keys.stream()
+                .map(
+                    key ->
+                        readState(staging, key)
+                            .thenApply(state -> RestoreMerge.suppressLeaves(state, _ -> true)))
+                .toList())
+        .thenCompose(
+            states ->
                 storeDocuments(
-                    staging, states.stream().filter(each -> each.leaves().isEmpty()).toList()));
+                    staging, states.stream().filter(state -> !state.covers().isEmpty()).toList()));
+  }
+
+  private CompletableFuture<Document> readState(DatabaseInfo database, DocumentKey key) {
+    return coordinator.runOnWorker(
+        database.getShard(key),
+        (worker, replicaSet) -> worker.read(replicaSet, key, new byte[0], true));
+  }
+
+  /** Returns the leaves of {@code key} in the database that {@code staging} replaces, if any. */
+  private CompletableFuture<List<Revision>> readLiveRevisions(
+      DatabaseInfo staging, DocumentKey key) {
+    DatabaseInfo survivor = RestoreRules.findSurvivor(metadata.getCurrent(), staging.hashKey());
+    return survivor == null
+        ? completedFuture(List.of())
+        : readState(survivor, key)
+            .thenApply(state -> state.leaves().stream().map(Leaf::revision).toList());
   }
 
   private CompletableFuture<List<Document>> purgeMatches(
@@ -130,15 +177,38 @@ public final class BackupService {
     }
     List<CompletableFuture<Void>> batches = new ArrayList<>();
     documentsByShard.forEach(
-        (shard, batch) ->
-            batches.add(
-                coordinator.runOnWorker(
-                    shard,
-                    (worker, replicaSet) ->
-                        worker
-                            .getRestoreProtocol()
-                            .storeDocuments(replicaSet, batch, dropsAmbiguous))));
+        (shard, batch) -> batches.add(storeBatch(staging, shard, batch, dropsAmbiguous)));
     return Futures.collectAll(batches);
+  }
+
+  /** Reads the replaced database only if the registry alone leaves a merge ambiguous. */
+  private CompletableFuture<Void> storeBatch(
+      DatabaseInfo staging, ShardId shard, List<Document> batch, boolean dropsAmbiguous) {
+    return storeInputs(
+            shard, batch.stream().map(state -> new MergeInput(state, List.of())).toList(), false)
+        .exceptionallyCompose(
+            failure -> {
+              if (!(DatabaseException.unwrap(failure) instanceof DatabaseException error)
+                  || !error.getError().equals(RestoreMerge.AMBIGUITY_ERROR)) {
+                return CompletableFuture.failedFuture(failure);
+              }
+              return Futures.collectAll(
+                      batch.stream()
+                          .map(
+                              state ->
+                                  readLiveRevisions(staging, state.key())
+                                      .thenApply(live -> new MergeInput(state, live)))
+                          .toList())
+                  .thenCompose(inputs -> storeInputs(shard, inputs, dropsAmbiguous));
+            });
+  }
+
+  private CompletableFuture<Void> storeInputs(
+      ShardId shard, List<MergeInput> inputs, boolean dropsAmbiguous) {
+    return coordinator.runOnWorker(
+        shard,
+        (worker, replicaSet) ->
+            worker.getRestoreProtocol().storeDocuments(replicaSet, inputs, dropsAmbiguous));
   }
 
   /**
@@ -146,17 +216,21 @@ public final class BackupService {
    */
   public CompletableFuture<long[]> findNeededChunks(
       DatabaseInfo staging, int backupNumber, Document owner) {
-    CompletableFuture<List<Document>> filtered =
-        purgeMatches(staging, backupNumber, List.of(owner));
-    return coordinator
-        .runOnWorker(
-            staging.getShard(owner.key()),
-            (worker, replicaSet) -> worker.read(replicaSet, owner.key(), owner.id(), true))
-        .thenCombine(
-            filtered,
-            (stored, states) ->
-                Chunks.collectIds(RestoreMerge.mergeStates(stored, states.getFirst()).state())
-                    .toLongArray());
+    CompletableFuture<Document> storedRead = readState(staging, owner.key());
+    return purgeMatches(staging, backupNumber, List.of(owner))
+        .thenCompose(
+            states ->
+                storedRead.thenCompose(stored -> previewMerge(staging, stored, states.getFirst())))
+        .thenApply(merge -> Chunks.collectIds(merge.state()).toLongArray());
+  }
+
+  private CompletableFuture<RestoreMerge> previewMerge(
+      DatabaseInfo staging, Document stored, Document state) {
+    RestoreMerge merge = RestoreMerge.mergeStates(stored, state, List.of());
+    return merge.isAmbiguous()
+        ? readLiveRevisions(staging, state.key())
+            .thenApply(live -> RestoreMerge.mergeStates(stored, state, live))
+        : completedFuture(merge);
   }
 
   public CompletableFuture<Void> storeChunk(DatabaseInfo staging, DocumentKey owner, byte[] bytes) {

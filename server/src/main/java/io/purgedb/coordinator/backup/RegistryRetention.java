@@ -75,6 +75,19 @@ public final class RegistryRetention {
     return completedFuture(deleting).thenComposeAsync(this::getOrStartRun, loop);
   }
 
+  /** Keeps a new database from inheriting the registry of {@code deleting}, which lost purges. */
+  public CompletableFuture<?> markRegistryIncomplete(DatabaseInfo deleting) {
+    return metadata
+        .submit(new MetadataCommand.RetainRegistry(deleting.id()))
+        .thenCompose(
+            state ->
+                metadata.submit(
+                    new MetadataCommand.SetDatabaseProperty(
+                        getRetained(state, deleting).id(),
+                        DeletionRules.INCOMPLETE_PROPERTY,
+                        "true")));
+  }
+
   /** Merges the retained registries with the hash key of {@code staging} into it. */
   public CompletableFuture<?> mergeRetainedRegistries(ClusterMetadata state, DatabaseInfo staging) {
     List<Source> sources = new ArrayList<>();

@@ -38,17 +38,22 @@ public final class RestoreMonitor {
   private void checkRestores() {
     Map<String, Integer> checkCounts = new HashMap<>();
     for (DatabaseInfo staging : RestoreRules.listStagingDatabases(metadata.getCurrent())) {
-      String heartbeat = staging.properties().get(RestoreRules.HEARTBEAT_PROPERTY);
-      if (heartbeat != null) {
-        int checkCount = checkCountsByHeartbeat.getOrDefault(heartbeat, 0) + 1;
-        if (checkCount <= MAX_CHECK_COUNT) {
-          checkCounts.put(heartbeat, checkCount);
-        } else {
-          abortIfUnchanged(staging.id(), heartbeat);
-        }
+      String heartbeat = getHeartbeat(staging);
+      int checkCount = checkCountsByHeartbeat.getOrDefault(heartbeat, 0) + 1;
+      if (checkCount <= MAX_CHECK_COUNT) {
+        checkCounts.put(heartbeat, checkCount);
+      } else {
+        abortIfUnchanged(staging.id(), heartbeat);
       }
     }
     checkCountsByHeartbeat = checkCounts;
+  }
+
+  /** The creation of {@code staging} counts as its first heartbeat. */
+  private static String getHeartbeat(DatabaseInfo staging) {
+    return staging
+        .properties()
+        .getOrDefault(RestoreRules.HEARTBEAT_PROPERTY, Long.toString(staging.id()));
   }
 
   /** After a failure, the count starts again. */
@@ -58,7 +63,7 @@ public final class RestoreMonitor {
         .thenAccept(
             state -> {
               DatabaseInfo staging = RestoreRules.getStagingDatabase(state, stagingId);
-              if (heartbeat.equals(staging.properties().get(RestoreRules.HEARTBEAT_PROPERTY))) {
+              if (heartbeat.equals(getHeartbeat(staging))) {
                 LOGGER.warn("Aborting restore {}, whose command sends no heartbeat", stagingId);
                 backups.abortRestore(staging);
               }

@@ -158,7 +158,7 @@ public final class IndexSynchronizer extends DocumentServiceDecorator {
   }
 
   /** Returns the database once its indexes of {@code designId} equal that design document. */
-  CompletableFuture<DatabaseInfo> synchronize(DatabaseInfo database, String designId) {
+  public CompletableFuture<DatabaseInfo> synchronize(DatabaseInfo database, String designId) {
     return synchronize(database, designId, metadata.getCurrent(), 1);
   }
 

@@ -6,6 +6,7 @@ import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Edit;
+import io.purgedb.model.EditResult;
 import io.purgedb.runtime.EventLoop;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
@@ -14,9 +15,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Dates the targets of the orders by id in a restored database. Its original may have purged and
- * created an id again, so that the original's backup holds it in an epoch that the order left open.
- * As in {@link BackupNumbers}, each number is the root epoch of a hidden id.
+ * Dates the purges of whole ids in a restored database. Its original may have purged and created an
+ * id again, so that the original's backup holds it in an epoch that the purge left open. As in
+ * {@link BackupNumbers}, each number is the root epoch of a hidden id.
  */
 public final class ErasedIds {
   private final SuppressionRecords records;
@@ -25,10 +26,14 @@ public final class ErasedIds {
     records = new SuppressionRecords(loop, documents, database);
   }
 
+  static boolean isRestored(DatabaseInfo database) {
+    return database.properties().containsKey(RestoreRules.INSTANCE_PROPERTY);
+  }
+
   /** Keeps {@code ids} out of each backup that began before {@code orderTime}. Idempotent. */
   public CompletableFuture<?> recordIds(List<String> ids, Instant orderTime) {
     DatabaseInfo database = records.database();
-    if (ids.isEmpty() || !database.properties().containsKey(RestoreRules.INSTANCE_PROPERTY)) {
+    if (ids.isEmpty() || !isRestored(database)) {
       return CompletableFuture.completedFuture(null);
     }
     int number = BackupNumbers.computeSuccessor(orderTime.toEpochMilli(), 0);
@@ -38,27 +43,28 @@ public final class ErasedIds {
         .thenCompose(
             _ ->
                 records.mapConcurrently(
-                    ids,
-                    id -> {
-                      DocumentKey key = database.computeKey(id.getBytes(StandardCharsets.UTF_8));
-                      return records
-                          .documents()
-                          .edit(database, new Edit.PurgeAll(createRecordId(key), number - 1));
-                    }));
+                    ids, id -> recordId(id.getBytes(StandardCharsets.UTF_8), number)));
   }
 
-  /**
-   * Returns {@code states}, without the leaves of the ids that an order erased after the backup.
-   */
-  CompletableFuture<List<Document>> omitErasedLeaves(List<Document> states, int backupNumber) {
-    List<DocumentKey> recreatedKeys =
-        states.stream()
-            .filter(state -> state.leaves().stream().anyMatch(leaf -> leaf.epoch() > 0))
-            .map(Document::key)
-            .toList();
+  /** The counter of {@link BackupNumbers} must have reached {@code number}. */
+  CompletableFuture<EditResult> recordId(byte[] id, int number) {
+    DatabaseInfo database = records.database();
+    return records
+        .documents()
+        .edit(database, new Edit.PurgeAll(createRecordId(database.computeKey(id)), number - 1));
+  }
+
+  /** Returns whether {@code state} has a leaf that was created after a purge of its id. */
+  public static boolean isRecreated(Document state) {
+    return state.leaves().stream().anyMatch(leaf -> leaf.epoch() > 0);
+  }
+
+  /** Returns those of {@code keys} whose ids were purged after the start of the backup. */
+  public CompletableFuture<List<DocumentKey>> findErasedKeys(
+      List<DocumentKey> keys, int backupNumber) {
     return records
         .mapConcurrently(
-            recreatedKeys,
+            keys,
             key ->
                 records
                     .documents()
@@ -69,10 +75,20 @@ public final class ErasedIds {
                                 && backupNumber <= entry.covers().getRootEpoch()))
         .thenApply(
             isErasedByKey ->
+                keys.stream().filter(key -> isErasedByKey.getOrDefault(key, false)).toList());
+  }
+
+  /** Returns {@code states}, without the leaves of the ids that were purged after the backup. */
+  CompletableFuture<List<Document>> omitErasedLeaves(List<Document> states, int backupNumber) {
+    return findErasedKeys(
+            states.stream().filter(ErasedIds::isRecreated).map(Document::key).toList(),
+            backupNumber)
+        .thenApply(
+            erasedKeys ->
                 states.stream()
                     .map(
                         state ->
-                            isErasedByKey.getOrDefault(state.key(), false)
+                            erasedKeys.contains(state.key())
                                 ? state.withLeaves(new ArrayList<>())
                                 : state)
                     .toList());

@@ -9,6 +9,7 @@ import io.purgedb.model.Edit;
 import io.purgedb.model.EditRules;
 import io.purgedb.model.Leaf;
 import io.purgedb.model.RestoreMerge;
+import io.purgedb.model.Revision;
 import io.purgedb.model.Verdict;
 import io.purgedb.runtime.EventLoop;
 import java.util.ArrayList;
@@ -56,11 +57,16 @@ public final class RestoreFilter {
       List<Document> states, Iterator<List<EntryMatcher.Match>> matchesByLeaf) {
     List<Document> results = new ArrayList<>(states.size());
     for (Document state : states) {
-      boolean isSuppressed = false;
-      for (int index = 0; index < listTestedLeaves(state).size(); index++) {
-        isSuppressed |= matchesByLeaf.next().stream().anyMatch(this::appliesToBackup);
+      List<Revision> matches = new ArrayList<>();
+      for (Leaf leaf : listTestedLeaves(state)) {
+        if (matchesByLeaf.next().stream().anyMatch(this::appliesToBackup)) {
+          matches.add(leaf.revision());
+        }
       }
-      results.add(isSuppressed ? RestoreMerge.suppressLeaves(state) : clampFenceNumbers(state));
+      results.add(
+          matches.isEmpty()
+              ? clampFenceNumbers(state)
+              : RestoreMerge.suppressLeaves(state, leaf -> matches.contains(leaf.revision())));
     }
     return results;
   }

@@ -12,6 +12,7 @@ import io.purgedb.model.Encoding;
 import io.purgedb.transport.Codec;
 import java.time.DateTimeException;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -98,6 +99,9 @@ public final class BackupProtocol {
             buffer.writeLong(address.chunkId());
           },
           buffer -> new ChunkAddress(DocumentCodec.readKey(buffer), buffer.readLong()));
+
+  public static final Codec<List<DocumentKey>> KEYS =
+      Codec.createForList(DocumentCodec::writeKey, DocumentCodec::readKey);
 
   public static final Codec<long[]> CHUNK_IDS =
       new Codec<>(Encoding::writeLongs, Encoding::readLongs);

@@ -10,9 +10,11 @@ import io.purgedb.cluster.DeletionRules;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.cluster.RestoreRules;
+import io.purgedb.coordinator.admin.AcceptedLoss;
 import io.purgedb.coordinator.admin.AdminService;
 import io.purgedb.coordinator.backup.BackupService;
 import io.purgedb.coordinator.backup.RegistryRetention;
+import io.purgedb.coordinator.design.IndexSynchronizer;
 import io.purgedb.coordinator.query.QueryService;
 import io.purgedb.http.Access;
 import io.purgedb.http.Request;
@@ -26,6 +28,7 @@ import io.purgedb.model.Document;
 import io.purgedb.runtime.Futures;
 import io.purgedb.shard.StateScan;
 import io.purgedb.transport.Codec;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -98,6 +101,23 @@ public final class BackupRoutes {
             acknowledgeStep(
                 backups.recheckDocuments(
                     staging, getBackupNumber(request), decodeStates(request))));
+    addStep(
+        routes,
+        "recheck_keys",
+        (staging, request) ->
+            acknowledgeStep(
+                backups.recheckKeys(
+                    staging,
+                    getBackupNumber(request),
+                    decodeBody(BackupProtocol.KEYS, request.getBody()))));
+    IndexSynchronizer synchronizer = new IndexSynchronizer(queries.getDocumentService(), metadata);
+    addStep(
+        routes,
+        "indexes",
+        (staging, request) ->
+            acknowledgeStep(
+                synchronizer.synchronize(
+                    staging, new String(request.getBody(), StandardCharsets.UTF_8))));
     addStep(routes, "needed_chunks", this::findNeededChunks);
     addStep(routes, "chunk", this::storeChunk);
     addStep(
@@ -223,7 +243,9 @@ public final class BackupRoutes {
 
   private CompletableFuture<Void> finishDeletion(DatabaseInfo deleting) {
     return admin
-        .acceptLoss(deleting.name(), false)
+        .acceptLoss(deleting.name(), true)
+        .thenCompose(
+            dryRun -> dryRun.shards().isEmpty() ? completedFuture(dryRun) : acceptLoss(deleting))
         .thenCompose(_ -> retention.finishDeletion(deleting))
         .thenRun(() -> {})
         .exceptionally(
@@ -232,6 +254,12 @@ public final class BackupRoutes {
               DatabaseException.requireStatus(failure, 404);
               return null;
             });
+  }
+
+  private CompletableFuture<AcceptedLoss> acceptLoss(DatabaseInfo deleting) {
+    return retention
+        .markRegistryIncomplete(deleting)
+        .thenCompose(_ -> admin.acceptLoss(deleting.name(), false));
   }
 
   private CompletableFuture<Response> beginRestore(Request request) {

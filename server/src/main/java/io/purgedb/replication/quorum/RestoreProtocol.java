@@ -1,10 +1,12 @@
 package io.purgedb.replication.quorum;
 
+import io.netty.buffer.ByteBuf;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentCodec;
 import io.purgedb.model.Encoding;
 import io.purgedb.model.RestoreMerge;
+import io.purgedb.model.Revision;
 import io.purgedb.model.ShardId;
 import io.purgedb.replication.copy.CopyWriter;
 import io.purgedb.replication.copy.LocalCopies;
@@ -26,7 +28,10 @@ import java.util.concurrent.TimeUnit;
 
 /** One worker's part in a restore, as coordinator and as copy. Use it on the worker's loop. */
 public final class RestoreProtocol {
-  private record MergeRequest(ShardId shard, List<Document> documents, boolean dropsAmbiguous) {}
+  /** The arguments of {@link RestoreMerge#mergeStates}, without the stored state. */
+  public record MergeInput(Document state, List<Revision> liveRevisions) {}
+
+  private record MergeRequest(ShardId shard, List<MergeInput> inputs, boolean dropsAmbiguous) {}
 
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
@@ -37,14 +42,13 @@ public final class RestoreProtocol {
               new Codec<>(
                   (buffer, request) -> {
                     DocumentCodec.writeShard(buffer, request.shard());
-                    Encoding.writeList(
-                        buffer, request.documents(), DocumentCodec::writeKeyedDocument);
+                    Encoding.writeList(buffer, request.inputs(), RestoreProtocol::writeInput);
                     buffer.writeBoolean(request.dropsAmbiguous());
                   },
                   buffer ->
                       new MergeRequest(
                           DocumentCodec.readShard(buffer),
-                          Encoding.readList(buffer, DocumentCodec::readKeyedDocument),
+                          Encoding.readList(buffer, RestoreProtocol::readInput),
                           buffer.readBoolean())),
               new Codec<>(Vote::write, Vote::read))
           .withRouting(WorkerRouting.toOwner(MergeRequest::shard));
@@ -83,13 +87,13 @@ public final class RestoreProtocol {
   }
 
   /**
-   * Makes {@code documents} durable on a quorum, or fails with status 503. It waits for every
+   * Makes {@code inputs} durable on a quorum, or fails with status 503. It waits for every
    * responsive copy, so that a restore leaves none behind. Without {@code dropsAmbiguous}, it fails
    * with {@link RestoreMerge#AMBIGUITY_ERROR} if a merge is ambiguous.
    */
   public CompletableFuture<Void> storeDocuments(
-      ReplicaSet replicaSet, List<Document> documents, boolean dropsAmbiguous) {
-    MergeRequest request = new MergeRequest(replicaSet.getShard(), documents, dropsAmbiguous);
+      ReplicaSet replicaSet, List<MergeInput> inputs, boolean dropsAmbiguous) {
+    MergeRequest request = new MergeRequest(replicaSet.getShard(), inputs, dropsAmbiguous);
     List<Vote> votes = new ArrayList<>();
     List<String> reasons = new ArrayList<>();
     List<CompletableFuture<?>> calls = new ArrayList<>();
@@ -133,6 +137,16 @@ public final class RestoreProtocol {
     return context.rpc().call(nodeId, CONFIRM_PUBLISHED, stagingId, TIMEOUT_NANOS);
   }
 
+  private static void writeInput(ByteBuf buffer, MergeInput input) {
+    DocumentCodec.writeKeyedDocument(buffer, input.state());
+    DocumentCodec.writeRevisions(buffer, input.liveRevisions());
+  }
+
+  private static MergeInput readInput(ByteBuf buffer) {
+    return new MergeInput(
+        DocumentCodec.readKeyedDocument(buffer), DocumentCodec.readRevisions(buffer));
+  }
+
   private static Method<Long, Boolean> createDatabaseMethod(int id) {
     return new Method<>(id, Codec.LONG, Codec.BOOLEAN);
   }
@@ -143,14 +157,17 @@ public final class RestoreProtocol {
     long continuityId = copy.store.getContinuityId();
     List<String> ambiguousIds = new ArrayList<>();
     return Futures.awaitAll(
-            request.documents().stream()
+            request.inputs().stream()
                 .map(
-                    document ->
+                    input ->
                         copy.store
-                            .load(document.key(), true)
+                            .load(input.state().key(), true)
                             .thenCompose(
                                 stored -> {
-                                  RestoreMerge merge = RestoreMerge.mergeStates(stored, document);
+                                  Document document = input.state();
+                                  RestoreMerge merge =
+                                      RestoreMerge.mergeStates(
+                                          stored, document, input.liveRevisions());
                                   if (merge.isAmbiguous() && !request.dropsAmbiguous()) {
                                     ambiguousIds.add(
                                         new String(

@@ -7,16 +7,23 @@ import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.RestoreRules;
 import io.purgedb.coordinator.backup.RestoreMonitor;
+import io.purgedb.coordinator.suppression.PurgeTimeRecorder;
 import io.purgedb.model.Document;
+import io.purgedb.model.Edit;
+import io.purgedb.model.EditRules;
+import io.purgedb.model.Leaf;
 import io.purgedb.model.Revision;
+import io.purgedb.model.Verdict;
 import io.purgedb.shard.StateScan;
 import io.purgedb.simulator.cluster.ClusterConfig;
 import io.purgedb.simulator.cluster.SimulatedCluster;
+import io.purgedb.testing.KnownBugs;
 import io.purgedb.testing.Scheduler;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 
 class ReplacedDatabaseTest {
   private Scheduler scheduler;
@@ -50,17 +57,9 @@ class ReplacedDatabaseTest {
   void frozenRestoreIsAbortedOnlyOnceItsHeartbeatsStop(long seed) {
     startCluster(seed);
     DatabaseInfo survivor = cluster.getDatabase();
-    cluster
-        .metadata
-        .submit(
-            new MetadataCommand.BeginRestore(
-                survivor.name(), 1, survivor.hashKey(), 1, Map.of(), true))
-        .join();
-    long stagingId =
-        RestoreRules.getStagingDatabase(cluster.metadata.getCurrent(), survivor.name()).id();
+    long stagingId = beginRestore().id();
     cluster.metadata.submit(RestoreRules.createFreezeCommand(stagingId)).join();
-    new RestoreMonitor(fixture.callBackups(CompletableFuture::completedFuture), cluster.metadata)
-        .scheduleChecks(cluster.nodes.getFirst().getWorkers().getFirst().getLoop());
+    startMonitor();
 
     for (String heartbeat : List.of("1", "2")) {
       cluster
@@ -77,6 +76,119 @@ class ReplacedDatabaseTest {
 
     assertThat(RestoreRules.listStagingDatabases(cluster.metadata.getCurrent())).isEmpty();
     assertThat(fixture.pushRevision("visit", SuppressionFixture.createContent("{}"))).isNotNull();
+  }
+
+  @SeededTest
+  void restoreWithoutAnyHeartbeatIsAborted(long seed) {
+    startCluster(seed);
+    beginRestore();
+    startMonitor();
+
+    scheduler.runFor(Duration.ofSeconds(330));
+
+    assertThat(RestoreRules.listStagingDatabases(cluster.metadata.getCurrent())).isEmpty();
+  }
+
+  @SeededTest
+  void purgeDuringARestoreRemovesALoadedDocumentOfALaterEpoch(long seed) {
+    startCluster(seed);
+    cluster
+        .metadata
+        .submit(
+            new MetadataCommand.SetDatabaseProperty(
+                cluster.getDatabase().id(), RestoreRules.INSTANCE_PROPERTY, "1"))
+        .join();
+    DatabaseInfo staging = beginRestore();
+    List<Document> backup = List.of(createRecreatedState("visit"), createRecreatedState("spared"));
+    fixture.callBackups(backups -> backups.restoreDocuments(staging, 1, backup, false));
+    purgeId("visit");
+    List<Document> registry = fixture.scanStates(StateScan.Scope.REGISTRY_AND_HIDDEN);
+    fixture.callBackups(backups -> backups.storeDocuments(staging, registry));
+
+    fixture.callBackups(
+        backups -> backups.recheckKeys(staging, 1, backup.stream().map(Document::key).toList()));
+
+    assertThat(backup)
+        .map(
+            state ->
+                fixture
+                    .callAnyNode(node -> node.getDocuments().read(staging, state.id(), false))
+                    .leaves()
+                    .size())
+        .containsExactly(0, 1);
+  }
+
+  @SeededTest
+  void orderDuringARestoreRemovesEveryLoadedLeafOfAMatch(long seed) {
+    startCluster(seed);
+    Revision match =
+        fixture.pushRevision("visit", SuppressionFixture.createContent("{\"patient\":1}"));
+    fixture.pushRevision("visit", SuppressionFixture.createContent("{}"));
+    List<Document> backup = fixture.scanStates(StateScan.Scope.ALL);
+    fixture.pushRevision("visit", SuppressionFixture.createContent("{}"), match);
+    DatabaseInfo staging = beginRestore();
+    fixture.callBackups(backups -> backups.restoreDocuments(staging, 1, backup, false));
+    fixture.saveOrder("{\"patient\":1}");
+    List<Document> registry = fixture.scanStates(StateScan.Scope.REGISTRY);
+    fixture.callBackups(backups -> backups.storeDocuments(staging, registry));
+
+    fixture.callBackups(backups -> backups.recheckDocuments(staging, 1, backup));
+
+    assertThat(
+            fixture
+                .callAnyNode(
+                    node -> node.getDocuments().read(staging, "visit".getBytes(UTF_8), false))
+                .leaves())
+        .isEmpty();
+  }
+
+  @Test
+  void expectedFailurePurgeInAnOriginalDatabaseAppliesToTheBackupOfAnotherCluster() {
+    startCluster(1);
+    List<Document> backup = List.of(createRecreatedState("visit"));
+    purgeId("visit");
+
+    fixture.replaceDatabase(1, backup);
+
+    List<Leaf> leaves = fixture.readDocument("visit").leaves();
+    KnownBugs.expectFailure("N1", () -> assertThat(leaves).isEmpty());
+  }
+
+  /** Returns the state of {@code id} after another cluster has purged and created it. */
+  private Document createRecreatedState(String id) {
+    byte[] idBytes = id.getBytes(UTF_8);
+    Document state = Document.createAbsent(cluster.getDatabase().computeKey(idBytes));
+    for (Edit edit :
+        List.of(
+            new Edit.PurgeAll(idBytes),
+            new Edit.Update(idBytes, null, SuppressionFixture.createContent("{}")))) {
+      state = ((Verdict.Admitted) EditRules.evaluate(state, edit, 1)).mutation().applyTo(state);
+    }
+    return state;
+  }
+
+  private void purgeId(String id) {
+    fixture.callAnyNode(
+        node ->
+            new PurgeTimeRecorder(node.getWorkers().getFirst().getLoop(), node.getDocuments())
+                .edit(cluster.getDatabase(), new Edit.PurgeAll(id.getBytes(UTF_8))));
+  }
+
+  private DatabaseInfo beginRestore() {
+    DatabaseInfo survivor = cluster.getDatabase();
+    cluster
+        .metadata
+        .submit(
+            new MetadataCommand.BeginRestore(
+                survivor.name(), 1, survivor.hashKey(), 1, Map.of(), true))
+        .join();
+    scheduler.runFor(Duration.ofSeconds(1));
+    return RestoreRules.getStagingDatabase(cluster.metadata.getCurrent(), survivor.name());
+  }
+
+  private void startMonitor() {
+    new RestoreMonitor(fixture.callBackups(CompletableFuture::completedFuture), cluster.metadata)
+        .scheduleChecks(cluster.nodes.getFirst().getWorkers().getFirst().getLoop());
   }
 
   private void startCluster(long seed) {
