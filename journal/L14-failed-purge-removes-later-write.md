@@ -17,13 +17,14 @@ two copies suffice again. A purge of a non-leaf [blocks nothing](N33-completed-p
 | Make the second phase a proposal | On a hot document it would never find an unchanged state |
 | One marker on the leaf, for epochs too | Stemming loses it, and the document would need three copies again |
 
-**What remains.** One interleaving: a second phase is delayed until after the check of the three copies, and arrives at the only holder of another failed purge, of that very leaf.
-That copy has no leaf, so it accepts the watermark, which later removes an update that the other two saved. It was shown in the simulator, and not on real nodes.
+**A second failed purge** defeated the first version of this fix, in the simulator. Its first phase removed the leaf from one copy, which then accepted the delayed second phase.
+So a second phase now lists the covers that it expects, and a copy with a later purge of another revision refuses it (`mayBeAbandoned`). So does a copy with a stemmed history and any later cover.
+A refused purge repeats its first phase. Refusing only on a marker would not do: the marker is saved on two copies, and the third would accept.
 
 **Cost** (reasoned). After a purge and an edit of one document overlap a fault, that document takes no write until all its copies are reachable. Reads are unaffected.
-The marker is one more purge record.
+The marker is one more purge record. A second phase carries about 20 more bytes for each cover and leaf.
 
 **Tests.** `TwoPhasePurgeTest.noWriteIsSavedThatAnInterruptedSecondPhaseMayRemove`, `delayedSecondPhaseOfAnAbandonedPurgeRemovesNothing` and
 `purgePromisesNoRemainingLeafWhileItsWatermarkMayStillArrive`. The simulator's checker no longer lets a second phase remove a write that got 201.
 
-`OpenEditBugTest.savedUpdateSurvivesTwoFailedPurgesAndADelayedSecondPhase` is expected to fail. The same history without the delayed message passes.
+`savedUpdateSurvivesTwoFailedPurgesAndADelayedSecondPhase` and `purgeIsSavedAlthoughAnotherPurgePrecedesItsSecondPhase` test the second rule.

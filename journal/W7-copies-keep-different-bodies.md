@@ -14,11 +14,17 @@ No copy accepts a proposal of a revision that it holds, so an unsaved instance w
 | A content hash as the tie-break | It selects the unsaved body in half of the cases |
 | The body on two copies | A merge sees only two copies, and a read would have to wait for the third |
 
-The copies always converge. They converge on the unsaved body only if the two attempts overlap, or if their proposers' clocks differ by more than the time between them.
+Clocks alone selected the unsaved body if the attempts overlapped, or if the proposers' clocks differed. But if the failed attempt is on one peer, its proposer is one of the two copies
+that can save another. So a worker refuses every stamp up to those of its failed proposals, like a Paxos acceptor, and the refused proposer continues above them (`ContentStamps`).
+
+**What remains.** The unsaved body can still win if it has the higher stamp and a second fault bypasses that refusal: its proposer restarts with a clock below that stamp, or is replaced;
+the peer that applied it crashes before its sync, so that only the proposer holds it; or the other attempt fails too, and a repair saves it. Two copies with different bodies then cannot tell which was saved.
+Closing that needs a second synced round for every replicated write.
+
 Copies that diverged under an earlier release have no stamps; `verify` reports them, and the next update replaces both bodies.
 
-**Cost.** 9 bytes in each replicated leaf, in data files and backups. Stored leaves keep their digests.
+**Cost.** 9 bytes in each replicated leaf, in data files and backups. Stored leaves keep their digests. After a failed proposal or a restart, a node refuses the replicated writes in flight, which are repaired or retried (reasoned).
 
 **Test.** `AttachmentTest.copiesConvergeOnTheSavedContentOfAReplicatedRevision`.
 
-`OpenEditBugTest.savedBodyWinsWithClockSkew` is expected to fail. The same history with equal clocks passes. Overlapping attempts have no test.
+`OpenEditBugTest.savedBodyWinsWithClockSkew` and `savedBodyWinsOverALaterAttemptThatOverlapsIt`. `savedBodyWinsIfAClockDecreasesDuringARestart` is expected to fail.

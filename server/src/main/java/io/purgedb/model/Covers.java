@@ -173,6 +173,11 @@ public record Covers(
         || (!legacyRevisions.isEmpty() && legacyRevisions.getFirst().generation() < generation);
   }
 
+  /** Returns whether {@code exactCovers} has {@code cover}, of whatever kind. */
+  boolean hasExactCover(ExactCover cover) {
+    return Collections.binarySearch(exactCovers, cover, ExactCover.ORDER) >= 0;
+  }
+
   /** Returns the epoch that a new root takes. */
   public int getRootEpoch() {
     return Math.max(

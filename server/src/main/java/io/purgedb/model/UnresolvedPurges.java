@@ -80,6 +80,36 @@ public final class UnresolvedPurges {
     return Covers.createExact(markers);
   }
 
+  /**
+   * Returns the covers that are no evidence for {@link #mayBeAbandoned}: those of {@code
+   * confirmed}, the state after the first phase, and those that name its remaining leaves.
+   */
+  public static Covers computeExpectedCovers(Document confirmed) {
+    List<ExactCover> covers = new ArrayList<>(confirmed.covers().exactCovers());
+    for (Leaf leaf : confirmed.leaves()) {
+      covers.add(ExactCover.create(confirmed.id(), leaf.revision(), leaf.epoch(), Kind.NAMED));
+    }
+    return Covers.createExact(covers);
+  }
+
+  /**
+   * Returns whether a copy in the state {@code current} may have taken part in abandoning a purge,
+   * and must therefore refuse its second phase. It then holds a leaf that this would remove, or the
+   * cover of a later, possibly unsaved purge of that leaf, or the marker of a leaf whose history it
+   * has stemmed.
+   *
+   * @param next the result of merging the second phase into {@code current}
+   * @param expectedCovers the result of {@link #computeExpectedCovers}
+   */
+  public static boolean mayBeAbandoned(Document current, Document next, Covers expectedCovers) {
+    boolean hasLaterCover =
+        current.covers().exactCovers().stream()
+            .filter(cover -> cover.includesKind(Kind.NAMED) || current.stemVersion() > 0)
+            .anyMatch(cover -> !expectedCovers.hasExactCover(cover));
+    return next.leaves().size() != current.leaves().size()
+        || (hasLaterCover && !next.covers().equals(current.covers()));
+  }
+
   private static List<Leaf> listUnresolvedLeaves(Document document) {
     boolean hasNamedCover = needsFullHistory(document);
     if (!hasNamedCover && document.covers().pendingEpochCount() == 0) {

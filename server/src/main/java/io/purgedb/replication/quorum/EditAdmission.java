@@ -42,7 +42,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class EditAdmission {
   /** What the admissions of one worker share. */
-  public record Services(QuorumContext context, CopyWriter writer, ProposalLocks locks) {
+  public record Services(
+      QuorumContext context, CopyWriter writer, ProposalLocks locks, ContentStamps stamps) {
     /**
      * Sends the local synced state of {@code key} to the peer of {@code link}, as a best effort.
      */
@@ -57,11 +58,7 @@ public final class EditAdmission {
                           link.nodeId,
                           QuorumProtocol.MERGE,
                           new QuorumProtocol.MergeRequest(
-                              link.copy.getShard(),
-                              document,
-                              id,
-                              false,
-                              List.of(link.copy.getVote())),
+                              link.copy.getShard(), document, id, List.of(link.copy.getVote())),
                           QuorumProtocol.TIMEOUT_NANOS));
     }
   }
@@ -72,8 +69,6 @@ public final class EditAdmission {
 
   /** The revision of a larger update is hashed on another thread. */
   private static final int MAX_INLINE_CONTENT_BYTES = 512 << 10;
-
-  private static final int STAMPS_PER_MILLISECOND = 1 << 20;
 
   private final Services services;
   private final QuorumContext context;
@@ -237,7 +232,7 @@ public final class EditAdmission {
       Verdict.Admitted admitted, Proposal proposal, Proposal.Outcome outcome) {
     switch (outcome) {
       case Proposal.Saved _ when request.edit() instanceof Edit.Purge purge ->
-          runSecondPhase(purge, proposal, admitted.result());
+          runSecondPhase(purge, proposal, admitted);
       case Proposal.Saved _ -> succeed(admitted.result());
       case Proposal.Failed(DatabaseException cause, boolean isStoredSomewhere) -> {
         if (isStoredSomewhere) {
@@ -266,8 +261,9 @@ public final class EditAdmission {
     return isFenced;
   }
 
-  /** Once started, it is saved or fails with an unknown outcome, and is never evaluated again. */
-  private void runSecondPhase(Edit.Purge purge, Proposal firstPhase, EditResult result) {
+  /** If the copies refuse it, as after a concurrent purge, the first phase is repeated. */
+  private void runSecondPhase(Edit.Purge purge, Proposal firstPhase, Verdict.Admitted admitted) {
+    EditResult result = admitted.result();
     Document confirmed = firstPhase.getNextState();
     Covers covers = PurgeRules.computeSecondPhase(confirmed, purge);
     if (covers.equals(confirmed.covers())) {
@@ -281,9 +277,21 @@ public final class EditAdmission {
             context,
             replicaSet,
             new QuorumProtocol.MergeRequest(
-                request.shard(), entry, purge.id(), firstPhase.isUnanimous(), List.of())),
+                request.shard(),
+                entry,
+                purge.id(),
+                firstPhase.isUnanimous(),
+                UnresolvedPurges.computeExpectedCovers(confirmed),
+                List.of())),
         _ -> succeed(result),
-        this::fail);
+        error -> {
+          if (Refusals.isDefinite(error)) {
+            unresolvedAttempts.add(new Attempt(admitted, firstPhase));
+            readQuorum(error);
+          } else {
+            fail(error);
+          }
+        });
   }
 
   /** {@code proposalFailure} is null if the local state did not admit the edit. */
@@ -387,16 +395,8 @@ public final class EditAdmission {
         : verdict;
   }
 
-  /**
-   * No revision is proposed again once it is saved, so the latest proposal is the saved one. Clocks
-   * that differ by more than the time between two attempts select the other content on every copy.
-   */
   private long createContentStamp() {
-    EventLoop loop = context.loop();
-    return request.edit() instanceof Edit.Replicate
-        ? loop.getEpochMillis() * STAMPS_PER_MILLISECOND
-            + loop.getRandom().nextInt(STAMPS_PER_MILLISECOND)
-        : 0;
+    return request.edit() instanceof Edit.Replicate ? services.stamps().createStamp() : 0;
   }
 
   private boolean isAssumptionValid(Document document) {

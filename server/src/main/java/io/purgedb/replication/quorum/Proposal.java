@@ -172,6 +172,7 @@ final class Proposal implements HedgeTimer.Operation {
             acknowledge(response.vote());
           } else {
             hasMismatch = true;
+            services.stamps().recordPeerRefusal(response.maxRefusedStamp());
             if (copy.isActive()) {
               copy.fence.raiseNumber(response.fenceNumber());
             }
@@ -208,6 +209,7 @@ final class Proposal implements HedgeTimer.Operation {
   private void applyLocally() {
     unlock();
     if (!copy.isServing() || copy.getIncarnation().number() != localVote.getIncarnation()) {
+      services.stamps().recordFailedProposal(mutation);
       return;
     }
     Document next = getNextState();
@@ -216,6 +218,7 @@ final class Proposal implements HedgeTimer.Operation {
         && copy.chunks.findMissingIds(previous, mutation).isEmpty()) {
       services.writer().putEdit(copy, previous, next, mutation.id());
     } else if (currentDigest != next.computeDigest()) {
+      services.stamps().recordFailedProposal(mutation);
       return;
     }
     mayBeStored = true;
@@ -270,9 +273,11 @@ final class Proposal implements HedgeTimer.Operation {
         return;
       }
     }
-    finish(
-        new Failed(
-            cause != null ? cause : Refusals.createMismatch(), mayBeStored || pendingCopies != 0));
+    mayBeStored |= pendingCopies != 0;
+    if (mayBeStored) {
+      services.stamps().recordFailedProposal(mutation);
+    }
+    finish(new Failed(cause != null ? cause : Refusals.createMismatch(), mayBeStored));
   }
 
   private boolean isPending(int copyIndex) {

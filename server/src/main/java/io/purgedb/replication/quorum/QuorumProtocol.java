@@ -7,6 +7,7 @@ import static io.purgedb.model.DocumentCodec.writeKey;
 import static io.purgedb.model.DocumentCodec.writeKeyedDocument;
 import static io.purgedb.model.DocumentCodec.writeShard;
 
+import io.purgedb.model.Covers;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentCodec;
 import io.purgedb.model.DocumentKey;
@@ -60,10 +61,22 @@ public final class QuorumProtocol {
    *
    * @param isUnanimousPurge whether it is the second phase of a purge whose first phase matched the
    *     state of every copy
+   * @param expectedCovers for the second phase of a purge, see {@link
+   *     io.purgedb.model.UnresolvedPurges#mayBeAbandoned}
    * @param sources the copies from which the leaves of {@code document} were read
    */
   record MergeRequest(
-      ShardId shard, Document document, byte[] id, boolean isUnanimousPurge, List<Vote> sources) {
+      ShardId shard,
+      Document document,
+      byte[] id,
+      boolean isUnanimousPurge,
+      Covers expectedCovers,
+      List<Vote> sources) {
+    /** Creates a request that repairs a copy. */
+    MergeRequest(ShardId shard, Document document, byte[] id, List<Vote> sources) {
+      this(shard, document, id, false, Covers.NONE, sources);
+    }
+
     /** Returns whether this is the second phase of a purge, which no copy may hold yet. */
     boolean isSecondPhase() {
       return sources.isEmpty();
@@ -74,8 +87,10 @@ public final class QuorumProtocol {
    * An interim response means "applied", and a final one with {@code isStored} "synced".
    *
    * @param fenceNumber that of the copy; only a refusal transmits it
+   * @param maxRefusedStamp see {@link ContentStamps}; only a refusal transmits it
    */
-  record StoreResponse(Vote vote, boolean isStale, boolean isStored, int fenceNumber) {}
+  record StoreResponse(
+      Vote vote, boolean isStale, boolean isStored, int fenceNumber, long maxRefusedStamp) {}
 
   private static final List<Detail> DETAILS = List.of(Detail.values());
 
@@ -86,6 +101,7 @@ public final class QuorumProtocol {
             buffer.writeBoolean(response.isStale()).writeBoolean(response.isStored());
             if (!response.isStored()) {
               Encoding.writeVarLong(buffer, response.fenceNumber());
+              buffer.writeLong(response.maxRefusedStamp());
             }
           },
           buffer -> {
@@ -93,7 +109,11 @@ public final class QuorumProtocol {
             boolean isStale = buffer.readBoolean();
             boolean isStored = buffer.readBoolean();
             return new StoreResponse(
-                vote, isStale, isStored, isStored ? 0 : Encoding.readVarInt(buffer));
+                vote,
+                isStale,
+                isStored,
+                isStored ? 0 : Encoding.readVarInt(buffer),
+                isStored ? 0 : buffer.readLong());
           });
 
   static final Method<ReadRequest, ReadResponse> READ =
@@ -179,6 +199,7 @@ public final class QuorumProtocol {
                     writeKeyedDocument(buffer, request.document());
                     Encoding.writeBytes(buffer, request.id());
                     buffer.writeBoolean(request.isUnanimousPurge());
+                    DocumentCodec.writeCovers(buffer, request.expectedCovers());
                     Encoding.writeList(buffer, request.sources(), Vote::write);
                   },
                   buffer ->
@@ -187,6 +208,7 @@ public final class QuorumProtocol {
                           readKeyedDocument(buffer),
                           Encoding.readBytes(buffer),
                           buffer.readBoolean(),
+                          DocumentCodec.readCovers(buffer),
                           Encoding.readList(buffer, Vote::read))),
               STORE_RESPONSE)
           .withRouting(WorkerRouting.toOwner(MergeRequest::shard));

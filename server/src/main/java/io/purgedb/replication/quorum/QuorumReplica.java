@@ -4,6 +4,7 @@ import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Mutation;
 import io.purgedb.model.ShardId;
+import io.purgedb.model.UnresolvedPurges;
 import io.purgedb.replication.copy.CopyWriter;
 import io.purgedb.replication.copy.LocalCopies;
 import io.purgedb.replication.copy.MergePolicy;
@@ -33,16 +34,23 @@ public final class QuorumReplica {
   private final LocalCopies copies;
   private final CopyWriter writer;
   private final ProposalLocks locks;
+  private final ContentStamps stamps;
   private final EditGate gate;
   private final AppliedRequests appliedRequests = new AppliedRequests();
 
   /** The unfinished loads of the states that received proposals expect. */
   private final Map<DocumentKey, List<CompletableFuture<Document>>> pendingLoads = new HashMap<>();
 
-  public QuorumReplica(LocalCopies copies, CopyWriter writer, ProposalLocks locks, EditGate gate) {
+  public QuorumReplica(
+      LocalCopies copies,
+      CopyWriter writer,
+      ProposalLocks locks,
+      ContentStamps stamps,
+      EditGate gate) {
     this.copies = copies;
     this.writer = writer;
     this.locks = locks;
+    this.stamps = stamps;
     this.gate = gate;
   }
 
@@ -111,6 +119,7 @@ public final class QuorumReplica {
               if (!copy.isServing()
                   || locks.isLocked(request.key())
                   || copy.fence.refusesMutation(mutation)
+                  || stamps.refusesMutation(mutation)
                   || document.computeDigest() != request.expectedDigest()) {
                 return CompletableFuture.completedFuture(createResponse(copy, false));
               }
@@ -197,8 +206,8 @@ public final class QuorumReplica {
   }
 
   /**
-   * Refuses a second phase that would remove a leaf of {@code current}, because the purge may have
-   * been abandoned. If another copy stored it, it arrives by anti-entropy.
+   * Refuses the second phase of a purge that may have been abandoned. If another copy stored it, it
+   * arrives by anti-entropy.
    */
   private CompletableFuture<Boolean> storeSecondPhase(
       ShardCopy copy, Document current, MergeRequest request) {
@@ -207,7 +216,9 @@ public final class QuorumReplica {
       return writer.mergeUnanimousPurge(copy, entry, request.id()).thenApply(_ -> true);
     }
     Document next = current.merge(entry);
-    boolean isAccepted = copy.isServing() && next.leaves().size() == current.leaves().size();
+    boolean isAccepted =
+        copy.isServing()
+            && !UnresolvedPurges.mayBeAbandoned(current, next, request.expectedCovers());
     if (isAccepted) {
       CompletableFuture<Void> allocation = writer.allocateMissingSpace(current, next);
       if (allocation != null) {
@@ -218,8 +229,13 @@ public final class QuorumReplica {
     return CompletableFuture.completedFuture(isAccepted);
   }
 
-  private static StoreResponse createResponse(ShardCopy copy, boolean isStored) {
-    return new StoreResponse(copy.getVote(), copy.isStale(), isStored, copy.fence.getNumber());
+  private StoreResponse createResponse(ShardCopy copy, boolean isStored) {
+    return new StoreResponse(
+        copy.getVote(),
+        copy.isStale(),
+        isStored,
+        copy.fence.getNumber(),
+        stamps.getMaxRefusedStamp());
   }
 
   private static <R> CompletableFuture<R> respondAfterSync(

@@ -40,6 +40,7 @@ final class ReadRepair implements HedgeTimer.Operation {
   private DatabaseException lastError = Refusals.createMismatch();
   private boolean isMerged;
   private boolean isAbandoned;
+  private boolean hasRefusal;
 
   /** The request that each attempt sends, or null if it reads the state from two copies. */
   private @Nullable MergeRequest givenRequest;
@@ -60,7 +61,10 @@ final class ReadRepair implements HedgeTimer.Operation {
     this.pendingCounts = new int[replicaSet.getCopyCount()];
   }
 
-  /** Completes once two copies have merged and synced the state of {@code request}. */
+  /**
+   * Completes once two copies have merged and synced the state of {@code request}. An attempt that
+   * a copy has refused is not repeated.
+   */
   static CompletableFuture<Document> storeOnQuorum(
       QuorumContext context, ReplicaSet replicaSet, MergeRequest request) {
     CompletableFuture<Document> result = new CompletableFuture<>();
@@ -117,7 +121,7 @@ final class ReadRepair implements HedgeTimer.Operation {
         Document merged = state.merge(Objects.requireNonNull(other.document()));
         storeMerged(
             new MergeRequest(
-                replicaSet.getShard(), merged, id, false, List.of(response.vote(), other.vote())),
+                replicaSet.getShard(), merged, id, List.of(response.vote(), other.vote())),
             List.of(response, other));
         return;
       }
@@ -139,6 +143,8 @@ final class ReadRepair implements HedgeTimer.Operation {
           response -> {
             if (response.isStored()) {
               addHolder(response.vote(), merged);
+            } else {
+              hasRefusal = true;
             }
           });
     }
@@ -205,7 +211,9 @@ final class ReadRepair implements HedgeTimer.Operation {
         return;
       }
     }
-    if (!isFinished()) {
+    if (hasRefusal && givenRequest != null) {
+      result.completeExceptionally(Refusals.createMismatch());
+    } else if (!isFinished()) {
       isAbandoned = true;
       ReadRepair next = new ReadRepair(context, replicaSet, key, id, startNanos, result);
       next.givenRequest = givenRequest;

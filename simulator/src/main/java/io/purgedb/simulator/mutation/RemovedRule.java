@@ -108,8 +108,11 @@ public enum RemovedRule {
       "TwoPhasePurgeTest#delayedSecondPhaseOfAnAbandonedPurgeRemovesNothing",
       new Patch(
           "replication/quorum/QuorumReplica",
-          "next.leaves().size() == current.leaves().size()",
-          "true")),
+          "UnresolvedPurges.mayBeAbandoned(current, next, request.expectedCovers())",
+          "false")),
+  SECOND_PHASE_AFTER_ANOTHER_PURGE(
+      "TwoPhasePurgeTest#savedUpdateSurvivesTwoFailedPurgesAndADelayedSecondPhase",
+      new Patch("model/UnresolvedPurges", "!expectedCovers.hasExactCover(cover)", "false")),
   DAMAGE_DURING_QUERY(
       "DiskFaultTest#changeFeedSkipsNoWriteWhenItsCopyFindsDamageDuringTheQuery",
       new Patch(

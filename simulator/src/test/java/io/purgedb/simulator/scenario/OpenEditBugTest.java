@@ -1,7 +1,6 @@
 package io.purgedb.simulator.scenario;
 
 import static io.purgedb.simulator.scenario.Scenario.ID;
-import static io.purgedb.simulator.scenario.Scenario.createPurge;
 import static io.purgedb.simulator.scenario.SuppressionFixture.createContent;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,7 +16,6 @@ import io.purgedb.shard.StateScan;
 import io.purgedb.simulator.cluster.ClusterConfig;
 import io.purgedb.simulator.cluster.SimulatedCluster;
 import io.purgedb.simulator.cluster.SimulatedNode;
-import io.purgedb.simulator.history.KnownRevision;
 import io.purgedb.testing.KnownBugs;
 import io.purgedb.testing.Scheduler;
 import java.time.Duration;
@@ -28,31 +26,49 @@ import org.junit.jupiter.api.Test;
 
 /** Known issues of writes and purges, and the same histories without their triggers. */
 class OpenEditBugTest {
-  private static final int MERGE_METHOD_ID = 2;
   private static final String SAVED_BODY = "{\"qzattempt\":2}";
   private static final String UNSAVED_BODY = "{\"qzattempt\":1}";
 
   @Test
-  void savedUpdateSurvivesTwoFailedPurges() {
-    assertThat(readLeavesAfterTwoFailedPurges(false)).hasSize(1);
-  }
-
-  @Test
-  void savedUpdateSurvivesTwoFailedPurgesAndADelayedSecondPhase() {
-    List<Leaf> leaves = readLeavesAfterTwoFailedPurges(true);
-
-    assertThat(leaves).hasSizeLessThan(2);
-    KnownBugs.expectFailure("L14", () -> assertThat(leaves).hasSize(1));
-  }
-
-  @Test
   void savedBodyWinsWithEqualClocks() {
-    assertThat(readBodyAfterTwoAttempts(Duration.ZERO)).isEqualTo(SAVED_BODY);
+    assertThat(readBodyAfterTwoAttempts(Duration.ZERO, false)).isEqualTo(SAVED_BODY);
   }
 
   @Test
   void savedBodyWinsWithClockSkew() {
-    String body = readBodyAfterTwoAttempts(Duration.ofMinutes(1));
+    assertThat(readBodyAfterTwoAttempts(Duration.ofMinutes(1), false)).isEqualTo(SAVED_BODY);
+  }
+
+  @Test
+  void savedBodyWinsOverALaterAttemptThatOverlapsIt() {
+    SimulatedCluster cluster = startCluster();
+    SimulatedNode first = cluster.nodes.get(0);
+    SimulatedNode second = cluster.nodes.get(1);
+    SimulatedNode third = cluster.nodes.get(2);
+    cluster.network.block(second.id, third.id);
+    cluster.network.blockOneWay(third.id, first.id);
+    cluster.network.holdMessagesContaining(SAVED_BODY);
+    CompletableFuture<?> earlierWrite =
+        startEdit(cluster, second, createReplicatedEdit(SAVED_BODY));
+    cluster.scheduler.runFor(Duration.ofMillis(5));
+    startEdit(cluster, first, createReplicatedEdit(UNSAVED_BODY));
+    cluster.scheduler.runUntil(() -> third.disk.containsText(UNSAVED_BODY));
+    // The later proposal fails, and no request of its retry is delivered.
+    cluster.network.setFilter(
+        (sourceId, _, message) -> sourceId != first.id || !Scenario.isRequest(message));
+    cluster.network.disconnect(first.id, third.id);
+    cluster.scheduler.runFor(Duration.ofMillis(2));
+
+    cluster.network.releaseHeldMessages();
+    cluster.scheduler.await(earlierWrite);
+
+    cluster.network.setFilter((_, _, _) -> true);
+    assertThat(readConvergedBody(cluster)).isEqualTo(SAVED_BODY);
+  }
+
+  @Test
+  void savedBodyWinsIfAClockDecreasesDuringARestart() {
+    String body = readBodyAfterTwoAttempts(Duration.ofMinutes(1), true);
 
     assertThat(body).isIn(SAVED_BODY, UNSAVED_BODY);
     KnownBugs.expectFailure("W7", () -> assertThat(body).isEqualTo(SAVED_BODY));
@@ -79,54 +95,11 @@ class OpenEditBugTest {
     KnownBugs.expectFailure("K22", () -> assertThat(confirmedIds).isEmpty());
   }
 
-  private static List<Leaf> readLeavesAfterTwoFailedPurges(boolean isSecondPhaseDelivered) {
-    Scenario scenario = Scenario.createWithForwarding(1);
-    KnownRevision parent = scenario.saveUpdate(scenario.first, null);
-    KnownRevision child = scenario.storeOnThirdOnly(scenario.createUpdate(ID, parent)).revision;
-    scenario.runForSeconds(10);
-    holdSecondPhase(scenario, createPurge(parent));
-    scenario.assertConvergesTo(child);
-    // This update abandons the first purge.
-    KnownRevision leaf = scenario.saveUpdate(scenario.first, child);
-    scenario.assertConvergesTo(leaf);
-
-    // Without a leaf, the second copy has no reason to refuse the delayed second phase.
-    int holderId = scenario.second.id;
-    scenario.storeOnOnePeer(createPurge(leaf), scenario.second, scenario.third);
-    scenario.network.setFilter(
-        (sourceId, targetId, _) -> sourceId != holderId && targetId != holderId);
-    scenario.network.isolate(holderId);
-    scenario.runForSeconds(1);
-    scenario.network.heal();
-    scenario.runForSeconds(10);
-    scenario.saveUpdate(scenario.first, leaf);
-    if (isSecondPhaseDelivered) {
-      scenario.network.releaseHeldMessages();
-    }
-    scenario.runForSeconds(1);
-
-    scenario.network.setFilter((_, _, _) -> true);
-    return readConvergedDocument(scenario.simulation.cluster).leaves();
-  }
-
-  /** The first copy sends the second phase of {@code purge}, and loses power before storing it. */
-  private static void holdSecondPhase(Scenario scenario, Edit purge) {
-    scenario.network.holdMessagesUnless(
-        (_, _, message) -> {
-          boolean isSecondPhase = Scenario.getMethodId(message) == MERGE_METHOD_ID;
-          if (isSecondPhase) {
-            scenario.scheduler.schedule(0, scenario.first::cutPower);
-          }
-          return !isSecondPhase;
-        });
-    scenario.sendEdit(scenario.first, purge);
-    assertThat(scenario.network.hasHeldMessages()).isTrue();
-    scenario.network.holdMessagesUnless((_, _, _) -> true);
-    scenario.startNode(scenario.first);
-  }
-
-  /** The wall clock of the failed attempt's proposer is ahead by {@code clockSkew}. */
-  private static String readBodyAfterTwoAttempts(Duration clockSkew) {
+  /**
+   * The wall clock of the failed attempt's proposer is ahead by {@code clockSkew} until it
+   * restarts.
+   */
+  private static String readBodyAfterTwoAttempts(Duration clockSkew, boolean restartsProposer) {
     SimulatedCluster cluster = startCluster();
     SimulatedNode first = cluster.nodes.get(0);
     SimulatedNode second = cluster.nodes.get(1);
@@ -141,12 +114,15 @@ class OpenEditBugTest {
         .containsExactly(third);
     cluster.network.heal();
     cluster.network.isolate(third.id);
+    if (restartsProposer) {
+      first.crashProcess();
+      first.start();
+    }
     cluster.scheduler.runFor(Duration.ofSeconds(3));
 
     assertThat(sendEdit(cluster, second, createReplicatedEdit(SAVED_BODY))).isCompleted();
 
-    cluster.network.heal();
-    return new String(readConvergedDocument(cluster).getWinner().content().body(), UTF_8);
+    return readConvergedBody(cluster);
   }
 
   private static Edit createReplicatedEdit(String body) {
@@ -167,14 +143,20 @@ class OpenEditBugTest {
   /** Returns the completed response to {@code edit}. */
   private static CompletableFuture<?> sendEdit(
       SimulatedCluster cluster, SimulatedNode node, Edit edit) {
-    CompletableFuture<?> response =
-        node.call(() -> node.getDocuments().edit(cluster.getDatabase(), edit));
+    CompletableFuture<?> response = startEdit(cluster, node, edit);
     cluster.scheduler.runUntil(response::isDone);
     return response;
   }
 
-  private static Document readConvergedDocument(SimulatedCluster cluster) {
+  private static CompletableFuture<?> startEdit(
+      SimulatedCluster cluster, SimulatedNode node, Edit edit) {
+    return node.call(() -> node.getDocuments().edit(cluster.getDatabase(), edit));
+  }
+
+  private static String readConvergedBody(SimulatedCluster cluster) {
+    cluster.network.heal();
     cluster.scheduler.runUntil(() -> cluster.findDivergence() == null);
-    return new SuppressionFixture(cluster).readDocument(ID);
+    Leaf winner = new SuppressionFixture(cluster).readDocument(ID).getWinner();
+    return new String(winner.content().body(), UTF_8);
   }
 }

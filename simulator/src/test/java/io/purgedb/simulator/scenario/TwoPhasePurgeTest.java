@@ -15,6 +15,7 @@ import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.simulator.history.EditRequest;
 import io.purgedb.simulator.history.KnownRevision;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -235,6 +236,88 @@ class TwoPhasePurgeTest {
   }
 
   @SeededTest
+  void savedUpdateSurvivesTwoFailedPurgesAndADelayedSecondPhase(long seed) {
+    Scenario scenario = Scenario.createWithForwarding(seed);
+    KnownRevision parent = scenario.saveUpdate(scenario.first, null);
+    List<KnownRevision> expectedLeaves = new ArrayList<>();
+    // With a conflict, the second phase is a subtree cover instead of a watermark.
+    if (seed % 2 == 0) {
+      expectedLeaves.add(scenario.saveEdit(scenario.first, scenario.createBranch(null)));
+    }
+    KnownRevision child = scenario.storeOnThirdOnly(scenario.createUpdate(ID, parent)).revision;
+    scenario.runForSeconds(10);
+    holdSecondPhase(scenario, createPurge(parent));
+    scenario.network.heal();
+    scenario.simulation.checkConvergence();
+    // This update abandons the first purge.
+    KnownRevision leaf = scenario.saveUpdate(scenario.first, child);
+    scenario.awaitEqualCopies();
+
+    // The second copy then has no leaf that the delayed second phase would remove.
+    int holderId = scenario.second.id;
+    scenario.storeOnOnePeer(createPurge(leaf), scenario.second, scenario.third);
+    scenario.network.setFilter(
+        (sourceId, targetId, _) -> sourceId != holderId && targetId != holderId);
+    scenario.network.isolate(holderId);
+    scenario.runForSeconds(1);
+    scenario.network.heal();
+    scenario.runForSeconds(10);
+    expectedLeaves.add(scenario.saveUpdate(scenario.first, leaf));
+    scenario.network.releaseHeldMessages();
+    scenario.runForSeconds(1);
+
+    scenario.network.setFilter((_, _, _) -> true);
+    scenario.assertConvergesTo(expectedLeaves.toArray(KnownRevision[]::new));
+  }
+
+  @SeededTest
+  void concurrentPurgesOfDifferentLeavesAreAllSaved(long seed) {
+    Scenario scenario = new Scenario(seed);
+    List<KnownRevision> leaves = new ArrayList<>();
+    for (int leafCount = 0; leafCount < 9; leafCount++) {
+      leaves.add(scenario.saveEdit(scenario.first, scenario.createBranch(null)));
+    }
+
+    List<CompletableFuture<EditRequest>> responses = new ArrayList<>();
+    for (KnownRevision leaf : leaves) {
+      SimulatedNode node = scenario.simulation.cluster.nodes.get(responses.size() % 3);
+      responses.add(scenario.client.sendEdit(node, createPurge(leaf)));
+    }
+
+    assertThat(responses)
+        .map(response -> scenario.scheduler.await(response).status)
+        .containsOnly(201);
+    scenario.assertConvergesTo();
+  }
+
+  @SeededTest
+  void purgeIsSavedAlthoughAnotherPurgePrecedesItsSecondPhase(long seed) {
+    Scenario scenario = new Scenario(seed);
+    KnownRevision leaf = scenario.saveUpdate(scenario.first, null);
+    KnownRevision conflict = scenario.saveEdit(scenario.first, scenario.createBranch(null));
+    KnownRevision remaining = scenario.saveEdit(scenario.first, scenario.createBranch(null));
+    scenario.awaitEqualCopies();
+    // Holds the second phase, and every later message of its sender.
+    scenario.network.holdMessagesUnless(
+        (sourceId, _, message) ->
+            sourceId != scenario.first.id
+                || (Scenario.getMethodId(message) != MERGE_METHOD_ID
+                    && !scenario.network.hasHeldMessages()));
+    CompletableFuture<EditRequest> response =
+        scenario.client.sendEdit(scenario.first, createPurge(leaf));
+    scenario.scheduler.runUntil(scenario.network::hasHeldMessages);
+    scenario.saveEdit(scenario.second, createPurge(scenario.saveUpdate(scenario.second, conflict)));
+
+    scenario.network.releaseHeldMessages();
+
+    EditRequest purge = scenario.scheduler.await(response);
+    assertThat(purge.status).isEqualTo(201);
+    assertThat(purge.result.revisions()).containsExactly(leaf.revision);
+    assertThat(purge.result.remaining()).containsExactly(remaining.revision);
+    scenario.assertConvergesTo(remaining);
+  }
+
+  @SeededTest
   void documentNeedsOnlyTwoCopiesOnceItsPurgeIsAbandoned(long seed) {
     Scenario scenario = new Scenario(seed);
     KnownRevision leaf = scenario.saveUpdate(scenario.first, null);
@@ -306,6 +389,22 @@ class TwoPhasePurgeTest {
     scenario.network.releaseHeldMessages();
     assertThat(scenario.scheduler.await(purge).status).isEqualTo(503);
     return child;
+  }
+
+  /** The first copy sends the second phase of {@code purge}, and loses power before storing it. */
+  private static void holdSecondPhase(Scenario scenario, Edit purge) {
+    scenario.network.holdMessagesUnless(
+        (_, _, message) -> {
+          boolean isSecondPhase = Scenario.getMethodId(message) == MERGE_METHOD_ID;
+          if (isSecondPhase) {
+            scenario.scheduler.schedule(0, scenario.first::cutPower);
+          }
+          return !isSecondPhase;
+        });
+    scenario.sendEdit(scenario.first, purge);
+    assertThat(scenario.network.hasHeldMessages()).isTrue();
+    scenario.network.holdMessagesUnless((_, _, _) -> true);
+    scenario.startNode(scenario.first);
   }
 
   private static boolean hasSecondPhase(Covers covers) {
