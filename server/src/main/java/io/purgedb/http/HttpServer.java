@@ -217,7 +217,9 @@ public final class HttpServer implements AutoCloseable {
       socket.pipeline().addFirst(tls.newHandler(socket.alloc()));
     }
     ReadStartQueue readStartQueue = readStartQueues.get(nextLoopIndex);
-    loop.getNettyLoop().register(socket).addListener(_ -> readStartQueue.addChannel(socket));
+    ChannelFuture registration = loop.getNettyLoop().register(socket);
+    // Reading starts last: the table must list the socket before a request authenticates it.
     connections.addChannel(socket);
+    registration.addListener(_ -> readStartQueue.addChannel(socket));
   }
 }
