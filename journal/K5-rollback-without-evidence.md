@@ -13,7 +13,19 @@ partial rollbacks, which do leave evidence. These are now detected:
 | Missing log files | `L20-missing-log-file-undetected.md` |
 | Metadata that is older than the stores | `S6-new-database-adopts-copy-of-lost-metadata.md` |
 
-Still open: two or three copies that return, with a reboot, to earlier states of their own stores that no intact copy saw them pass.
+A third review, also by a model, found the argument still too wide. It assumes that only a shard's nodes can hold evidence, but on a larger cluster the metadata survives their rollback.
+
+**Fix.** A store whose copies have all recovered commits its continuity id and log position as a cluster property: after each start, and then periodically while its documents change.
+All copies of a store that lacks this position have lost state. A rolled-back directory has an old metadata cache too, so its copies take no incarnation before they have applied their peers' metadata version.
+
+**Rejected.** A commit before each acknowledgement, or a linearizable read before each recovery: documents would then depend on the voters' majority.
+
+**Cost** (reasoned, not measured). Under writes, each worker makes one metadata commit in 30 to 60 s. The period grows with the cluster, which limits the total to about 0.7 commits per second.
+The response to an incarnation request has 8 more bytes. A store that reboots 64 times without such a commit counts as lost once.
+
+**Tests.** `OperatorMistakeTest.metadataProvesTheRollbackOf*` and `rolledBackCopyWaitsForTheMetadataThatAPeerHasApplied`.
+
+**Still open:** two or three rebooted copies that return to states which neither an intact copy nor reachable metadata saw them pass. That is a snapshot from after the last record, or a rollback of all metadata too.
 `OperatorMistakeTest.expectedFailurePurgeSurvivesTheRollbackOfAllRebootedNodes` shows it.
 
 ## K4: an unnoticed bit flip, and a later disk loss

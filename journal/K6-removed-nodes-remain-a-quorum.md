@@ -9,4 +9,7 @@
 **Not fixed.** A lease from the metadata group would stop them, but also every shard whenever the group has no majority. A model that had not written the argument checked it.
 The removal needs `--accept-loss`; that check [missed the source of a move](L18-declare-lost-ignores-move-source.md).
 
+A second review, also by a model, looked for a reachable node that could tell them. There is none outside the argument: a node without a majority of the voters polls
+every member each second, so any member that it reaches, the shard's third copy included, delivers the removal. Until then that member drops its requests.
+
 **Test.** `MoveTest.expectedFailureTwoLostNodesThatStillRunAreNoQuorum` shows that they answer a read.

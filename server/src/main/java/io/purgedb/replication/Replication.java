@@ -19,6 +19,7 @@ import io.purgedb.replication.copy.ReplicaSet;
 import io.purgedb.replication.copy.ReplicationConfig;
 import io.purgedb.replication.copy.RetryPolicy;
 import io.purgedb.replication.copy.ShardCopy;
+import io.purgedb.replication.copy.StorePositionRecorder;
 import io.purgedb.replication.quorum.ContentStamps;
 import io.purgedb.replication.quorum.DocumentReader;
 import io.purgedb.replication.quorum.EditAdmission;
@@ -135,6 +136,10 @@ public final class Replication implements ChangeCursors {
     rpc.register(EditProtocol.EDIT, this::admitEdit);
     store.setDamageListener(this::handleDamage);
     loop.scheduleRepeatedly(periodNanos, this::readHorizon);
+    loop.scheduleRepeatedly(
+        periodNanos,
+        new StorePositionRecorder(loop, store, metadataService, copies, workerCount)
+            ::submitPositionIfDue);
     loop.scheduleRepeatedly(periodNanos, this::updateFences);
   }
 

@@ -43,6 +43,14 @@ public interface Store {
    */
   long getContinuityId();
 
+  /** Returns the end of the log, which is durable after {@link #awaitSync}. */
+  StorePosition getEndPosition();
+
+  /**
+   * Returns whether this directory, or the one that it was copied from, reached {@code position}.
+   */
+  boolean includesPosition(StorePosition position);
+
   /** Returns whether the log had damaged or missing ranges when the store was opened. */
   boolean hasDamagedLog();
 

@@ -37,8 +37,9 @@ import org.jspecify.annotations.Nullable;
  * applied metadata version.
  *
  * <p>A missing copy has lost state if the metadata names another store of this worker; see {@link
- * StoreIdentity}. Database ids are unique only within one history of one cluster, so the node stops
- * if the store has applied the metadata of another.
+ * StoreIdentity}. All copies have if the store lacks the position that a {@link
+ * StorePositionRecorder} committed. Database ids are unique only within one history of one cluster,
+ * so the node stops if the store has applied the metadata of another.
  */
 public final class LocalCopies {
   private static final String ATTRIBUTE = "placement";
@@ -48,12 +49,13 @@ public final class LocalCopies {
 
   public final CopyActivity activity;
 
+  final StoreIdentity identity;
+
   private final EventLoop loop;
   private final Rpc rpc;
   private final Store store;
   private final int workerIndex;
   private final int workerCount;
-  private final StoreIdentity identity;
   private final long appliedVersionAtOpen;
   private Map<ShardId, ShardCopy> copies = new LinkedHashMap<>();
   private Map<ShardId, ReplicaSet> replicaSets = new HashMap<>();
@@ -203,8 +205,9 @@ public final class LocalCopies {
     }
     boolean hasOtherStore = identity.hasOtherStore(metadata);
     long lossProofId = store.getLossProofId(clusterId);
-    // The marker also proves damage in place, which leaves no other directory behind.
-    if (lossProofId != 0 && !store.hasDamagedLog()) {
+    boolean isRolledBack = StorePositionRecorder.consumeRollbackProof(store, identity, metadata);
+    // Both proofs also cover damage in place, which leaves no other directory behind.
+    if ((lossProofId != 0 || isRolledBack) && !store.hasDamagedLog()) {
       ReplacedDirectory.recordRollback(store);
     } else if (hasOtherStore) {
       ReplacedDirectory.recordReplacement(store);
@@ -242,6 +245,9 @@ public final class LocalCopies {
       }
     }
     copies = nextCopies;
+    if (isRolledBack) {
+      copies.values().forEach(ShardCopy::recordLoss);
+    }
     replicaSets = nextReplicaSets;
     appliedVersion = metadata.version();
     horizon = Math.max(horizon, appliedVersion);
@@ -250,13 +256,26 @@ public final class LocalCopies {
     return true;
   }
 
-  /** Calls {@link Store#markComplete} if the placement is current and no holder is recovering. */
-  public void markStoreIfComplete() {
-    if (clusterId != null
+  /** Returns whether {@code metadataVersion} may name a position that the store has not checked. */
+  public boolean mayLackRollbackProof(long metadataVersion) {
+    return metadataVersion > appliedVersion && !hasReachedHorizon();
+  }
+
+  public long getAppliedVersion() {
+    return appliedVersion;
+  }
+
+  /** Returns whether the placement is current and no holder is recovering. */
+  boolean isStoreComplete() {
+    return clusterId != null
         && hasReachedHorizon()
         && activity.listBusyCopies().stream()
-            .noneMatch(
-                copy -> copy.isRecovering() && copy.role.getKind() == CopyRole.Kind.HOLDER)) {
+            .noneMatch(copy -> copy.isRecovering() && copy.role.getKind() == CopyRole.Kind.HOLDER);
+  }
+
+  /** Calls {@link Store#markComplete} if {@link #isStoreComplete}. */
+  public void markStoreIfComplete() {
+    if (clusterId != null && isStoreComplete()) {
       store.markComplete(clusterId);
     }
   }

@@ -126,9 +126,10 @@ public final class SyncProtocol {
    *
    * @param observed what the peer has seen of that copy
    * @param isActive whether the peer has an incarnation; until then it may not know of its own loss
+   * @param metadataVersion the version that the peer has applied
    */
   public record IncarnationResponse(
-      CopyProgress observed, boolean isActive, boolean hasLostState) {}
+      CopyProgress observed, boolean isActive, boolean hasLostState, long metadataVersion) {}
 
   public static final Unavailable UNAVAILABLE = new Unavailable();
 
@@ -185,10 +186,14 @@ public final class SyncProtocol {
                   (buffer, response) -> {
                     CopyProgress.write(buffer, response.observed());
                     buffer.writeBoolean(response.isActive()).writeBoolean(response.hasLostState());
+                    buffer.writeLong(response.metadataVersion());
                   },
                   buffer ->
                       new IncarnationResponse(
-                          CopyProgress.read(buffer), buffer.readBoolean(), buffer.readBoolean())))
+                          CopyProgress.read(buffer),
+                          buffer.readBoolean(),
+                          buffer.readBoolean(),
+                          buffer.readLong())))
           .withRouting(WorkerRouting.toOwner(IncarnationRequest::shard));
 
   private SyncProtocol() {}

@@ -158,11 +158,15 @@ public final class CopyRecovery {
         copy.requiresIntactPeers()
             && copy.role.isMember()
             && !responses.stream().allMatch(SyncProtocol.IncarnationResponse::isActive);
+    boolean awaitsMetadata =
+        copy.role.getKind() == CopyRole.Kind.HOLDER
+            && responses.stream()
+                .anyMatch(response -> copies.mayLackRollbackProof(response.metadataVersion()));
     if (copy.hasUnacceptedLoss()) {
       if (!wasRefusing) {
         LOGGER.error("The copy of shard {} {}", copy.getShard(), CopyStatus.LOSS_REASON);
       }
-    } else if (responses.size() == calls.size() && !awaitsPeers) {
+    } else if (responses.size() == calls.size() && !awaitsPeers && !awaitsMetadata) {
       startIncarnation(
           copy,
           responses.stream()

@@ -89,7 +89,8 @@ public final class SyncSource {
                 new SyncProtocol.IncarnationResponse(
                     link.getObservedProgress(),
                     link.copy.isActive(),
-                    hadLostState || link.copy.lossGuard.hasLostState()));
+                    hadLostState || link.copy.lossGuard.hasLostState(),
+                    copies.getAppliedVersion()));
   }
 
   private CompletableFuture<SyncProtocol.PullResponse> pull(int targetNodeId, PullRequest request) {

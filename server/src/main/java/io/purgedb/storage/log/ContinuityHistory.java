@@ -29,7 +29,7 @@ public final class ContinuityHistory {
   }
 
   /** Returns whether the log reached {@code position} while it had {@code continuityId}. */
-  boolean includesPosition(long continuityId, long position) {
+  public boolean includesPosition(long continuityId, long position) {
     ByteBuffer buffer = ByteBuffer.wrap(entries);
     for (int offset = 0; offset < entries.length; offset += ENTRY_BYTES) {
       if (buffer.getLong(offset) == continuityId

@@ -60,7 +60,11 @@ public enum RemovedRule {
       new Patch("replication/copy/ShardCopy", "links.isEmpty() || hasLostPeer", "links.isEmpty()")),
   MARKER_EVIDENCE(
       "OperatorMistakeTest#formerDirectoriesOfAllNodesRefuseServiceUntilTheLatestReturn",
-      new Patch("replication/copy/LossGuard", "proofId != 0", "false")),
+      new Patch("replication/copy/LossGuard", "proofId != 0", "false"),
+      Patch.NO_METADATA_EVIDENCE),
+  METADATA_EVIDENCE(
+      "OperatorMistakeTest#metadataProvesTheRollbackOfTwoDirectoriesThatTheThirdCopyMissed",
+      Patch.NO_METADATA_EVIDENCE),
   PEER_EVIDENCE(
       "OperatorMistakeTest#formerMachineRecoversAlthoughItsMarkerIsCurrent",
       new Patch("replication/copy/ShardCopy", "observed.isAheadOf(stored)", "false")),
@@ -73,7 +77,9 @@ public enum RemovedRule {
       new Patch("replication/copy/CopyRole", "!(hasSource && sourceLink.isSyncRequired)", "true")),
   PLACEMENT_GENERATION(
       "MoveTest#oldDiskWithStaleMetadataDoesNotRecoverFromTheFormerHolder",
-      new Patch("replication/copy/CopyRole", "return assignment.generation();", "return 0;")),
+      new Patch("replication/copy/CopyRole", "return assignment.generation();", "return 0;"),
+      // The wait for a peer's metadata version also prevents this recovery.
+      new Patch("replication/sync/CopyRecovery", "!awaitsMetadata", "true")),
   CURRENT_PLACEMENT_WITHOUT_PEERS(
       "MoveTest#oldDiskWhoseMetadataMarksBothPeersLostDoesNotRecoverAlone",
       new Patch("replication/sync/CopyRecovery", "copies.hasReachedHorizon()", "true")),
@@ -163,6 +169,10 @@ public enum RemovedRule {
 
   /** Replaces the only occurrence of {@code text} in a source file below {@code io/purgedb}. */
   record Patch(String sourceName, String text, String replacement) {
+    /** The recorded position also proves most rollbacks that the marker proves. */
+    static final Patch NO_METADATA_EVIDENCE =
+        new Patch("replication/copy/StorePositionRecorder", "position == null", "true");
+
     /** The confirmation also declines some of the answers that other rules exist for. */
     static final Patch NO_CHANGE_CONFIRMATION =
         new Patch(

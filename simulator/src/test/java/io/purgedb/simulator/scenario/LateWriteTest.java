@@ -250,7 +250,7 @@ class LateWriteTest {
     scheduler.runUntil(read::isDone);
 
     List<Leaf> leaves = read.isCompletedExceptionally() ? List.of() : read.resultNow().leaves();
-    KnownBugs.expectFailure("N61", () -> assertThat(leaves).isEmpty());
+    assertThat(leaves).isEmpty();
   }
 
   @Test

@@ -276,7 +276,96 @@ class OperatorMistakeTest {
     assertThat(ReplacedDirectory.isRecorded(getCopy(scenario.first).worker().getStore())).isFalse();
   }
 
-  /** Expected to fail: no disk and no marker holds evidence of the purge. */
+  @SeededTest
+  void metadataProvesTheRollbackOfTwoDirectoriesThatTheThirdCopyMissed(long seed) {
+    rollBackTwoNodesAfterAPurge(seed, false);
+
+    assertRefusal();
+
+    restartNodes(SimulatedNode::remountDirectory, scenario.first);
+    scenario.assertConvergesTo();
+  }
+
+  @SeededTest
+  void rolledBackCopyWaitsForTheMetadataThatAPeerHasApplied(long seed) {
+    rollBackTwoNodesAfterAPurge(seed, true);
+    scenario.runForSeconds(8);
+
+    assertThat(scenario.tryRead(scenario.third)).isFalse();
+
+    Stream.of(scenario.first, scenario.second).forEach(node -> node.metadata.setConnected(true));
+    assertRefusal();
+  }
+
+  private void rollBackTwoNodesAfterAPurge(long seed, boolean includesMetadataCache) {
+    scenario = new Scenario(seed);
+    KnownRevision revision = scenario.saveUpdate(scenario.first, null);
+    scenario.runForSeconds(2);
+    scenario.third.crashProcess();
+    scenario.runForSeconds(2);
+    Map<SimulatedNode, SimulatedFileSystem.Snapshot> snapshots = createSnapshots();
+    ClusterMetadata state = scenario.first.metadata.getCurrent();
+    scenario.saveEdit(scenario.first, createPurge(revision));
+    scenario.runForSeconds(65);
+    restartNodes(
+        node -> {
+          node.cutPower();
+          node.mountOtherDirectory(snapshots.get(node));
+          if (includesMetadataCache) {
+            node.metadata.rollBack(state);
+            node.metadata.setConnected(false);
+          }
+        },
+        scenario.first,
+        scenario.second);
+    scenario.startNode(scenario.third);
+  }
+
+  @SeededTest
+  void metadataProvesTheRollbackOfAllNodesToSnapshotsFromBeforeARestart(long seed) {
+    scenario = new Scenario(seed);
+    SimulatedNode[] nodes = {scenario.first, scenario.second, scenario.third};
+    KnownRevision revision = scenario.saveUpdate(scenario.first, null);
+    scenario.runForSeconds(2);
+    Map<SimulatedNode, SimulatedFileSystem.Snapshot> snapshots = createSnapshots();
+    restartNodes(SimulatedNode::crashProcess, nodes);
+    scenario.runForSeconds(3);
+
+    restartNodes(
+        node -> {
+          node.cutPower();
+          node.restoreDisk(snapshots.get(node));
+        },
+        nodes);
+
+    assertRefusal();
+    assertThat(callAdmin(admin -> admin.acceptLoss("records", false)).copyCount()).isEqualTo(3);
+    restartNodes(SimulatedNode::cutPower, nodes);
+    scenario.assertConvergesTo(revision);
+  }
+
+  @SeededTest
+  void copiesOfTheLatestDirectoriesOfAllNodesLoseNoState(long seed) {
+    scenario = new Scenario(seed);
+    KnownRevision revision = scenario.saveUpdate(scenario.first, null);
+    scenario.runForSeconds(65);
+
+    for (int fileId : List.of(2, 3)) {
+      restartNodes(
+          node -> {
+            node.cutPower();
+            node.disk.setFileId(fileId);
+          },
+          scenario.first,
+          scenario.second,
+          scenario.third);
+      scenario.runForSeconds((int) (seed % 3));
+    }
+
+    scenario.assertConvergesTo(revision);
+  }
+
+  /** Expected to fail: no disk, marker or recorded log position holds evidence of the purge. */
   @SeededTest
   void expectedFailurePurgeSurvivesTheRollbackOfAllRebootedNodes(long seed) {
     scenario = new Scenario(seed);
