@@ -10,10 +10,13 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.util.AsciiString;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.document.DocumentService;
+import io.purgedb.coordinator.document.DocumentServiceDecorator;
 import io.purgedb.http.auth.Caller;
 import io.purgedb.http.auth.Client;
 import io.purgedb.http.auth.MemberDocuments;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.model.Edit;
+import io.purgedb.model.EditResult;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
@@ -35,6 +38,7 @@ public final class Request {
   private final List<String> segments;
   private final Parameters parameters;
   private final ScheduledExecutorService loop;
+  private final long arrivalNanos = System.nanoTime();
 
   // The connection sets these before it calls the handler.
   @Nullable DatabaseInfo database;
@@ -97,9 +101,15 @@ public final class Request {
 
   /**
    * Returns {@code documents} with the caller's rights, for edits whose ids are not in the path.
+   * Each write gets the arrival time of this request.
    */
   public DocumentService restrict(DocumentService documents) {
-    return isAdmin ? documents : new MemberDocuments(documents);
+    return new DocumentServiceDecorator(isAdmin ? documents : new MemberDocuments(documents)) {
+      @Override
+      public CompletableFuture<EditResult> edit(DatabaseInfo target, Edit edit) {
+        return this.documents.edit(target, edit.withArrivalNanos(arrivalNanos));
+      }
+    };
   }
 
   public Parameters getParameters() {

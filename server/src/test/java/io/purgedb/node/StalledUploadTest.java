@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.purgedb.testing.KnownBugs;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
 import java.net.InetAddress;
@@ -42,7 +41,7 @@ final class StalledUploadTest {
 
       int status = cluster.sendGet(0, ADMIN, "/db/visit").getStatus();
 
-      KnownBugs.expectFailure("N105", () -> assertThat(status).isEqualTo(404));
+      assertThat(status).isEqualTo(404);
     }
   }
 

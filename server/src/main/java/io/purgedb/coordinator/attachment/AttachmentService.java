@@ -135,9 +135,10 @@ public final class AttachmentService extends DocumentServiceDecorator {
   public static Edit withAttachments(Edit edit, List<Attachment> attachments) {
     Content content = getContent(edit).withAttachments(attachments);
     return switch (edit) {
-      case Edit.Update update -> new Edit.Update(update.id(), update.parent(), content);
+      case Edit.Update update ->
+          new Edit.Update(update.id(), update.parent(), content, edit.arrivalNanos());
       case Edit.Replicate replicate ->
-          new Edit.Replicate(replicate.id(), replicate.path(), content);
+          new Edit.Replicate(replicate.id(), replicate.path(), content, edit.arrivalNanos());
       case Edit.Purge _, Edit.PurgeAll _ -> throw new IllegalArgumentException("edit is a purge");
     };
   }
@@ -182,7 +183,7 @@ public final class AttachmentService extends DocumentServiceDecorator {
    */
   private static List<Attachment> verifyPositions(
       Document owner, Edit edit, List<Attachment> attachments) {
-    if (!(edit instanceof Edit.Replicate(_, List<Revision> path, _))) {
+    if (!(edit instanceof Edit.Replicate(_, List<Revision> path, _, _))) {
       return attachments;
     }
     Leaf parent = path.size() > 1 ? owner.findLeaf(path.get(1)) : null;

@@ -17,12 +17,12 @@ import io.purgedb.replication.quorum.EditProtocol;
 import io.purgedb.runtime.scheduler.WorkClass;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -31,7 +31,7 @@ public final class DocumentCoordinator implements DocumentService, ChunkService 
   private final List<Replication> workers;
   private final List<ReplicaSetLimits> limitsByWorkerIndex;
   private final WriteRouting routing;
-  private final Map<Long, AtomicInteger> fenceNumbersByDatabaseId = new ConcurrentHashMap<>();
+  private final Map<Long, KnownFenceNumbers> fenceNumbersByDatabaseId = new ConcurrentHashMap<>();
 
   /** {@code workers} is ordered by worker index. */
   public DocumentCoordinator(List<Replication> workers, WriteRouting routing) {
@@ -80,32 +80,36 @@ public final class DocumentCoordinator implements DocumentService, ChunkService 
         edit,
         createFence(
             database,
+            edit,
             () -> CompletableFuture.completedFuture(null),
-            _ -> CompletableFuture.completedFuture(null)));
+            (_, _, _) -> CompletableFuture.completedFuture(null)));
   }
 
   /**
-   * As {@link #edit}, unless {@code check} fails. It runs again whenever a selector order may have
-   * intervened. If the edit stalled across an order, so does {@code lateCheck}, with the fence
-   * number that the edit had.
+   * As {@link #edit}, unless {@code check} fails. Whenever a selector order may have intervened, it
+   * runs again, and so does {@code lateCheck}.
    */
   public CompletableFuture<EditResult> editAfterCheck(
       DatabaseInfo database,
       Edit edit,
       Supplier<CompletableFuture<Void>> check,
-      IntFunction<CompletableFuture<Void>> lateCheck) {
-    EditFence fence = createFence(database, check, lateCheck);
+      LateWriteCheck lateCheck) {
+    EditFence fence = createFence(database, edit, check, lateCheck);
     return check.get().thenCompose(_ -> forwardEdit(database, edit, fence));
   }
 
   private EditFence createFence(
       DatabaseInfo database,
+      Edit edit,
       Supplier<CompletableFuture<Void>> check,
-      IntFunction<CompletableFuture<Void>> lateCheck) {
-    AtomicInteger latestNumber =
-        fenceNumbersByDatabaseId.computeIfAbsent(database.id(), _ -> new AtomicInteger());
-    long startNanos = workers.getFirst().getContext().loop().getNanos();
-    return new EditFence(latestNumber.get(), latestNumber, startNanos, check, lateCheck);
+      LateWriteCheck lateCheck) {
+    KnownFenceNumbers numbers =
+        fenceNumbersByDatabaseId.computeIfAbsent(database.id(), _ -> new KnownFenceNumbers());
+    long arrivalNanos =
+        Objects.requireNonNullElseGet(
+            edit.arrivalNanos(), workers.getFirst().getContext().loop()::getNanos);
+    return new EditFence(
+        numbers.getNumberAt(arrivalNanos), numbers, arrivalNanos, check, lateCheck);
   }
 
   private CompletableFuture<EditResult> forwardEdit(

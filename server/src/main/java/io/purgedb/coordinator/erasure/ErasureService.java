@@ -88,7 +88,9 @@ public final class ErasureService {
     AdminJson.prepareType(Order.class);
     worker = workers.getFirst();
     counter = new MatchCounter(worker.parts, queries);
-    scheduler = new OrderScheduler(workers.stream().map(each -> each.parts).toList(), counter);
+    scheduler =
+        new OrderScheduler(
+            workers.stream().map(each -> each.parts).toList(), counter, worker.notices);
     search = new OrphanSearch(worker, scheduler, this::openRecords);
     worker.coordinator = new ErasureWorker.Coordinator(scheduler, search, counter);
     loop.execute(search::scheduleSearch);

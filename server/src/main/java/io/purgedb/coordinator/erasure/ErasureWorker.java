@@ -5,6 +5,9 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.coordinator.admin.WorkerParts;
+import io.purgedb.coordinator.document.DocumentCoordinator;
+import io.purgedb.coordinator.suppression.OrderNotices;
+import io.purgedb.coordinator.suppression.SuppressionGuard;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.Futures;
 import io.purgedb.transport.Method;
@@ -41,6 +44,7 @@ public final class ErasureWorker {
   private static final long QUERY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   final WorkerParts parts;
+  final OrderNotices notices;
 
   /** Set on the first worker only. */
   volatile @Nullable Coordinator coordinator;
@@ -48,6 +52,7 @@ public final class ErasureWorker {
   /** Registers the methods. Call it on the worker's loop. */
   public ErasureWorker(WorkerParts parts) {
     this.parts = parts;
+    notices = new OrderNotices(parts);
     ErasureAuditor auditor = new ErasureAuditor(parts);
     Rpc rpc = parts.rpc();
     rpc.register(ErasureAuditor.AUDIT, request -> completedFuture(auditor.auditCohorts(request)));
@@ -63,6 +68,11 @@ public final class ErasureWorker {
             getCoordinator()
                 .thenAccept(local -> local.search().markActive(databaseId))
                 .thenApply(_ -> true));
+  }
+
+  /** Returns the service that tests writes against orders. Call it on the first worker only. */
+  public SuppressionGuard createGuard(DocumentCoordinator documents) {
+    return new SuppressionGuard(parts.loop(), documents, notices);
   }
 
   /** Asks the accepting node of each order; see {@link #queryNodes}. */

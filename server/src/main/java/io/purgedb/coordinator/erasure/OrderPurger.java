@@ -8,6 +8,7 @@ import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.coordinator.suppression.ErasedIds;
 import io.purgedb.coordinator.suppression.FenceRaiser;
 import io.purgedb.coordinator.suppression.HistoryGap;
+import io.purgedb.coordinator.suppression.OrderNotices;
 import io.purgedb.coordinator.suppression.SuppressionEntries;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
@@ -32,16 +33,18 @@ final class OrderPurger {
   record Resources(
       EventLoop loop,
       MatchCounter counter,
+      OrderNotices notices,
       FenceRaiser fences,
       StepLimiter smallOrders,
       StepLimiter largeOrders,
       StepLimiter selectorSteps,
       StepLimiter separateScans,
       StepLimiter finalScans) {
-    Resources(EventLoop loop, MatchCounter counter) {
+    Resources(EventLoop loop, MatchCounter counter, OrderNotices notices) {
       this(
           loop,
           counter,
+          notices,
           new FenceRaiser(loop),
           new StepLimiter(loop, 64),
           new StepLimiter(loop, 4),
@@ -277,7 +280,7 @@ final class OrderPurger {
     StepLimiter steps = resources.selectorSteps();
     ScanContinuation finish = (last, _) -> steps.submitStep(() -> finishScan(last, null));
     if (!stored.order().needsSuppressionEntry()) {
-      return raiseFences(null, endToken, 0)
+      return raiseFences(selector, null, endToken, 0)
           .thenCompose(
               _ ->
                   purgeLaterMatches(
@@ -309,6 +312,7 @@ final class OrderPurger {
                     ENTRY_ERROR,
                     _ ->
                         raiseFences(
+                                selector,
                                 SuppressionEntries.computeEntryId(records.database(), selector),
                                 endToken,
                                 Objects.requireNonNull(numbered.order().backupNumber()))
@@ -320,10 +324,16 @@ final class OrderPurger {
 
   /** The orders wait for a shared raise of the fences outside the limit on their steps. */
   private CompletableFuture<?> raiseFences(
-      @Nullable String entryId, String endToken, int entryNumber) {
+      Selector selector, @Nullable String entryId, String endToken, int entryNumber) {
     return resources
-        .fences()
-        .raiseFences(records.queries(), records.database(), entryId, endToken, entryNumber)
+        .notices()
+        .publishSelector(records.documents(), records.database(), selector, entryId != null)
+        .thenCompose(
+            _ ->
+                resources
+                    .fences()
+                    .raiseFences(
+                        records.queries(), records.database(), entryId, endToken, entryNumber))
         .thenCompose(
             position ->
                 resources

@@ -3,6 +3,7 @@ package io.purgedb.coordinator.erasure;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.coordinator.admin.WorkerParts;
+import io.purgedb.coordinator.suppression.OrderNotices;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
 import java.util.List;
@@ -42,10 +43,10 @@ final class OrderScheduler {
 
   private final Map<Long, DatabaseAudit> auditsByDatabase = new TreeMap<>();
 
-  OrderScheduler(List<WorkerParts> workers, MatchCounter counter) {
+  OrderScheduler(List<WorkerParts> workers, MatchCounter counter, OrderNotices notices) {
     loop = workers.getFirst().loop();
     clusterAudit = new ClusterAudit(workers, workers.getFirst().metadata());
-    resources = new OrderPurger.Resources(loop, counter);
+    resources = new OrderPurger.Resources(loop, counter, notices);
     receiptReads = new StepLimiter(loop, 32);
     loop.execute(new DroppedDatabaseAudit(workers, workers.getFirst().metadata())::scheduleAudits);
   }

@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,12 +32,14 @@ public final class SuppressionGuard extends DocumentServiceDecorator {
 
   private final EventLoop loop;
   private final DocumentCoordinator coordinator;
+  private final OrderNotices notices;
 
   /** The gaps of a database are final before it serves. */
   private final Map<Long, List<HistoryGap>> gapsByDatabaseId = new ConcurrentHashMap<>();
 
-  public SuppressionGuard(EventLoop loop, DocumentCoordinator coordinator) {
+  public SuppressionGuard(EventLoop loop, DocumentCoordinator coordinator, OrderNotices notices) {
     super(coordinator);
+    this.notices = notices;
     this.coordinator = coordinator;
     this.loop = loop;
   }
@@ -49,50 +50,27 @@ public final class SuppressionGuard extends DocumentServiceDecorator {
       return documents.edit(database, edit);
     }
     return switch (edit) {
-      case Edit.Replicate(byte[] id, List<Revision> path, Content content) ->
+      case Edit.Replicate(byte[] id, List<Revision> path, Content content, _) ->
           coordinator.editAfterCheck(
               database,
               edit,
               () ->
                   read(database, id, true)
                       .thenCompose(document -> checkContent(database, document, edit)),
-              number ->
-                  refuseLateMatch(
-                      database,
-                      new IncomingRevision(id, path.getFirst(), content),
-                      number,
-                      DatabaseException::createUnavailable));
-      case Edit.Update(byte[] id, _, Content content) ->
+              createMatcher(database, new IncomingRevision(id, path.getFirst(), content)));
+      case Edit.Update(byte[] id, _, Content content, _) ->
           coordinator.editAfterCheck(
               database,
               edit,
               () -> completedFuture(null),
-              number ->
-                  refuseLateMatch(
-                      database,
-                      new IncomingRevision(id, UNASSIGNED_REVISION, content),
-                      number,
-                      DatabaseException::createUnavailable));
+              createMatcher(database, new IncomingRevision(id, UNASSIGNED_REVISION, content)));
       case Edit.Purge _, Edit.PurgeAll _ -> documents.edit(database, edit);
     };
   }
 
-  /** Fails if {@code revision} matches an order that followed its {@code fenceNumber}. */
-  private CompletableFuture<Void> refuseLateMatch(
-      DatabaseInfo database,
-      IncomingRevision revision,
-      int fenceNumber,
-      Function<String, DatabaseException> createError) {
-    return new EntryMatcher(new SuppressionRecords(loop, documents, database), true)
-        .findMatches(List.of(revision))
-        .thenAccept(
-            matches -> {
-              if (matches.getFirst().stream()
-                  .anyMatch(entry -> entry.lastBackupNumber() >= fenceNumber)) {
-                throw createError.apply(
-                    "The write matches an erasure order, and started before it.");
-              }
-            });
+  private LateWriteMatcher createMatcher(DatabaseInfo database, IncomingRevision revision) {
+    return new LateWriteMatcher(
+        new SuppressionRecords(loop, documents, database), notices, revision);
   }
 
   @Override
@@ -103,11 +81,8 @@ public final class SuppressionGuard extends DocumentServiceDecorator {
     Leaf stored = document.findLeaf(external.path().getFirst());
     if (stored != null) {
       // The leaf keeps its fence number, so a matching order is about to purge it.
-      return refuseLateMatch(
-          database,
-          new IncomingRevision(document, stored),
-          stored.fences().getLatestNumber(),
-          DatabaseException::createForbidden);
+      return createMatcher(database, new IncomingRevision(document, stored))
+          .checkRepeat(stored.fences().getLatestNumber());
     }
     if (!needsTest(database, document, external)) {
       return completedFuture(null);

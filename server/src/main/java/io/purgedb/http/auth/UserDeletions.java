@@ -55,7 +55,8 @@ final class UserDeletions {
       body.put(FINAL_MEMBER, true);
     }
     Content content = UserDocuments.replaceBody(update.content(), body);
-    return documents.edit(database, new Edit.Update(update.id(), update.parent(), content));
+    return documents.edit(
+        database, new Edit.Update(update.id(), update.parent(), content, update.arrivalNanos()));
   }
 
   /** A re-creation extends a final tombstone last, so that a failure before it revives no leaf. */
@@ -80,7 +81,8 @@ final class UserDeletions {
         cleanup = cleanup.thenCompose(_ -> documents.edit(database, deletion));
       }
     }
-    Edit creation = new Edit.Update(update.id(), parent.revision(), update.content());
+    Edit creation =
+        new Edit.Update(update.id(), parent.revision(), update.content(), update.arrivalNanos());
     return cleanup.thenCompose(_ -> documents.edit(database, creation));
   }
 }

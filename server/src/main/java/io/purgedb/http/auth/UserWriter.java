@@ -63,7 +63,9 @@ public final class UserWriter extends DocumentServiceDecorator {
   private CompletableFuture<Edit> prepareEdit(Edit edit) {
     if (edit instanceof Edit.Update update) {
       return removePassword(parseUser(update.id(), update.content()), update.content())
-          .thenApply(content -> new Edit.Update(update.id(), update.parent(), content));
+          .thenApply(
+              content ->
+                  new Edit.Update(update.id(), update.parent(), content, update.arrivalNanos()));
     }
     // Hashing would give one revision different bodies in different databases.
     if (edit instanceof Edit.Replicate replicate

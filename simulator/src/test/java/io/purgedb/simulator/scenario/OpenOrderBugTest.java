@@ -4,7 +4,9 @@ import static io.purgedb.simulator.scenario.SuppressionFixture.createContent;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.purgedb.coordinator.admin.WorkerParts;
 import io.purgedb.coordinator.document.WriteRouting;
+import io.purgedb.coordinator.suppression.OrderNotices;
 import io.purgedb.coordinator.suppression.SuppressionGuard;
 import io.purgedb.model.Edit;
 import io.purgedb.model.Leaf;
@@ -20,6 +22,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Known issues of writes that overlap a selector order. {@link LateWriteTest} has the controls. */
 class OpenOrderBugTest {
@@ -54,7 +59,7 @@ class OpenOrderBugTest {
 
     List<Leaf> leaves = readLeavesAfterErasure(write, saveOrderWithoutEntry());
 
-    KnownBugs.expectFailure("K7", () -> assertThat(leaves).isEmpty());
+    assertThat(leaves).isEmpty();
   }
 
   @Test
@@ -69,7 +74,58 @@ class OpenOrderBugTest {
 
     List<Leaf> leaves = readLeavesAfterErasure(write, orderId);
 
-    KnownBugs.expectFailure("K7", () -> assertThat(leaves).isEmpty());
+    assertThat(leaves).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void writeThatWaitsForItsBodyIsRefusedOnlyIfItMayMatch(boolean hasEntry, boolean missesNotice) {
+    SimulatedNode node = holders.get(1);
+    SuppressionGuard guard = fixture.createGuard(node);
+    long arrivalNanos = node.getWorkers().getFirst().getLoop().getNanos();
+    fixture.excludedNode = node;
+    if (missesNotice) {
+      cluster.network.setFilter(
+          (_, targetId, message) ->
+              targetId != node.id || Scenario.getMethodId(message) != OrderNotices.METHOD.id());
+    }
+    fixture.waitUntilErased(hasEntry ? saveOrderWithEntry() : saveOrderWithoutEntry());
+
+    assertThat(isSaved(guard, createEdit("later", BODY))).isTrue();
+    assertThat(isSaved(guard, CREATE.withArrivalNanos(arrivalNanos))).isFalse();
+    assertThat(fixture.readDocument(ID).leaves()).isEmpty();
+    assertThat(isSaved(guard, createEdit("unrelated", "{}").withArrivalNanos(arrivalNanos)))
+        .isEqualTo(hasEntry || !missesNotice);
+  }
+
+  @Test
+  void slowMatchThatFollowsItsOrderIsSavedDuringAnotherOrder() {
+    SimulatedNode node = holders.get(1);
+    saveOrderWithEntry();
+    long arrivalNanos = node.getWorkers().getFirst().getLoop().getNanos();
+    scheduler.runFor(Duration.ofSeconds(1));
+    fixture.saveOrder("{\"qzfield\":\"other\"}");
+
+    assertThat(isSaved(fixture.createGuard(node), CREATE.withArrivalNanos(arrivalNanos))).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void matchIsRefusedAfterItsNoticeWasEvicted(boolean hasEntry) {
+    SimulatedNode node = holders.get(1);
+    WorkerParts parts = node.getWorkers().getFirst().getParts();
+    long arrivalNanos = parts.loop().getNanos();
+    fixture.waitUntilErased(hasEntry ? saveOrderWithEntry() : saveOrderWithoutEntry());
+    OrderNotices.Notice largeNotice =
+        new OrderNotices.Notice(new OrderNotices.OrderKind(-1, true), new byte[4 << 20], true);
+    scheduler.await(
+        node.call(
+            () ->
+                parts.call(
+                    node.id, OrderNotices.METHOD, largeNotice, Duration.ofSeconds(1).toNanos())));
+
+    assertThat(isSaved(fixture.createGuard(node), CREATE.withArrivalNanos(arrivalNanos))).isFalse();
+    assertThat(isSaved(fixture.createGuard(node), CREATE)).isTrue();
   }
 
   @Test
@@ -96,6 +152,16 @@ class OpenOrderBugTest {
     KnownBugs.expectFailure("U2", () -> assertThat(isLost).isFalse());
   }
 
+  private static Edit createEdit(String id, String body) {
+    return new Edit.Update(id.getBytes(UTF_8), null, createContent(body));
+  }
+
+  private boolean isSaved(SuppressionGuard guard, Edit edit) {
+    CompletableFuture<?> write = holders.get(1).call(() -> guard.edit(cluster.getDatabase(), edit));
+    scheduler.runUntil(write::isDone);
+    return !write.isCompletedExceptionally();
+  }
+
   private String saveOrderWithEntry() {
     return fixture.saveOrder("{\"qzfield\":\"qzvalue\"}");
   }
@@ -107,9 +173,7 @@ class OpenOrderBugTest {
   /** Returns once {@code edit} has passed its coordinator's check and its message is held. */
   private CompletableFuture<?> sendHeldEdit(Edit edit) {
     SimulatedNode node = holders.get(1);
-    SuppressionGuard guard =
-        new SuppressionGuard(
-            node.getWorkers().getFirst().getLoop(), fixture.createCoordinator(node));
+    SuppressionGuard guard = fixture.createGuard(node);
     cluster.network.holdMessagesUnless(
         (_, _, message) ->
             Scenario.getMethodId(message) != EditProtocol.EDIT.id()

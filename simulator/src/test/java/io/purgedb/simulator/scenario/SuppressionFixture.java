@@ -72,6 +72,10 @@ final class SuppressionFixture {
         node.getWorkers().stream().map(Worker::getReplication).toList(), cluster.config.routing());
   }
 
+  SuppressionGuard createGuard(SimulatedNode node) {
+    return node.getWorkers().getFirst().getErasureWorker().createGuard(createCoordinator(node));
+  }
+
   /** Returns a {@code new_edits=false} write of a new child of {@code ancestors}. */
   Edit.Replicate createExternalEdit(String id, Content content, Revision... ancestors) {
     List<Revision> path = new ArrayList<>(List.of(ancestors));
@@ -87,9 +91,8 @@ final class SuppressionFixture {
       callAnyNode(
           node -> {
             DocumentCoordinator coordinator = createCoordinator(node);
-            SuppressionGuard guard =
-                new SuppressionGuard(node.getWorkers().getFirst().getLoop(), coordinator);
-            return new AttachmentService(guard, coordinator, new AttachmentService.Sizes(16, 128))
+            return new AttachmentService(
+                    createGuard(node), coordinator, new AttachmentService.Sizes(16, 128))
                 .edit(cluster.getDatabase(), edit);
           });
     } catch (DatabaseException refusal) {

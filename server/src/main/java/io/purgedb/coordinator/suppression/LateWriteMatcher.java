@@ -1,0 +1,92 @@
+package io.purgedb.coordinator.suppression;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.purgedb.coordinator.document.LateWriteCheck;
+import io.purgedb.model.DatabaseException;
+import io.purgedb.selector.RevisionTrees;
+import io.purgedb.selector.Selector;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Tests {@code revision} against the selector orders that followed the start of its write. */
+record LateWriteMatcher(SuppressionRecords records, OrderNotices notices, IncomingRevision revision)
+    implements LateWriteCheck {
+  private static final String REASON =
+      "The write started before an erasure order, and may match it.";
+
+  /** Without an order's notice it uses the order's entry, and without both it refuses any write. */
+  @Override
+  public CompletableFuture<Void> checkWrite(
+      long arrivalNanos, int arrivalNumber, boolean isStalled) {
+    Function<Boolean, CompletableFuture<Boolean>> findMissingNotice =
+        hasEntry -> {
+          if (notices.hasEvictedNotice(records.database(), hasEntry, arrivalNanos)) {
+            return completedFuture(true);
+          }
+          return isStalled
+              ? notices.hasMissedNotice(
+                  records.documents(), records.database(), hasEntry, arrivalNumber)
+              : completedFuture(false);
+        };
+    return mayMatchAny(notices.listSelectors(records.database(), arrivalNanos))
+        .thenAccept(LateWriteMatcher::refuseWriteIf)
+        .thenCompose(_ -> findMissingNotice.apply(false))
+        .thenAccept(LateWriteMatcher::refuseWriteIf)
+        .thenCompose(_ -> findMissingNotice.apply(true))
+        .thenCompose(
+            isMissing -> isMissing ? matchesLaterEntry(arrivalNumber) : completedFuture(false))
+        .thenAccept(LateWriteMatcher::refuseWriteIf);
+  }
+
+  /**
+   * Fails with status 403 if an order will purge the stored leaf, which has {@code fenceNumber}.
+   */
+  CompletableFuture<Void> checkRepeat(int fenceNumber) {
+    return matchesLaterEntry(fenceNumber)
+        .thenAccept(
+            isMatch -> {
+              if (isMatch) {
+                throw DatabaseException.createForbidden(REASON);
+              }
+            });
+  }
+
+  private static void refuseWriteIf(boolean mayMatch) {
+    if (mayMatch) {
+      throw DatabaseException.createUnavailable(REASON);
+    }
+  }
+
+  private CompletableFuture<Boolean> matchesLaterEntry(int fenceNumber) {
+    return new EntryMatcher(records, true)
+        .findMatches(List.of(revision))
+        .thenApply(
+            matches ->
+                matches.getFirst().stream()
+                    .anyMatch(entry -> entry.lastBackupNumber() >= fenceNumber));
+  }
+
+  private CompletableFuture<Boolean> mayMatchAny(List<Selector> selectors) {
+    return selectors.isEmpty()
+        ? completedFuture(false)
+        : records.offloadTask(() -> selectors.stream().anyMatch(this::mayMatch));
+  }
+
+  /** Also returns true if {@code selector} needs the other leaves, or exceeds its cost limit. */
+  private boolean mayMatch(Selector selector) {
+    try {
+      return selector.getMemberNames().contains("_conflicts")
+          || selector.matches(
+              RevisionTrees.createTree(
+                  revision.id(),
+                  revision.revision(),
+                  revision.content(),
+                  selector.getMemberNames()::contains));
+    } catch (DatabaseException failure) {
+      DatabaseException.requireStatus(failure, 400);
+      return true;
+    }
+  }
+}
