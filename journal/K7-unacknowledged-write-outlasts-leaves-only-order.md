@@ -22,8 +22,7 @@ The rest of the earlier argument holds:
 
 - A device or a backup can return a superseded revision after such an order. To refuse it, the cluster would have to keep the range or pattern, which
   `erased` rules out. The same holds for the selectors that releases before 0.3.0 erased.
-- A live coordinator resends a refused write only while its request is unanswered. That write is concurrent with the order, and cannot be told from
-  one that began a moment later.
+- The resend of a live coordinator has [its own fix](K7-resend-of-an-earlier-write.md).
 
 ## Cost
 

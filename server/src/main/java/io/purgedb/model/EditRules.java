@@ -151,7 +151,7 @@ public final class EditRules {
   /** A longer history of a stored revision can show that another leaf is its ancestor. */
   private static Verdict evaluateStoredRevision(
       Document document, Leaf descendant, List<Revision> path, int revsLimit) {
-    EditResult result = new EditResult(List.of(path.getFirst()), List.of());
+    EditResult result = new EditResult(List.of(path.getFirst()), List.of(descendant.revision()));
     int graftLength = computeGraftLength(document, descendant, path, 0);
     if (graftLength == 0) {
       return new Verdict.Unchanged(result);

@@ -13,7 +13,6 @@ import io.purgedb.coordinator.erasure.ErasureService;
 import io.purgedb.coordinator.feed.PurgeFeed;
 import io.purgedb.coordinator.query.QueryService;
 import io.purgedb.coordinator.suppression.PurgeTimeRecorder;
-import io.purgedb.coordinator.suppression.SuppressionGuard;
 import io.purgedb.http.AuditLog;
 import io.purgedb.http.Authorizer;
 import io.purgedb.http.DatabaseRoutes;
@@ -77,7 +76,7 @@ final class HttpApi {
     AttachmentService attachments =
         new AttachmentService(
             new PurgeTimeRecorder(
-                loops.getFirst(), new SuppressionGuard(loops.getFirst(), coordinator)),
+                loops.getFirst(), workers.getFirst().getErasureWorker().createGuard(coordinator)),
             coordinator,
             AttachmentService.Sizes.DEFAULT);
     DocumentService documents =

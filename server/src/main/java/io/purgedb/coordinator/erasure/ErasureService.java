@@ -9,6 +9,7 @@ import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.coordinator.proof.DigestKey;
 import io.purgedb.coordinator.query.QueryService;
+import io.purgedb.coordinator.suppression.RemountedCopySearch;
 import io.purgedb.coordinator.suppression.SuppressionEntries;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.EventLoop;
@@ -92,8 +93,13 @@ public final class ErasureService {
         new OrderScheduler(
             workers.stream().map(each -> each.parts).toList(), counter, worker.notices);
     search = new OrphanSearch(worker, scheduler, this::openRecords);
-    worker.coordinator = new ErasureWorker.Coordinator(scheduler, search, counter);
+    worker.coordinator =
+        new ErasureWorker.Coordinator(
+            scheduler, search, counter, new RetainedSelectorCache(loop, this::openRecords));
     loop.execute(search::scheduleSearch);
+    for (ErasureWorker each : workers) {
+      each.parts.loop().execute(new RemountedCopySearch(each.parts, queries)::scheduleSearches);
+    }
   }
 
   /** Returns the first receipt once the order is durable. After status 503 it may still run. */

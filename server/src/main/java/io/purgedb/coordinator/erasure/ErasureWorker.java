@@ -31,7 +31,11 @@ public final class ErasureWorker {
   record CoordinatedOrders(Map<String, List<Obligation>> obligationsByOrder) {}
 
   /** The parts of the {@link ErasureService}, which starts after the workers. */
-  record Coordinator(OrderScheduler scheduler, OrphanSearch search, MatchCounter counter) {}
+  record Coordinator(
+      OrderScheduler scheduler,
+      OrphanSearch search,
+      MatchCounter counter,
+      RetainedSelectorCache selectors) {}
 
   /** The request is the id of a database. */
   static final Method<Long, Boolean> ANNOUNCE_ORDER =
@@ -72,7 +76,13 @@ public final class ErasureWorker {
 
   /** Returns the service that tests writes against orders. Call it on the first worker only. */
   public SuppressionGuard createGuard(DocumentCoordinator documents) {
-    return new SuppressionGuard(parts.loop(), documents, notices);
+    return new SuppressionGuard(
+        parts.loop(),
+        documents,
+        notices,
+        (database, maxFenceNumber) ->
+            getCoordinator()
+                .thenCompose(local -> local.selectors().listSearches(database, maxFenceNumber)));
   }
 
   /** Asks the accepting node of each order; see {@link #queryNodes}. */

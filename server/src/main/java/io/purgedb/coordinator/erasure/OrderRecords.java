@@ -315,6 +315,29 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
                             () -> findNewestOverlappingOrder(afterId, page.orderIds().getLast())));
   }
 
+  /** Adds the orders below {@code beforeId} that retain their selector to {@code orderIds}. */
+  CompletableFuture<List<String>> findOrdersWithSelector(
+      @Nullable String beforeId, List<String> orderIds) {
+    return listOpenDocuments(beforeId, RECEIPT_PAGE_SIZE)
+        .thenCompose(
+            open ->
+                readReceiptPage(
+                        open.stream()
+                            .filter(OpenDocument::isOrder)
+                            .map(OpenDocument::orderId)
+                            .toList())
+                    .thenCompose(
+                        page -> {
+                          page.receipts().stream()
+                              .filter(Receipt::retainsSelector)
+                              .map(Receipt::id)
+                              .forEach(orderIds::add);
+                          return open.size() < RECEIPT_PAGE_SIZE
+                              ? completedFuture(orderIds)
+                              : findOrdersWithSelector(open.getLast().orderId(), orderIds);
+                        }));
+  }
+
   /**
    * Returns the unfinished orders below {@code beforeId}, newest first, from at most {@code limit}
    * documents.

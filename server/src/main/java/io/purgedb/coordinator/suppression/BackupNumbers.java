@@ -74,10 +74,7 @@ public final class BackupNumbers {
   }
 
   static CompletableFuture<Integer> readNumber(SuppressionRecords records) {
-    return records
-        .documents()
-        .read(records.database(), COUNTER_ID, false)
-        .thenApply(counter -> counter.covers().getRootEpoch());
+    return records.readCounter(COUNTER_ID);
   }
 
   public static boolean isCounter(DatabaseInfo database, Document state) {

@@ -2,6 +2,7 @@ package io.purgedb.coordinator.suppression;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.query.QueryService;
+import io.purgedb.model.Edit;
 import io.purgedb.runtime.EventLoop;
 import java.util.HashMap;
 import java.util.Map;
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 public final class FenceRaiser {
   /** The orders that have read the same counter value share one raise. */
   private record RaiseKey(long databaseId, int previousNumber) {}
+
+  private static final byte[] SELECTOR_FENCE_ID = SuppressionRecords.createId("selector_fence");
 
   private final EventLoop loop;
   private final Map<RaiseKey, CompletableFuture<Integer>> pendingRaises = new HashMap<>();
@@ -40,6 +43,14 @@ public final class FenceRaiser {
     return BackupNumbers.readNumber(records)
         .thenComposeAsync(
             previous -> joinRaise(queries, records, Math.max(previous, entryNumber)), loop)
+        .thenCompose(
+            number ->
+                entryId != null
+                    ? CompletableFuture.completedFuture(number)
+                    : records
+                        .documents()
+                        .edit(database, new Edit.PurgeAll(SELECTOR_FENCE_ID, number - 1))
+                        .thenApply(_ -> number))
         .thenCombine(
             HistoryGap.readGaps(records),
             (number, gaps) -> new ScanPosition(entryId, since, number, gaps.size()));
@@ -50,6 +61,11 @@ public final class FenceRaiser {
     return BackupNumbers.readNumber(
             new SuppressionRecords(loop, queries.getDocumentService(), database))
         .thenCompose(number -> queries.raiseFences(database, number));
+  }
+
+  /** Returns the highest fence number of an order without a suppression entry, or 0. */
+  static CompletableFuture<Integer> readSelectorFence(SuppressionRecords records) {
+    return records.readCounter(SELECTOR_FENCE_ID);
   }
 
   private CompletableFuture<Integer> joinRaise(

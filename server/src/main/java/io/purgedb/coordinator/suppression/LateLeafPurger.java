@@ -59,7 +59,10 @@ public final class LateLeafPurger {
 
   private record LateMatch(String orderId, Leaf leaf) {}
 
-  private record PurgePlan(List<Edit> purges, Map<String, List<String>> idsByOrderId) {}
+  /** {@code scanned} is the state in which one copy held the leaves of {@code edit}. */
+  private record LatePurge(Document scanned, Edit.Purge edit) {}
+
+  private record PurgePlan(List<LatePurge> purges, Map<String, List<String>> idsByOrderId) {}
 
   private static final String RESTORE_ERROR =
       "The database was restored before the order was erased, and has a matching document. Check it with `dry_run`, and submit the order again.";
@@ -168,18 +171,14 @@ public final class LateLeafPurger {
             });
   }
 
-  private CompletableFuture<?> purgeMatches(List<Document> documents) {
+  CompletableFuture<?> purgeMatches(List<Document> documents) {
     List<Document> candidates =
         documents.stream().filter(each -> IncomingRevision.isSelectable(each.id())).toList();
     if (candidates.isEmpty()) {
       return completedFuture(null);
     }
     return new EntryMatcher(records)
-        .findMatches(
-            candidates.stream()
-                .flatMap(
-                    each -> each.leaves().stream().map(leaf -> new IncomingRevision(each, leaf)))
-                .toList())
+        .findMatches(IncomingRevision.listLeaves(candidates))
         .thenCompose(
             matches ->
                 HistoryGap.readGaps(records)
@@ -189,6 +188,9 @@ public final class LateLeafPurger {
                                 () -> planPurges(candidates, matches.iterator(), gaps.size()))))
         .thenCompose(
             plan ->
+                records.mapConcurrently(plan.purges, this::requireSavedLeaves).thenApply(_ -> plan))
+        .thenCompose(
+            plan ->
                 records
                     .mapConcurrently(
                         plan.idsByOrderId.entrySet(),
@@ -196,7 +198,30 @@ public final class LateLeafPurger {
                     .thenCompose(
                         _ ->
                             records.mapConcurrently(
-                                plan.purges, purge -> records.documents().edit(database, purge))));
+                                plan.purges,
+                                purge -> records.documents().edit(database, purge.edit))));
+  }
+
+  /**
+   * Fails with status 503 unless a quorum has the scanned leaves with their fence numbers. Until it
+   * does, a client can save the same revision as a new write.
+   */
+  private CompletableFuture<Void> requireSavedLeaves(LatePurge purge) {
+    return records
+        .documents()
+        .read(database, purge.edit.id(), false)
+        .thenAccept(
+            saved -> {
+              for (Revision revision : purge.edit.revisions()) {
+                Leaf savedLeaf = saved.findLeaf(revision);
+                Leaf scannedLeaf = Objects.requireNonNull(purge.scanned.findLeaf(revision));
+                if (savedLeaf == null
+                    || savedLeaf.fences().getLatestNumber()
+                        > scannedLeaf.fences().getLatestNumber()) {
+                  throw DatabaseException.createUnavailable("The copies disagree on a late leaf.");
+                }
+              }
+            });
   }
 
   private PurgePlan planPurges(
@@ -233,7 +258,8 @@ public final class LateLeafPurger {
         }
       }
       if (!revisions.isEmpty()) {
-        plan.purges.add(new Edit.Purge(document.id(), List.copyOf(revisions)));
+        plan.purges.add(
+            new LatePurge(document, new Edit.Purge(document.id(), List.copyOf(revisions))));
       }
     }
     return plan;

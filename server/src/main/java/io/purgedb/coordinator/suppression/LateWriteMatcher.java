@@ -9,12 +9,12 @@ import io.purgedb.selector.Selector;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Tests {@code revision} against the selector orders that followed the start of its write. */
 record LateWriteMatcher(SuppressionRecords records, OrderNotices notices, IncomingRevision revision)
     implements LateWriteCheck {
-  private static final String REASON =
-      "The write started before an erasure order, and may match it.";
+  static final String REASON = "The write started before an erasure order, and may match it.";
 
   /** Without an order's notice it uses the order's entry, and without both it refuses any write. */
   @Override
@@ -26,8 +26,7 @@ record LateWriteMatcher(SuppressionRecords records, OrderNotices notices, Incomi
             return completedFuture(true);
           }
           return isStalled
-              ? notices.hasMissedNotice(
-                  records.documents(), records.database(), hasEntry, arrivalNumber)
+              ? notices.hasMissedNotice(records, hasEntry, arrivalNumber)
               : completedFuture(false);
         };
     return mayMatchAny(notices.listSelectors(records.database(), arrivalNanos))
@@ -41,19 +40,43 @@ record LateWriteMatcher(SuppressionRecords records, OrderNotices notices, Incomi
   }
 
   /**
-   * Fails with status 403 if an order will purge the stored leaf, which has {@code fenceNumber}.
+   * Returns whether an order has purged, or may purge, the stored leaf with {@code fenceNumber}.
    */
-  CompletableFuture<Void> checkRepeat(int fenceNumber) {
+  CompletableFuture<Boolean> mayBePurged(int fenceNumber, RetainedSelectors selectors) {
     return matchesLaterEntry(fenceNumber)
-        .thenAccept(
-            isMatch -> {
-              if (isMatch) {
-                throw DatabaseException.createForbidden(REASON);
-              }
-            });
+        .thenCombine(
+            FenceRaiser.readSelectorFence(records)
+                .thenCompose(
+                    lastNumber ->
+                        lastNumber <= fenceNumber
+                            ? completedFuture(false)
+                            : selectors
+                                .listSearches(records.database(), lastNumber)
+                                .thenCompose(searches -> mayBePurgedBy(searches, fenceNumber))),
+            Boolean::logicalOr);
   }
 
-  private static void refuseWriteIf(boolean mayMatch) {
+  /** A search that has finished is not in {@code searches}, so the leaf is read again. */
+  private CompletableFuture<Boolean> mayBePurgedBy(
+      List<LateLeafPurger.Search> searches, int fenceNumber) {
+    // A search never purges for a selector that reads _conflicts.
+    List<Selector> selectors =
+        searches.stream()
+            .filter(search -> search.position().resolveFenceNumber() > fenceNumber)
+            .flatMap(search -> Stream.ofNullable(search.selector()))
+            .filter(selector -> !readsConflicts(selector))
+            .toList();
+    return mayMatchAny(selectors)
+        .thenCombine(
+            records.documents().read(records.database(), revision.id(), true),
+            (isMatch, document) -> isMatch || document.findDescendant(revision.revision()) == null);
+  }
+
+  private static boolean readsConflicts(Selector selector) {
+    return selector.getMemberNames().contains("_conflicts");
+  }
+
+  static void refuseWriteIf(boolean mayMatch) {
     if (mayMatch) {
       throw DatabaseException.createUnavailable(REASON);
     }
@@ -77,7 +100,7 @@ record LateWriteMatcher(SuppressionRecords records, OrderNotices notices, Incomi
   /** Also returns true if {@code selector} needs the other leaves, or exceeds its cost limit. */
   private boolean mayMatch(Selector selector) {
     try {
-      return selector.getMemberNames().contains("_conflicts")
+      return readsConflicts(selector)
           || selector.matches(
               RevisionTrees.createTree(
                   revision.id(),

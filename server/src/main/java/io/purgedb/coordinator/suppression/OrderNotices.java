@@ -137,10 +137,10 @@ public final class OrderNotices {
 
   /** Returns whether this node did not answer an order with a fence above {@code fenceNumber}. */
   CompletableFuture<Boolean> hasMissedNotice(
-      DocumentService documents, DatabaseInfo database, boolean hasEntry, int fenceNumber) {
-    return documents
-        .read(database, createCounterId(parts.rpc().getLocalNodeId(), hasEntry), false)
-        .thenApply(counter -> counter.covers().getRootEpoch() > fenceNumber);
+      SuppressionRecords records, boolean hasEntry, int fenceNumber) {
+    return records
+        .readCounter(createCounterId(parts.rpc().getLocalNodeId(), hasEntry))
+        .thenApply(missedNumber -> missedNumber > fenceNumber);
   }
 
   private static byte[] createCounterId(int nodeId, boolean hasEntry) {

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,12 +34,18 @@ public final class SuppressionGuard extends DocumentServiceDecorator {
   private final EventLoop loop;
   private final DocumentCoordinator coordinator;
   private final OrderNotices notices;
+  private final RetainedSelectors selectors;
 
   /** The gaps of a database are final before it serves. */
   private final Map<Long, List<HistoryGap>> gapsByDatabaseId = new ConcurrentHashMap<>();
 
-  public SuppressionGuard(EventLoop loop, DocumentCoordinator coordinator, OrderNotices notices) {
+  public SuppressionGuard(
+      EventLoop loop,
+      DocumentCoordinator coordinator,
+      OrderNotices notices,
+      RetainedSelectors selectors) {
     super(coordinator);
+    this.selectors = selectors;
     this.notices = notices;
     this.coordinator = coordinator;
     this.loop = loop;
@@ -50,14 +57,7 @@ public final class SuppressionGuard extends DocumentServiceDecorator {
       return documents.edit(database, edit);
     }
     return switch (edit) {
-      case Edit.Replicate(byte[] id, List<Revision> path, Content content, _) ->
-          coordinator.editAfterCheck(
-              database,
-              edit,
-              () ->
-                  read(database, id, true)
-                      .thenCompose(document -> checkContent(database, document, edit)),
-              createMatcher(database, new IncomingRevision(id, path.getFirst(), content)));
+      case Edit.Replicate external -> saveExternalRevision(database, external);
       case Edit.Update(byte[] id, _, Content content, _) ->
           coordinator.editAfterCheck(
               database,
@@ -66,6 +66,52 @@ public final class SuppressionGuard extends DocumentServiceDecorator {
               createMatcher(database, new IncomingRevision(id, UNASSIGNED_REVISION, content)));
       case Edit.Purge _, Edit.PurgeAll _ -> documents.edit(database, edit);
     };
+  }
+
+  private CompletableFuture<EditResult> saveExternalRevision(
+      DatabaseInfo database, Edit.Replicate edit) {
+    Revision revision = edit.path().getFirst();
+    AtomicBoolean wasStoredAtCheck = new AtomicBoolean();
+    return coordinator
+        .editAfterCheck(
+            database,
+            edit,
+            () ->
+                read(database, edit.id(), true)
+                    .thenCompose(
+                        document -> {
+                          wasStoredAtCheck.set(document.findDescendant(revision) != null);
+                          return checkContent(database, document, edit);
+                        }),
+            createMatcher(database, new IncomingRevision(edit.id(), revision, edit.content())))
+        .thenCompose(
+            result ->
+                result.remaining().isEmpty() || wasStoredAtCheck.get()
+                    ? completedFuture(result)
+                    : checkConcurrentLeaf(database, edit).thenApply(_ -> result));
+  }
+
+  /**
+   * Tests a revision that another write stored between the check of {@code edit} and its verdict.
+   */
+  private CompletableFuture<Void> checkConcurrentLeaf(DatabaseInfo database, Edit.Replicate edit) {
+    Revision revision = edit.path().getFirst();
+    return read(database, edit.id(), true)
+        .thenCompose(
+            document -> {
+              Leaf stored = document.findLeaf(revision);
+              return stored == null
+                  ? completedFuture(document.findDescendant(revision) == null)
+                  : mayBePurged(database, document, stored);
+            })
+        .thenAccept(LateWriteMatcher::refuseWriteIf);
+  }
+
+  /** A repeated write leaves the fence number of {@code leaf} unchanged. */
+  private CompletableFuture<Boolean> mayBePurged(
+      DatabaseInfo database, Document document, Leaf leaf) {
+    return createMatcher(database, new IncomingRevision(document, leaf))
+        .mayBePurged(leaf.fences().getLatestNumber(), selectors);
   }
 
   private LateWriteMatcher createMatcher(DatabaseInfo database, IncomingRevision revision) {
@@ -80,9 +126,13 @@ public final class SuppressionGuard extends DocumentServiceDecorator {
     }
     Leaf stored = document.findLeaf(external.path().getFirst());
     if (stored != null) {
-      // The leaf keeps its fence number, so a matching order is about to purge it.
-      return createMatcher(database, new IncomingRevision(document, stored))
-          .checkRepeat(stored.fences().getLatestNumber());
+      return mayBePurged(database, document, stored)
+          .thenAccept(
+              isRefused -> {
+                if (isRefused) {
+                  throw DatabaseException.createForbidden(LateWriteMatcher.REASON);
+                }
+              });
     }
     if (!needsTest(database, document, external)) {
       return completedFuture(null);

@@ -39,6 +39,9 @@ import java.util.function.Function;
  *       {@link FormerDocuments}.
  *   <li>{@code suppression/erased_id/<key>}: see {@link ErasedIds}.
  *   <li>{@code suppression/backup_number}: the counter of {@link BackupNumbers}.
+ *   <li>{@code suppression/selector_fence}: the counter of {@link FenceRaiser#readSelectorFence}.
+ *   <li>{@code suppression/missed_entry/<node id>} and {@code suppression/missed_selector/<node
+ *       id>}: the counters of {@link OrderNotices}.
  * </ul>
  *
  * <p>A set has one root revision for each element, so concurrent or repeated additions commute.
@@ -78,6 +81,12 @@ record SuppressionRecords(EventLoop loop, DocumentService documents, DatabaseInf
 
   static byte[] createId(String name) {
     return HiddenIds.createId(RegistryRecords.SUPPRESSION_PREFIX + name);
+  }
+
+  CompletableFuture<Integer> readCounter(byte[] id) {
+    return documents
+        .read(database, id, false)
+        .thenApply(counter -> counter.covers().getRootEpoch());
   }
 
   CompletableFuture<List<Revision>> readSet(String name) {

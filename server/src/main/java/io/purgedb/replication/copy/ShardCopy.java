@@ -338,6 +338,15 @@ public final class ShardCopy {
   }
 
   public void startIncarnation(int number) {
+    boolean followsOtherDisk =
+        !lineage.isEmpty()
+            && role.getKind() == CopyRole.Kind.HOLDER
+            && number > getHighestOwnIncarnation() + 1;
+    if (followsOtherDisk && UnsearchedChanges.readAttribute(store) == null) {
+      long startSequence =
+          links.stream().mapToLong(PeerLink::getAcknowledgedUpdateSequence).min().orElse(0);
+      new UnsearchedChanges(startSequence, fence.getNumber()).writeAttribute(store);
+    }
     incarnation =
         new Incarnation(number, store.getUpdateSequence(), store.getPurgeLog().getSequence());
     store.startIncarnation(number);

@@ -8,8 +8,11 @@ import io.purgedb.coordinator.admin.WorkerParts;
 import io.purgedb.coordinator.document.WriteRouting;
 import io.purgedb.coordinator.suppression.OrderNotices;
 import io.purgedb.coordinator.suppression.SuppressionGuard;
+import io.purgedb.model.Content;
 import io.purgedb.model.Edit;
 import io.purgedb.model.Leaf;
+import io.purgedb.model.Revision;
+import io.purgedb.replication.copy.UnsearchedChanges;
 import io.purgedb.replication.quorum.EditProtocol;
 import io.purgedb.shard.LateLeafScan;
 import io.purgedb.simulator.cluster.ClusterConfig;
@@ -17,8 +20,11 @@ import io.purgedb.simulator.cluster.SimulatedCluster;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.testing.KnownBugs;
 import io.purgedb.testing.Scheduler;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -26,7 +32,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Known issues of writes that overlap a selector order. {@link LateWriteTest} has the controls. */
+/** Writes that are in flight during a selector order, or are repeated after it. */
 class OpenOrderBugTest {
   private static final String ID = "visit";
   private static final String BODY = "{\"qzfield\":\"qzvalue\",\"qzlate\":1}";
@@ -130,14 +136,21 @@ class OpenOrderBugTest {
 
   @Test
   void orderWithoutAnEntryDoesNotPurgeAnAcknowledgedRepeat() {
+    Edit unrelated = fixture.createExternalEdit("unrelated", createContent("{}"));
+    assertThat(isSaved(fixture.createGuard(holders.get(1)), unrelated)).isTrue();
     Edit edit = storeMatchOnLastHolderOnly();
     String orderId = saveOrderWithoutEntry();
     replicateMatchWithoutScan();
-    CompletableFuture<?> repeat = sendHeldEdit(edit);
+    fixture.getErasures(holders.get(1));
+    SuppressionGuard guard = fixture.createGuard(holders.get(1));
 
-    boolean isLost = isAcknowledgedAndPurged(repeat, orderId);
+    assertThat(isSaved(guard, unrelated)).isTrue();
+    assertThat(isSaved(guard, edit)).isFalse();
 
-    KnownBugs.expectFailure("U2", () -> assertThat(isLost).isFalse());
+    cluster.network.setFilter((_, _, _) -> true);
+    fixture.waitUntilErased(orderId);
+    assertThat(fixture.readDocument(ID).leaves()).isEmpty();
+    assertThat(isSaved(guard, unrelated)).isTrue();
   }
 
   @Test
@@ -149,7 +162,82 @@ class OpenOrderBugTest {
 
     boolean isLost = isAcknowledgedAndPurged(repeat, orderId);
 
-    KnownBugs.expectFailure("U2", () -> assertThat(isLost).isFalse());
+    assertThat(isLost).isFalse();
+  }
+
+  @Test
+  void orderRetainsARepeatThatWasSavedBetweenItsSearchAndItsPurge() {
+    Edit edit = storeMatchOnLastHolderOnly();
+    String orderId = saveOrderWithEntry();
+    Set<Long> searchCallIds = new HashSet<>();
+    // The match leaves the last holder only in the response to the search, which is held.
+    cluster.network.setFilter(
+        (sourceId, _, message) -> {
+          if (Scenario.getMethodId(message) == LateLeafScan.METHOD.method().id()) {
+            searchCallIds.add(getCallId(message));
+          }
+          return !carriesUnsavedMatch(sourceId, message)
+              || searchCallIds.contains(getCallId(message));
+        });
+    cluster.network.holdMessagesUnless(
+        (sourceId, _, message) ->
+            !carriesUnsavedMatch(sourceId, message) || !searchCallIds.contains(getCallId(message)));
+    holders.getLast().start();
+    scheduler.runUntil(cluster.network::hasHeldMessages);
+
+    assertThat(isSaved(fixture.createGuard(holders.get(1)), edit)).isTrue();
+    cluster.network.setFilter((_, _, _) -> true);
+    cluster.network.releaseHeldMessages();
+    fixture.waitUntilErased(orderId);
+
+    assertThat(readUncheckedLeaves()).hasSize(1);
+  }
+
+  /** Bypasses the fixture's check that erased content does not return. */
+  private List<Leaf> readUncheckedLeaves() {
+    SimulatedNode node = holders.getFirst();
+    return scheduler
+        .await(
+            node.call(
+                () -> node.getDocuments().read(cluster.getDatabase(), ID.getBytes(UTF_8), true)))
+        .leaves();
+  }
+
+  @Test
+  void searchOfARemountedDirectoryRetainsEveryMatchFromAfterTheOrder() {
+    storeMatchOnLastHolderOnly();
+    SimulatedNode node = holders.getLast();
+    node.unmountDirectory();
+    node.start();
+    fixture.waitUntilErased(saveOrderWithEntry());
+    Content matching = createContent("{\"qzfield\":\"qzvalue\"}");
+    Revision laterRoot = fixture.pushRevision(ID, matching);
+    fixture.pushRevision("later", matching);
+    node.remountDirectory();
+    node.start();
+    scheduler.runFor(Duration.ofSeconds(10));
+
+    List<Leaf> leavesBeforeSearch = readUncheckedLeaves();
+    KnownBugs.expectFailure("K7", () -> assertThat(leavesBeforeSearch).hasSize(1));
+
+    // The copy has recovered, and the first search runs after another restart.
+    node.crashProcess();
+    node.start();
+    scheduler.runUntil(() -> node.getQueries() != null);
+    fixture.getErasures(node);
+    scheduler.runFor(Duration.ofSeconds(10));
+
+    assertThat(fixture.readDocument(ID).leaves()).map(Leaf::revision).containsExactly(laterRoot);
+    assertThat(fixture.readDocument("later").leaves()).hasSize(1);
+    assertThat(UnsearchedChanges.readAttribute(Scenario.getCopy(node).store())).isNull();
+  }
+
+  private boolean carriesUnsavedMatch(int sourceNodeId, byte[] message) {
+    return sourceNodeId == holders.getLast().id && new String(message, UTF_8).contains(BODY);
+  }
+
+  private static long getCallId(byte[] message) {
+    return ByteBuffer.wrap(message).getLong(1);
   }
 
   private static Edit createEdit(String id, String body) {
