@@ -59,10 +59,15 @@ public sealed interface Edit {
    *
    * @param epoch the last epoch to cover, from {@link Covers#getRootEpoch}, which makes the purge
    *     idempotent; or {@link #CURRENT_EPOCH}
+   * @param key names the document to its coordinator if {@code id} is empty
    */
-  record PurgeAll(byte[] id, int epoch) implements Edit {
+  record PurgeAll(byte[] id, int epoch, @Nullable DocumentKey key) implements Edit {
     /** Stands for the root epoch at the time of the purge. */
     public static final int CURRENT_EPOCH = -1;
+
+    public PurgeAll(byte[] id, int epoch) {
+      this(id, epoch, null);
+    }
 
     public PurgeAll(byte[] id) {
       this(id, CURRENT_EPOCH);

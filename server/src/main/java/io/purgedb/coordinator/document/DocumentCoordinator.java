@@ -119,7 +119,10 @@ public final class DocumentCoordinator implements DocumentService, ChunkService 
         && !Partition.isValidDocumentId(edit.id())) {
       return CompletableFuture.failedFuture(Partition.createIdError());
     }
-    DocumentKey key = database.computeKey(edit.id());
+    DocumentKey key =
+        edit instanceof Edit.PurgeAll purge && purge.key() != null
+            ? purge.key()
+            : database.computeKey(edit.id());
     return runRequest(
         database.getShard(key),
         EditProtocol.isSheddable(edit),

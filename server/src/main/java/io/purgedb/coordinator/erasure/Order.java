@@ -60,6 +60,22 @@ record Order(
     return Objects.equals(receipt.leavesOnly(), false);
   }
 
+  /** See {@link Target#omitId}. */
+  Order omitIds() {
+    return new Order(
+        receipt,
+        targets.stream().map(Target::omitId).toList(),
+        selector,
+        since,
+        error,
+        maxMatchCount,
+        isCountPending,
+        targetProduct,
+        databaseInstance,
+        backupNumber,
+        searchSelector);
+  }
+
   Order withFinishedCount() {
     return new Order(
         receipt,

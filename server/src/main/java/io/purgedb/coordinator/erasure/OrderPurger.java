@@ -119,9 +119,12 @@ final class OrderPurger {
   }
 
   private CompletableFuture<?> recordErasedIds(Order order) {
+    if (!ErasedIds.isRestored(records.database())) {
+      return completedFuture(null);
+    }
     return new ErasedIds(loop, records.documents(), records.database())
         .recordIds(
-            order.targets().stream().map(Target::id).toList(),
+            order.targets().stream().map(target -> target.computeKey(records.database())).toList(),
             Instant.parse(order.receipt().createdAt()));
   }
 

@@ -76,7 +76,7 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
   }
 
   CompletableFuture<StoredOrder> createOrder(Order order) {
-    return createDocument(createOrderId(order.receipt().id()), order)
+    return createDocument(createOrderId(order.receipt().id()), order.omitIds())
         .thenCompose(_ -> createReceipt(order.receipt()))
         .thenApply(_ -> new StoredOrder(order, FIRST_REVISION));
   }
@@ -133,7 +133,9 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
         .edit(
             database,
             new Edit.Update(
-                createOrderId(next.receipt().id()), previous.revision(), createContent(next)))
+                createOrderId(next.receipt().id()),
+                previous.revision(),
+                createContent(next.omitIds())))
         .thenApply(result -> new StoredOrder(next, result.revisions().getFirst()));
   }
 

@@ -8,7 +8,6 @@ import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
 import io.purgedb.runtime.EventLoop;
-import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,32 +25,34 @@ public final class ErasedIds {
     records = new SuppressionRecords(loop, documents, database);
   }
 
-  static boolean isRestored(DatabaseInfo database) {
+  public static boolean isRestored(DatabaseInfo database) {
     return database.properties().containsKey(RestoreRules.INSTANCE_PROPERTY);
   }
 
-  /** Keeps {@code ids} out of each backup that began before {@code orderTime}. Idempotent. */
-  public CompletableFuture<?> recordIds(List<String> ids, Instant orderTime) {
+  /**
+   * Keeps the ids with {@code keys} out of each backup that began before {@code orderTime}.
+   * Idempotent.
+   */
+  public CompletableFuture<?> recordIds(List<DocumentKey> keys, Instant orderTime) {
     DatabaseInfo database = records.database();
-    if (ids.isEmpty() || !isRestored(database)) {
+    if (keys.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
     int number = BackupNumbers.computeSuccessor(orderTime.toEpochMilli(), 0);
     return records
         .documents()
         .edit(database, BackupNumbers.createCounterEdit(number))
-        .thenCompose(
-            _ ->
-                records.mapConcurrently(
-                    ids, id -> recordId(id.getBytes(StandardCharsets.UTF_8), number)));
+        .thenCompose(_ -> records.mapConcurrently(keys, key -> recordKey(key, number)));
   }
 
   /** The counter of {@link BackupNumbers} must have reached {@code number}. */
   CompletableFuture<EditResult> recordId(byte[] id, int number) {
+    return recordKey(records.database().computeKey(id), number);
+  }
+
+  private CompletableFuture<EditResult> recordKey(DocumentKey key, int number) {
     DatabaseInfo database = records.database();
-    return records
-        .documents()
-        .edit(database, new Edit.PurgeAll(createRecordId(database.computeKey(id)), number - 1));
+    return records.documents().edit(database, new Edit.PurgeAll(createRecordId(key), number - 1));
   }
 
   /** Returns whether {@code state} has a leaf that was created after a purge of its id. */

@@ -57,7 +57,7 @@ public final class UserWriter extends DocumentServiceDecorator {
 
   /** Design documents and local documents. */
   private static boolean isReservedId(byte[] id) {
-    return id[0] == '_';
+    return id.length > 0 && id[0] == '_';
   }
 
   private CompletableFuture<Edit> prepareEdit(Edit edit) {

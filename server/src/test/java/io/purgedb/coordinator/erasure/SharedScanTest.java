@@ -15,7 +15,7 @@ class SharedScanTest {
     Count count = new Count(null, "0", Long.MAX_VALUE);
     List<Count> counts = List.of(count);
     SharedScan scan = new SharedScan(null, null, counts, "0");
-    Target target = new Target("visit", 0, null);
+    Target target = new Target("visit", 0, null, null);
     for (long keyHash = 1; keyHash <= documentCount; keyHash++) {
       scan.addMatch(count, new MatchedTarget(target, keyHash, counts));
     }

@@ -12,8 +12,9 @@ final class TargetTest {
   @Test
   void groupsAreBoundedInBytesAndInCount() {
     Target withoutSize = AdminJson.MAPPER.readValue("{\"id\":\"a\",\"epoch\":0}", Target.class);
-    List<Target> targets = new ArrayList<>(Collections.nCopies(4, new Target("b", 0, 4 << 20)));
-    targets.add(new Target("c", 0, 20 << 20));
+    List<Target> targets =
+        new ArrayList<>(Collections.nCopies(4, new Target("b", 0, 4 << 20, null)));
+    targets.add(new Target("c", 0, 20 << 20, null));
     targets.addAll(Collections.nCopies(300, withoutSize));
     assertThat(Target.groupBySize(targets))
         .extracting(List::size)

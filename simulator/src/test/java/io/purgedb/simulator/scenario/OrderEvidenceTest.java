@@ -17,6 +17,7 @@ import io.purgedb.model.Content;
 import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
 import io.purgedb.model.Revision;
+import io.purgedb.replication.quorum.EditProtocol;
 import io.purgedb.runtime.Futures;
 import io.purgedb.selector.Selector;
 import io.purgedb.shard.ChangesEvaluator;
@@ -154,6 +155,58 @@ class OrderEvidenceTest {
     cluster.network.setFilter((_, _, _) -> true);
     fixture.waitUntilErased(orderId);
     assertThat(holders).noneMatch(node -> node.disk.containsText("qzvalue"));
+  }
+
+  @SeededTest
+  void stalledOrderRetainsNoIdThatItHasPurged(long seed) {
+    startCluster(seed, 3, 1);
+    List<String> ids = saveMatches("qzpatient", 1);
+    String blockedId = "qzblocked";
+    cluster.network.setFilter(
+        (_, _, message) -> {
+          String text = new String(message, UTF_8);
+          return Scenario.getMethodId(message) != PROPOSE_METHOD_ID
+              || !text.contains(blockedId)
+              || text.contains("targets");
+        });
+    String orderId =
+        submitOrder(
+            holders.getFirst(), new ErasureService.IdScope(List.of(ids.getFirst(), blockedId)));
+    runForSeconds(60);
+
+    assertThat(readReceipt(orderId).state()).isEqualTo(Receipt.State.RUNNING);
+    assertThat(holders).noneMatch(node -> node.disk.containsText(ids.getFirst()));
+    cluster.network.setFilter((_, _, _) -> true);
+    fixture.waitUntilErased(orderId);
+  }
+
+  @SeededTest
+  void resumedOrderPurgesByKeyAndLogsTheId(long seed) {
+    startCluster(seed, 4, 1);
+    List<String> ids = saveMatches("qzpatient", 1);
+    cluster.scheduler.runUntil(() -> cluster.findDivergence() == null);
+    SimulatedNode coordinator =
+        cluster.nodes.stream().filter(node -> !holders.contains(node)).findFirst().orElseThrow();
+    // The stopped copy's checkpoint retains the purge records.
+    holders.getLast().crashProcess();
+    cluster.network.setFilter(
+        (sourceId, _, message) ->
+            sourceId != coordinator.id
+                || Scenario.getMethodId(message) != EditProtocol.EDIT.id()
+                || new String(message, UTF_8).contains("erasure/"));
+    String orderId = submitOrder(coordinator, new ErasureService.IdScope(ids));
+    coordinator.crashProcess();
+    assertThat(countPurged(ids)).isZero();
+
+    fixture.waitForState(orderId, Receipt.State.SAVED);
+    runForSeconds(15);
+
+    assertThat(countPurged(ids)).isOne();
+    SimulatedNode holder = holders.getFirst();
+    assertThat(
+            cluster.scheduler.await(holder.call(() -> Scenario.getPurgeLog(holder).read(0, 100))))
+        .map(purge -> new String(purge.id(), UTF_8))
+        .contains(ids.getFirst());
   }
 
   @Test
