@@ -208,14 +208,12 @@ class LateWriteTest {
     Receipt receipt = fixture.waitForState(fixture.saveOrder(SELECTOR), Receipt.State.ERASED);
     assertThat(receipt.unerasedDisks()).anyMatch(disk -> disk.node() == holder.id);
 
-    holder.remountDirectory();
-    holder.start();
-    scheduler.runFor(Duration.ofSeconds(10));
+    remountAndStart(holder);
 
     assertThat(cluster.findDivergence()).isNull();
     assertThat(fixture.readDocument("saved").findLeaf(saved)).isNotNull();
     List<Leaf> leaves = fixture.readDocument(ID).leaves();
-    KnownBugs.expectFailure("K7", () -> assertThat(leaves).isEmpty());
+    assertThat(leaves).isEmpty();
   }
 
   @SeededTest
@@ -270,13 +268,11 @@ class LateWriteTest {
       scheduler.runFor(Duration.ofSeconds(10));
     }
 
-    holders.getLast().remountDirectory();
-    holders.getLast().start();
-    scheduler.runFor(Duration.ofSeconds(10));
+    remountAndStart(holders.getLast());
 
     assertThat(fixture.readDocument("saved").findLeaf(saved)).isNotNull();
     List<Leaf> leaves = fixture.readDocument(ID).leaves();
-    KnownBugs.expectFailure("K7", () -> assertThat(leaves).isEmpty());
+    assertThat(leaves).isEmpty();
   }
 
   @SeededTest
@@ -328,7 +324,7 @@ class LateWriteTest {
     // The first test finds either a branch without an entry, or an edit of a leaf.
     Revision corrected = seed % 2 == 0 ? fixture.pushRevision(ID, CORRECTED, old) : null;
     Edit edit = fixture.createExternalEdit(ID, LATE, old);
-    SuppressionGuard guard = createGuard(coordinator);
+    SuppressionGuard guard = fixture.createGuard(coordinator);
     cluster.network.holdMessagesContaining(LATE_BODY);
     CompletableFuture<?> push = coordinator.call(() -> guard.edit(cluster.getDatabase(), edit));
     scheduler.runUntil(cluster.network::hasHeldMessages);
@@ -347,7 +343,7 @@ class LateWriteTest {
   @SeededTest
   void liveCoordinatorDoesNotResendAMatchFromBeforeTheOrder(long seed) {
     startCluster(seed);
-    SuppressionGuard guard = createGuard(coordinator);
+    SuppressionGuard guard = fixture.createGuard(coordinator);
     Edit late = seed % 2 == 0 ? LATE_CREATE : fixture.createExternalEdit(ID, LATE);
     Edit unrelated =
         new Edit.Update("other".getBytes(UTF_8), null, createContent("{\"qzlate\":1}"));
@@ -367,7 +363,7 @@ class LateWriteTest {
     assertLeaves();
     // This coordinator also learns the fence number from a refusal.
     SimulatedNode node = holders.getFirst();
-    scheduler.await(node.call(() -> createGuard(node).edit(cluster.getDatabase(), late)));
+    scheduler.await(node.call(() -> fixture.createGuard(node).edit(cluster.getDatabase(), late)));
   }
 
   @SeededTest
@@ -384,7 +380,7 @@ class LateWriteTest {
     scheduler.runUntil(() -> holders.stream().allMatch(node -> node.disk.containsText(LATE_BODY)));
 
     CompletableFuture<?> write =
-        coordinator.call(() -> createGuard(coordinator).edit(cluster.getDatabase(), edit));
+        coordinator.call(() -> fixture.createGuard(coordinator).edit(cluster.getDatabase(), edit));
     scheduler.runUntil(write::isDone);
     cluster.network.releaseHeldMessages();
     fixture.waitUntilErased(orderId);
@@ -482,9 +478,12 @@ class LateWriteTest {
         .containsExactly(holder);
   }
 
-  private SuppressionGuard createGuard(SimulatedNode node) {
-    return new SuppressionGuard(
-        node.getWorkers().getFirst().getLoop(), fixture.createCoordinator(node));
+  private void remountAndStart(SimulatedNode node) {
+    node.remountDirectory();
+    node.start();
+    scheduler.runUntil(() -> node.getQueries() != null);
+    fixture.getErasures(node);
+    scheduler.runFor(Duration.ofSeconds(10));
   }
 
   private void restartNode(SimulatedNode node) {
