@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 /** An indexed database on a simulated cluster, with a client whose responses are all checked. */
 public final class Simulation {
   private static final int REQUEST_COUNT = 200;
+  private static final int SEQUENTIAL_EDIT_COUNT = 80;
+  private static final int SEQUENTIAL_SEED_PERIOD = 8;
 
   /** Above the 60 seconds for which a query waits for a response that the network lost. */
   private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(3);
@@ -55,6 +57,9 @@ public final class Simulation {
     Simulation simulation = new Simulation(seed, ClusterConfig::createRandom, traceOutput);
     FaultInjector faults = new FaultInjector(simulation.cluster);
     Workload workload = new Workload(simulation.cluster, simulation.history, simulation.client);
+    if (seed % SEQUENTIAL_SEED_PERIOD == 0) {
+      workload.runSequentialEdits(SEQUENTIAL_EDIT_COUNT);
+    }
     ReportsMatchTrueState reports = new ReportsMatchTrueState(simulation.cluster);
     reports.startChecks();
     faults.start();

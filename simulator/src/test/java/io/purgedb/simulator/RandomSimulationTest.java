@@ -10,7 +10,7 @@ class RandomSimulationTest {
   @Test
   void invariantsHoldAndEveryEventOccursInABatchOfSeeds() {
     SeedBatch batch = new SeedBatch(1, (_, _) -> {});
-    batch.runSeeds(1, 300, Math.min(4, Runtime.getRuntime().availableProcessors()));
+    batch.runSeeds(1, 300, Math.min(6, Runtime.getRuntime().availableProcessors()));
     batch
         .getFailures()
         .forEach(

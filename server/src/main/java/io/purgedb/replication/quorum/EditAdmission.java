@@ -138,7 +138,8 @@ public final class EditAdmission {
       fail(
           Refusals.createCopyUnavailable(
               "The copy of shard " + request.shard() + " left service."));
-    } else if (!document.hasFullHistory() && UnresolvedPurges.needsFullHistory(document)) {
+    } else if (!document.hasFullHistory()
+        && (UnresolvedPurges.needsFullHistory(document) || isBlocked(document))) {
       restart();
     } else if (isBlocked(document)) {
       abandonPurge(document);

@@ -2,6 +2,7 @@ package io.purgedb.simulator.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.simulator.cluster.Coverage.Event;
 import io.purgedb.storage.PurgeCheckpoint;
@@ -84,6 +85,7 @@ public final class FaultInjector {
     }
     scheduleNextFault();
     topologyFaults.start();
+    cluster.metadata.addListener(_ -> scheduleDiskLossDuringMove());
   }
 
   /** Ends all faults and restarts the nodes that are down. It may run the scheduler. */
@@ -278,7 +280,7 @@ public final class FaultInjector {
   private void restoreOldDisk(SimulatedNode node) {
     List<SimulatedFileSystem.Snapshot> nodeSnapshots = requireNonNull(snapshots.get(node));
     if (random.nextBoolean() && damageLimit.tryDamage(node)) {
-      recordFault(Event.OLD_DISK, node);
+      recordDiskLoss(Event.OLD_DISK, node);
       crashNode(node);
       node.restoreDisk(pickElement(nodeSnapshots));
       topologyFaults.rollBackMetadata(node);
@@ -290,10 +292,44 @@ public final class FaultInjector {
 
   private void replaceDisk(SimulatedNode node) {
     if (damageLimit.tryDamage(node)) {
-      recordFault(Event.EMPTY_DISK, node);
+      recordDiskLoss(Event.EMPTY_DISK, node);
       crashNode(node);
       node.eraseDisk();
       topologyFaults.rollBackMetadata(node);
+    }
+  }
+
+  /** Most moves end before the next fault at a random time. */
+  private void scheduleDiskLossDuringMove() {
+    schedule(
+        random.nextLong(Duration.ofMillis(200).toNanos()),
+        () -> {
+          SimulatedNode node = pickElement(cluster.nodes);
+          if (isPartOfMove(node) && node.isRunning() && !operatorFaults.dependsOnMarkers()) {
+            switch (random.nextInt(6)) {
+              case 0 -> replaceDisk(node);
+              case 1 -> restoreOldDisk(node);
+              case 2 -> operatorFaults.unmountDirectories(node);
+              default -> {}
+            }
+          }
+        });
+  }
+
+  private boolean isPartOfMove(SimulatedNode node) {
+    DatabaseInfo database = cluster.getDatabase();
+    return database.moves().entrySet().stream()
+        .anyMatch(
+            move ->
+                move.getValue().sourceNodeId() == node.id
+                    || move.getValue().targetNodeId() == node.id
+                    || database.placement().get(move.getKey()).contains(node.id));
+  }
+
+  private void recordDiskLoss(Event event, SimulatedNode node) {
+    recordFault(event, node);
+    if (isPartOfMove(node)) {
+      cluster.coverage.record(Event.DISK_LOSS_DURING_MOVE);
     }
   }
 

@@ -3,6 +3,7 @@ package io.purgedb.simulator.workload;
 import io.purgedb.model.Content;
 import io.purgedb.model.Edit;
 import io.purgedb.model.Revision;
+import io.purgedb.simulator.cluster.EditFaults;
 import io.purgedb.simulator.cluster.SimulatedCluster;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.simulator.history.DocumentHistory;
@@ -27,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class Workload implements HistoryListener {
   private final SimulatedCluster cluster;
+  private final History history;
   private final WorkloadClient client;
   private final SplittableRandom random;
   private final Contents contents;
@@ -44,6 +46,7 @@ public final class Workload implements HistoryListener {
 
   public Workload(SimulatedCluster cluster, History history, WorkloadClient client) {
     this.cluster = cluster;
+    this.history = history;
     this.client = client;
     random = cluster.scheduler.createRandom();
     contents = new Contents(random);
@@ -53,7 +56,7 @@ public final class Workload implements HistoryListener {
     prefersPurgeAll = random.nextInt(4) == 0;
     meanGapNanos = Duration.ofMillis(random.nextInt(15, 50)).toNanos();
     for (int count = 1 + random.nextInt(2 << random.nextInt(4)); count > 0; count--) {
-      documents.add(history.getDocument(Long.toString(random.nextLong(1L << 58, 1L << 62), 36)));
+      documents.add(createDocument());
     }
     history.addListener(this);
   }
@@ -61,6 +64,35 @@ public final class Workload implements HistoryListener {
   public void start(int requestCount) {
     remainingCount = requestCount;
     sendNextRequest();
+  }
+
+  /** Updates, purges and re-creates one id, with one request at a time and a fault in most. */
+  public void runSequentialEdits(int editCount) {
+    EditFaults faults = new EditFaults(cluster);
+    DocumentHistory document = createDocument();
+    for (int index = 0; index < editCount; index++) {
+      SimulatedNode node =
+          pickElement(cluster.nodes.stream().filter(each -> !faults.isIsolated(each)).toList());
+      cluster.scheduler.await(client.readDocument(node, document, false));
+      List<KnownRevision> revisions =
+          document.getRevisions().stream()
+              .filter(known -> known.savedTime != History.NEVER)
+              .toList();
+      List<Revision> leaves = toRevisions(getLastSeenLeaves(document));
+      int choice = random.nextInt(leaves.isEmpty() ? 6 : 0, 16);
+      Edit edit =
+          switch (choice) {
+            case 0, 1, 2, 3 -> new Edit.Purge(document.getIdBytes(), leaves);
+            case 4, 5 -> new Edit.Purge(document.getIdBytes(), List.of(pickElement(leaves)));
+            case 6 -> createPurge(document, revisions);
+            case 7 -> createReplicate(document, revisions);
+            default -> createUpdate(document, revisions);
+          };
+      faults.prepareEdit(node);
+      cluster.scheduler.await(client.sendEdit(node, edit));
+      faults.finishEdit();
+    }
+    faults.stopFaults();
   }
 
   public boolean hasSentAllRequests() {
@@ -88,6 +120,10 @@ public final class Workload implements HistoryListener {
     if (observation.scope() == Observation.Scope.ALL_LEAVES) {
       lastSeenLeaves.put(observation.document(), observation.leaves());
     }
+  }
+
+  private DocumentHistory createDocument() {
+    return history.getDocument(Long.toString(random.nextLong(1L << 58, 1L << 62), 36));
   }
 
   private void sendNextRequest() {

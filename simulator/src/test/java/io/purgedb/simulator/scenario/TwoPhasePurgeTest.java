@@ -336,6 +336,22 @@ class TwoPhasePurgeTest {
   }
 
   @SeededTest
+  void purgeIsAbandonedInADocumentWithAnArchiveAndASubtreeCover(long seed) {
+    Scenario scenario = new Scenario(seed);
+    KnownRevision leaf = scenario.saveUpdate(scenario.first, null);
+    KnownRevision conflict = scenario.saveEdit(scenario.first, scenario.createBranch(null));
+    scenario.saveEdit(scenario.first, createPurge(conflict));
+    for (int updateCount = 0; updateCount < 4; updateCount++) {
+      leaf = scenario.saveUpdate(scenario.first, leaf);
+    }
+    scenario.storeOnThirdOnly(createPurge(leaf));
+    leaf = scenario.saveUpdate(scenario.first, leaf);
+    scenario.assertConvergesTo(leaf);
+
+    scenario.assertConvergesTo(scenario.saveUpdate(scenario.first, leaf));
+  }
+
+  @SeededTest
   void documentNeedsOnlyTwoCopiesAfterAPurgeOfANonLeaf(long seed) {
     Scenario scenario = new Scenario(seed);
     scenario.network.isolate(scenario.third.id);

@@ -1,0 +1,14 @@
+# An update after an interrupted purge stopped its node
+
+**Found by** the simulator, once its seeds interrupted consecutive edits of one id (`EditFaults`). No release had the defect.
+
+**Symptom.** `the archive of 4 revisions is not loaded`, in a document with an archived history, an earlier purge of a conflict, and an [unresolved leaf](L14-failed-purge-removes-later-write.md).
+
+**Cause.** An update loads no archive, but storing the abandonment marker tests every leaf's history against the subtree covers.
+
+**Fix.** A blocked edit loads the full history first. That costs one more read for such an edit.
+
+**Test.** `TwoPhasePurgeTest.purgeIsAbandonedInADocumentWithAnArchiveAndASubtreeCover`.
+
+**Also seen, and not changed.** A failed purge names a revision that one copy holds unsaved. A read returns that revision, the second phase arrives, and a later read returns its saved parent.
+The guarantees permit this, because the newer revision was purged, but the simulator's checker does not. The checker was kept, so the consecutive edits name only revisions that a client has seen.
