@@ -6,10 +6,13 @@
 
 **Cause.** The JVM reports SIGBUS that way.
 
-**Fix.** None; the bug is open.
+**Fix.** No read accesses a mapping. A cached read calls `mincore` and then `pread`, and leaves a failure to the blocking read. That one has an index rebuilt, so the node does not stop again
+after each start. For the log it invalidates the marker and stops the node, as for any I/O error. The next start repairs a truncated log; a disk with an unreadable log sector must be replaced.
 
-**Rejected.** Catching the error around the copy passed several test runs, and then failed one: the JVM raised the error after the method had returned. That change was undone.
+**Failed attempt.** Catching the error around the copy passed several test runs, and then failed one: the JVM raised the error after the method had returned.
+A handler for the whole loop was rejected too, because a future can absorb the error in the middle of a change.
 
-**Cost.** None.
+**Cost.** Two system calls for each cached read. Random reads of 1,500 bytes took 3.5 us instead of 0.7 us, in one run on a loaded machine.
+A search leaves the event loop after 256 probed pages instead of 2,048.
 
-**Test.** `LinuxFileSystemTest.mappedReadThatFaultsLeavesTheErrorToABlockingRead`, which is expected to fail.
+**Test.** `LinuxFileSystemTest.mappedReadThatFaultsLeavesTheErrorToABlockingRead`. It truncates the file; a device error was not injected.

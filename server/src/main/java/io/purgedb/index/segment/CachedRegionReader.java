@@ -23,8 +23,6 @@ final class CachedRegionReader implements RegionReader {
   /** The cost of a system call, in bytes of postings that take as long to process. */
   private static final int READ_COST_BYTES = 2048;
 
-  private static final int PAGE_COST_BYTES = 256;
-
   /**
    * A bitmap or a probed list takes this many times less time for each byte than a decoded list.
    */
@@ -59,7 +57,7 @@ final class CachedRegionReader implements RegionReader {
 
   /** As {@link #readTemporary}, for a part of a region with the CRC-32C {@code checksum}. */
   byte[] readPage(Segment segment, long offset, int length, int checksum) throws IOException {
-    chargeRead(PAGE_COST_BYTES);
+    chargeRead(READ_COST_BYTES);
     byte[] page = reserveScratch(length);
     copyCached(page, segment, offset, length);
     RegionReader.verifyChecksum(segment.path, page, offset, length, checksum);

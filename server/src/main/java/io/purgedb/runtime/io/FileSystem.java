@@ -16,8 +16,8 @@ public interface FileSystem {
 
   /**
    * Like {@link #open}, for a file that has {@code sizeBytes} from its first {@link
-   * FileHandle#tryReadCached} until it is closed. Those reads are then cheaper, but may wait for
-   * the disk for about 0.5% of the time, and may return wrong bytes after an I/O error.
+   * FileHandle#tryReadCached} until it is closed. Those reads then start no disk access on a miss,
+   * and wait only for a page that is evicted during the call.
    */
   default FileHandle openMapped(Path path, long sizeBytes) throws IOException {
     return open(path);

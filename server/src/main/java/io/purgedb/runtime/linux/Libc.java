@@ -44,9 +44,6 @@ final class Libc {
 
   private static final int PR_SET_DUMPABLE = 4;
   private static final long FS_IOC_GETFLAGS = 0x80086601L;
-  private static final int RUSAGE_THREAD = 1;
-  private static final int RUSAGE_FIELD_COUNT = 18;
-  private static final int RUSAGE_MAJOR_FAULTS_INDEX = 9;
   private static final int ENOENT = 2;
   private static final int EINTR = 4;
   private static final int EACCES = 13;
@@ -59,8 +56,6 @@ final class Libc {
       Linker.Option.captureStateLayout().byteOffset(MemoryLayout.PathElement.groupElement("errno"));
   private static final ThreadLocal<MemorySegment> CALL_STATE =
       ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(Linker.Option.captureStateLayout()));
-  private static final ThreadLocal<MemorySegment> RESOURCE_USAGE =
-      ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(JAVA_LONG, RUSAGE_FIELD_COUNT));
   private static final ThreadLocal<MemorySegment> IO_VECTOR =
       ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(JAVA_LONG, 2));
 
@@ -125,8 +120,6 @@ final class Libc {
       linkFunction("mincore", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, ADDRESS));
   private static final MethodHandle GETPAGESIZE =
       linkFunction("getpagesize", FunctionDescriptor.of(JAVA_INT));
-  private static final MethodHandle GETRUSAGE =
-      linkFunction("getrusage", FunctionDescriptor.of(JAVA_INT, JAVA_INT, ADDRESS));
   private static final MethodHandle STRERROR =
       linkFunction("strerror", FunctionDescriptor.of(ADDRESS, JAVA_INT));
 
@@ -310,13 +303,6 @@ final class Libc {
     if (mapping.byteSize() > 0) {
       callOnce(_ -> (int) MUNMAP.invokeExact(mapping, mapping.byteSize()));
     }
-  }
-
-  /** Returns the number of page faults of the calling thread that needed I/O. */
-  static long getMajorFaultCount() {
-    MemorySegment usage = RESOURCE_USAGE.get();
-    callOnce(_ -> (int) GETRUSAGE.invokeExact(RUSAGE_THREAD, usage));
-    return usage.getAtIndex(JAVA_LONG, RUSAGE_MAJOR_FAULTS_INDEX);
   }
 
   static long getSize(int descriptor, Path path) throws IOException {

@@ -52,7 +52,7 @@ sealed class LinuxFileHandle implements FileHandle permits MappedFileHandle {
     scheduler.runOperation(Operation.READ, target.remaining(), () -> fillBuffer(target, offset));
   }
 
-  private void fillBuffer(ByteBuffer target, long offset) throws IOException {
+  final void fillBuffer(ByteBuffer target, long offset) throws IOException {
     MemorySegment segment = MemorySegment.ofBuffer(target);
     if (segment.isNative()) {
       readFully(segment, offset);

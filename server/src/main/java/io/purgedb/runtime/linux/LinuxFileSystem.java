@@ -19,8 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The machine's file system. New files and directories are accessible to their owner only. */
 public final class LinuxFileSystem implements FileSystem {
-  private final PageFaultGuard pageFaultGuard =
-      new PageFaultGuard(Libc::getMajorFaultCount, System.nanoTime());
   private final DiskScheduler scheduler = new DiskScheduler(System::nanoTime);
   private final @Nullable Path dataDirectory;
   private final @Nullable Path markerDirectory;
@@ -45,7 +43,7 @@ public final class LinuxFileSystem implements FileSystem {
 
   @Override
   public FileHandle openMapped(Path path, long sizeBytes) throws IOException {
-    return MappedFileHandle.open(path, sizeBytes, pageFaultGuard, scheduler);
+    return MappedFileHandle.open(path, sizeBytes, scheduler);
   }
 
   @Override

@@ -4,28 +4,24 @@ import io.purgedb.runtime.io.FileHandle;
 import io.purgedb.runtime.scheduler.DiskScheduler;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 
 /**
- * A file of constant size whose cached reads copy from a read-only mapping, without a system call.
- * While the {@link PageFaultGuard} is suspended, they use {@code preadv2} instead.
+ * A file of constant size whose read-only mapping tells which pages are cached. No read accesses
+ * the mapping: after an I/O error, the JVM would throw an {@link InternalError} in unrelated code.
  */
 final class MappedFileHandle extends LinuxFileHandle {
-  private final PageFaultGuard guard;
   private MemorySegment mapping;
 
-  private MappedFileHandle(Path path, PageFaultGuard guard, DiskScheduler scheduler)
-      throws IOException {
+  private MappedFileHandle(Path path, DiskScheduler scheduler) throws IOException {
     super(path, scheduler);
-    this.guard = guard;
     this.mapping = MemorySegment.NULL;
   }
 
   /** Opens {@code path} and maps its first {@code sizeBytes}, which may not be written yet. */
-  static FileHandle open(Path path, long sizeBytes, PageFaultGuard guard, DiskScheduler scheduler)
-      throws IOException {
-    MappedFileHandle file = new MappedFileHandle(path, guard, scheduler);
+  static FileHandle open(Path path, long sizeBytes, DiskScheduler scheduler) throws IOException {
+    MappedFileHandle file = new MappedFileHandle(path, scheduler);
     file.mapping = Libc.mapForRandomReads(file.getOpenDescriptor(), sizeBytes);
     return file;
   }
@@ -35,15 +31,17 @@ final class MappedFileHandle extends LinuxFileHandle {
     if (offset + length > mapping.byteSize()) {
       return super.tryReadCached(target, length, offset);
     }
-    long startNanos = System.nanoTime();
-    if (guard.isSuspended(startNanos)) {
-      // On a miss, preadv2 would reclaim memory and submit the disk read on the calling thread.
-      return Libc.isResident(mapping.asSlice(offset, length))
-          && super.tryReadCached(target, length, offset);
+    // On a miss, preadv2 would reclaim memory and submit the disk read on the calling thread.
+    if (!Libc.isResident(mapping.asSlice(offset, length))) {
+      return false;
     }
-    MemorySegment.copy(mapping, ValueLayout.JAVA_BYTE, offset, target, 0, length);
-    guard.recordRead(startNanos, System.nanoTime());
-    return true;
+    try {
+      fillBuffer(ByteBuffer.wrap(target, 0, length), offset);
+      return true;
+    } catch (IOException _) {
+      // The blocking read reports it.
+      return false;
+    }
   }
 
   @Override

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.purgedb.runtime.FileSystemContract;
 import io.purgedb.runtime.io.FileHandle;
 import io.purgedb.runtime.scheduler.DiskScheduler;
-import io.purgedb.testing.KnownBugs;
 import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -18,7 +17,6 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class LinuxFileSystemTest extends FileSystemContract {
@@ -98,14 +96,9 @@ class LinuxFileSystemTest extends FileSystemContract {
       file.truncate(0);
 
       for (int length : new int[] {8, 4096}) {
-        Throwable failure =
-            catchThrowable(
-                () -> {
-                  file.tryReadCached(new byte[length], length, 8192);
-                  // Compiled code raises the error later.
-                  Thread.sleep(1);
-                });
-        KnownBugs.expectFailure("N123", () -> assertThat(failure).isNull());
+        assertThat(file.tryReadCached(new byte[length], length, 8192)).isFalse();
+        assertThat(catchThrowable(() -> file.read(ByteBuffer.allocate(length), 8192)))
+            .isInstanceOf(IOException.class);
       }
     }
   }
@@ -133,13 +126,11 @@ class LinuxFileSystemTest extends FileSystemContract {
   }
 
   @Test
-  void suspendedMappedReadSucceedsOnlyForResidentPages() throws IOException {
-    PageFaultGuard guard = new PageFaultGuard(new AtomicLong()::incrementAndGet, 0);
-    guard.recordRead(System.nanoTime() - 1_000_000_000, System.nanoTime());
+  void mappedReadSucceedsOnlyForResidentPages() throws IOException {
     int sizeBytes = 256 << 20;
     try (FileHandle file =
         MappedFileHandle.open(
-            directory.resolve("file"), sizeBytes, guard, new DiskScheduler(System::nanoTime))) {
+            directory.resolve("file"), sizeBytes, new DiskScheduler(System::nanoTime))) {
       file.truncate(sizeBytes);
       file.write(ByteBuffer.wrap(new byte[] {1, 2, 3, 4}), 4094);
       file.read(ByteBuffer.allocate(4), 4094);
