@@ -6,6 +6,13 @@
 
 **Cause.** Checksums are verified only when a record is read.
 
-**Open.** A fix needs a background scan of all files, and was not attempted.
+**Fix.** `Scrubber` reads each store's registry files and log in the background. It reports a damaged record as compaction does, so the copy fetches it from a peer.
 
-**Test.** `KnownIssueTest.expectedFailureBitFlipInAnUnreadDocumentIsRepaired`; `OperatorMistakeTest.unnoticedBitFlipAndALaterDiskLossRefuseService` shows the refusal. The same review suspected that a leaf is served without a lost chunk; `KnownIssueTest.lossOfAChunkOnEveryHolderRefusesService` shows a refusal there too. The state after `accept-loss` was not tested.
+**Limits.** A disk that is lost before the next pass reaches the damage is still a second loss, and the shard refuses service. A restart begins a new pass.
+An I/O error is only logged and ends the pass over the log, because a halt would recur after each start.
+
+**Cost** (reasoned, not measured). Each worker reads about 512 KiB/s through the page cache, so a pass over 8 GB takes 4 to 5 hours. A copy that finds damage needs both peers
+to recover, which now also happens without a client's read.
+
+**Tests.** `KnownIssueTest.bitFlipInAnUnreadDocumentIsRepaired` and `ColdRegistryTest.reportsTheLossOfEntriesThatNoLookupReads`.
+`OperatorMistakeTest.unnoticedBitFlipAndALaterDiskLossRefuseService` and `KnownIssueTest.lossOfAChunkOnEveryHolderRefusesService` show the refusal after two losses. The state after `accept-loss` was not tested.

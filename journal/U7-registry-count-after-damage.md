@@ -6,6 +6,8 @@
 
 **Cause.** `RegistryMaintenance` subtracts every lost entry from `coldKeyCount`, including one whose key has a newer state. The test shows this cause; the original run was not traced.
 
-**Open.** The keys of a damaged page are unknown, so a fix must count the distinct keys of all files. It was not attempted.
+**Fix.** After the loss of registry entries or damage at the start, `ColdKeyRecount` counts the distinct keys of the copy's files in the background. A durable flag repeats that after a crash.
 
-**Test.** `ColdRegistryTest.expectedFailureRegistryCountIsExactAfterTheLossOfSupersededEntries`.
+**Cost** (reasoned, not measured). One scan of the files and one lookup for each entry, during which the worker flushes no registry. The copy has one more attribute.
+
+**Test.** `ColdRegistryTest.registryCountIsExactAfterTheLossOfSupersededEntries`.

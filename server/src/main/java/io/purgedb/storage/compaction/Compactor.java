@@ -337,12 +337,19 @@ public final class Compactor {
     return records;
   }
 
-  /** Moves {@code record}, which a blocking read returned, or reports its damage. */
-  private void moveIfLive(LogRecord record) {
+  /** Reports {@code record}, which a blocking read found not intact, unless it is obsolete. */
+  public void reportInvalidRecord(LogRecord record) {
     if (record.type() == RecordType.GAP) {
       store.forgetRange(record);
-    } else if (!tryMoveIfLive(record) && !isOutOfSpace) {
+    } else if (!tryMoveIfLive(record)) {
       store.forgetRecord(record);
+    }
+  }
+
+  /** Moves {@code record}, which a blocking read returned, or reports its damage. */
+  private void moveIfLive(LogRecord record) {
+    if (record.type() == RecordType.GAP || (!tryMoveIfLive(record) && !isOutOfSpace)) {
+      reportInvalidRecord(record);
     }
   }
 
@@ -395,11 +402,14 @@ public final class Compactor {
   }
 
   private boolean tryMove(LogRecord record, long chainHead, TableUpdate tableUpdate) {
+    if (!record.isIntact()) {
+      return false;
+    }
     // A commit that waits for space would block the commits that free it.
     long copyEndPosition = log.getEndPosition() + record.endPosition() - record.position();
     isOutOfSpace =
         !files.hasFreeSpace() && !files.hasReadySpace(SpaceTier.COMPACTION, copyEndPosition);
-    if (isOutOfSpace || !record.isIntact()) {
+    if (isOutOfSpace) {
       return false;
     }
     long position = appendCopy(record, chainHead);

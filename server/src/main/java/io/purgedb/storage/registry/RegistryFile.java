@@ -8,7 +8,6 @@ import static io.purgedb.storage.registry.RegistryFormat.PAGE_MASK;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.purgedb.model.BloomFilter;
-import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
 import io.purgedb.runtime.io.FileHandle;
 import io.purgedb.runtime.io.FileSystem;
@@ -93,8 +92,8 @@ public final class RegistryFile implements Closeable {
     return summary == null || BloomFilter.mightContain(summary.filter, fingerprint);
   }
 
-  /** Returns the latest state of {@code key} in this file, or null. */
-  public @Nullable Document findState(DocumentKey key, PageReader reader) throws IOException {
+  /** Returns the latest entry of {@code key} in this file, or null. */
+  public @Nullable ColdEntry findEntry(DocumentKey key, PageReader reader) throws IOException {
     long fingerprint = RegistryFormat.computeFingerprint(key);
     if (!mightContain(fingerprint)) {
       return null;
@@ -109,9 +108,9 @@ public final class RegistryFile implements Closeable {
           return null;
         }
         ByteBuf block = readEntryBlock((int) words[index] & PAGE_MASK, reader);
-        Document state = RegistryFormat.findState(block, key);
-        if (state != null) {
-          return state;
+        ColdEntry entry = RegistryFormat.findEntry(block, key);
+        if (entry != null) {
+          return entry;
         }
       }
     }
@@ -146,6 +145,26 @@ public final class RegistryFile implements Closeable {
       }
     }
     return true;
+  }
+
+  /**
+   * Reads about {@code maxPageCount} pages of the entries and the index. The other sections are in
+   * memory, and {@link #open} verifies them.
+   *
+   * @param firstPage 0, or the result of the previous call
+   * @return the next page, or 0 at the end
+   */
+  public int verifyPages(int firstPage, int maxPageCount) throws IOException {
+    Summary sections = getSummary();
+    int endPage = sections.getIndexPage() + sections.indexFences.length;
+    int page = Math.max(firstPage, FIRST_ENTRY_PAGE);
+    while (page < Math.min(endPage, firstPage + maxPageCount)) {
+      int kind = page < sections.getIndexPage() ? RegistryFormat.ENTRIES : RegistryFormat.WORDS;
+      page +=
+          RegistryFormat.countBlockPages(
+              readBlock(page, kind, PageReader.BLOCKING).readableBytes());
+    }
+    return page < endPage ? page : 0;
   }
 
   /** Returns an upper bound of the entries after {@code afterSequence}. Memory only. */

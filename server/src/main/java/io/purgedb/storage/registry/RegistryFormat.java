@@ -97,21 +97,27 @@ public final class RegistryFormat {
     return entries;
   }
 
-  /** Returns the last state of {@code key} in a block of entries, or null. It decodes no other. */
-  static @Nullable Document findState(ByteBuf content, DocumentKey key) {
+  /** Returns the last entry of {@code key} in a block of entries, or null. It decodes no other. */
+  static @Nullable ColdEntry findEntry(ByteBuf content, DocumentKey key) {
+    long sequence = 0;
+    long matchSequence = 0;
     byte[] bytes = content.array();
     int matchOffset = -1;
     for (int offset = content.readerIndex(); offset < content.writerIndex(); ) {
-      offset = skipNumbers(bytes, offset, 1);
+      sequence += readVarLong(content.readerIndex(offset));
+      offset = content.readerIndex();
       if (bytes[offset] == (byte) (key.high() >>> 56)
           && content.getLong(offset) == key.high()
           && content.getLong(offset + Long.BYTES) == key.low()) {
         matchOffset = offset;
+        matchSequence = sequence;
       }
       DocumentCodec.skipCovers(content.readerIndex(offset + KEY_BYTES));
       offset = skipNumbers(bytes, content.readerIndex(), VERSION_NUMBER_COUNT);
     }
-    return matchOffset < 0 ? null : readState(content.readerIndex(matchOffset));
+    return matchOffset < 0
+        ? null
+        : new ColdEntry(matchSequence, readState(content.readerIndex(matchOffset)));
   }
 
   /** Returns the offset after {@code count} variable-length numbers. */

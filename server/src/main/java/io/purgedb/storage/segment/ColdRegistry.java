@@ -129,6 +129,28 @@ final class ColdRegistry {
                     : page);
   }
 
+  /** Like {@link #readEntries}, without superseded entries. The files must not change meanwhile. */
+  CompletableFuture<ColdPage> readLatestEntries(long afterSequence, int maxCount) {
+    return readEntries(afterSequence, maxCount)
+        .thenCompose(
+            page -> {
+              RegistryFile[] snapshot = files;
+              return read(_ -> selectLatestEntries(snapshot, page));
+            });
+  }
+
+  private static ColdPage selectLatestEntries(RegistryFile[] files, ColdPage page)
+      throws IOException {
+    List<ColdEntry> entries = new ArrayList<>();
+    for (ColdEntry entry : page.entries()) {
+      ColdEntry latest = findEntry(files, entry.state().key(), PageReader.BLOCKING);
+      if (latest != null && latest.sequence() == entry.sequence()) {
+        entries.add(entry);
+      }
+    }
+    return new ColdPage(entries, page.throughSequence());
+  }
+
   long estimateCount(long afterSequence) {
     long count = 0;
     for (RegistryFile file : files) {
@@ -173,13 +195,17 @@ final class ColdRegistry {
 
   private static Document findState(RegistryFile[] files, DocumentKey key, PageReader reader)
       throws IOException {
-    for (int index = files.length - 1; index >= 0; index--) {
-      Document state = files[index].findState(key, reader);
-      if (state != null) {
-        return state;
-      }
+    ColdEntry entry = findEntry(files, key, reader);
+    return entry != null ? entry.state() : Document.createAbsent(key);
+  }
+
+  private static @Nullable ColdEntry findEntry(
+      RegistryFile[] files, DocumentKey key, PageReader reader) throws IOException {
+    ColdEntry entry = null;
+    for (int index = files.length - 1; index >= 0 && entry == null; index--) {
+      entry = files[index].findEntry(key, reader);
     }
-    return Document.createAbsent(key);
+    return entry;
   }
 
   private static ColdPage readPage(RegistryFile[] files, long afterSequence, int maxCount)

@@ -180,7 +180,10 @@ final class RegistryMaintenance {
             output -> finishRepair(shard, input.getDescriptor(), output.getDescriptor()));
       }
     }
-    return null;
+    // The registry has handled a failed read, and the recount stays due.
+    return ColdKeyRecount.isRecountDue(shard)
+        ? new ColdKeyRecount(store, shard).countKeys().exceptionally(_ -> null)
+        : null;
   }
 
   private void finishRepair(
@@ -194,6 +197,7 @@ final class RegistryMaintenance {
           lostCount,
           getPath(input.id()));
       shard.state.coldKeyCount = Math.max(0, shard.state.coldKeyCount - lostCount);
+      ColdKeyRecount.requestRecount(shard);
       store.reportLoss(shard);
     }
   }

@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class SegmentShard implements ShardStore {
   final ShardState state;
   final ColdRegistry registry;
+  @Nullable ColdKeyRecount recount;
   private final SegmentStore store;
   private final Log log;
   private final KeyTable keys;
@@ -175,6 +176,9 @@ final class SegmentShard implements ShardStore {
     if (ordinal < 0 && !previous.covers().isEmpty()) {
       state.coldKeyCount = Math.max(0, state.coldKeyCount - 1);
       store.stateRecords.appendColdKeyCount(state);
+      if (recount != null) {
+        recount.loadedKeys.add(next.key());
+      }
     }
     long previousPosition = ordinal < 0 ? LogRecord.NO_POSITION : state.getChainHead(ordinal);
     if (id != null && next.requiresErasureOf(previous)) {

@@ -490,6 +490,7 @@ public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner 
         if (shard.state.coldSequence > 0) {
           // Recovery may have changed the list of files.
           shard.saveRegistry(shard.registry.getFiles());
+          ColdKeyRecount.requestRecount(shard);
         }
       } else {
         shard.saveState();
@@ -509,6 +510,7 @@ public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner 
   private void start() {
     log.start(compactor::checkGrowth);
     loop.runAs(WorkClass.MAINTENANCE, this::runMaintenance);
+    new Scrubber(this, directory).schedulePass();
   }
 
   private void runMaintenance() {

@@ -266,7 +266,7 @@ class ColdRegistryTest {
   }
 
   @Test
-  void expectedFailureRegistryCountIsExactAfterTheLossOfSupersededEntries() {
+  void registryCountIsExactAfterTheLossOfSupersededEntries() {
     createColdStore(300);
     Covers covers = new Covers(2, List.of());
     IntStream.range(0, 10).forEach(index -> putCovers("id" + index, covers));
@@ -278,7 +278,23 @@ class ColdRegistryTest {
     IntStream.range(10, 92).forEach(index -> putCovers("id" + index, covers));
 
     long registryCount = fixture.getShard().getStatistics().registryCount();
-    KnownBugs.expectFailure("U7", () -> assertThat(registryCount).isEqualTo(300));
+    assertThat(registryCount).isEqualTo(300);
+    fixture.sync();
+    fixture.restart();
+    assertThat(fixture.getShard().getStatistics().registryCount()).isEqualTo(300);
+  }
+
+  @Test
+  void reportsTheLossOfEntriesThatNoLookupReads() {
+    createColdStore(300);
+    long integrityId = fixture.getShard().getIntegrityId();
+    fixture.scheduler.runFor(Duration.ofMinutes(6));
+    assertThat(fixture.getShard().getIntegrityId()).isEqualTo(integrityId);
+
+    fixture.fileSystem.flipBit(getFile(), RegistryFormat.PAGE_BYTES + 8);
+    fixture.scheduler.runFor(Duration.ofMinutes(6));
+
+    assertThat(fixture.getShard().getIntegrityId()).isNotEqualTo(integrityId);
   }
 
   @Test

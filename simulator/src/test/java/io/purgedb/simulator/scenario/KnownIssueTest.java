@@ -34,7 +34,7 @@ final class KnownIssueTest extends AttachmentTestBase {
   }
 
   @Test
-  void expectedFailureBitFlipInAnUnreadDocumentIsRepaired() {
+  void bitFlipInAnUnreadDocumentIsRepaired() {
     Scenario scenario = new Scenario(1);
     String marker = KnownRevision.getMarker(scenario.saveUpdate(scenario.first, null).content);
     scenario.runForSeconds(60);
@@ -42,8 +42,7 @@ final class KnownIssueTest extends AttachmentTestBase {
 
     scenario.runForSeconds(600);
 
-    KnownBugs.expectFailure(
-        "K4", () -> assertThat(findSegments(scenario.first, marker)).isNotEmpty());
+    assertThat(findSegments(scenario.first, marker)).isNotEmpty();
   }
 
   @Test

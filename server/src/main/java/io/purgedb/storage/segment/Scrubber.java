@@ -1,0 +1,153 @@
+package io.purgedb.storage.segment;
+
+import io.purgedb.model.DatabaseException;
+import io.purgedb.runtime.scheduler.WorkClass;
+import io.purgedb.storage.log.LogRecord;
+import io.purgedb.storage.log.LogScanner;
+import io.purgedb.storage.log.LogSegmentFiles;
+import io.purgedb.storage.log.SegmentView;
+import io.purgedb.storage.registry.DamagedFileException;
+import io.purgedb.storage.registry.RegistryFile;
+import io.purgedb.storage.registry.RegistryFormat;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Verifies the checksums of a store's log and registry files in the background, so that damage is
+ * repaired while a peer still holds the data. A pass reads each registry file, and then the log.
+ */
+final class Scrubber {
+  private record ScanResult(long endPosition, List<LogRecord> invalidRecords) {}
+
+  private record ShardFile(SegmentShard shard, RegistryFile file) {}
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(Scrubber.class);
+  private static final long PASS_DELAY_NANOS = TimeUnit.MINUTES.toNanos(5);
+  private static final long STEP_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final int STEP_BYTES = 128 << 10;
+
+  private final SegmentStore store;
+  private final LogSegmentFiles files;
+  private final Path directory;
+  private final ArrayDeque<ShardFile> pendingFiles = new ArrayDeque<>();
+  private long logPosition;
+  private long passEndPosition;
+  private int registryPage;
+
+  Scrubber(SegmentStore store, Path directory) {
+    this.store = store;
+    this.files = store.log.getFiles();
+    this.directory = directory;
+  }
+
+  void schedulePass() {
+    store.loop.schedule(WorkClass.MAINTENANCE, PASS_DELAY_NANOS, this::startPass);
+  }
+
+  private void startPass() {
+    logPosition = 0;
+    passEndPosition = store.log.getSyncedPosition();
+    for (SegmentShard shard : store.getSegmentShards()) {
+      shard.registry.getFiles().forEach(file -> pendingFiles.add(new ShardFile(shard, file)));
+    }
+    runStep();
+  }
+
+  private void runStep() {
+    if (store.isClosing()) {
+      return;
+    }
+    logPosition = Math.max(logPosition, files.getStartPosition());
+    if (logPosition >= passEndPosition && pendingFiles.isEmpty()) {
+      schedulePass();
+      return;
+    }
+    CompletableFuture<Void> step =
+        pendingFiles.isEmpty() ? verifyLogRange() : verifyRegistryRange(pendingFiles.remove());
+    step.thenRun(() -> store.loop.schedule(WorkClass.MAINTENANCE, STEP_DELAY_NANOS, this::runStep));
+  }
+
+  private CompletableFuture<Void> verifyLogRange() {
+    long fromPosition = logPosition;
+    long limitPosition = passEndPosition;
+    return store.log.haltOnFailure(
+        files
+            .call(view -> scanLog(view, fromPosition, limitPosition))
+            .exceptionally(
+                failure -> {
+                  logReadFailure(failure);
+                  return new ScanResult(limitPosition, List.of());
+                })
+            .thenAccept(this::reportInvalidRecords));
+  }
+
+  private void reportInvalidRecords(ScanResult result) {
+    logPosition = result.endPosition();
+    for (LogRecord record : result.invalidRecords()) {
+      // Compaction may have retired and wiped the range during the scan.
+      if (!store.isClosing() && record.position() >= files.getStartPosition()) {
+        store.compactor.reportInvalidRecord(record);
+      }
+    }
+  }
+
+  /** Blocks. The invalid records include the erased ones. */
+  private static ScanResult scanLog(SegmentView view, long fromPosition, long limitPosition)
+      throws IOException {
+    LogScanner scanner = new LogScanner(view, limitPosition, STEP_BYTES / 4);
+    List<LogRecord> invalidRecords = new ArrayList<>();
+    long position = fromPosition;
+    while (position < Math.min(limitPosition, fromPosition + STEP_BYTES)) {
+      LogRecord record = scanner.readRecord(position);
+      if (!record.isIntact()) {
+        invalidRecords.add(record);
+      }
+      position = record.endPosition();
+    }
+    return new ScanResult(position, invalidRecords);
+  }
+
+  /** Queues {@code entry} again if it has further pages. */
+  private CompletableFuture<Void> verifyRegistryRange(ShardFile entry) {
+    int firstPage = registryPage;
+    registryPage = 0;
+    if (!entry.shard().registry.getFiles().contains(entry.file())) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return store
+        .registries
+        .offloadRead(
+            _ -> entry.file().verifyPages(firstPage, STEP_BYTES / RegistryFormat.PAGE_BYTES))
+        .thenAccept(
+            nextPage -> {
+              registryPage = nextPage;
+              if (nextPage != 0) {
+                pendingFiles.addFirst(entry);
+              }
+            })
+        .exceptionally(
+            failure -> {
+              if (DatabaseException.unwrap(failure) instanceof DamagedFileException damage) {
+                entry.shard().registry.reportDamage(damage);
+              } else {
+                logReadFailure(failure);
+              }
+              return null;
+            });
+  }
+
+  /** No request needs the range, and a halt would recur in the first pass after each start. */
+  private void logReadFailure(Throwable failure) {
+    LOGGER.error(
+        "Cannot verify the checksums in {}; check the disk",
+        directory,
+        DatabaseException.unwrap(failure));
+  }
+}
