@@ -6,8 +6,12 @@
 
 **Cause.** Each admission needed ready space for the largest record too, which 0.3.0 had not allocated.
 
-**Fix.** A purge that rewrites at most 64 KiB needs no such space. A larger rewrite can still wait for free space, and later purges of that copy wait behind it.
+**Fix.** A purge that rewrites at most 64 KiB needs no such space. While a larger rewrite waits for free space, each failed round also applies the next page of later purges, without advancing the checkpoint.
 
 **Cost.** Small purges can use the space in which compaction would copy the largest record, as purges of whole documents do.
 
-**Test.** `FullDiskStoreTest.admitsASmallRewriteOfAPurgeWhileNoReadySpaceHoldsTheLargestRecord`.
+A blocked round makes a second request (reasoned, not measured).
+
+**Still open.** The large purge itself waits, because the remaining leaves must be durable elsewhere before their record is overwritten. During a reseed, the later pages of the registry wait too. Receipts wait for both.
+
+**Tests.** `FullDiskStoreTest.admitsASmallRewriteOfAPurgeWhileNoReadySpaceHoldsTheLargestRecord`, whose last assertion is expected to fail, and `FullDiskAdmissionTest.purgeThatLacksSpaceDoesNotBlockLaterPurges`.

@@ -131,6 +131,10 @@ public final class CopyWriter {
     }
   }
 
+  public boolean isDiskFull() {
+    return store.isDiskFull();
+  }
+
   public boolean isOverloaded() {
     return store.isOverloaded();
   }

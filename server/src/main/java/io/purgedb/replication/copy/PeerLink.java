@@ -92,6 +92,12 @@ public final class PeerLink {
   /** A value of {@link #updateCursor} through which the peer's changes are synced on this copy. */
   private long durableUpdateCursor;
 
+  /**
+   * While a purge after {@link #purgeCursor} lacks the disk space to rewrite its document, the copy
+   * has applied the others through this sequence.
+   */
+  public long lookAheadPurgeCursor;
+
   /** Increases when the cursors are reset, which voids the round in flight. */
   public int resetCount;
 
@@ -335,6 +341,11 @@ public final class PeerLink {
   }
 
   public SyncProtocol.Position getPosition() {
+    return createPosition(purgeCursor);
+  }
+
+  /** Returns a position that requests the purge records after {@code purgeSequence}. */
+  public SyncProtocol.Position createPosition(long purgeSequence) {
     return new SyncProtocol.Position(
         copy.getShard(),
         copy.getCopyIndex(),
@@ -343,7 +354,7 @@ public final class PeerLink {
         incarnation,
         updateCursor,
         durableUpdateCursor,
-        purgeCursor,
+        purgeSequence,
         durablePurgeCursor,
         registryCursor,
         copy.fence.getNumber());
@@ -406,6 +417,7 @@ public final class PeerLink {
     durablePurgeCursor = Math.min(durablePurgeCursor, purgeCursor);
     durableUpdateCursor = Math.min(durableUpdateCursor, updateCursor);
     isBlockedByFullDisk = false;
+    lookAheadPurgeCursor = 0;
     resetCount++;
     resumeRounds();
   }

@@ -259,7 +259,44 @@ public final class SyncTarget {
                   missingKeys ->
                       applyChanges(link, resetCount, page, appliedPurgeCount, missingKeys),
                   _ -> failLink(link)),
-          _ -> failLink(link));
+          _ -> {
+            if (writer.isDiskFull() && link.resetCount == resetCount && !link.isReseeding()) {
+              context.handleOutcome(
+                  applyLaterPurges(link, page), _ -> failLink(link), _ -> failLink(link));
+            } else {
+              failLink(link);
+            }
+          });
+    }
+
+    /**
+     * Applies the next page of purges after {@code failedPage}, so that a purge which lacks disk
+     * space does not block the later ones. The checkpoint stays before that purge.
+     */
+    private CompletableFuture<Boolean> applyLaterPurges(PeerLink link, Page failedPage) {
+      int resetCount = link.resetCount;
+      Position position =
+          link.createPosition(Math.max(link.lookAheadPurgeCursor, failedPage.purgeCursor()));
+      PullRequest request =
+          new PullRequest(List.of(position), batchCount, 1, true, session.getChangeVersion());
+      return context
+          .rpc()
+          .call(session.nodeId, SyncProtocol.PULL, request, SyncProtocol.TIMEOUT_NANOS)
+          .thenCompose(
+              response -> {
+                if (!(response.results().getFirst() instanceof Page page)
+                    || !isCurrent(link, resetCount, page.incarnation())) {
+                  return CompletableFuture.completedFuture(false);
+                }
+                return applyPurges(link.copy, page.purges())
+                    .handle(
+                        (_, failure) -> {
+                          if (link.resetCount == resetCount) {
+                            link.lookAheadPurgeCursor = page.purgeCursor();
+                          }
+                          return failure == null;
+                        });
+              });
     }
 
     /** Merges the {@code records} that {@code copy} may lack, and completes with their number. */

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -64,6 +65,39 @@ class FullDiskAdmissionTest {
 
     assertSaved(runEdits(0, documentCount, id -> new Edit.Purge(id, List.of(CONFLICT))));
     assertErased();
+  }
+
+  @Test
+  void purgeThatLacksSpaceDoesNotBlockLaterPurges() {
+    startCluster(3);
+    SimulatedNode fullNode = cluster.nodes.getLast();
+    Content large = createContent("x".repeat(1_000_000));
+    Content conflict = createContent("qzconflict");
+    assertSaved(runEdits(0, 1, id -> new Edit.Update(id, null, large)));
+    assertSaved(runEdits(1, 2, id -> new Edit.Replicate(id, List.of(CONFLICT), conflict)));
+    assertSaved(runEdits(2, 3, id -> new Edit.Update(id, null, createContent(MARKER))));
+    scheduler.runFor(Duration.ofSeconds(5));
+    // The winner uses the ready space for its own rewrite, which this disk cannot allocate again.
+    fullNode.disk.setCapacityBytes(fullNode.disk.getUsedBytes() + SEGMENT_BYTES * 5 / 4);
+    assertSaved(runEdits(1, 2, id -> new Edit.Replicate(id, List.of(WINNER), large)));
+    scheduler.runUntil(() -> cluster.findDivergence() == null);
+    scheduler.runFor(Duration.ofSeconds(5));
+
+    fullNode.crashProcess();
+    assertSaved(runEdits(1, 2, id -> new Edit.Purge(id, List.of(CONFLICT))));
+    for (int index = 100; index < 1300; index += 50) {
+      assertSaved(runEdits(index, index + 50, Edit.PurgeAll::new));
+    }
+    assertSaved(runEdits(2, 3, Edit.PurgeAll::new));
+    fullNode.start();
+
+    assertErased();
+    assertThat(fullNode.disk.containsText("qzconflict")).isTrue();
+
+    fullNode.disk.cancelFaults();
+    scheduler.runFor(Duration.ofSeconds(10));
+    assertThat(fullNode.disk.containsText("qzconflict")).isFalse();
+    assertThat(cluster.findDivergence()).isNull();
   }
 
   private void startCluster(int nodeCount) {
