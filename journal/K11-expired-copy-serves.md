@@ -15,3 +15,6 @@
 **Test.** `CheckpointTest.copyToldOfOneExpiryIsUnavailableUntilItHasReseededFromThatPeer`.
 
 **Remains.** The copy serves before it has reseeded from the silent peer: `KnownIssueTest.expectedFailureCopyThatBothPeersExpiredWaitsForBoth`.
+
+A second review, by a model, left it so. Every saved change is on two copies, so it is on this copy or on the peer that it has merged: the silent peer can add only unsaved ones.
+The peers could tell each other of an expiry, but that would only stop a shard whose two reachable copies are complete. It was not built.

@@ -16,3 +16,6 @@ documents got 503. No answer was wrong.
 **Recovery.** Start the third node, or free space.
 
 **Test.** `DiskReserveTest.readSucceedsIfItsRepairExceedsTheReserve`, expected to fail.
+
+A second review, by a model, found no complete fix for this or [N62](N62-scans-fail-with-full-peer.md). If the stopped node proposed the write, the remaining holder sees the same
+messages whether or not that node synced it. An answer is then safe only with a second durable instance, for which the full disk has no space.

@@ -6,7 +6,9 @@ import static io.purgedb.runtime.scheduler.WorkClass.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.handler.codec.http.HttpMethod;
+import io.purgedb.runtime.scheduler.ConcurrencyLimit;
 import io.purgedb.runtime.scheduler.WorkClass;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -33,6 +35,15 @@ class LoadShedderTest {
     assertThat(countAdmittedRequests(QUERY, 100)).isEqualTo(LoadShedder.RESERVED_REQUEST_COUNT);
     nowNanos += 1000 * MILLISECOND;
     assertThat(countAdmittedRequests(QUERY, 100)).isEqualTo(100);
+  }
+
+  @Test
+  void admitsEveryRequestWhileAllConnectionsAreFewerThanTheLimit() {
+    List<WorkClass> workClasses = List.of(READ, WRITE, QUERY);
+    for (int index = 0; index < ConcurrencyLimit.MIN_COUNT; index++) {
+      nowNanos += index == workClasses.size() ? 60_000 * MILLISECOND : 100 * MILLISECOND;
+      assertThat(countAdmittedRequests(workClasses.get(index % workClasses.size()), 1)).isOne();
+    }
   }
 
   @ParameterizedTest
