@@ -6,8 +6,11 @@
 
 **Cause.** Each edit was checked against the same metadata.
 
-**Fix.** A node runs the index changes of one database in sequence, and checks each in its turn. Concurrent edits through different nodes can still both be stored; the one above the limit gets 503.
+**Fix.** Each check also counts the new indexes of the node's unfinished edits. The first fix queued them, which caused [N150](N150-queued-design-edit-outlasts-revocation.md). Concurrent edits through different nodes can still both be stored; the one above the limit gets 503.
 
-**Cost.** One more metadata read for each index change.
+**Cost.** Near the limit, an edit can get 413 because of a concurrent one that then fails.
 
 **Test.** `DesignEditTest.concurrentEditThatExceedsTheIndexLimitIsNotStored`.
+
+**Still open** across nodes: `DesignEditTest.concurrentEditsThroughTwoNodesStoreNoDocumentAboveTheIndexLimit` is expected to fail. The limit holds, and the 503 says that the document is saved; delete it or another one.
+A fix needs a reservation in the metadata that expires if the write fails. It was not attempted.

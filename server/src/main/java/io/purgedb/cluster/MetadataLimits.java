@@ -5,7 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.purgedb.cluster.MetadataCommand.SetIndexes;
 import io.purgedb.cluster.raft.Codecs;
 import io.purgedb.model.DatabaseException;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 
 /**
  * The size limits of the metadata. They refuse only growth, and in tiers: first new databases,
@@ -26,10 +31,27 @@ public final class MetadataLimits {
   private MetadataLimits() {}
 
   /**
-   * Throws the {@link DatabaseException} with which {@code command} would fail on {@code state}.
+   * Throws the {@link DatabaseException} with which {@code command} would fail on {@code state}, or
+   * after the new indexes of {@code pendingCommands}.
    */
-  public static void checkIndexes(ClusterMetadata state, SetIndexes command) {
-    MetadataRules.apply(state, command, new byte[0]);
+  public static void checkIndexes(
+      ClusterMetadata state, SetIndexes command, List<SetIndexes> pendingCommands) {
+    ClusterMetadata next = MetadataRules.apply(state, command, new byte[0]);
+    DatabaseInfo database = MetadataRules.getDatabase(state, command.databaseId());
+    Map<List<String>, IndexDefinition> pendingIndexes = new HashMap<>();
+    for (SetIndexes pending : pendingCommands) {
+      if (pending.databaseId() == command.databaseId()
+          && !pending.designDocumentId().equals(command.designDocumentId())) {
+        pending.indexes().forEach(index -> pendingIndexes.put(getIndexKey(index), index));
+      }
+    }
+    database.indexes().forEach(index -> pendingIndexes.remove(getIndexKey(index)));
+    checkIndexGrowth(
+        database, MetadataRules.getDatabase(next, command.databaseId()), pendingIndexes.values());
+  }
+
+  private static List<String> getIndexKey(IndexDefinition index) {
+    return List.of(index.designDocumentId(), index.name());
   }
 
   static void checkCommand(MetadataCommand command) {
@@ -52,7 +74,8 @@ public final class MetadataLimits {
       case SetIndexes set -> {
         checkIndexGrowth(
             MetadataRules.getDatabase(previous, set.databaseId()),
-            MetadataRules.getDatabase(next, set.databaseId()));
+            MetadataRules.getDatabase(next, set.databaseId()),
+            List.of());
         checkStateGrowth(previous, next, MAX_STATE_BYTES);
       }
       case MetadataCommand.BeginRestore _ ->
@@ -80,19 +103,20 @@ public final class MetadataLimits {
         "The size in bytes of the metadata", previous, next, MetadataLimits::measureState, limit);
   }
 
-  private static void checkIndexGrowth(DatabaseInfo previous, DatabaseInfo next) {
+  private static void checkIndexGrowth(
+      DatabaseInfo previous, DatabaseInfo next, Collection<IndexDefinition> pendingIndexes) {
     checkGrowth(
         "The number of indexes of the database",
         previous,
         next,
-        database -> database.indexes().size(),
+        database -> database.indexes().size() + pendingIndexes.size(),
         MAX_DATABASE_INDEX_COUNT);
     checkGrowth(
         "The size in bytes of the database's index definitions",
         previous,
         next,
         database ->
-            database.indexes().stream()
+            Stream.concat(database.indexes().stream(), pendingIndexes.stream())
                 .mapToInt(index -> Codecs.encode(MetadataCodec::writeIndex, index).length)
                 .sum(),
         MAX_DATABASE_INDEX_BYTES);

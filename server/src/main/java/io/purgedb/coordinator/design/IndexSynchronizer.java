@@ -4,7 +4,6 @@ import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.IndexDefinition;
 import io.purgedb.cluster.MetadataCommand;
-import io.purgedb.cluster.MetadataLimits;
 import io.purgedb.cluster.MetadataService;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.coordinator.document.DocumentServiceDecorator;
@@ -13,7 +12,6 @@ import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
-import io.purgedb.runtime.KeyedQueue;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -33,12 +31,12 @@ public final class IndexSynchronizer extends DocumentServiceDecorator {
   private final MetadataService metadata;
   private final DefinitionCache definitionCache = new DefinitionCache();
 
-  /** Makes each check of the limits include the earlier edits through this node. */
-  private final KeyedQueue<Long, EditResult> indexChanges = new KeyedQueue<>();
+  private final IndexReservations reservations;
 
   public IndexSynchronizer(DocumentService documents, MetadataService metadata) {
     super(documents);
     this.metadata = metadata;
+    reservations = new IndexReservations(metadata);
   }
 
   @Override
@@ -65,14 +63,15 @@ public final class IndexSynchronizer extends DocumentServiceDecorator {
             documents
                 .edit(database, edit)
                 .thenCompose(result -> publishIndexes(database, designId).thenApply(_ -> result));
-    return checkEdit(database, designId, edit)
-        .thenCompose(
-            changesIndexes ->
-                changesIndexes
-                    ? indexChanges.runInSequence(
-                        database.id(),
-                        () -> checkEdit(database, designId, edit).thenCompose(_ -> saveEdit.get()))
-                    : saveEdit.get());
+    MetadataCommand.SetIndexes command = findIndexChange(database, designId, edit);
+    if (command == null) {
+      return saveEdit.get();
+    }
+    // An edit that waited for earlier ones could outlast a revocation, or a purge of its id.
+    CompletableFuture<Void> reservation = reserveIndexes(command, edit);
+    return reservation
+        .thenCompose(_ -> saveEdit.get())
+        .whenComplete((_, _) -> reservation.thenRun(() -> reservations.releaseIndexes(command)));
   }
 
   /**
@@ -89,25 +88,23 @@ public final class IndexSynchronizer extends DocumentServiceDecorator {
             });
   }
 
-  /**
-   * Returns whether {@code edit} changes indexes, and fails if the metadata cannot take them. A
-   * purge is never refused.
-   */
-  private CompletableFuture<Boolean> checkEdit(DatabaseInfo database, String designId, Edit edit) {
+  /** Returns null if {@code edit} changes no index, and for a purge, which is never refused. */
+  private static MetadataCommand.@Nullable SetIndexes findIndexChange(
+      DatabaseInfo database, String designId, Edit edit) {
     Content content = DesignDocuments.findContent(edit);
     if (content == null) {
-      return CompletableFuture.completedFuture(false);
+      return null;
     }
     List<IndexDefinition> definitions = DesignDocuments.getDefinitions(designId, content);
-    if (DesignDocuments.hasIndexes(database, designId, definitions)) {
-      return CompletableFuture.completedFuture(false);
-    }
-    MetadataCommand.SetIndexes command =
-        new MetadataCommand.SetIndexes(database.id(), designId, definitions, Long.MAX_VALUE);
+    return DesignDocuments.hasIndexes(database, designId, definitions)
+        ? null
+        : new MetadataCommand.SetIndexes(database.id(), designId, definitions, Long.MAX_VALUE);
+  }
+
+  private CompletableFuture<Void> reserveIndexes(MetadataCommand.SetIndexes command, Edit edit) {
     return metadata
         .readLatest()
-        .thenAccept(state -> MetadataLimits.checkIndexes(state, command))
-        .thenApply(_ -> true)
+        .thenRun(() -> reservations.reserveIndexes(command))
         .exceptionallyCompose(
             failure ->
                 CompletableFuture.failedFuture(

@@ -5,12 +5,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.coordinator.design.IndexSynchronizer;
+import io.purgedb.coordinator.document.DocumentServiceDecorator;
 import io.purgedb.model.Edit;
+import io.purgedb.model.EditResult;
 import io.purgedb.model.Partition;
 import io.purgedb.model.Revision;
 import io.purgedb.shard.SearchHits;
+import io.purgedb.testing.KnownBugs;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -43,10 +49,7 @@ final class DesignEditTest {
 
   @Test
   void designDocumentAboveIndexLimitsIsNotStored() {
-    String manyIndexes =
-        IntStream.range(0, 700)
-            .mapToObj(index -> "\"" + index + "\":{\"fields\":[\"f\"]}")
-            .collect(Collectors.joining(",", "{\"nouveau\":{", "}}"));
+    String manyIndexes = createIndexBody(700);
     for (String body : List.of(manyIndexes, NOTE_INDEX.replace("text", "n".repeat(16_000)))) {
       assertWriteFails(body, 413);
       Edit replicated =
@@ -111,16 +114,76 @@ final class DesignEditTest {
   }
 
   @Test
+  void concurrentEditsThroughTwoNodesStoreNoDocumentAboveTheIndexLimit() {
+    List<byte[]> ids = List.of("_design/first".getBytes(UTF_8), DESIGN_ID.getBytes(UTF_8));
+    List<CompletableFuture<?>> edits = new ArrayList<>();
+    for (int nodeId = 0; nodeId < ids.size(); nodeId++) {
+      Edit edit = new Edit.Update(ids.get(nodeId), null, createContent(createIndexBody(130)));
+      edits.add(cluster.getQueries(nodeId).getDocumentService().edit(cluster.getDatabase(), edit));
+    }
+    cluster.scheduler.runUntil(() -> edits.stream().allMatch(CompletableFuture::isDone));
+
+    assertThat(edits).filteredOn(CompletableFuture::isCompletedExceptionally).hasSize(1);
+    assertThat(cluster.getDatabase().indexes()).hasSize(130);
+    long storedCount =
+        ids.stream()
+            .map(id -> cluster.getNode(0).documents().read(cluster.getDatabase(), id, false))
+            .filter(read -> !cluster.await(read).leaves().isEmpty())
+            .count();
+    KnownBugs.expectFailure("N78", () -> assertThat(storedCount).isEqualTo(1));
+  }
+
+  @Test
   void concurrentEditThatExceedsTheIndexLimitIsNotStored() {
-    String body =
-        IntStream.range(0, 130)
-            .mapToObj(index -> "\"" + index + "\":{\"fields\":[\"f\"]}")
-            .collect(Collectors.joining(",", "{\"nouveau\":{", "}}"));
+    String body = createIndexBody(130);
 
     cluster.startWrite("_design/first", createContent(body));
 
     assertWriteFails(body, 413);
     assertNotStored();
+  }
+
+  @Test
+  void editDoesNotWaitForAnEarlierIndexChange() {
+    List<Edit> startedEdits = new ArrayList<>();
+    IndexSynchronizer synchronizer =
+        new IndexSynchronizer(
+            new DocumentServiceDecorator(cluster.getNode(0).documents()) {
+              @Override
+              public CompletableFuture<EditResult> edit(DatabaseInfo database, Edit edit) {
+                startedEdits.add(edit);
+                return new CompletableFuture<>();
+              }
+            },
+            cluster.metadata);
+
+    for (String id : List.of("_design/first", DESIGN_ID)) {
+      synchronizer.edit(
+          cluster.getDatabase(),
+          new Edit.Update(id.getBytes(UTF_8), null, createContent(NOTE_INDEX)));
+    }
+
+    assertThat(startedEdits).hasSize(2);
+  }
+
+  @Test
+  void failedEditReleasesItsIndexReservation() {
+    Edit conflicting =
+        new Edit.Update(
+            "_design/first".getBytes(UTF_8),
+            new Revision(1, 2, 3),
+            createContent(createIndexBody(130)));
+    assertThat(cluster.awaitFailure(cluster.startEdit(conflicting)).getStatus()).isEqualTo(409);
+
+    cluster.write(DESIGN_ID, createIndexBody(130));
+
+    assertThat(cluster.getDatabase().indexes()).hasSize(130);
+  }
+
+  private static String createIndexBody(int indexCount) {
+    return IntStream.range(0, indexCount)
+        .mapToObj(index -> "\"" + index + "\":{\"fields\":[\"f\"]}")
+        .collect(Collectors.joining(",", "{\"nouveau\":{", "}}"));
   }
 
   private List<Integer> getNodeIds(String id) {
