@@ -15,4 +15,10 @@
 - Random revision ids would hide only histories, and only those that the server generates.
 - Hashing the old covers in place gains nothing against a guess: the id that would key the hash is either erased or stored beside them.
 
+A second model checked both arguments, by reading, and found no small fix:
+
+- `cluster.secret` cannot serve as that secret. An operator may change it, and a restore into a new cluster must work without it. Encrypting only the key in the data directories would leave it in every backup and export.
+- The argument does not cover receipts. Their digest keys derive from the hash key, so the same files confirm a guessed selector even of an order with `leaves_only`, which needs no refusal.
+  The export of a proof needs that key at any later time, also after a restore, so the same conclusion follows.
+
 **Test.** `OpenEditBugTest.registryAndHashKeyDoNotConfirmAPurgedId` is expected to fail. Values, histories and old covers have no such test.

@@ -11,6 +11,8 @@
 **What remains.** It does so once, so an order that is submitted during the repeat is covered only by its own receipt. No complete fix exists: under a stream of orders that name one id,
 some file holds it at every moment. A saved order has no ids left to compare, so unbounded repeats would let any such stream block all receipts.
 
+Storing [keys in place of ids](P37-stalled-order-retains-purged-ids.md) does not help here: each repeated order purges the id again, and the purge feed must deliver it from a new purge record.
+
 **Cost** (reasoned, not measured). One listing for each group of finished orders, and one read for each later unfinished order. Under a stream of selector orders or repeated ids, `erased` takes about twice as long.
 
 **Tests.** `OrderEvidenceTest.orderWaitsForALaterOrderThatHoldsItsId`. `orderIsErasedUnderAStreamOfOrdersWithItsId` shows progress, and the remainder as an expected failure.

@@ -32,6 +32,7 @@ import java.util.function.BiFunction;
 public final class FeedSource {
   private static final long REPLICATION_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final int MAX_REPLICATION_POLL_COUNT = 150;
+  private static final int MAX_REGISTRATION_POLL_COUNT = 40;
 
   /** The size of the records that one request loads, plus one record for each shard. */
   private static final int MAX_READ_BYTES = 8 << 20;
@@ -53,7 +54,8 @@ public final class FeedSource {
                 serveRequest(
                     request,
                     (copy, position) ->
-                        completedFuture(commitCheckpoint(request, copy, position, false))));
+                        skipSavedRecords(
+                            copy, position, commitCheckpoint(request, copy, position, false))));
     parts
         .rpc()
         .register(
@@ -188,6 +190,23 @@ public final class FeedSource {
         Status.OK,
         computeFirstSequence(request, copy),
         parts.replication().getIncarnations(copy.getShard()));
+  }
+
+  /**
+   * Moves a first cursor to the head if a peer has every record. Those precede the registration,
+   * and the ones from an inherited registry have an id on no copy.
+   */
+  private CompletableFuture<Page> skipSavedRecords(
+      ShardStore copy, Position position, Page commit) {
+    PurgeLog log = copy.getPurgeLog();
+    if (position.sequence() != 0
+        || commit.status() != Status.OK
+        || log.getRecordCount(commit.sequence()) == 0) {
+      return completedFuture(commit);
+    }
+    Page head = Page.createEmpty(Status.OK, log.getSequence(), commit.incarnations());
+    return awaitReplication(copy.getShard(), head, MAX_REGISTRATION_POLL_COUNT)
+        .thenApply(page -> page.status() == Status.OK ? page : commit);
   }
 
   /** A first cursor skips the records before a loss, unless one of them may not be saved yet. */

@@ -23,9 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses an external revision that matches a suppression entry and branches from a revision that
- * was superseded before its order. A new document is tested only against the entries of a {@link
- * HistoryGap}. An edit of a leaf passes, and so does every other request, unless it is a match that
- * stalled across its order or repeats an unsaved write from before it.
+ * was superseded before its order. A new document and an edit of a leaf are tested only against the
+ * entries of a {@link HistoryGap}. Every other request passes, unless it is a match that started
+ * before its order or repeats an unsaved write from before it.
  */
 public final class SuppressionGuard extends DocumentServiceDecorator {
   /** Stands for the revision of an update, which only the admitting copy computes. */
@@ -153,7 +153,8 @@ public final class SuppressionGuard extends DocumentServiceDecorator {
     List<IncomingRevision> revisions = new ArrayList<>();
     revisions.add(new IncomingRevision(edit.id(), edit.path().getFirst(), edit.content()));
     Revision branchPoint = findBranchPoint(document, edit);
-    listSiblingLeaves(document, branchPoint)
+    Leaf editedLeaf = findLeaf(document, branchPoint);
+    (editedLeaf != null ? List.of(editedLeaf) : listSiblingLeaves(document, branchPoint))
         .forEach(leaf -> revisions.add(new IncomingRevision(document, leaf)));
     return new EntryMatcher(records, true)
         .findMatches(revisions)
@@ -182,17 +183,20 @@ public final class SuppressionGuard extends DocumentServiceDecorator {
       List<HistoryGap> gaps,
       Document document,
       @Nullable Revision branchPoint,
-      List<List<EntryMatcher.Match>> matchesBySibling) {
+      List<List<EntryMatcher.Match>> matchesByLeaf) {
     boolean mayLackHistory = gaps.stream().anyMatch(gap -> gap.overlapsEntry(entry));
     if (document.leaves().isEmpty()) {
       return mayLackHistory;
+    }
+    if (findLeaf(document, branchPoint) != null) {
+      // A leaf that matches was written after the order. Any other may have lost its children.
+      return mayLackHistory && !matchesByLeaf.getFirst().contains(entry);
     }
     boolean hasLaterChildren =
         !mayLackHistory
             && computeSupersessionNumber(document, branchPoint) > entry.lastBackupNumber();
     boolean hasMatchingChildren =
-        !matchesBySibling.isEmpty()
-            && matchesBySibling.stream().allMatch(each -> each.contains(entry));
+        !matchesByLeaf.isEmpty() && matchesByLeaf.stream().allMatch(each -> each.contains(entry));
     return !hasLaterChildren && !hasMatchingChildren;
   }
 
@@ -223,13 +227,16 @@ public final class SuppressionGuard extends DocumentServiceDecorator {
 
   /** A revision that attaches to no stored tree may descend from a stemmed one, so it is tested. */
   private boolean needsTest(DatabaseInfo database, Document document, Edit.Replicate edit) {
-    if (document.leaves().isEmpty()) {
+    Revision branchPoint = findBranchPoint(document, edit);
+    if (document.leaves().isEmpty() || findLeaf(document, branchPoint) != null) {
       List<HistoryGap> gaps = gapsByDatabaseId.get(database.id());
       return gaps == null || !gaps.isEmpty();
     }
-    Revision branchPoint = findBranchPoint(document, edit);
-    return branchPoint == null
-        || !(branchPoint.equals(edit.path().getFirst()) || document.findLeaf(branchPoint) != null);
+    return !edit.path().getFirst().equals(branchPoint);
+  }
+
+  private static @Nullable Leaf findLeaf(Document document, @Nullable Revision revision) {
+    return revision == null ? null : document.findLeaf(revision);
   }
 
   /** Returns the newest revision of the edit's path that {@code document} holds. */

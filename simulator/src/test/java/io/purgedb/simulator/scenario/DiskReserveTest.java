@@ -62,6 +62,15 @@ class DiskReserveTest {
   }
 
   @SeededTest
+  void copyThatMissedAWriteConfirmsAnOrderByIds(long seed) {
+    startCluster(seed, 2);
+    fixture.saveDocument("missed", "{}");
+
+    assertErased(new ErasureService.IdScope(ids));
+    assertThat(fixture.findNodesWithMarker("qzpatient")).isEmpty();
+  }
+
+  @SeededTest
   void copyThatMissedAWriteFormsAQuorumForItsReadAndItsPurge(long seed) {
     startCluster(seed, 2);
     List<String> missedIds = fixture.saveDocuments("missed", 3, "{}");

@@ -115,6 +115,21 @@ class PurgeFeedTest {
   }
 
   @SeededTest
+  void newConsumerDoesNotWaitForTheIdsOfAnInheritedRegistry(long seed) {
+    fixture = new ErasureFixture(seed, 1);
+    purgeNewDocuments(0, "former");
+    SuppressionFixture databases = new SuppressionFixture(fixture.cluster);
+    databases.recreateDatabase(databases.deleteDatabase());
+    cursor = fixture.callFeed(0, feed -> feed.registerConsumer(fixture.getDatabase(), NAME));
+    fixture.getNode(2).crashProcess();
+
+    fixture.purgeDocuments(0, List.of("later"));
+    consumeFeed(0);
+
+    assertThat(deliveredIds).containsOnly("later");
+  }
+
+  @SeededTest
   void lossOfTheOnlyIdOnAnOldDiskIsGone(long seed) {
     assertLossOfTheOnlyIdIsGone(seed, false);
   }

@@ -260,6 +260,36 @@ class SuppressionTest {
   }
 
   @SeededTest
+  void erasedRevisionDoesNotReturnAsTheChildOfARestoredLeaf(long seed) {
+    startCluster(seed);
+    Edit.Replicate root = fixture.createExternalEdit(ID, CORRECTED);
+    Revision rootRevision = root.path().getFirst();
+    fixture.callAnyNode(node -> fixture.createGuard(node).edit(cluster.getDatabase(), root));
+    int backupNumber =
+        fixture.callBackups(backups -> backups.allocateBackupNumber(cluster.getDatabase()));
+    List<Document> backup = fixture.scanStates(StateScan.Scope.ALL);
+    Revision match = fixture.pushRevision(ID, MATCHING, rootRevision);
+    fixture.pushRevision(ID, CORRECTED, match, rootRevision);
+    fixture.waitUntilErased(fixture.saveOrder(SELECTOR));
+    if (seed % 2 == 0) {
+      fixture.replaceDatabase(backupNumber, backup);
+    } else {
+      fixture.recreateDatabase(fixture.deleteDatabase());
+      fixture.callAnyNode(node -> fixture.createGuard(node).edit(cluster.getDatabase(), root));
+    }
+
+    assertThat(fixture.pushRevision(ID, MATCHING, rootRevision)).isNull();
+    assertThat(fixture.pushRevision(ID, CORRECTED, rootRevision)).isNotNull();
+    Edit creation = new Edit.Update("later".getBytes(UTF_8), null, MATCHING);
+    Revision laterMatch =
+        fixture
+            .callAnyNode(node -> node.getDocuments().edit(cluster.getDatabase(), creation))
+            .revisions()
+            .getFirst();
+    assertThat(fixture.pushRevision("later", MATCHING, laterMatch)).isNotNull();
+  }
+
+  @SeededTest
   void restoredOrderRetainsALaterWrite(long seed) {
     startCluster(seed);
     cluster.network.setFilter(

@@ -1,0 +1,15 @@
+# The purge feed of a re-created database answered 503 and 410
+
+**Found by** an independent test on real processes, run by a model.
+
+**Symptom.** A consumer registered right after a database was deleted and created again. It got 503 while one node was down, and 410 after that node's reboot, although nothing had been purged since.
+
+**Cause.** Copying a registry appends purge records without ids on every copy. A first cursor started at the oldest retained record, and then looked for those ids on all three copies.
+
+**Fix.** A first cursor starts at the head of each copy whose records a peer has confirmed. Those purges were saved before the registration.
+
+**What remains.** A copy that is down, or has no confirmation within 0.8 s, still starts at its oldest record. That blocks the feed only if it holds for every copy that answers.
+
+**Cost** (reasoned, not measured). A registration waits up to 0.8 s for a peer.
+
+**Test.** `PurgeFeedTest.newConsumerDoesNotWaitForTheIdsOfAnInheritedRegistry`.
