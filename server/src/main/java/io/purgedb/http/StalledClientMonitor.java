@@ -19,6 +19,11 @@ final class StalledClientMonitor {
   /** The time for which one of many downloads on a slow link may receive no packet. */
   private static final Duration MAX_DOWNLOAD_PAUSE = Duration.ofSeconds(15);
 
+  /**
+   * A replicator's upload pauses while its source does. This is CouchDB's timeout for that source.
+   */
+  private static final Duration MAX_UPLOAD_PAUSE = Duration.ofSeconds(30);
+
   private final HttpConnection connection;
   private final RequestResources resources;
   private final Future<?> timer;
@@ -51,7 +56,10 @@ final class StalledClientMonitor {
     long blockedCount = Math.max(share.waitingCount(), share.exhaustionCount() - exhaustionCount);
     if (resources.isAttachmentTransfer()) {
       // The waiting requests are often the same replicator's, whose transfers share one link.
-      blockedCount = Math.min(blockedCount, 1);
+      blockedCount =
+          !isDownloading && stalledSeconds < MAX_UPLOAD_PAUSE.toSeconds()
+              ? 0
+              : Math.min(blockedCount, 1);
     }
     progressCount = connection.getProgressCount();
     exhaustionCount = share.exhaustionCount();

@@ -57,6 +57,8 @@ public final class SimulatedNetwork {
   private final List<Runnable> heldDeliveries = new ArrayList<>();
   private MessageFilter holdFilter = (_, _, _) -> true;
   private MessageFilter filter = (_, _, _) -> true;
+  private MessageFilter delayFilter = (_, _, _) -> true;
+  private long filterDelayNanos;
   private long latencyNanos;
   private long maxReorderDelayNanos;
   private double lossRate;
@@ -109,6 +111,12 @@ public final class SimulatedNetwork {
   /** Holds every later message that {@code filter} does not deliver. Held messages stay held. */
   public void holdMessagesUnless(MessageFilter filter) {
     holdFilter = filter;
+  }
+
+  /** Delays every later message that {@code filter} does not deliver. The others overtake it. */
+  public void delayMessagesUnless(MessageFilter filter, Duration delay) {
+    delayFilter = filter;
+    filterDelayNanos = delay.toNanos();
   }
 
   public boolean hasHeldMessages() {
@@ -228,6 +236,10 @@ public final class SimulatedNetwork {
     private void transmitMessage(int targetNodeId, Packet packet) {
       if (!holdFilter.isDelivered(address.nodeId(), targetNodeId, packet.message)) {
         heldDeliveries.add(() -> deliverMessage(targetNodeId, packet));
+        return;
+      }
+      if (!delayFilter.isDelivered(address.nodeId(), targetNodeId, packet.message)) {
+        scheduler.schedule(filterDelayNanos, () -> deliverMessage(targetNodeId, packet));
         return;
       }
       long nowNanos = scheduler.getNanos();

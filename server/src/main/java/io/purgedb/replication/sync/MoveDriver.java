@@ -18,7 +18,10 @@ import java.util.List;
  * metadata, so it resumes after any failure.
  */
 public final class MoveDriver {
-  /** A pre-copy is current if it completed a round with each source within this many checks. */
+  /**
+   * A pre-copy is current with a source if its latest round was complete, or one within this many
+   * checks. Slow rounds with different sources need not end together.
+   */
   private static final int ROUND_WINDOW_CHECK_COUNT = 5;
 
   /**
@@ -85,7 +88,8 @@ public final class MoveDriver {
   private boolean isReadyForCutOver(ShardCopy copy) {
     for (PeerLink link : copy.role.getPulledLinks()) {
       boolean isCurrent =
-          link.completionLogicalTime >= checkLogicalTimes.element()
+          (link.isCurrentWithServingPeer()
+                  || link.completionLogicalTime >= checkLogicalTimes.element())
               && link.isPeerServing()
               && context.rpc().isResponsive(link.nodeId);
       if (!isCurrent && !copies.getLostNodeIds().contains(link.nodeId)) {

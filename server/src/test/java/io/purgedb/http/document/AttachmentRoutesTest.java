@@ -351,7 +351,7 @@ final class AttachmentRoutesTest implements ChunkService {
 
     assertThat(client.readToEnd()).isEmpty();
     assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
-        .isGreaterThan(Duration.ofSeconds(4));
+        .isGreaterThan(Duration.ofSeconds(29));
   }
 
   @Test

@@ -68,6 +68,30 @@ class MoveTest {
   }
 
   @SeededTest
+  void moveFinishesAlthoughSlowRoundsEndAtDifferentTimes(long seed) {
+    createScenario(seed);
+    scenario.saveUpdate(scenario.first, null);
+    scenario.network.delayMessagesUnless(
+        (sourceId, _, message) ->
+            sourceId != target.id || Scenario.getMethodId(message) != PULL_METHOD_ID,
+        Duration.ofMillis(3_200));
+    // The first round with this peer takes half a round longer, which shifts all later ones.
+    scenario.network.holdMessagesUnless(
+        (sourceId, targetId, message) ->
+            sourceId != target.id
+                || targetId != scenario.third.id
+                || Scenario.getMethodId(message) != PULL_METHOD_ID);
+    startMove(false);
+    scenario.scheduler.runUntil(scenario.network::hasHeldMessages);
+    scenario.scheduler.runFor(Duration.ofMillis(1_600));
+    scenario.network.releaseHeldMessages();
+    scenario.runForSeconds(60);
+
+    assertThat(getMove()).isNull();
+    assertThat(getCopy(target).isServing()).isTrue();
+  }
+
+  @SeededTest
   void targetWaitsForTheLastWriteOfTheOutgoingCopy(long seed) {
     createScenario(seed);
     preCopyWithoutCutOver();

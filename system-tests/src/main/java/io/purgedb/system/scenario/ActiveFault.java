@@ -91,19 +91,27 @@ final class ActiveFault {
     Polling.sleepFor(Duration.ofMillis(random.nextInt(500, 3_000)));
   }
 
-  /**
-   * Updates and purges reach only the node, which can send nothing. All nodes are killed, so that
-   * no request or blocked message is completed later, and the others restart.
-   */
+  /** Leaves updates and purges on the node, and contradicts them through the others. */
   void leaveUnsavedChanges(List<Integer> otherIndexes) {
     UnsavedChangeClient client =
         recorder.prepareUnsavedChanges(peer, new SplittableRandom(random.nextLong()));
+    leaveUnsavedChanges(otherIndexes, client::startChanges);
+    client.contradictChanges();
+  }
+
+  /**
+   * The requests of {@code startChanges} to the peer reach only the node, which can send nothing.
+   * All nodes are killed, so that no request or blocked message is completed later, and the others
+   * restart.
+   */
+  void leaveUnsavedChanges(
+      List<Integer> otherIndexes, Supplier<CompletableFuture<Void>> startChanges) {
     List<TestNode> otherNodes = otherIndexes.stream().map(cluster::getNode).toList();
     otherNodes.stream().filter(other -> !other.equals(peer)).forEach(TestNode::killProcess);
     otherIndexes.forEach(index -> cluster.getNetwork().blockOneWay(nodeIndex, index));
     recordState(nodeIndex, Condition.UNREACHABLE);
     Runnable endPeerState = startState(peerIndex, Condition.ALONE_UNTIL_KILLED, null);
-    CompletableFuture<Void> requests = client.startChanges();
+    CompletableFuture<Void> requests = startChanges.get();
     waitRandomly();
     node.killProcess();
     peer.killProcess();
@@ -112,7 +120,6 @@ final class ActiveFault {
     otherNodes.forEach(TestNode::startProcess);
     otherNodes.forEach(TestNode::waitUntilListening);
     waitRandomly();
-    client.contradictChanges();
   }
 
   /** Delays what the node at {@code senderIndex} sends to other nodes, until {@link #endFault}. */

@@ -28,6 +28,7 @@ final class FaultsScenario extends ClusterScenario {
   private static final int RACE_COUNT = 50;
   private static final int SHARD_COUNT = 8;
   private static final int ADDED_NODES_PER_ROUND = 6;
+  private static final int ADDED_NODES_PER_OVERLAP_ROUND = 3;
 
   @Option(
       names = "--rounds",
@@ -65,6 +66,12 @@ final class FaultsScenario extends ClusterScenario {
       new ArrayList<>(List.of(ClusterFaultInjector.Fault.values()));
 
   @Option(
+      names = "--overlaps",
+      description =
+          "After the faults, runs as many rounds of delayed requests, and of orders and disk losses during other operations.")
+  private boolean runsOverlaps;
+
+  @Option(
       names = "--rate",
       description = "Also runs the checked main workload, at this many requests per second.")
   private int requestRate;
@@ -74,6 +81,11 @@ final class FaultsScenario extends ClusterScenario {
 
   @Override
   int getSpareNodeCount() {
+    return getFaultSpareNodeCount()
+        + (runsOverlaps ? ADDED_NODES_PER_OVERLAP_ROUND * roundCount : 0);
+  }
+
+  private int getFaultSpareNodeCount() {
     return changesNodes ? ADDED_NODES_PER_ROUND * roundCount : 0;
   }
 
@@ -92,7 +104,7 @@ final class FaultsScenario extends ClusterScenario {
   void runScenario(TestCluster cluster) {
     TestDatabase database =
         TestDatabase.createDatabase(cluster.getEndpoints(), SHARD_COUNT, isPartitioned);
-    Membership membership = new Membership(cluster, getSpareNodeCount(), this::printProgress);
+    Membership membership = new Membership(cluster, getFaultSpareNodeCount(), this::printProgress);
     ClusterAdmin admin = new ClusterAdmin(cluster);
     BenchRun bench = requestRate == 0 ? null : startMainWorkload(cluster);
     RecordedHistory history =
@@ -116,6 +128,12 @@ final class FaultsScenario extends ClusterScenario {
                       new Random(seed),
                       this::printProgress)
                   .runRounds(roundCount, faults);
+              if (runsOverlaps) {
+                membership.setMaxAddedCount(getSpareNodeCount());
+                new OverlapInjector(
+                        cluster, membership, recorder, new Random(seed), this::printProgress)
+                    .runRounds(roundCount);
+              }
               if (bench != null) {
                 bench.stopLoad();
               }

@@ -87,6 +87,9 @@ final class LimitsScenario extends ClusterScenario {
       error = "; %.500s".formatted(failure.getMessage());
     }
     ReadProbe.Result result = probe.takeResult();
+    if (!result.firstFailure().isEmpty()) {
+      error += "; first failed probe " + result.firstFailure();
+    }
     boolean isMet =
         error.isEmpty()
             && result.readCount() > 0

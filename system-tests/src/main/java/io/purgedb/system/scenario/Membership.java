@@ -29,10 +29,10 @@ final class Membership {
   }
 
   private final TestCluster cluster;
-  private final int maxAddedCount;
   private final Consumer<String> log;
   private final List<Integer> memberIndexes = new ArrayList<>();
   private final int initialCount;
+  private int maxAddedCount;
   private int changeCount;
   private int addedCount;
   private @Nullable Integer leavingIndex;
@@ -47,6 +47,10 @@ final class Membership {
     this.log = log;
     initialCount = cluster.getNodes().size();
     IntStream.range(0, initialCount).forEach(memberIndexes::add);
+  }
+
+  void setMaxAddedCount(int count) {
+    maxAddedCount = count;
   }
 
   List<Integer> listInitialIndexes() {
@@ -111,6 +115,14 @@ final class Membership {
     for (int index : listInitialIndexes()) {
       cluster.getNode(index).sendUntilDefinite("GET", "/_cluster/nodes", null).expectStatus(200);
     }
+  }
+
+  /** Starts a change during which the loss of a disk is within the fault model. */
+  void startChangeWithoutDiskLoss(Recorder recorder) {
+    do {
+      finishChange(recorder);
+      startChangeIfStable(recorder);
+    } while (hasLostDisk);
   }
 
   /** Waits until a further loss of a disk is within the fault model. */

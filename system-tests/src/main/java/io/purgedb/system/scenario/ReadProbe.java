@@ -4,13 +4,15 @@ import io.purgedb.system.harness.HttpEndpoint;
 import io.purgedb.system.harness.Polling;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
-import java.net.URLConnection;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
 
@@ -25,7 +27,8 @@ final class ReadProbe implements AutoCloseable {
       long failureCount,
       double p99Millis,
       double maxMillis,
-      double controlP99Millis) {}
+      double controlP99Millis,
+      String firstFailure) {}
 
   private static final Duration PERIOD = Duration.ofMillis(100);
   private static final int TIMEOUT_MILLIS = 10_000;
@@ -36,6 +39,7 @@ final class ReadProbe implements AutoCloseable {
   private final Recorder latencyMicros = new Recorder(2);
   private final Recorder controlMicros = new Recorder(2);
   private final AtomicLong failureCount = new AtomicLong();
+  private final AtomicReference<String> firstFailure = new AtomicReference<>("");
   private volatile boolean isClosed;
 
   ReadProbe(List<HttpEndpoint> endpoints, String documentPath) {
@@ -59,7 +63,8 @@ final class ReadProbe implements AutoCloseable {
         failureCount.getAndSet(0),
         micros.getValueAtPercentile(99) / 1e3,
         micros.getMaxValue() / 1e3,
-        controlMicros.getIntervalHistogram().getValueAtPercentile(99) / 1e3);
+        controlMicros.getIntervalHistogram().getValueAtPercentile(99) / 1e3,
+        firstFailure.getAndSet(""));
   }
 
   @Override
@@ -85,16 +90,26 @@ final class ReadProbe implements AutoCloseable {
 
   private void readPath(HttpEndpoint endpoint, String path) {
     try {
-      URLConnection connection =
-          URI.create(endpoint.getUrl() + path).toURL().openConnection(Proxy.NO_PROXY);
+      HttpURLConnection connection =
+          (HttpURLConnection)
+              URI.create(endpoint.getUrl() + path).toURL().openConnection(Proxy.NO_PROXY);
       connection.setRequestProperty("Authorization", endpoint.getAuthorization());
       connection.setConnectTimeout(TIMEOUT_MILLIS);
       connection.setReadTimeout(TIMEOUT_MILLIS);
-      try (InputStream body = connection.getInputStream()) {
-        body.readAllBytes();
+      boolean isError = connection.getResponseCode() >= 400;
+      try (InputStream body = isError ? connection.getErrorStream() : connection.getInputStream()) {
+        byte[] bytes = body == null ? new byte[0] : body.readAllBytes();
+        if (isError) {
+          recordFailure(path, new String(bytes, StandardCharsets.UTF_8).strip());
+        }
       }
-    } catch (IOException _) {
-      failureCount.incrementAndGet();
+    } catch (IOException exception) {
+      recordFailure(path, exception.toString());
     }
+  }
+
+  private void recordFailure(String path, String reason) {
+    failureCount.incrementAndGet();
+    firstFailure.updateAndGet(first -> first.isEmpty() ? path + ": " + reason : first);
   }
 }

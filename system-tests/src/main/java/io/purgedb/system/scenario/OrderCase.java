@@ -1,0 +1,109 @@
+package io.purgedb.system.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.purgedb.system.harness.Polling;
+import io.purgedb.system.harness.Reply;
+import io.purgedb.system.harness.TestDatabase;
+import io.purgedb.system.harness.TestNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import tools.jackson.databind.JsonNode;
+
+/** A database of its own, and one selector order that matches half of its documents. */
+final class OrderCase {
+  private static final int MATCH_COUNT = 8;
+
+  /** An order may wait 15 minutes for the next rewrite of the indexes. */
+  private static final Duration RECEIPT_TIMEOUT = Duration.ofMinutes(20);
+
+  final TestDatabase database;
+  final Map<String, String> revisionByMatchId = new TreeMap<>();
+  private final Map<String, String> revisionBySparedId = new TreeMap<>();
+  private final String patient = "patient" + UUID.randomUUID().toString().replace("-", "");
+
+  OrderCase(TestNode node) {
+    database = TestDatabase.createDatabase(List.of(node.getEndpoint()), 4);
+    for (int index = 0; index < MATCH_COUNT; index++) {
+      String id = "match" + index;
+      revisionByMatchId.put(id, node.putDocument(database.getPath(id), Map.of("patient", patient)));
+      saveSparedDocument(node, "spared" + index);
+    }
+  }
+
+  /** Deletes the database, and creates it again with the ids of the matches as other patients. */
+  void recreateDatabase(TestNode node) {
+    deleteDatabase(node);
+    assertThat(node.sendUntilDefinite("PUT", "/" + database.getName() + "?q=4", Map.of()).status())
+        .isIn(201, 412);
+    revisionBySparedId.clear();
+    revisionByMatchId.keySet().forEach(id -> saveSparedDocument(node, id));
+  }
+
+  void deleteDatabase(TestNode node) {
+    assertThat(node.sendUntilDefinite("DELETE", "/" + database.getName(), null).status())
+        .isIn(200, 404);
+  }
+
+  Reply submitOrder(TestNode node) {
+    return node.sendUntilDefinite(
+        "POST",
+        database.getPath("_erasures"),
+        Map.of("selector", Map.of("patient", patient), "reference", "overlap"));
+  }
+
+  /** Returns the first state of {@code order} that is not in {@code pendingStates}. */
+  String waitForState(TestNode node, Reply order, String... pendingStates) {
+    String path =
+        database.getPath("_erasures/" + order.expectStatus(202).required("id").stringValue());
+    return Polling.waitUntil(
+            "the receipt " + path,
+            RECEIPT_TIMEOUT,
+            () -> node.sendUntilDefinite("GET", path, null).expectStatus(200),
+            receipt -> !List.of(pendingStates).contains(receipt.required("state").stringValue()))
+        .required("state")
+        .stringValue();
+  }
+
+  void assertMatchesUnreadable(List<TestNode> nodes) {
+    for (TestNode node : nodes) {
+      for (String id : revisionByMatchId.keySet()) {
+        Reply reply =
+            node.sendUntilDefinite(
+                "POST", database.getPath("_bulk_get"), Map.of("docs", List.of(Map.of("id", id))));
+        assertThat(reply.expectStatus(200).toString()).as(reply.request()).doesNotContain(patient);
+      }
+    }
+  }
+
+  void assertMatchesErased(List<TestNode> nodes) {
+    for (TestNode node : nodes) {
+      assertThat(
+              node.getFiles().readAllFiles().entrySet().stream()
+                  .filter(file -> file.getValue().contains(patient))
+                  .map(Map.Entry::getKey))
+          .as("files of %s with %s", node, patient)
+          .isEmpty();
+    }
+  }
+
+  void assertOthersSpared(List<TestNode> nodes) {
+    for (TestNode node : nodes) {
+      revisionBySparedId.forEach(
+          (id, revision) -> {
+            JsonNode document =
+                node.sendUntilDefinite("GET", database.getPath(id), null).expectStatus(200);
+            assertThat(document.required("_rev").stringValue())
+                .as("%s on %s", id, node)
+                .isEqualTo(revision);
+          });
+    }
+  }
+
+  private void saveSparedDocument(TestNode node, String id) {
+    revisionBySparedId.put(id, node.putDocument(database.getPath(id), Map.of("patient", "other")));
+  }
+}
