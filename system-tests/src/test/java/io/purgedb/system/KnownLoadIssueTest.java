@@ -16,7 +16,13 @@ class KnownLoadIssueTest {
   private static final boolean HAS_TWO_CORES = Runtime.getRuntime().availableProcessors() == 2;
 
   @ParameterizedTest
-  @CsvSource({"K12, heal", "K12, failover", "K14, overload", "K14, slow-node", "K14, limits --cases=large-unread-gets"})
+  @CsvSource({
+    "K12, heal",
+    "K12, failover",
+    "K14, overload",
+    "K14, slow-node",
+    "K14, limits --cases=large-unread-gets"
+  })
   void expectedFailureScenarioMeetsItsLatencyLimits(String bugId, String arguments) {
     assumeTrue(!HAS_TWO_CORES);
     expectScenarioFailure(bugId, arguments);
