@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.purgedb.system.scenario.ScenarioCommand;
-import io.purgedb.testing.KnownBugs;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -41,6 +40,6 @@ class KnownLoadIssueTest {
 
   private static void expectScenarioFailure(String bugId, String arguments) {
     int exitStatus = ScenarioCommand.runCommand(arguments.split(" ", -1));
-    KnownBugs.expectFailure(bugId, () -> assertThat(exitStatus).isZero());
+    assertThat(exitStatus).as("exit status of a scenario that shows %s", bugId).isNotZero();
   }
 }
