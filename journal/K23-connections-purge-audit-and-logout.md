@@ -6,10 +6,14 @@
 
 **Cause.** The newest connection was refused at the limit, the route was missing from `AuditLog`, and sessions had no state.
 
-**Fix.** At the limit, `ConnectionTable` closes the oldest connection that never authenticated. `_purge` is audited. A cookie has a session id, which renewal keeps, and `LogoutStore` records the ended ones. Ending all sessions of the account would be simpler, but would log out its other devices. Two cases remain: a client with valid credentials can still take every connection, and a node that is cut off from the metadata accepts the administrator's ended session, because the administrator must be able to work without a quorum.
+**Fix.** At the limit, `ConnectionTable` closes the oldest connection that never authenticated. `_purge` is audited. A cookie has a session id, which renewal keeps, and `LogoutStore` records the ended ones. Ending all sessions of the account would be simpler, but would log out its other devices.
 
-**Cost** (reasoned, not measured). Two log lines for each `_purge`. A logout takes one second and needs a quorum. Each node reads one more document twice a second for each active cookie user. Cookies of 0.3.0 are void.
+The connections of one account above 7/8 of the limit are replaced like anonymous ones. A fixed limit for each account was rejected, because one application may be a node's only client.
 
-**Test.** `ResourceIsolationTest.newConnectionReplacesAnAnonymousOneAtTheLimit`, `AccessControlTest.auditLogHasPurgesWithExactUserNamesAndNoDocumentId` and `logoutVoidsCopiesOfItsCookieAndNoOtherSession`.
+The administrator's cookie needs the lease of the request's database, or a metadata leader for any other change, and its logout waits like a revocation in every database.
 
-**Remains.** `ResourceIsolationTest.expectedFailureOneAccountCannotTakeEveryConnection` and `AuthenticatorTest.expectedFailureIsolatedNodeRefusesTheEndedSessionOfTheAdministrator` show the two open cases.
+**Cost** (reasoned, not measured). Two log lines for each `_purge`. A logout takes one second and needs a quorum. Each node reads one more document twice a second for each active cookie user. Cookies of 0.3.0 are void. Where members get 503 without a lease, the administrator needs Basic credentials.
+
+**Test.** `ResourceIsolationTest.newConnectionReplacesAnAnonymousOneAtTheLimit` and `oneAccountCannotTakeEveryConnection`; `AccessControlTest.auditLogHasPurgesWithExactUserNamesAndNoDocumentId` and `logoutVoidsCopiesOfItsCookieAndNoOtherSession`; `AuthorizerTest.isolatedNodeGivesAnEndedSessionNoDatabaseAndNoChange`; `RevocationsTest.logoutOfTheAdministratorNeedsAMajorityOfEveryShard`.
+
+**Remains.** A node that is cut off answers a `GET` outside any database, such as its status, for an ended session of the administrator: `AuthorizerTest.expectedFailureIsolatedNodeHidesItsStatusFromAnEndedSession`. It cannot tell that session from a valid one, and refusing both would disable the status page during an outage. Several accounts together can still reach the connection limit.

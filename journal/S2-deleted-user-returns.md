@@ -6,10 +6,10 @@
 
 **Cause.** A live leaf beside a tombstone looked like a resolved conflict.
 
-**Fix.** `UserDeletions` marks the tombstone of the last live leaf, and the user has no account while that is a leaf. A re-creation first deletes the other leaves, and extends the tombstone last. Marking the tombstones of conflict resolution instead was rejected: it would lock out every stored user with a resolved conflict. Tombstones from before this fix, and replicated ones from CouchDB, have no mark.
+**Fix.** `UserDeletions` marks the tombstone of the last live leaf, and the user has no account while that is a leaf. A re-creation first deletes the other leaves, and extends the tombstone last. Marking the tombstones of conflict resolution instead was rejected: it would lock out every stored user with a resolved conflict. Tombstones from before this fix, and replicated ones from CouchDB, have no mark. They are final if a live leaf descends from their parent, because the resolution of a conflict never deletes an ancestor of the remaining leaf.
 
-**Cost** (reasoned, not measured). One more quorum read for each write of a user, and the member `account_deleted` in the tombstone.
+**Cost** (reasoned, not measured). One more quorum read for each write of a user, and the member `account_deleted` in the tombstone. Users are read with their full history. A stored user with a conflict between an edit and a deletion must be written again without `_rev`.
 
-**Test.** `AuthenticatorTest.unsavedEditDoesNotReviveADeletedUser`.
+**Test.** `AuthenticatorTest.unsavedEditDoesNotReviveADeletedUser` and `editOfTheDeletedRevisionDoesNotReviveAUserWithAnUnmarkedTombstone`.
 
-**Remains.** Tombstones without the mark: `AuthenticatorTest.expectedFailureUnsavedEditDoesNotReviveAUserWithAnUnmarkedTombstone`.
+**Remains.** An unmarked tombstone, and a late edit that branches before the tombstone's parent. That tree, and the order in which its revisions arrive, equal those of a conflict that an administrator resolved, so no rule can refuse only one of them. `AuthenticatorTest.expectedFailureEditOfAnEarlierRevisionDoesNotReviveAUserWithAnUnmarkedTombstone` shows it.

@@ -5,6 +5,7 @@ import io.purgedb.runtime.EventLoop;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,7 +13,10 @@ import org.jspecify.annotations.Nullable;
  * no node can answer from an older cache. The nodes that confirm the new state must intersect every
  * quorum of {@link MetadataService#readFromQuorum} and of each shard, and older leases must expire.
  */
-final class Revocations {
+public final class Revocations {
+  /** The prefix of the cluster properties that hold the administrator's ended sessions. */
+  public static final String ADMIN_LOGOUT_PREFIX = "admin_logouts-";
+
   /** The margin covers different clock rates of the nodes. */
   private static final long DELAY_NANOS = MetadataService.ACCESS_LEASE.toNanos() * 51 / 50;
 
@@ -30,29 +34,45 @@ final class Revocations {
       ClusterMetadata previous,
       ClusterMetadata state,
       Set<Integer> confirmedIds) {
-    DatabaseInfo database = findAffectedDatabase(previous, command);
+    List<DatabaseInfo> databases = listAffectedDatabases(previous, command);
     List<Integer> missingIds =
         state.listRemainingNodeIds().stream().filter(id -> !confirmedIds.contains(id)).toList();
-    if (database == null || missingIds.isEmpty()) {
+    if (databases.isEmpty() || missingIds.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
-    // An unconfirmed node may have missed a cut-over, or the removal of a peer that still runs.
-    DatabaseInfo latest =
-        state.databases().values().stream()
-            .filter(each -> each.id() == database.id())
-            .findFirst()
-            .orElse(null);
     if (state.hasVoterMajority(missingIds::contains)
-        || !database.hasMajorityOfEachPlacement(confirmedIds::contains)
-        || (latest == null
-            ? mayHaveMoved(previous, state)
-            : !latest.hasMajorityOfEachPlacement(confirmedIds::contains))) {
+        || !databases.stream()
+            .allMatch(database -> isConfirmed(database, previous, state, confirmedIds))) {
       return CompletableFuture.failedFuture(
           DatabaseException.createUnavailable(
               "The change is committed, but the nodes %s may be in a quorum that has not confirmed it."
                   .formatted(missingIds)));
     }
     return loop.delay(DELAY_NANOS);
+  }
+
+  private static boolean isConfirmed(
+      DatabaseInfo database,
+      ClusterMetadata previous,
+      ClusterMetadata state,
+      Set<Integer> confirmedIds) {
+    // An unconfirmed node may have missed a cut-over, or the removal of a peer that still runs.
+    DatabaseInfo latest = state.databases().get(database.name());
+    if (latest == null || latest.id() != database.id()) {
+      latest = MetadataRules.findDatabase(state, database.id()).orElse(null);
+    }
+    return database.hasMajorityOfEachPlacement(confirmedIds::contains)
+        && (latest == null
+            ? !mayHaveMoved(previous, state)
+            : latest.hasMajorityOfEachPlacement(confirmedIds::contains));
+  }
+
+  private static List<DatabaseInfo> listAffectedDatabases(
+      ClusterMetadata state, MetadataCommand command) {
+    return command instanceof MetadataCommand.SetClusterProperty set
+            && set.name().startsWith(ADMIN_LOGOUT_PREFIX)
+        ? List.copyOf(state.databases().values())
+        : Stream.ofNullable(findAffectedDatabase(state, command)).toList();
   }
 
   /** Returns whether a dropped database may have had a placement that neither state shows. */

@@ -3,6 +3,7 @@ package io.purgedb.http;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
 import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.DeletionRules;
@@ -140,7 +141,11 @@ public final class Authorizer {
     if (!isRevocable(route, request)) {
       return completedFuture(null);
     }
-    DatabaseInfo admitted = request.caller.isServerAdmin() ? null : request.database;
+    if (request.caller.isServerAdmin()) {
+      return confirmAdminSession(request)
+          .thenAccept(caller -> request.isAdmin = rules.checkAccess(caller, route, request, null));
+    }
+    DatabaseInfo admitted = request.database;
     return authenticator
         .refreshCaller(request.caller)
         .thenAcceptBoth(
@@ -189,6 +194,28 @@ public final class Authorizer {
 
   private CompletableFuture<Route> admitCaller(Caller caller, Route route, Request request) {
     request.caller = caller;
+    CompletableFuture<Route> admission = resolveAndAuthorize(caller, route, request);
+    return caller.isServerAdmin() && caller.usesCookie()
+        ? admission
+            .thenCompose(_ -> confirmAdminSession(request))
+            .thenCompose(
+                current ->
+                    current.isServerAdmin() ? admission : admitCaller(current, route, request))
+        : admission;
+  }
+
+  /**
+   * Returns the caller once the metadata has the administrator's acknowledged logouts. A read
+   * without a database needs no lease, so that the status page works on a node that is cut off.
+   */
+  private CompletableFuture<Caller> confirmAdminSession(Request request) {
+    boolean needsLease = request.database != null || !request.getMethod().equals(HttpMethod.GET);
+    return (needsLease ? leases.awaitLease(request.database) : completedFuture(null))
+        .thenCompose(_ -> authenticator.refreshCaller(request.caller));
+  }
+
+  private CompletableFuture<Route> resolveAndAuthorize(
+      Caller caller, Route route, Request request) {
     if (!route.needsDatabase()) {
       return completedFuture(authorizeRequest(route, request));
     }

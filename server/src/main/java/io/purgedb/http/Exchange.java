@@ -7,6 +7,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.purgedb.http.auth.Account;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.scheduler.ConcurrencyLimit;
 import io.purgedb.runtime.scheduler.WorkClass;
@@ -383,8 +384,9 @@ final class Exchange {
       return;
     }
     route = admitted;
-    if (Objects.requireNonNull(request).caller.account() != null) {
-      connection.markAuthenticated();
+    Account account = Objects.requireNonNull(request).caller.account();
+    if (account != null) {
+      connection.markAuthenticated(account.name());
     }
     if (admitted.isSheddable()
         && !connection.shedder.admitRequest(admitted.workClass(), System.nanoTime())) {

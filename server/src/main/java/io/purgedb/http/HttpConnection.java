@@ -107,10 +107,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   /** Exempts the connection from replacement by new ones. */
-  void markAuthenticated() {
+  void markAuthenticated(String accountName) {
     if (!isAuthenticated) {
-      isAuthenticated = true;
-      server.connections.markAuthenticated(channel);
+      isAuthenticated = server.connections.markAuthenticated(channel, accountName);
     }
   }
 

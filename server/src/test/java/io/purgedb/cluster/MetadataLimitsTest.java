@@ -52,6 +52,19 @@ final class MetadataLimitsTest {
   }
 
   @Test
+  void restoreFitsOnceNewDatabasesDoNot() {
+    for (int index = 0; index < 130; index++) {
+      metadata.submit(new SetDatabaseProperty(databaseId, "p" + index, "p".repeat(65_000))).join();
+    }
+    byte[] hashKey = metadata.getCurrent().databases().get("patients").hashKey();
+
+    assertThat(isAccepted(new CreateDatabase("other", 1))).isFalse();
+    assertThat(
+            isAccepted(new MetadataCommand.BeginRestore("patients", 1, hashKey, 1, Map.of(), true)))
+        .isTrue();
+  }
+
+  @Test
   void fullMetadataAcceptsRevocationsAndNodeChanges() {
     List<Long> ids =
         IntStream.range(0, 220)

@@ -44,13 +44,38 @@ final class RevocationsTest {
         .isGreaterThan(MetadataService.ACCESS_LEASE.toNanos());
   }
 
+  @Test
+  void logoutOfTheAdministratorNeedsAMajorityOfEveryShard() {
+    assertUnavailable(() -> awaitLogout(Set.of(0, 1, 2, 3)));
+    awaitLogout(Set.of(0, 1, 2, 3, 4));
+  }
+
+  private void awaitLogout(Set<Integer> confirmedIds) {
+    awaitCommand(
+        new MetadataCommand.SetClusterProperty("admin_logouts-0", null, "{}"),
+        unmoved,
+        unmoved,
+        confirmedIds);
+  }
+
   private void awaitRevocation(
       DatabaseInfo previous, DatabaseInfo current, Set<Integer> confirmedIds) {
+    awaitCommand(
+        new MetadataCommand.SetDatabaseProperty(current.id(), DatabaseInfo.SECURITY_PROPERTY, "{}"),
+        previous,
+        current,
+        confirmedIds);
+  }
+
+  private void awaitCommand(
+      MetadataCommand command,
+      DatabaseInfo previous,
+      DatabaseInfo current,
+      Set<Integer> confirmedIds) {
     group.scheduler.await(
         Revocations.awaitEffect(
             group.scheduler.createProcess("submitter").createLoop(),
-            new MetadataCommand.SetDatabaseProperty(
-                current.id(), DatabaseInfo.SECURITY_PROPERTY, "{}"),
+            command,
             createState(previous),
             createState(current),
             confirmedIds));

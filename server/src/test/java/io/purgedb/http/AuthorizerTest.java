@@ -26,11 +26,14 @@ import io.purgedb.http.auth.UserDocuments;
 import io.purgedb.http.auth.UserWriter;
 import io.purgedb.http.document.InMemoryDocumentService;
 import io.purgedb.model.Content;
+import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Edit;
+import io.purgedb.testing.KnownBugs;
 import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -40,6 +43,7 @@ final class AuthorizerTest {
   private final DatabaseInfo database = metadata.createDatabase("db", 1);
   private ClusterMetadata cachedState = metadata.getCurrent();
   private Instant time = Instant.EPOCH;
+  private boolean isIsolated;
 
   /** A node whose cache advances only when it reads the metadata. */
   private final MetadataService staleMetadata =
@@ -49,6 +53,10 @@ final class AuthorizerTest {
               new Class<?>[] {MetadataService.class},
               (_, method, arguments) -> {
                 if (method.getName().startsWith("read")) {
+                  if (isIsolated) {
+                    return CompletableFuture.failedFuture(
+                        DatabaseException.createUnavailable("No quorum."));
+                  }
                   cachedState = metadata.getCurrent();
                 }
                 return method.getName().equals("getCurrent")
@@ -120,6 +128,53 @@ final class AuthorizerTest {
     assertThatThrownBy(guarded.readChunk()::join).hasMessageContaining("expired");
   }
 
+  @Test
+  void staleNodeRefusesTheEndedSessionOfTheAdministrator() {
+    assertThatThrownBy(authorizer.admit(createRequest("/db", createEndedSession()))::join)
+        .matches(failure -> DatabaseException.hasStatus(failure, 401));
+  }
+
+  @Test
+  void isolatedNodeGivesAnEndedSessionNoDatabaseAndNoChange() {
+    String cookie = createEndedSession();
+    isIsolated = true;
+
+    for (Request request :
+        List.of(
+            createRequest("/db", cookie),
+            createRequest(HttpMethod.POST, "/_cluster/status", cookie))) {
+      assertThatThrownBy(authorizer.admit(request)::join)
+          .matches(failure -> DatabaseException.hasStatus(failure, 503));
+    }
+  }
+
+  @Test
+  void expectedFailureIsolatedNodeHidesItsStatusFromAnEndedSession() {
+    String cookie = createEndedSession();
+    isIsolated = true;
+    String newCookie = authenticator.getCookies().formatLoginHeader(admin);
+    assertThat(authorizer.admit(createRequest("/_cluster/status", newCookie))).isCompleted();
+
+    CompletableFuture<Route> admission =
+        authorizer.admit(createRequest("/_cluster/status", cookie));
+
+    KnownBugs.expectFailure("K23", () -> assertThat(admission).isCompletedExceptionally());
+  }
+
+  /** Returns a cookie of the administrator that was logged out through another node. */
+  private String createEndedSession() {
+    String cookie = authenticator.getCookies().formatLoginHeader(admin);
+    new Authenticator(
+            admin,
+            new UserDirectory(metadata, documents, System::nanoTime),
+            authenticator.getCookies(),
+            new HashQueue())
+        .endSession(cookie)
+        .join();
+    time = time.plusSeconds(1);
+    return cookie;
+  }
+
   private void makePublic(DatabaseInfo target) {
     String security = "{\"members\":{\"roles\":[\"_public\"]}}";
     metadata
@@ -133,11 +188,22 @@ final class AuthorizerTest {
     RouteTable routes = new RouteTable();
     routes.add(
         HttpMethod.GET, "/{db}", Access.MEMBER, _ -> completedFuture(Response.createOk(200)));
+    for (HttpMethod method : List.of(HttpMethod.GET, HttpMethod.POST)) {
+      routes.add(
+          method,
+          "/_cluster/status",
+          Access.SERVER_ADMIN,
+          _ -> completedFuture(Response.createOk(200)));
+    }
     return routes;
   }
 
   private static Request createRequest(String target, String cookie) {
-    HttpRequest head = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, target);
+    return createRequest(HttpMethod.GET, target, cookie);
+  }
+
+  private static Request createRequest(HttpMethod method, String target, String cookie) {
+    HttpRequest head = new DefaultHttpRequest(HttpVersion.HTTP_1_1, method, target);
     head.headers().add("Cookie", cookie);
     return new Request(head, GlobalEventExecutor.INSTANCE);
   }

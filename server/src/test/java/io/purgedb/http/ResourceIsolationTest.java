@@ -6,7 +6,6 @@ import static io.netty.handler.codec.http.HttpMethod.PUT;
 import static io.purgedb.http.TestConnection.formatHead;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.InMemoryMetadataService;
@@ -14,7 +13,6 @@ import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.runtime.memory.MemoryPool;
 import io.purgedb.runtime.memory.MemoryShare;
 import io.purgedb.runtime.scheduler.WorkClass;
-import io.purgedb.testing.KnownBugs;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -169,7 +167,7 @@ final class ResourceIsolationTest {
   }
 
   @Test
-  void expectedFailureOneAccountCannotTakeEveryConnection() throws IOException {
+  void oneAccountCannotTakeEveryConnection() throws IOException {
     startServer(4, 10);
     List<TestConnection> clients = new ArrayList<>();
     for (int index = 0; index < 4; index++) {
@@ -177,12 +175,12 @@ final class ResourceIsolationTest {
       assertThat(clients.getLast().sendRequest("GET", "/").status()).isEqualTo(200);
     }
 
-    Throwable failure = catchThrowable(() -> startAnonymousBody("/_session", 2));
+    assertThat(startAnonymousBody("/_session", 2)).isEqualTo(100);
 
+    assertThat(clients.remove(2).readToEnd()).isEmpty();
     for (TestConnection client : clients) {
       assertThat(client.sendRequest("GET", "/").status()).isEqualTo(200);
     }
-    KnownBugs.expectFailure("K23", () -> assertThat(failure).as("failure of a login").isNull());
   }
 
   private int openFeed(int stateBytes) throws IOException {

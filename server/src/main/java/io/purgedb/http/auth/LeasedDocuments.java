@@ -74,7 +74,7 @@ final class LeasedDocuments<T> {
   private CompletableFuture<Optional<T>> readValue(
       DatabaseInfo database, String name, long startNanos) {
     return documents
-        .read(database, (idPrefix + name).getBytes(UTF_8), false)
+        .read(database, (idPrefix + name).getBytes(UTF_8), true)
         .thenApply(
             document -> {
               Optional<T> value = parser.apply(name, document);

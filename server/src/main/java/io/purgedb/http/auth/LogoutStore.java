@@ -7,6 +7,7 @@ import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.MetadataService;
+import io.purgedb.cluster.Revocations;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.model.Content;
 import io.purgedb.model.DatabaseException;
@@ -27,7 +28,7 @@ import java.util.function.LongSupplier;
  */
 final class LogoutStore {
   private static final String ID_PREFIX = "_local/logouts-";
-  private static final String ADMIN_PROPERTY_PREFIX = "admin_logouts-";
+
   private static final int BUCKET_COUNT = 32;
   private static final long RETRY_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
 
@@ -117,7 +118,7 @@ final class LogoutStore {
   }
 
   private static String formatPropertyName(long sessionId) {
-    return ADMIN_PROPERTY_PREFIX + Math.floorMod(sessionId, BUCKET_COUNT);
+    return Revocations.ADMIN_LOGOUT_PREFIX + Math.floorMod(sessionId, BUCKET_COUNT);
   }
 
   private static String formatIdSuffix(DatabaseInfo database, Account account, long sessionId) {

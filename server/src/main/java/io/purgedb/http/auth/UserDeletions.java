@@ -17,7 +17,7 @@ import tools.jackson.databind.node.ObjectNode;
 /**
  * Keeps a deleted user deleted when an unsaved edit appears beside its tombstone. The tombstone of
  * the winning leaf is final, unlike that of a losing one: the user has no account while it is a
- * leaf.
+ * leaf. So is a tombstone whose parent a live leaf descends from, which resolves no conflict.
  */
 final class UserDeletions {
   private static final String FINAL_MEMBER = "account_deleted";
@@ -28,13 +28,21 @@ final class UserDeletions {
     this.documents = documents;
   }
 
-  static boolean isFinalTombstone(Leaf leaf) {
-    return leaf.isDeleted() && UserDocuments.parseBody(leaf.content()).has(FINAL_MEMBER);
+  /** Needs the full history of {@code document}. */
+  static boolean isFinalTombstone(Document document, Leaf leaf) {
+    return leaf.isDeleted()
+        && (UserDocuments.parseBody(leaf.content()).has(FINAL_MEMBER)
+            || document.leaves().stream()
+                .anyMatch(other -> !other.isDeleted() && containsParent(other, leaf)));
+  }
+
+  private static boolean containsParent(Leaf leaf, Leaf tombstone) {
+    return tombstone.getAncestorCount() > 0 && leaf.contains(tombstone.getAncestor(1));
   }
 
   CompletableFuture<EditResult> saveUpdate(DatabaseInfo database, Edit.Update update) {
     return documents
-        .read(database, update.id(), false)
+        .read(database, update.id(), true)
         .thenCompose(
             document ->
                 update.content().isDeleted()
@@ -48,7 +56,7 @@ final class UserDeletions {
     ObjectNode body = UserDocuments.parseBody(update.content());
     body.remove(FINAL_MEMBER);
     Leaf winner = document.getWinner();
-    if ((parent != null && isFinalTombstone(parent))
+    if ((parent != null && isFinalTombstone(document, parent))
         || winner == null
         || winner.isDeleted()
         || winner.revision().equals(update.parent())) {
@@ -63,20 +71,25 @@ final class UserDeletions {
   private CompletableFuture<EditResult> saveUser(
       DatabaseInfo database, Document document, Edit.Update update) {
     List<Leaf> tombstones =
-        document.leaves().stream().filter(UserDeletions::isFinalTombstone).toList();
-    if (tombstones.isEmpty()) {
+        document.leaves().stream().filter(leaf -> isFinalTombstone(document, leaf)).toList();
+    Leaf winner = document.getWinner();
+    Leaf parent =
+        update.parent() != null
+            ? document.findLeaf(update.parent())
+            : tombstones.isEmpty() ? winner : tombstones.getFirst();
+    if (tombstones.isEmpty() && (parent == null || winner == null || !winner.isDeleted())) {
       return documents.edit(database, update);
     }
-    Leaf parent =
-        update.parent() == null ? tombstones.getFirst() : document.findLeaf(update.parent());
-    if (parent == null || !isFinalTombstone(parent)) {
+    if (parent == null || (!tombstones.isEmpty() && !isFinalTombstone(document, parent))) {
       throw new DatabaseException(
           409, "conflict", "The user was deleted. To create it again, write it without `_rev`.");
     }
     CompletableFuture<?> cleanup = completedFuture(null);
     for (Leaf leaf : document.leaves()) {
       if (!leaf.revision().equals(parent.revision())
-          && (!leaf.isDeleted() || isFinalTombstone(leaf))) {
+          && (!leaf.isDeleted()
+              || isFinalTombstone(document, leaf)
+              || containsParent(parent, leaf))) {
         Edit deletion = new Edit.Update(update.id(), leaf.revision(), Content.TOMBSTONE);
         cleanup = cleanup.thenCompose(_ -> documents.edit(database, deletion));
       }

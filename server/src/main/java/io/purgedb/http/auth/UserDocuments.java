@@ -116,7 +116,8 @@ public final class UserDocuments {
   public static Optional<Account> findAccount(String name, Document document) {
     List<Leaf> liveLeaves = document.leaves().stream().filter(leaf -> !leaf.isDeleted()).toList();
     if (liveLeaves.size() != 1
-        || document.leaves().stream().anyMatch(UserDeletions::isFinalTombstone)) {
+        || document.leaves().stream()
+            .anyMatch(leaf -> UserDeletions.isFinalTombstone(document, leaf))) {
       return Optional.empty();
     }
     ObjectNode body = parseBody(liveLeaves.getFirst().content());

@@ -149,7 +149,7 @@ final class OwnUserRoutes {
   /** Fails unless the stored user still has the password that authenticated {@code account}. */
   private CompletableFuture<Leaf> readWinner(DatabaseInfo database, Account account) {
     return documents
-        .read(database, UserDocuments.encodeId(account.name()), false)
+        .read(database, UserDocuments.encodeId(account.name()), true)
         .thenApply(
             document -> {
               if (UserDocuments.findAccount(account.name(), document)

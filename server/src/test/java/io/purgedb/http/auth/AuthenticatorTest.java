@@ -403,11 +403,23 @@ final class AuthenticatorTest {
   }
 
   @Test
-  void expectedFailureUnsavedEditDoesNotReviveAUserWithAnUnmarkedTombstone() {
+  void editOfTheDeletedRevisionDoesNotReviveAUserWithAnUnmarkedTombstone() {
     Revision revision = saveUser("ann", null, "old", "[]");
     Edit.Replicate unsavedEdit = createSiblingEdit("ann");
-    List<Revision> path = List.of(new Revision(2, 0, 2), revision);
-    writer.edit(database, new Edit.Replicate(unsavedEdit.id(), path, Content.TOMBSTONE)).join();
+    replicateTombstone(new Revision(2, 0, 2), revision);
+
+    store.edit(database, unsavedEdit).join();
+
+    assertThat(getLoginStatus("ann:old")).isEqualTo(401);
+    saveUser("ann", null, "new", "[]");
+    assertThat(getLoginStatus("ann:new")).isEqualTo(200);
+  }
+
+  @Test
+  void expectedFailureEditOfAnEarlierRevisionDoesNotReviveAUserWithAnUnmarkedTombstone() {
+    Revision revision = saveUser("ann", null, "old", "[]");
+    Edit.Replicate unsavedEdit = createSiblingEdit("ann");
+    replicateTombstone(new Revision(3, 0, 2), saveUser("ann", revision, "new", "[]"));
     assertThat(getLoginStatus("ann:old")).isEqualTo(401);
 
     store.edit(database, unsavedEdit).join();
@@ -417,28 +429,22 @@ final class AuthenticatorTest {
   }
 
   @Test
-  void expectedFailureIsolatedNodeRefusesTheEndedSessionOfTheAdministrator() {
-    InMemoryMetadataService isolatedMetadata = new InMemoryMetadataService(1);
-    isolatedMetadata.createDatabase("_users", 1);
-    isolatedMetadata.setAvailability(false, false);
-    Authenticator isolatedNode =
-        new Authenticator(
-            admin,
-            new UserDirectory(isolatedMetadata, reader, () -> time.toNanos()),
-            createCookies("secret"),
-            new HashQueue(hashTasks::add));
-    String cookie = createCookie("admin:pä:ss");
+  void recreatedUserOutlastsASecondTombstoneOfTheSameRevision() {
+    Revision revision = saveUser("ann", null, "old", "[]");
+    replicateTombstone(new Revision(2, 0, 2), revision);
+    replicateTombstone(new Revision(2, 0, 3), revision);
 
-    authenticator.endSession(cookie).join();
-    time = time.plusMinutes(1);
+    saveUser("ann", null, "new", "[]");
 
-    assertThat(getCookieCaller(cookie)).isEqualTo(Caller.ANONYMOUS);
-    boolean isAdmitted =
-        isolatedNode
-            .authenticateCookie(cookie)
-            .handle((caller, failure) -> failure == null && caller.isServerAdmin())
-            .join();
-    KnownBugs.expectFailure("K23", () -> assertThat(isAdmitted).isFalse());
+    assertThat(getLoginStatus("ann:new")).isEqualTo(200);
+  }
+
+  private void replicateTombstone(Revision... path) {
+    writer
+        .edit(
+            database,
+            new Edit.Replicate(UserDocuments.encodeId("ann"), List.of(path), Content.TOMBSTONE))
+        .join();
   }
 
   private SessionCookies createCookies(String secret) {
