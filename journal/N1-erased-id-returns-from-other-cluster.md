@@ -16,7 +16,7 @@ The order closed the epoch that the standby knew, and the backup held the next o
 ## Fix
 
 In a restored database, an order by id and a `_purge` with `"*"` store a backup number for each id, and raise the backup counter to it. A restore
-omits a re-created document if its backup is not above that number, and checks the loaded ones again once the replaced database is frozen. Only the
+omits a re-created document if its backup is not above that number, and [covers it](N132-standby-serves-erased-id.md) once the replaced database is frozen. Only the
 clocks order the events of two clusters. A purge by revision needs no number, because it names the tree that it removes.
 
 ## Still open
@@ -35,7 +35,7 @@ None of these was built.
 ## Cost
 
 Reasoned, not measured: in a restored database, each such id takes two purges and two registry entries, and also needs a quorum of the shards of its
-record and of the counter. The command keeps about 40 bytes for each re-created document of a backup.
+record and of the counter. The command keeps about 250 bytes for each re-created document of a backup.
 
 ## Test
 

@@ -8,8 +8,6 @@
 
 **Fix.** After an ambiguous merge, the node reads the replaced database. A revision that is a leaf there is kept, with its attachments. With `--registry` alone no such evidence exists, and the restore still stops and lists the document.
 
-A purged path now counts as known only if every generation down to the backup's leaf has a cover. One unrelated cover of that generation sufficed before; that was read in the code, and has no test.
-
 **Cost** (reasoned, not measured). One read for each document of a batch that has an ambiguous one. The merge message between nodes has one more field.
 
 **Test.** `RestoreContentTest.liveLeafOfTheReplacedDatabaseIsNotAmbiguousAndIndexesAreDefinedAtOnce`.

@@ -60,6 +60,11 @@ class BackupCommand implements Callable<Integer> {
           state -> isBackup || RegistryRecords.isReceipt(state));
       writeStates(
           scanner, writer, progress, getScope(), state -> !RegistryRecords.isErasureRecord(state));
+      if (isBackup) {
+        writer.writeFrame(
+            FrameType.END_NUMBER,
+            encodeBody(BackupProtocol.NUMBER, scanner.allocateBackupNumber()));
+      }
       writer.writeFrame(FrameType.END, new byte[0]);
       file.commitFile();
       System.out.printf(

@@ -37,6 +37,8 @@ final class BackupFile {
     CHUNK('C'),
     /** The same state again, after its last chunk. */
     OWNER_END('P'),
+    /** A backup number that was allocated after the last read. Absent before version 4. */
+    END_NUMBER('N'),
     END('E');
 
     private final char code;

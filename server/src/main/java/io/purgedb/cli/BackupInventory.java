@@ -2,7 +2,8 @@ package io.purgedb.cli;
 
 import io.purgedb.coordinator.suppression.ErasedIds;
 import io.purgedb.model.Document;
-import io.purgedb.model.DocumentKey;
+import io.purgedb.model.HiddenIds;
+import io.purgedb.model.RestoreMerge;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,13 +15,14 @@ import java.util.stream.Gatherers;
 final class BackupInventory {
   private static final int BATCH_KEY_COUNT = 512;
 
-  private final List<DocumentKey> recreatedKeys = new ArrayList<>();
+  private final List<Document> recreatedEntries = new ArrayList<>();
   private final Set<String> designIds = new TreeSet<>();
+  private int endNumber;
 
   synchronized void recordStates(List<Document> states) {
     for (Document state : states) {
-      if (ErasedIds.isRecreated(state)) {
-        recreatedKeys.add(state.key());
+      if (ErasedIds.isRecreated(state) && !HiddenIds.isHidden(state.id())) {
+        recreatedEntries.add(RestoreMerge.createSubtreeEntry(state));
       }
       if (Document.isDesignId(state.id())) {
         designIds.add(new String(state.id(), StandardCharsets.UTF_8));
@@ -28,8 +30,18 @@ final class BackupInventory {
     }
   }
 
-  synchronized List<List<DocumentKey>> listRecreatedKeyBatches() {
-    return recreatedKeys.stream().gather(Gatherers.windowFixed(BATCH_KEY_COUNT)).toList();
+  synchronized void setEndNumber(int number) {
+    endNumber = number;
+  }
+
+  /** Returns 0 if the backup has no {@link BackupFile.FrameType#END_NUMBER}. */
+  synchronized int getEndNumber() {
+    return endNumber;
+  }
+
+  /** Returns the registry entries that would purge the re-created documents. */
+  synchronized List<List<Document>> listRecreatedBatches() {
+    return recreatedEntries.stream().gather(Gatherers.windowFixed(BATCH_KEY_COUNT)).toList();
   }
 
   synchronized List<String> listDesignIds() {

@@ -44,10 +44,14 @@ final class DatabaseScanner {
 
   /** Returns the header of a backup whose scan starts after the call. */
   BackupProtocol.Header startBackup() throws IOException, InterruptedException {
+    return header.withBackupNumber(allocateBackupNumber());
+  }
+
+  int allocateBackupNumber() throws IOException, InterruptedException {
     byte[] response =
         Retries.callWithRetries(
             () -> client.sendBytes("PUT", path + "/number?id=" + header.databaseId(), new byte[0]));
-    return header.withBackupNumber(Json.parse(response).required("number").intValue());
+    return Json.parse(response).required("number").intValue();
   }
 
   /** Passes every state that was saved before the call, or a newer one, at least once. */

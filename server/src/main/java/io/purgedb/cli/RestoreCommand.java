@@ -271,7 +271,8 @@ final class RestoreCommand implements Callable<Integer> {
     RegistryObserver backupObserver = new RegistryObserver();
     BackupInventory inventory = new BackupInventory();
     if (!replacesSurvivor) {
-      long entryCount = staging.loadBackup(backup, inventory::recordStates);
+      long entryCount = staging.loadBackup(backup, backupObserver, inventory);
+      staging.coverErasedIds(inventory);
       staging.createIndexes(inventory.listDesignIds());
       return entryCount;
     }
@@ -280,9 +281,7 @@ final class RestoreCommand implements Callable<Integer> {
         states -> staging.storeStates(observer.recordStates(states));
     survivor.scanStates(StateScan.Scope.REGISTRY, mergePage);
     int appliedStateCount = observer.getSuppressionStateCount();
-    long entryCount =
-        staging.loadBackup(
-            backup, states -> inventory.recordStates(backupObserver.recordStates(states)));
+    long entryCount = staging.loadBackup(backup, backupObserver, inventory);
     // A backup may hold an unfinished receipt and the later purge of its order's marker.
     backupObserver
         .listUnfinishedOrderIds()
@@ -294,7 +293,7 @@ final class RestoreCommand implements Callable<Integer> {
       System.err.println("Applying the selector orders that arrived during the restore");
       staging.recheckBackup(secondPass);
     }
-    staging.recheckKeys(inventory.listRecreatedKeyBatches());
+    staging.coverErasedIds(inventory);
     staging.createIndexes(inventory.listDesignIds());
     return entryCount;
   }

@@ -22,7 +22,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
 /**
@@ -99,11 +98,14 @@ record StagingDatabase(
     sendStates(reader, "recheck", "Entries rechecked", UnaryOperator.identity());
   }
 
-  /** Purges the loaded documents whose ids were purged during the restore. */
-  void recheckKeys(List<List<DocumentKey>> batches) throws IOException, InterruptedException {
+  /** Covers the re-created documents whose ids were purged after the backup, loaded or not. */
+  void coverErasedIds(BackupInventory inventory) throws IOException, InterruptedException {
+    StagingDatabase atEnd =
+        new StagingDatabase(
+            client, id, Math.max(backupNumber, inventory.getEndNumber()), hasDroppedLeaves);
     try (TaskPool pool = new TaskPool()) {
-      for (List<DocumentKey> batch : batches) {
-        pool.submitTask(() -> sendStep("recheck_keys", encodeBody(BackupProtocol.KEYS, batch)));
+      for (List<Document> batch : inventory.listRecreatedBatches()) {
+        pool.submitTask(() -> atEnd.sendStep("erased_ids", encodeBody(StateScan.DOCUMENTS, batch)));
       }
       pool.awaitTasks();
     }
@@ -148,7 +150,7 @@ record StagingDatabase(
   }
 
   /** Merges the states of a backup, and returns their number. */
-  long loadBackup(BackupFile.Reader reader, Consumer<List<Document>> observer)
+  long loadBackup(BackupFile.Reader reader, RegistryObserver observer, BackupInventory inventory)
       throws IOException, InterruptedException {
     Progress progress = new Progress("Entries restored");
     Map<DocumentKey, Upload> uploads = new HashMap<>();
@@ -159,7 +161,8 @@ record StagingDatabase(
           case STATES -> {
             pool.submitTask(
                 () -> {
-                  observer.accept(decodeBody(StateScan.DOCUMENTS, payload));
+                  inventory.recordStates(
+                      observer.recordStates(decodeBody(StateScan.DOCUMENTS, payload)));
                   return sendStep("states", payload);
                 });
             progress.addCount(Encoding.readVarLong(Unpooled.wrappedBuffer(payload)));
@@ -183,7 +186,7 @@ record StagingDatabase(
           }
           case OWNER_END -> {
             Document owner = decodeBody(BackupProtocol.DOCUMENT, payload);
-            observer.accept(List.of(owner));
+            inventory.recordStates(List.of(owner));
             Upload upload = Objects.requireNonNull(uploads.remove(owner.key()));
             pool.submitTask(
                 () -> {
@@ -192,6 +195,7 @@ record StagingDatabase(
                 });
             progress.addCount(1);
           }
+          case END_NUMBER -> inventory.setEndNumber(decodeBody(BackupProtocol.NUMBER, payload));
           default -> throw new IOException("the backup has a second header");
         }
       }

@@ -113,8 +113,10 @@ final class MetadataLossGuard {
                   + " undoes the later changes of databases, _security objects and members")
               .formatted(report.publishedVersion(), Math.max(logVersion, cached.version())));
     }
-    boolean isFirstStart = logVersion == 0 && cached.version() <= cached.voterEpoch();
-    return report.missingNodeIds().isEmpty() || isFirstStart
+    // Without a cache, a silent node may be a member of a cluster that exists already.
+    boolean isNewEpoch =
+        logVersion == 0 && cached.version() > 0 && cached.version() <= cached.voterEpoch();
+    return report.missingNodeIds().isEmpty() || isNewEpoch
         ? Optional.empty()
         : Optional.of(
             "the nodes " + report.missingNodeIds() + " have not sent their cached metadata");

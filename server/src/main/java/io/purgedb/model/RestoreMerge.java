@@ -26,14 +26,16 @@ public record RestoreMerge(Document state, boolean isAmbiguous) {
    */
   public static RestoreMerge mergeStates(
       Document first, Document second, List<Revision> liveRevisions) {
-    Document merged = first.merge(second);
     if (first.leaves().isEmpty() == second.leaves().isEmpty()) {
-      return new RestoreMerge(merged, false);
+      return new RestoreMerge(first.merge(second), false);
     }
     Document backup = first.leaves().isEmpty() ? second : first;
+    Document entry = first.leaves().isEmpty() ? first : second;
+    RestoreMerge exempted = exemptSparedLeaves(backup, entry);
+    Document merged = exempted.state().merge(entry);
     long version = merged.version() + 1;
     List<Leaf> leaves = new ArrayList<>(merged.leaves());
-    boolean isAmbiguous = false;
+    boolean isAmbiguous = exempted.isAmbiguous();
     for (Leaf leaf : backup.leaves()) {
       if (merged.findLeaf(leaf.revision()) != null || merged.covers().covers(backup.id(), leaf)) {
         continue;
@@ -53,6 +55,72 @@ public record RestoreMerge(Document state, boolean isAmbiguous) {
             : Document.create(
                 merged.key(), backup.id(), leaves, merged.covers(), version, merged.stemVersion()),
         isAmbiguous);
+  }
+
+  /**
+   * A purge of a stemmed revision covers its subtree, and spares the current leaf by a stem
+   * boundary that may be above the leaf of {@code backup}. Returns {@code backup} with a boundary
+   * for that leaf.
+   */
+  private static RestoreMerge exemptSparedLeaves(Document backup, Document entry) {
+    if (entry.stemVersion() == 0 || backup.isLocal()) {
+      return new RestoreMerge(backup, false);
+    }
+    byte[] id = backup.id();
+    Covers covers = backup.covers().merge(entry.covers());
+    Set<Revision> earlierHashes = collectHashes(backup.covers());
+    Covers withoutSubtrees = narrowSubtrees(covers, _ -> true);
+    // Only a revision that was stored, and not yet purged in the backup, may have been a leaf.
+    Covers withLeafSubtrees =
+        narrowSubtrees(
+            covers, cover -> !cover.hasKnownEpoch() || earlierHashes.contains(cover.keyedHash()));
+    List<ExactCover> boundaries = new ArrayList<>();
+    boolean isAmbiguous = false;
+    for (Leaf leaf : backup.leaves()) {
+      if (!covers.covers(id, leaf) || withoutSubtrees.covers(id, leaf)) {
+        continue;
+      }
+      List<ExactCover> added = listAddedCovers(backup.covers(), covers, leaf.epoch());
+      if (added.stream()
+          .noneMatch(cover -> cover.keyedHash().generation() > leaf.revision().generation())) {
+        continue;
+      }
+      if (withLeafSubtrees.covers(id, leaf) || mayPrecedePurge(leaf, added)) {
+        isAmbiguous = true;
+      } else {
+        boundaries.add(
+            ExactCover.create(
+                ExactCover.toBoundaryKey(id), leaf.revision(), leaf.epoch(), Kind.ANCESTOR));
+      }
+    }
+    return new RestoreMerge(
+        boundaries.isEmpty() ? backup : backup.applyCovers(Covers.createExact(boundaries)),
+        isAmbiguous);
+  }
+
+  /**
+   * Returns {@code covers}, in which each subtree cover that {@code isSelected} has only its root.
+   */
+  private static Covers narrowSubtrees(Covers covers, Predicate<ExactCover> isSelected) {
+    return new Covers(covers.watermark(), covers.legacyRevisions())
+        .merge(
+            Covers.createExact(
+                covers.exactCovers().stream()
+                    .map(
+                        cover ->
+                            cover.kind() == Kind.SUBTREE && isSelected.test(cover)
+                                ? cover.withKind(Kind.ANCESTOR)
+                                : cover)
+                    .toList()));
+  }
+
+  /** Returns a registry entry that covers the leaves of {@code state} and their descendants. */
+  public static Document createSubtreeEntry(Document state) {
+    List<ExactCover> covers =
+        state.leaves().stream()
+            .map(leaf -> ExactCover.create(state.id(), leaf.revision(), leaf.epoch(), Kind.SUBTREE))
+            .toList();
+    return new Document(state.key(), new byte[0], List.of(), Covers.createExact(covers), 0, 0);
   }
 
   /**
@@ -85,13 +153,16 @@ public record RestoreMerge(Document state, boolean isAmbiguous) {
         && covers.findExactCover(ExactCover.toOmissionKey(id), revision) != null;
   }
 
+  private static Set<Revision> collectHashes(Covers covers) {
+    return covers.exactCovers().stream()
+        .filter(cover -> !cover.isProvisional())
+        .map(ExactCover::keyedHash)
+        .collect(Collectors.toSet());
+  }
+
   /** Omits the purges of unknown revisions, which cover no ancestor. */
   private static List<ExactCover> listAddedCovers(Covers previous, Covers current, int epoch) {
-    Set<Revision> previousHashes =
-        previous.exactCovers().stream()
-            .filter(cover -> !cover.isProvisional())
-            .map(ExactCover::keyedHash)
-            .collect(Collectors.toSet());
+    Set<Revision> previousHashes = collectHashes(previous);
     return current.exactCovers().stream()
         .filter(cover -> !previousHashes.contains(cover.keyedHash()))
         .filter(

@@ -224,6 +224,7 @@ final class RaftMetadataServiceTest {
     IntStream.range(0, 3).forEach(group::killNode);
     IntStream.range(0, 3).forEach(group::replaceDisk);
     group.network.isolate(3);
+    group.members = group.members.subList(0, 3);
     group.startAllNodes();
     group.createDatabase(0, "first");
     group.createDatabase(0, "second");

@@ -42,6 +42,25 @@ final class VoterMembershipTest {
   }
 
   @Test
+  void joiningNodesThatReachNoMemberFormNoGroup() {
+    SimulatedMetadataGroup group = new SimulatedMetadataGroup(1, 6);
+    List<NodeInfo> allNodes = group.members;
+    group.members = allNodes.subList(3, 6);
+    IntStream.range(3, 6).forEach(group::startNode);
+    group.createDatabase(3, "first");
+    IntStream.range(3, 6).forEach(group::killNode);
+
+    group.members = allNodes;
+    IntStream.range(0, 3).forEach(group::startNode);
+    group.scheduler.runFor(Duration.ofSeconds(20));
+
+    assertThat(group.services[0].getCurrent().version()).isZero();
+    group.startAllNodes();
+    group.scheduler.runFor(Duration.ofSeconds(20));
+    assertThat(group.readLatest(0).databases()).containsOnlyKeys("first");
+  }
+
+  @Test
   void voterOnEmptyDiskVotesAlthoughItsMemberListSelectsOtherVoters() {
     SimulatedMetadataGroup group = startGroupAndAddZone();
     group.killNode(2);

@@ -93,13 +93,18 @@ public final class BackupService {
   }
 
   /**
-   * Applies the {@link ErasedIds} that reached {@code staging} after the documents of {@code keys}.
+   * Stores those of {@code entries} whose ids are in {@link ErasedIds} since the end of their
+   * backup. A purge during the backup may have preceded the re-creation, so it must leave no cover.
    */
-  public CompletableFuture<?> recheckKeys(
-      DatabaseInfo staging, int backupNumber, List<DocumentKey> keys) {
+  public CompletableFuture<?> coverErasedIds(
+      DatabaseInfo staging, int endNumber, List<Document> entries) {
     return new ErasedIds(getLoop(), coordinator, staging)
-        .findErasedKeys(keys, backupNumber)
-        .thenCompose(erasedKeys -> purgeLoadedLeaves(staging, erasedKeys));
+        .findErasedKeys(entries.stream().map(Document::key).toList(), endNumber)
+        .thenCompose(
+            keys ->
+                storeDocuments(
+                    staging,
+                    entries.stream().filter(entry -> keys.contains(entry.key())).toList()));
   }
 
   private CompletableFuture<?> purgeLoadedLeaves(DatabaseInfo staging, List<DocumentKey> keys) {

@@ -123,11 +123,32 @@ public final class Authenticator {
     return authenticateCookie(header)
         .thenCompose(
             caller ->
+                caller.account() != null ? completedFuture(caller) : findConflictedCaller(header))
+        .thenCompose(
+            caller ->
                 caller.account() == null
                     ? completedFuture(null)
                     : users
                         .getLogouts()
                         .endSession(caller.account(), caller.sessionId(), cookies.getTime()));
+  }
+
+  /** Returns the caller that a cookie identifies once the conflict of its user is resolved. */
+  private CompletableFuture<Caller> findConflictedCaller(@Nullable String header) {
+    SessionCookies.Token token = header == null ? null : cookies.findToken(header);
+    if (token == null) {
+      return ANONYMOUS;
+    }
+    return users
+        .listLeafAccounts(token.name())
+        .thenApply(
+            accounts ->
+                accounts.stream()
+                    .map(account -> cookies.verifyToken(token, account))
+                    .filter(Caller::usesCookie)
+                    .findFirst()
+                    .orElse(Caller.ANONYMOUS))
+        .thenCompose(this::excludeEndedSession);
   }
 
   /** Returns {@code caller} with its current roles, or as anonymous if its credentials are void. */

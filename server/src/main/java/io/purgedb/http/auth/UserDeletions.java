@@ -21,6 +21,9 @@ import tools.jackson.databind.node.ObjectNode;
  */
 final class UserDeletions {
   private static final String FINAL_MEMBER = "account_deleted";
+  private static final Content FINAL_TOMBSTONE =
+      UserDocuments.replaceBody(
+          Content.TOMBSTONE, UserDocuments.parseBody(Content.TOMBSTONE).put(FINAL_MEMBER, true));
 
   private final DocumentService documents;
 
@@ -48,6 +51,32 @@ final class UserDeletions {
                 update.content().isDeleted()
                     ? saveTombstone(database, document, update)
                     : saveUser(database, document, update));
+  }
+
+  /** A purge of the winner or of a final tombstone first deletes the live leaves that it spares. */
+  CompletableFuture<EditResult> savePurge(DatabaseInfo database, Edit.Purge purge) {
+    return documents
+        .read(database, purge.id(), true)
+        .thenCompose(
+            document -> {
+              boolean endsAccount =
+                  document.leaves().stream()
+                      .filter(leaf -> purge.revisions().contains(leaf.revision()))
+                      .anyMatch(
+                          leaf ->
+                              leaf.equals(document.getWinner())
+                                  || isFinalTombstone(document, leaf));
+              CompletableFuture<?> cleanup = completedFuture(null);
+              for (Leaf leaf : document.leaves()) {
+                if (endsAccount
+                    && !leaf.isDeleted()
+                    && !purge.revisions().contains(leaf.revision())) {
+                  Edit deletion = new Edit.Update(purge.id(), leaf.revision(), FINAL_TOMBSTONE);
+                  cleanup = cleanup.thenCompose(_ -> documents.edit(database, deletion));
+                }
+              }
+              return cleanup.thenCompose(_ -> documents.edit(database, purge));
+            });
   }
 
   private CompletableFuture<EditResult> saveTombstone(

@@ -8,6 +8,7 @@ import io.purgedb.cluster.MetadataService;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.model.DatabaseException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
@@ -22,6 +23,7 @@ public final class UserDirectory {
   public static final Duration LEASE = Duration.ofSeconds(1);
 
   private final MetadataService metadata;
+  private final DocumentService documents;
   private final AccessLeases metadataLeases;
   private final LeasedDocuments<Account> accounts;
   private final LogoutStore logouts;
@@ -29,6 +31,7 @@ public final class UserDirectory {
   public UserDirectory(
       MetadataService metadata, DocumentService documents, LongSupplier nanoClock) {
     this.metadata = metadata;
+    this.documents = documents;
     metadataLeases = new AccessLeases(metadata, nanoClock);
     accounts =
         new LeasedDocuments<>(
@@ -57,7 +60,28 @@ public final class UserDirectory {
       @Nullable DatabaseInfo database, String name) {
     return database == null || !UserDocuments.isValidName(name)
         ? completedFuture(Optional.empty())
-        : accounts.findValue(database, name);
+        : accounts
+            .findValue(database, name)
+            .thenApply(found -> found.map(account -> account.withDatabaseId(database.id())));
+  }
+
+  /**
+   * Returns an account for each live leaf of a user, which may remain once a conflict is resolved.
+   */
+  CompletableFuture<List<Account>> listLeafAccounts(String name) {
+    DatabaseInfo database = metadata.getCurrent().databases().get(UserDocuments.DATABASE_NAME);
+    if (database == null || !UserDocuments.isValidName(name)) {
+      return completedFuture(List.of());
+    }
+    return documents
+        .read(database, UserDocuments.encodeId(name), false)
+        .thenApply(
+            document ->
+                document.leaves().stream()
+                    .filter(leaf -> !leaf.isDeleted())
+                    .flatMap(leaf -> UserDocuments.parseAccount(name, leaf).stream())
+                    .map(account -> account.withDatabaseId(database.id()))
+                    .toList());
   }
 
   /** The cached metadata may precede the creation of the current {@code _users}. */

@@ -120,7 +120,11 @@ public final class UserDocuments {
             .anyMatch(leaf -> UserDeletions.isFinalTombstone(document, leaf))) {
       return Optional.empty();
     }
-    ObjectNode body = parseBody(liveLeaves.getFirst().content());
+    return parseAccount(name, liveLeaves.getFirst());
+  }
+
+  static Optional<Account> parseAccount(String name, Leaf leaf) {
+    ObjectNode body = parseBody(leaf.content());
     List<String> roles =
         body.path("roles")
             .valueStream()

@@ -48,9 +48,11 @@ public final class UserWriter extends DocumentServiceDecorator {
             .thenCompose(this::prepareEdit)
             .thenCompose(
                 prepared ->
-                    prepared instanceof Edit.Update update
-                        ? deletions.saveUpdate(database, update)
-                        : documents.edit(database, prepared));
+                    switch (prepared) {
+                      case Edit.Update update -> deletions.saveUpdate(database, update);
+                      case Edit.Purge purge -> deletions.savePurge(database, purge);
+                      default -> documents.edit(database, prepared);
+                    });
     boolean isCreation = edit instanceof Edit.Update update && update.parent() == null;
     return isCreation ? saved : saved.thenApplyAsync(result -> result, afterLease);
   }

@@ -12,7 +12,6 @@ import io.purgedb.model.Encoding;
 import io.purgedb.transport.Codec;
 import java.time.DateTimeException;
 import java.time.Instant;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -100,8 +99,7 @@ public final class BackupProtocol {
           },
           buffer -> new ChunkAddress(DocumentCodec.readKey(buffer), buffer.readLong()));
 
-  public static final Codec<List<DocumentKey>> KEYS =
-      Codec.createForList(DocumentCodec::writeKey, DocumentCodec::readKey);
+  public static final Codec<Integer> NUMBER = new Codec<>(ByteBuf::writeInt, ByteBuf::readInt);
 
   public static final Codec<long[]> CHUNK_IDS =
       new Codec<>(Encoding::writeLongs, Encoding::readLongs);

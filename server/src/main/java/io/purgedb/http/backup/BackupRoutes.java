@@ -103,13 +103,10 @@ public final class BackupRoutes {
                     staging, getBackupNumber(request), decodeStates(request))));
     addStep(
         routes,
-        "recheck_keys",
+        "erased_ids",
         (staging, request) ->
             acknowledgeStep(
-                backups.recheckKeys(
-                    staging,
-                    getBackupNumber(request),
-                    decodeBody(BackupProtocol.KEYS, request.getBody()))));
+                backups.coverErasedIds(staging, getBackupNumber(request), decodeStates(request))));
     IndexSynchronizer synchronizer = new IndexSynchronizer(queries.getDocumentService(), metadata);
     addStep(
         routes,

@@ -34,6 +34,8 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class AuthenticatorTest {
   private static final InetAddress ADDRESS = InetAddress.ofLiteral("127.0.0.1");
@@ -64,7 +66,7 @@ final class AuthenticatorTest {
 
         @Override
         public CompletableFuture<EditResult> edit(DatabaseInfo database, Edit edit) {
-          throw new UnsupportedOperationException();
+          return store.edit(database, edit);
         }
       };
 
@@ -437,6 +439,62 @@ final class AuthenticatorTest {
     saveUser("ann", null, "new", "[]");
 
     assertThat(getLoginStatus("ann:new")).isEqualTo(200);
+  }
+
+  @Test
+  void logoutDuringAConflictHoldsAfterItsResolution() {
+    Revision revision = saveUser("ann", null, "old", "[]");
+    Edit.Replicate conflict = createSiblingEdit("ann");
+    saveUser("ann", revision, "new", "[]");
+    String cookie = createCookie("ann:new");
+    store.edit(database, conflict).join();
+    time = time.plusMinutes(1);
+
+    authenticator.endSession(cookie).join();
+
+    writer
+        .edit(
+            database, new Edit.Update(conflict.id(), conflict.path().getFirst(), Content.TOMBSTONE))
+        .join();
+    time = time.plusMinutes(1);
+    assertThat(getLoginStatus("ann:new")).isEqualTo(200);
+    assertThat(getCookieCaller(cookie)).isEqualTo(Caller.ANONYMOUS);
+  }
+
+  @Test
+  void cookieIsVoidInAnotherUsersDatabaseWithTheSameUser() {
+    saveUser("ann", null, "old", "[]");
+    String cookie = createCookie("ann:old");
+    Edit.Replicate copy = createSiblingEdit("ann");
+
+    metadata.submit(new MetadataCommand.DeleteDatabase("_users")).join();
+    store.edit(metadata.createDatabase("_users", 1), copy).join();
+
+    time = time.plusMinutes(1);
+    assertThat(getLoginStatus("ann:old")).isEqualTo(200);
+    assertThat(getCookieCaller(cookie)).isEqualTo(Caller.ANONYMOUS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void purgeOfTheWinningBranchDoesNotReactivateAnOldPassword(boolean isDeletedFirst) {
+    Revision revision = saveUser("ann", null, "old", "[]");
+    Edit.Replicate conflict = createSiblingEdit("ann");
+    List<Revision> leaves = List.of(saveUser("ann", revision, "new", "[]"));
+    store.edit(database, conflict).join();
+    if (isDeletedFirst) {
+      leaves =
+          writer
+              .edit(database, new Edit.Update(conflict.id(), leaves.getFirst(), Content.TOMBSTONE))
+              .join()
+              .revisions();
+    }
+
+    writer.edit(database, new Edit.Purge(conflict.id(), leaves)).join();
+
+    assertThat(getLoginStatus("ann:old")).isEqualTo(401);
+    saveUser("ann", null, "third", "[]");
+    assertThat(getLoginStatus("ann:third")).isEqualTo(200);
   }
 
   private void replicateTombstone(Revision... path) {

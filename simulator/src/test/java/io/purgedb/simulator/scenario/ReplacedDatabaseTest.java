@@ -12,6 +12,7 @@ import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
 import io.purgedb.model.EditRules;
 import io.purgedb.model.Leaf;
+import io.purgedb.model.RestoreMerge;
 import io.purgedb.model.Revision;
 import io.purgedb.model.Verdict;
 import io.purgedb.shard.StateScan;
@@ -24,6 +25,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ReplacedDatabaseTest {
   private Scheduler scheduler;
@@ -92,12 +95,7 @@ class ReplacedDatabaseTest {
   @SeededTest
   void purgeDuringARestoreRemovesALoadedDocumentOfALaterEpoch(long seed) {
     startCluster(seed);
-    cluster
-        .metadata
-        .submit(
-            new MetadataCommand.SetDatabaseProperty(
-                cluster.getDatabase().id(), RestoreRules.INSTANCE_PROPERTY, "1"))
-        .join();
+    markRestored();
     DatabaseInfo staging = beginRestore();
     List<Document> backup = List.of(createRecreatedState("visit"), createRecreatedState("spared"));
     fixture.callBackups(backups -> backups.restoreDocuments(staging, 1, backup, false));
@@ -106,7 +104,9 @@ class ReplacedDatabaseTest {
     fixture.callBackups(backups -> backups.storeDocuments(staging, registry));
 
     fixture.callBackups(
-        backups -> backups.recheckKeys(staging, 1, backup.stream().map(Document::key).toList()));
+        backups ->
+            backups.coverErasedIds(
+                staging, 1, backup.stream().map(RestoreMerge::createSubtreeEntry).toList()));
 
     assertThat(backup)
         .map(
@@ -116,6 +116,33 @@ class ReplacedDatabaseTest {
                     .leaves()
                     .size())
         .containsExactly(0, 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0", "2000000000, 1"})
+  void purgeAfterTheEndOfABackupKeepsItsRevisionOutOfTheNextBackup(
+      int endNumber, int expectedLeafCount) {
+    startCluster(1);
+    markRestored();
+    purgeId("visit");
+    DatabaseInfo staging = beginRestore();
+    List<Document> registry = fixture.scanStates(StateScan.Scope.REGISTRY);
+    fixture.callBackups(backups -> backups.storeDocuments(staging, registry));
+    Document state = createRecreatedState("visit");
+    fixture.callBackups(backups -> backups.restoreDocuments(staging, 1, List.of(state), false));
+    fixture.callBackups(
+        backups ->
+            backups.coverErasedIds(
+                staging, endNumber, List.of(RestoreMerge.createSubtreeEntry(state))));
+
+    fixture.callBackups(
+        backups -> backups.restoreDocuments(staging, Integer.MAX_VALUE, List.of(state), false));
+
+    assertThat(
+            fixture
+                .callAnyNode(node -> node.getDocuments().read(staging, state.id(), false))
+                .leaves())
+        .hasSize(expectedLeafCount);
   }
 
   @SeededTest
@@ -165,6 +192,15 @@ class ReplacedDatabaseTest {
       state = ((Verdict.Admitted) EditRules.evaluate(state, edit, 1)).mutation().applyTo(state);
     }
     return state;
+  }
+
+  private void markRestored() {
+    cluster
+        .metadata
+        .submit(
+            new MetadataCommand.SetDatabaseProperty(
+                cluster.getDatabase().id(), RestoreRules.INSTANCE_PROPERTY, "1"))
+        .join();
   }
 
   private void purgeId(String id) {

@@ -1,0 +1,98 @@
+package io.purgedb.model;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.purgedb.shard.StateScan;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class RestoreMergeTest {
+  private static final byte[] ID = "chart".getBytes(UTF_8);
+  private static final Content CONTENT = new Content(false, "{}".getBytes(UTF_8), new byte[0]);
+
+  private Document state = Document.createAbsent(DocumentKey.compute(new byte[16], ID));
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void purgeOfAStemmedAncestorSparesTheLeafOfABackup(boolean isRepeated) {
+    Revision root = appendRevisions(null, 1);
+    Revision leaf = appendRevisions(root, 2);
+    if (isRepeated) {
+      purgeRevision(root);
+    }
+    Document backup = state;
+    appendRevisions(leaf, 200);
+    purgeRevision(root);
+
+    RestoreMerge merge = mergeBackup(backup);
+
+    assertThat(merge.isAmbiguous()).isFalse();
+    assertThat(merge.state().merge(createEntry()).leaves())
+        .extracting(Leaf::revision)
+        .containsExactly(leaf);
+  }
+
+  @Test
+  void purgeOfAStemmedAncestorAndOfItsBranchIsAmbiguous() {
+    Revision root = appendRevisions(null, 1);
+    Revision leaf = appendRevisions(root, 2);
+    Document backup = state;
+    applyEdit(new Edit.Replicate(ID, List.of(new Revision(1, 0, 0)), CONTENT));
+    Revision tip = appendRevisions(leaf, 200);
+    purgeRevision(root);
+    purgeRevision(tip);
+
+    assertAmbiguous(mergeBackup(backup));
+  }
+
+  @Test
+  void stemBoundaryDoesNotProveThatAPurgedPathAvoidsALeaf() {
+    Revision purgedRoot = appendRevisions(null, 1);
+    purgeRevision(purgedRoot);
+    Revision root = appendRevisions(null, 1);
+    Document backup = state;
+    purgeRevision(purgedRoot);
+    Revision child = appendRevisions(root, 1);
+    applyEdit(
+        new Edit.Replicate(ID, List.of(new Revision(child.generation(), 0, 0), root), CONTENT));
+    purgeRevision(appendRevisions(child, 200));
+
+    assertAmbiguous(mergeBackup(backup));
+  }
+
+  private static void assertAmbiguous(RestoreMerge merge) {
+    assertThat(merge.isAmbiguous()).isTrue();
+    assertThat(merge.state().leaves()).isEmpty();
+  }
+
+  private RestoreMerge mergeBackup(Document backup) {
+    return RestoreMerge.mergeStates(createEntry(), backup, List.of());
+  }
+
+  private Document createEntry() {
+    return StateScan.projectStates(List.of(state), StateScan.Scope.REGISTRY).getFirst();
+  }
+
+  private Revision appendRevisions(Revision parent, int count) {
+    Revision leaf = parent;
+    for (int index = 0; index < count; index++) {
+      leaf = applyEdit(new Edit.Update(ID, leaf, CONTENT)).revisions().getFirst();
+    }
+    return leaf;
+  }
+
+  private void purgeRevision(Revision revision) {
+    Edit.Purge purge = new Edit.Purge(ID, List.of(revision));
+    applyEdit(purge);
+    state = state.applyCovers(PurgeRules.computeSecondPhase(state, purge));
+  }
+
+  private EditResult applyEdit(Edit edit) {
+    Verdict.Admitted admitted = (Verdict.Admitted) EditRules.evaluate(state, edit, 10);
+    state = admitted.mutation().applyTo(state);
+    return admitted.result();
+  }
+}
