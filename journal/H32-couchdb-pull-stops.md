@@ -10,6 +10,9 @@
 
 **Rejected.** Omitting the purged revision from `open_revs` made the first reproduction pass, because other workers delivered later documents. A one-shot job showed that the worker hangs on a multipart body without parts, so the change was undone. The replicator's worker accepts only a document, which the server must not send or invent.
 
+**No other response exists.** In the replicator's source, a part of `open_revs` is a document, or an error, which always counts as `missing` and ends the job when it repeats.
+Any other part or status fails the request, which ends the job after its retries.
+
 **Cost.** None.
 
 **Test.** `conformance/couchdb.test.js`: a pull completes with an empty attachment.

@@ -4,9 +4,14 @@
 
 **Symptom.** A conflict of generation 2 is purged. A device pulls generation 6 of the remaining branch and edits it. After 1,100 edits on the server, the push gets `forbidden`. The edit stays on the device.
 
-**Cause.** The server has stemmed every revision of the device's history, so `EditRules.evaluateReplicate` tests all of it against the covers, and the shared root is covered as an ancestor of the purged conflict.
-The samples of stemmed ancestors are not consulted, and with the default `_revs_limit` none exists below generation 500.
+**Cause.** The server had stemmed every revision of the device's history, so all of it was tested against the covers, and the shared root is covered as an ancestor of the purged conflict.
 
-**Open.** The server no longer has proof that the history belongs to the remaining branch, and a wrong admission would store a descendant of a purged revision. No fix was attempted.
+**Fix.** Stemming also [samples](N35-purged-conflict-refuses-device-edit.md) each ancestor that is covered or shared with another leaf. The newest sample in a history then counts as the revision
+to which it attaches: only later revisions are tested, and it inherits the leaf's epoch. The latter also admits a stemmed branch of a re-created document, which was always refused.
 
-**Test** (expected to fail). `EditRulesTest.acceptsAStemmedBranchWhoseHistoryIncludesTheAncestorOfAPurgedConflict`.
+A history without a sample is still refused, as the server has no evidence for it. With the default limit that is one which ends below generation 500 in a re-created document, or which branches
+more than 64 generations before a conflict that was purged only after the stemming.
+
+**Cost** (reasoned). 8 bytes in the leaf for each such ancestor: at most 64 and one for each exact cover, up to 1,000.
+
+**Tests.** `acceptsABranchOfAnAncestorThatWasStemmedBeforeTheConflictWasPurged`, `stemmedBranchOfARecreatedDocumentInheritsItsEpoch` and `EditRulesTest.acceptsAStemmedBranchWhoseHistoryIncludesTheAncestorOfAPurgedConflict`.

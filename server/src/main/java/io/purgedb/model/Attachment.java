@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param length the number of bytes, or -1 while it is unknown
  * @param verifiedPosition the generation from which the ancestors are known to have had these
  *     bytes, or 0 for that of the leaf that holds it. Releases before 0.4.0 stored only 0
+ * @param earlierRanges older ancestors that are known to have had these bytes, newest first. The
+ *     revisions between them were never stored
  */
 public record Attachment(
     String name,
@@ -27,12 +30,18 @@ public record Attachment(
     boolean hasForeignDigest,
     long length,
     Location location,
-    int verifiedPosition) {
+    int verifiedPosition,
+    List<GenerationRange> earlierRanges) {
+  /** Both bounds are inclusive. */
+  public record GenerationRange(int firstGeneration, int lastGeneration) {}
+
   public static final int MAX_LENGTH = 128 << 20;
   public static final int MAX_COUNT = 1000;
 
   private static final int FOREIGN_DIGEST_FLAG = 1;
   private static final int VERIFIED_POSITION_FLAG = 2;
+  private static final int EARLIER_RANGES_FLAG = 4;
+  private static final int MAX_RANGE_COUNT = 8;
 
   public Attachment(
       String name,
@@ -42,7 +51,16 @@ public record Attachment(
       boolean hasForeignDigest,
       long length,
       Location location) {
-    this(name, contentType, revisionPosition, digest, hasForeignDigest, length, location, 0);
+    this(
+        name,
+        contentType,
+        revisionPosition,
+        digest,
+        hasForeignDigest,
+        length,
+        location,
+        0,
+        List.of());
   }
 
   /** Where the bytes are. A stored revision has only {@link Inline} and {@link Chunked}. */
@@ -91,7 +109,15 @@ public record Attachment(
 
   public Attachment withRevisionPosition(int position) {
     return new Attachment(
-        name, contentType, position, digest, hasForeignDigest, length, location, verifiedPosition);
+        name,
+        contentType,
+        position,
+        digest,
+        hasForeignDigest,
+        length,
+        location,
+        verifiedPosition,
+        earlierRanges);
   }
 
   /** Returns the generation from which the ancestors of {@code leaf} had these bytes. */
@@ -101,9 +127,46 @@ public record Attachment(
         getRevisionPosition(leaf));
   }
 
-  public Attachment withVerifiedPosition(int position) {
+  /** Returns whether the ancestor of {@code leaf} with {@code generation} had these bytes. */
+  boolean isVerifiedAt(Leaf leaf, int generation) {
+    return getVerifiedPosition(leaf) <= generation
+        || earlierRanges.stream()
+            .anyMatch(
+                range ->
+                    range.firstGeneration() <= generation && generation <= range.lastGeneration());
+  }
+
+  /**
+   * Returns this attachment as {@code revision} holds it, given the attachment {@code inherited}
+   * with equal bytes in its ancestor {@code leaf}.
+   */
+  public Attachment withAncestorsOf(Attachment inherited, Leaf leaf, Revision revision) {
+    GenerationRange range =
+        new GenerationRange(inherited.getVerifiedPosition(leaf), leaf.revision().generation());
+    return revision.generation() == range.lastGeneration() + 1
+        ? withAncestors(range.firstGeneration(), inherited.earlierRanges)
+        : withAncestors(
+            0,
+            Stream.concat(Stream.of(range), inherited.earlierRanges.stream())
+                .limit(MAX_RANGE_COUNT)
+                .toList());
+  }
+
+  public Attachment withoutAncestors() {
+    return withAncestors(0, List.of());
+  }
+
+  private Attachment withAncestors(int position, List<GenerationRange> ranges) {
     return new Attachment(
-        name, contentType, revisionPosition, digest, hasForeignDigest, length, location, position);
+        name,
+        contentType,
+        revisionPosition,
+        digest,
+        hasForeignDigest,
+        length,
+        location,
+        position,
+        ranges);
   }
 
   /** Compares two stored attachments by their data, because a replicated digest is only a claim. */
@@ -131,7 +194,7 @@ public record Attachment(
         .map(
             next ->
                 next.withRevisionPosition(next.getRevisionPosition(leaf))
-                    .withVerifiedPosition(next.getVerifiedPosition(leaf)))
+                    .withAncestors(next.getVerifiedPosition(leaf), next.earlierRanges))
         .toList();
   }
 
@@ -173,7 +236,8 @@ public record Attachment(
     boolean hasVerifiedPosition = attachment.verifiedPosition != 0;
     buffer.writeByte(
         (attachment.hasForeignDigest ? FOREIGN_DIGEST_FLAG : 0)
-            | (hasVerifiedPosition ? VERIFIED_POSITION_FLAG : 0));
+            | (hasVerifiedPosition ? VERIFIED_POSITION_FLAG : 0)
+            | (attachment.earlierRanges.isEmpty() ? 0 : EARLIER_RANGES_FLAG));
     Encoding.writeVarLong(buffer, attachment.length);
     switch (attachment.location) {
       case Inline(byte[] bytes) -> Encoding.writeBytes(buffer.writeByte(0), bytes);
@@ -187,6 +251,18 @@ public record Attachment(
     if (hasVerifiedPosition) {
       Encoding.writeVarLong(buffer, attachment.verifiedPosition);
     }
+    if (!attachment.earlierRanges.isEmpty()) {
+      Encoding.writeList(buffer, attachment.earlierRanges, Attachment::writeRange);
+    }
+  }
+
+  private static void writeRange(ByteBuf buffer, GenerationRange range) {
+    Encoding.writeVarLong(buffer, range.firstGeneration());
+    Encoding.writeVarLong(buffer, range.lastGeneration());
+  }
+
+  private static GenerationRange readRange(ByteBuf buffer) {
+    return new GenerationRange(Encoding.readVarInt(buffer), Encoding.readVarInt(buffer));
   }
 
   private static Attachment read(ByteBuf buffer) {
@@ -203,7 +279,10 @@ public record Attachment(
         (flags & FOREIGN_DIGEST_FLAG) != 0,
         Encoding.readVarLong(buffer),
         readLocation(buffer),
-        (flags & VERIFIED_POSITION_FLAG) != 0 ? Encoding.readVarInt(buffer) : 0);
+        (flags & VERIFIED_POSITION_FLAG) != 0 ? Encoding.readVarInt(buffer) : 0,
+        (flags & EARLIER_RANGES_FLAG) != 0
+            ? Encoding.readList(buffer, Attachment::readRange)
+            : List.of());
   }
 
   private static Location readLocation(ByteBuf buffer) {

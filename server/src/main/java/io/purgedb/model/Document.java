@@ -114,7 +114,7 @@ public record Document(
       Attachment attachment =
           leaf.contains(ancestor) ? Attachment.findAttachment(leaf, name) : null;
       if (attachment != null
-          && attachment.getVerifiedPosition(leaf) <= ancestor.generation()
+          && attachment.isVerifiedAt(leaf, ancestor.generation())
           && !covers.covers(id, leaf.epoch(), ancestor)) {
         return leaf;
       }

@@ -131,8 +131,9 @@ public final class DocumentCodec {
     if (leaf.contentStamp() != 0) {
       buffer.writeByte(CONTENT_STAMP_TAG).writeLong(leaf.contentStamp());
     }
-    if (leaf.samples().hashes().length > 0) {
+    if (!leaf.samples().isEmpty()) {
       writeLongs(buffer.writeByte(SAMPLES_TAG), leaf.samples().hashes());
+      writeLongs(buffer, leaf.samples().sharedHashes());
     }
     writeContent(buffer, leaf.content());
   }
@@ -153,7 +154,7 @@ public final class DocumentCodec {
             : 0;
     AncestorSamples samples =
         buffer.getByte(buffer.readerIndex()) == SAMPLES_TAG
-            ? new AncestorSamples(readLongs(buffer.skipBytes(1)))
+            ? new AncestorSamples(readLongs(buffer.skipBytes(1)), readLongs(buffer))
             : AncestorSamples.EMPTY;
     return new Leaf(
         revision,

@@ -15,7 +15,8 @@ final class DocumentMerger {
           .thenComparingInt(Leaf::getAncestorCount)
           .thenComparingLong(leaf -> leaf.archive().version())
           .thenComparingLong(leaf -> leaf.archive().id())
-          .thenComparing(leaf -> leaf.samples().hashes(), Arrays::compare);
+          .thenComparing(leaf -> leaf.samples().hashes(), Arrays::compare)
+          .thenComparing(leaf -> leaf.samples().sharedHashes(), Arrays::compare);
 
   private DocumentMerger() {}
 

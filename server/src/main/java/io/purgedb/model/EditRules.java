@@ -119,17 +119,26 @@ public final class EditRules {
     if (newCount == 0 && attachedLeaf != null) {
       return evaluateStoredRevision(document, attachedLeaf, path, revsLimit);
     }
-    int epoch = attachedLeaf != null ? attachedLeaf.epoch() : 0;
+    // If the history attaches to no tree, a sample may prove the stemmed revision that it extends.
+    Leaf relatedLeaf = attachedLeaf;
+    int baseIndex = newCount;
+    for (Leaf leaf : attachedLeaf == null ? document.leaves() : List.<Leaf>of()) {
+      int sampleIndex = leaf.samples().findFirstIndex(path);
+      if (sampleIndex < baseIndex) {
+        relatedLeaf = leaf;
+        baseIndex = sampleIndex;
+      }
+    }
+    int epoch = relatedLeaf != null ? relatedLeaf.epoch() : 0;
     boolean hasPurgedBase =
         attachedLeaf != null
             ? isPurgedByName(covers, edit.id(), path.get(newCount))
-            : mayDescendFromPurged(document, path);
+            : relatedLeaf != null
+                ? hasNamedCover(document, path)
+                : mayDescendFromPurged(document, path);
     if (hasPurgedBase
-        || path.subList(0, newCount).stream()
-            .anyMatch(
-                revision ->
-                    covers.covers(edit.id(), epoch, revision)
-                        || RestoreMerge.hasOmissionMarker(covers, edit.id(), revision))) {
+        || path.subList(0, Math.max(baseIndex, 1)).stream()
+            .anyMatch(revision -> covers.covers(edit.id(), epoch, revision))) {
       return createPurgedRefusal();
     }
     int pathLength =
@@ -197,8 +206,14 @@ public final class EditRules {
     return covers.watermark() != 0
         || (covers.getRootEpoch() != 0
             && document.leaves().stream().noneMatch(leaf -> leaf.epoch() == 0))
-        || (covers.hasExactCoverBelow(path.getLast().generation())
-            && document.leaves().stream().noneMatch(leaf -> leaf.samples().intersectsPath(path)));
+        || covers.hasExactCoverBelow(path.getLast().generation());
+  }
+
+  /** The second phase of a purge of a stemmed ancestor may remove every history that names it. */
+  private static boolean hasNamedCover(Document document, List<Revision> path) {
+    return path.stream()
+        .map(revision -> document.covers().findExactCover(document.id(), revision))
+        .anyMatch(cover -> cover != null && cover.includesKind(ExactCover.Kind.NAMED));
   }
 
   private static boolean isPurgedByName(Covers covers, byte[] id, Revision revision) {

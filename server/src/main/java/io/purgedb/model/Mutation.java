@@ -107,8 +107,14 @@ public sealed interface Mutation {
         // Only ancestors of the previous archive may go: their versions are below its version.
         long retainedLength = Math.max(recentHashes.length, 2L * revsLimit);
         if (hashes.length > retainedLength) {
-          if (document.leaves().size() > 1 || document.covers().getExactCount() > 0) {
-            samples = samples.addAncestors(listAncestors(hashes, (int) retainedLength), revsLimit);
+          if (document.leaves().size() > 1 || !document.covers().isEmpty()) {
+            List<Revision> stemmed = listAncestors(hashes, (int) retainedLength);
+            samples =
+                samples.addAncestors(
+                    stemmed,
+                    selectShared(document, stemmed),
+                    revsLimit,
+                    document.covers().getExactCount());
           }
           hashes = Arrays.copyOf(hashes, (int) retainedLength);
           stemVersion = Math.max(stemVersion, archive.version());
@@ -178,6 +184,19 @@ public sealed interface Mutation {
         ancestors.add(new Revision(generation, hashes[offset], hashes[offset + 1]));
       }
       return ancestors;
+    }
+
+    /**
+     * Returns the {@code ancestors} that are covered, or that a purge of another leaf would cover.
+     */
+    private List<Revision> selectShared(Document document, List<Revision> ancestors) {
+      List<Leaf> others = document.leaves().stream().filter(leaf -> !replacesLeaf(leaf)).toList();
+      return ancestors.stream()
+          .filter(
+              ancestor ->
+                  document.covers().coversExactly(id, ancestor)
+                      || others.stream().anyMatch(leaf -> leaf.contains(ancestor)))
+          .toList();
     }
 
     /** Returns {@code path} with the ancestors that it shares with {@code sibling}. */

@@ -210,7 +210,59 @@ class EditRulesTest {
         EditRules.evaluate(
             current, createReplicate(createRevision(3, 1), sibling, root), revsLimit);
 
-    KnownBugs.expectFailure("N104", () -> assertThat(verdict).isInstanceOf(Verdict.Admitted.class));
+    assertThat(verdict).isInstanceOf(Verdict.Admitted.class);
+    assertRefused(current, createReplicate(createRevision(3, 1), tip, root), 403);
+    assertRefused(current, createReplicate(root), 403);
+    assertRefused(
+        applyEdits(current, createPurge(sibling)),
+        createReplicate(createRevision(3, 1), sibling, root),
+        403);
+  }
+
+  @Test
+  void acceptsABranchOfAnAncestorThatWasStemmedBeforeTheConflictWasPurged() {
+    Revision conflict = createRevision(3, 7);
+    Document branched =
+        applyEdits(Documents.updateWinner(updated, 2, 5), createReplicate(conflict, sibling, root));
+    Document current = applyEdits(Documents.updateWinner(branched, 200, 5), createPurge(conflict));
+
+    assertThat(applyEdits(current, createReplicate(createRevision(2, 8), root)).leaves())
+        .hasSize(2);
+    assertRefused(current, createReplicate(createRevision(3, 8), sibling, root), 403);
+  }
+
+  @Test
+  void stemmedBranchOfARecreatedDocumentInheritsItsEpoch() {
+    Document pulled = Documents.updateWinner(applyEdits(purged, createUpdate(null, 1)), 30, 5);
+    List<Revision> path = pulled.getWinner().getPath(5);
+    path.addFirst(createRevision(path.getFirst().generation() + 1, 1));
+    Edit edit = createReplicate(path.toArray(Revision[]::new));
+    Document current = Documents.updateWinner(pulled, 200, 5);
+
+    assertThat(applyEdits(current, edit).leaves()).map(Leaf::epoch).containsExactly(1, 1);
+    assertRefused(current, createReplicate(createRevision(3, 1), tip, root), 403);
+    assertRefused(applyEdits(current, new Edit.PurgeAll(ID), createUpdate(null, 1)), edit, 403);
+  }
+
+  @Test
+  void acceptsAShortHistoryOfARecreatedDocument() {
+    Document recreated = applyEdits(purged, createUpdate(null, 1));
+
+    Verdict verdict = EditRules.evaluate(recreated, createChain(6, 4), REVS_LIMIT);
+
+    KnownBugs.expectFailure("L9", () -> assertThat(verdict).isInstanceOf(Verdict.Admitted.class));
+  }
+
+  @Test
+  void retainedRegistryAcceptsTheExportOfARecreatedDocument() {
+    Document recreated = applyEdits(purged, createUpdate(null, 1));
+    Edit line =
+        new Edit.Replicate(
+            ID, List.of(getWinningRevision(recreated)), recreated.getWinner().content());
+
+    Verdict verdict = EditRules.evaluate(recreated.toRegistryEntry(), line, REVS_LIMIT);
+
+    KnownBugs.expectFailure("N12", () -> assertThat(verdict).isInstanceOf(Verdict.Admitted.class));
   }
 
   @Test

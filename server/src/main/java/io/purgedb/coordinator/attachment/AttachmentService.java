@@ -19,6 +19,7 @@ import io.purgedb.model.UnresolvedPurges;
 import io.purgedb.model.Verdict;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -179,27 +180,31 @@ public final class AttachmentService extends DocumentServiceDecorator {
   }
 
   /**
-   * PouchDB and CouchDB send new bytes with an old {@code revpos}, so only the parent proves it.
+   * PouchDB and CouchDB send new bytes with an old {@code revpos}, so only the replaced leaf proves
+   * it.
    */
   private static List<Attachment> verifyPositions(
       Document owner, Edit edit, List<Attachment> attachments) {
     if (!(edit instanceof Edit.Replicate(_, List<Revision> path, _, _))) {
       return attachments;
     }
-    Leaf parent = path.size() > 1 ? owner.findLeaf(path.get(1)) : null;
+    Leaf ancestor =
+        owner.leaves().stream()
+            .filter(leaf -> path.indexOf(leaf.revision()) > 0)
+            .max(Comparator.comparing(Leaf::revision))
+            .orElse(null);
     Map<String, Attachment> inheritedByName = new HashMap<>();
-    if (parent != null) {
-      Attachment.decodeAll(parent.content())
+    if (ancestor != null) {
+      Attachment.decodeAll(ancestor.content())
           .forEach(next -> inheritedByName.put(next.name(), next));
     }
     List<Attachment> verified = new ArrayList<>();
     for (Attachment attachment : attachments) {
       Attachment inherited = inheritedByName.get(attachment.name());
       verified.add(
-          attachment.withVerifiedPosition(
-              parent != null && inherited != null && inherited.hasEqualBytes(attachment)
-                  ? inherited.getVerifiedPosition(parent)
-                  : 0));
+          ancestor != null && inherited != null && inherited.hasEqualBytes(attachment)
+              ? attachment.withAncestorsOf(inherited, ancestor, path.getFirst())
+              : attachment.withoutAncestors());
     }
     return verified;
   }

@@ -15,7 +15,6 @@ import io.purgedb.model.Attachment;
 import io.purgedb.model.Content;
 import io.purgedb.model.Edit;
 import io.purgedb.model.Revision;
-import io.purgedb.testing.KnownBugs;
 import java.io.IOException;
 import java.util.Base64;
 import java.util.List;
@@ -131,10 +130,23 @@ final class InheritedAttachmentTest {
   @Test
   void supersededRevisionServesItsBytesAfterAPushOfTwoEdits() throws IOException {
     pushData("cba", "one");
+    pushData("edcba", "one");
+    updateDocument("edcba");
 
-    Reply download = downloadAttachment("a");
+    assertThat(List.of("a", "cba", "edcba"))
+        .allSatisfy(history -> assertThat(downloadAttachment(history).text()).isEqualTo("one"));
+    // The skipped revisions may have had other bytes.
+    assertThat(downloadAttachment("ba").status()).isEqualTo(404);
+    assertThat(downloadAttachment("dcba").status()).isEqualTo(404);
+  }
 
-    KnownBugs.expectFailure("N103", () -> assertThat(download.text()).isEqualTo("one"));
+  @Test
+  void pushOfTwoEditsWithOtherBytesServesNoneForTheReplacedRevision() throws IOException {
+    pushData("cba", "one");
+    pushData("edcba", "two");
+
+    assertThat(downloadAttachment("a").status()).isEqualTo(404);
+    assertThat(downloadAttachment("cba").status()).isEqualTo(404);
   }
 
   private void updateDocument(String history) throws IOException {
