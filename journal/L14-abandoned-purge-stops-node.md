@@ -12,3 +12,4 @@
 
 **Also seen, and not changed.** A failed purge names a revision that one copy holds unsaved. A read returns that revision, the second phase arrives, and a later read returns its saved parent.
 The guarantees permit this, because the newer revision was purged, but the simulator's checker does not. The checker was kept, so the consecutive edits name only revisions that a client has seen.
+The concurrent requests can still produce this history, in about one of 10,000 seeds. Answering 503 to the first read was rejected: it would also stall an erasure order while one node is down.

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One attachment of a revision.
  *
+ * @param contentType empty in a stub that omits it
  * @param revisionPosition CouchDB's {@code revpos}: the generation that added the attachment, or 0
  *     for that of the leaf that holds it
  * @param digest CouchDB's {@code digest}; empty while it is unknown
@@ -120,6 +121,19 @@ public record Attachment(
         earlierRanges);
   }
 
+  public Attachment withContentType(String type) {
+    return new Attachment(
+        name,
+        type,
+        revisionPosition,
+        digest,
+        hasForeignDigest,
+        length,
+        location,
+        verifiedPosition,
+        earlierRanges);
+  }
+
   /** Returns the generation from which the ancestors of {@code leaf} had these bytes. */
   public int getVerifiedPosition(Leaf leaf) {
     return Math.max(
@@ -128,7 +142,7 @@ public record Attachment(
   }
 
   /** Returns whether the ancestor of {@code leaf} with {@code generation} had these bytes. */
-  boolean isVerifiedAt(Leaf leaf, int generation) {
+  public boolean isVerifiedAt(Leaf leaf, int generation) {
     return getVerifiedPosition(leaf) <= generation
         || earlierRanges.stream()
             .anyMatch(

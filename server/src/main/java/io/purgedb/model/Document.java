@@ -105,6 +105,14 @@ public record Document(
     return null;
   }
 
+  /** Returns the first revision of {@code path} that the tree holds. Needs full history. */
+  public @Nullable Revision findBranchPoint(List<Revision> path) {
+    return path.stream()
+        .filter(revision -> findDescendant(revision) != null)
+        .findFirst()
+        .orElse(null);
+  }
+
   /**
    * Returns a leaf that inherited the attachment {@code name} from {@code ancestor}, or null if
    * there is none or {@code ancestor} is purged. Needs full history.

@@ -234,11 +234,12 @@ public final class AttachmentService extends DocumentServiceDecorator {
     if (!(declared.location() instanceof Attachment.Stub)) {
       return declared;
     }
+    Revision ancestor = findNearestAncestor(owner, edit);
     Attachment match = null;
     for (Leaf leaf : owner.leaves()) {
       for (Attachment stored : Attachment.inheritAll(leaf)) {
         if (stored.name().equals(declared.name())
-            && isNamedByStub(edit, declared, leaf, stored)
+            && isNamedByStub(edit, ancestor, declared, leaf, stored)
             && (match == null
                 || (hasDigestOf(stored, declared) && !hasDigestOf(match, declared)))) {
           match = stored;
@@ -246,6 +247,9 @@ public final class AttachmentService extends DocumentServiceDecorator {
       }
     }
     if (match != null) {
+      if (edit instanceof Edit.Replicate && !declared.contentType().isEmpty()) {
+        match = match.withContentType(declared.contentType());
+      }
       return edit instanceof Edit.Replicate && declared.revisionPosition() != 0
           ? match.withRevisionPosition(declared.revisionPosition())
           : match;
@@ -256,13 +260,24 @@ public final class AttachmentService extends DocumentServiceDecorator {
         "No stored revision has the data of the stub `" + declared.name() + "`.");
   }
 
+  /**
+   * An older ancestor proves nothing, because a later one may have changed bytes without {@code
+   * revpos}.
+   */
+  private static @Nullable Revision findNearestAncestor(Document owner, Edit edit) {
+    return edit instanceof Edit.Replicate replicate
+        ? owner.findBranchPoint(replicate.path())
+        : null;
+  }
+
   private static boolean hasDigestOf(Attachment stored, Attachment stub) {
     return !stub.digest().isEmpty() && stub.digest().equals(stored.digest());
   }
 
   /** Only leaves have content, so a replicated stub may name that of a conflicting branch. */
-  private static boolean isNamedByStub(Edit edit, Attachment stub, Leaf leaf, Attachment stored) {
-    if (!(edit instanceof Edit.Replicate replicate)) {
+  private static boolean isNamedByStub(
+      Edit edit, @Nullable Revision ancestor, Attachment stub, Leaf leaf, Attachment stored) {
+    if (!(edit instanceof Edit.Replicate)) {
       return edit instanceof Edit.Update update
           && leaf.revision().equals(update.parent())
           && (stub.revisionPosition() == 0 || stub.revisionPosition() == stored.revisionPosition());
@@ -271,11 +286,11 @@ public final class AttachmentService extends DocumentServiceDecorator {
       return true;
     }
     // Each CouchDB has its own digest of a compressed attachment, so ancestry also counts.
-    int position = stored.getVerifiedPosition(leaf);
     return (stub.digest().isEmpty() || stub.hasForeignDigest() || stored.hasForeignDigest())
         && (stub.length() < 0 || stub.length() == stored.length())
         && (stub.revisionPosition() == 0 || stub.revisionPosition() == stored.revisionPosition())
-        && replicate.path().stream()
-            .anyMatch(ancestor -> ancestor.generation() >= position && leaf.contains(ancestor));
+        && ancestor != null
+        && leaf.contains(ancestor)
+        && stored.isVerifiedAt(leaf, ancestor.generation());
   }
 }

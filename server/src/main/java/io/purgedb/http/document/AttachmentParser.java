@@ -73,7 +73,7 @@ final class AttachmentParser {
 
   private static Attachment parseAttachment(JsonScanner scanner, String name) {
     DocumentParser.requireValue(scanner, '{', "An attachment must be an object.");
-    String contentType = DEFAULT_CONTENT_TYPE;
+    String contentType = null;
     String digest = "";
     String encoding = "identity";
     byte[] data = null;
@@ -107,6 +107,9 @@ final class AttachmentParser {
     } else {
       throw DatabaseException.createBadRequest(
           "The attachment `" + name + "` needs `data`, `stub` or `follows`.");
+    }
+    if (contentType == null) {
+      contentType = isStub ? "" : DEFAULT_CONTENT_TYPE;
     }
     boolean hasForeignDigest = isStub && !encoding.equalsIgnoreCase("identity");
     return new Attachment(name, contentType, position, digest, hasForeignDigest, length, location);

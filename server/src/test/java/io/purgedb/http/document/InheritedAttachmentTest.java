@@ -128,6 +128,29 @@ final class InheritedAttachmentTest {
   }
 
   @Test
+  void compressedStubGetsOnlyTheBytesOfItsNearestStoredAncestor() throws IOException {
+    pushData("ba", "one");
+    updateDocument("ba");
+    pushData("ca", "two");
+    String stub = "'stub':true,'digest':'md5-other','length':3,'encoding':'gzip'";
+
+    assertThat(pushRevision("dca", stub).status()).isEqualTo(201);
+
+    assertThat(downloadAttachment("dca").text()).isEqualTo("two");
+    pushData("edca", "six");
+    assertThat(pushRevision("fca", stub).status()).isEqualTo(412);
+  }
+
+  @Test
+  void replicatedStubKeepsItsContentTypeOrInheritsAnOmittedOne() throws IOException {
+    pushRevision("ba", "'stub':true,'content_type':'application/pdf'");
+    pushRevision("cba", "'stub':true");
+
+    assertThat(readAttachment("rev=" + formatRevision("cba")).get("content_type").stringValue())
+        .isEqualTo("application/pdf");
+  }
+
+  @Test
   void supersededRevisionServesItsBytesAfterAPushOfTwoEdits() throws IOException {
     pushData("cba", "one");
     pushData("edcba", "one");
