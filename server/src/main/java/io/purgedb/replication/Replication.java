@@ -360,6 +360,17 @@ public final class Replication implements ChangeCursors {
         || copy.links.stream().anyMatch(link -> link.acknowledgedPurgeSequence >= sequence);
   }
 
+  /**
+   * Returns whether the local copy, whose full disk fails each barrier, has every purge that was
+   * saved before {@code startNanos}.
+   */
+  public boolean hasAppliedPurgesOnFullDisk(ShardId shard, long startNanos) {
+    ShardCopy copy = copies.findCopy(shard);
+    return copy != null
+        && copy.isServing()
+        && copy.links.stream().anyMatch(link -> link.fullDiskRoundNanos > startNanos);
+  }
+
   /** Returns the latest known incarnation of each copy index, or none without a local copy. */
   public List<Integer> getIncarnations(ShardId shard) {
     ShardCopy copy = copies.findCopy(shard);

@@ -71,11 +71,13 @@ final class ErasureAuditor {
   private static final class Progress {
     final ShardId shard;
     final boolean isHeld;
+    final long startNanos;
     Stage stage = Stage.UNCONFIRMED;
     @Nullable AppliedCopy copy;
     boolean isAdvancing;
 
-    Progress(ShardId shard, boolean isHeld) {
+    Progress(ShardId shard, boolean isHeld, long startNanos) {
+      this.startNanos = startNanos;
       this.shard = shard;
       this.isHeld = isHeld;
     }
@@ -115,7 +117,7 @@ final class ErasureAuditor {
         ProgressKey key = new ProgressKey(cohort, shard);
         Progress entry = previous.progress.get(key);
         if (entry == null || !isValid(entry)) {
-          entry = new Progress(new ShardId(databaseId, shard.index()), shard.isHeld());
+          entry = new Progress(new ShardId(databaseId, shard.index()), shard.isHeld(), nowNanos);
         }
         state.progress.put(key, entry);
         entries.add(entry);
@@ -154,7 +156,7 @@ final class ErasureAuditor {
       batch.forEach(entry -> entry.isAdvancing = true);
       CompletableFuture<Void> step =
           switch (stage) {
-            case UNCONFIRMED -> applyPurges(batch);
+            case UNCONFIRMED -> applyPurges(cohort, batch);
             case PURGES_APPLIED -> eraseIndexes(databaseId, batch);
             default -> eraseSuperseded(batch);
           };
@@ -171,22 +173,33 @@ final class ErasureAuditor {
     return cohort.includesSuperseded() ? Stage.LOG_REWRITTEN : Stage.INDEXES_ERASED;
   }
 
-  private CompletableFuture<Void> applyPurges(List<Progress> batch) {
+  private CompletableFuture<Void> applyPurges(Cohort cohort, List<Progress> batch) {
     return parts
         .replication()
         .getBarrier()
         .await(batch.stream().filter(entry -> entry.isHeld).map(entry -> entry.shard).toList())
         .thenAccept(
             passedShards ->
-                batch.forEach(entry -> confirmPurges(entry, passedShards.contains(entry.shard))));
+                batch.forEach(
+                    entry ->
+                        confirmPurges(
+                            entry,
+                            passedShards.contains(entry.shard) || needsNoBarrier(cohort, entry))));
   }
 
-  private void confirmPurges(Progress entry, boolean hasPassedBarrier) {
+  /** A copy that missed an update holds a superseded revision, so that kind of cohort must wait. */
+  private boolean needsNoBarrier(Cohort cohort, Progress entry) {
+    return !cohort.includesSuperseded()
+        && entry.isHeld
+        && parts.replication().hasAppliedPurgesOnFullDisk(entry.shard, entry.startNanos);
+  }
+
+  private void confirmPurges(Progress entry, boolean hasPurges) {
     ShardStore copy = parts.store().findShard(entry.shard);
     if (copy == null && !entry.isHeld) {
       entry.stage = Stage.PURGES_APPLIED;
     } else if (copy != null
-        && hasPassedBarrier
+        && hasPurges
         && !parts.replication().hasDeferredChunkErasure(entry.shard)) {
       entry.copy = new AppliedCopy(copy, copy.getIntegrityId(), copy.getPurgeLog().getSequence());
       entry.stage = Stage.PURGES_APPLIED;

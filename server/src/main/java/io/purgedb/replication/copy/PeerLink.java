@@ -130,6 +130,12 @@ public final class PeerLink {
   /** The logical time at which that round ended. */
   public long completionLogicalTime;
 
+  /**
+   * The start of the latest round that applied every purge of a serving peer, but had no space for
+   * its changes.
+   */
+  public long fullDiskRoundNanos = Long.MIN_VALUE;
+
   /** The time from the latest pull to its response, or 0 after a failed round. */
   public long pullDurationNanos;
 

@@ -123,6 +123,7 @@ public final class SyncTarget {
     private final Runnable onFinish;
     private final long logicalTime = incrementLogicalClock();
     private final int[] resetCounts;
+    private final long startNanos = context.loop().getNanos();
 
     /** The unfinished links, and the request itself. */
     private int pendingPartCount;
@@ -159,7 +160,6 @@ public final class SyncTarget {
               maxCount * (isCatchUp ? CATCH_UP_CHANGE_FACTOR : 1),
               isCatchUp,
               session.getChangeVersion());
-      long startNanos = context.loop().getNanos();
       context.handleOutcome(
           context
               .rpc()
@@ -361,6 +361,10 @@ public final class SyncTarget {
     private void deferToCatchUp(PeerLink link, int resetCount, Page page, boolean isDiskFull) {
       if (link.resetCount == resetCount && link.copy.isActive() && !link.isReseeding()) {
         link.advancePurgeCursor(page);
+        // A page has changes only if it has all pending purges.
+        if (isDiskFull && page.isServing() && page.changes().length > 0) {
+          link.fullDiskRoundNanos = startNanos;
+        }
       }
       link.recordBacklog(
           page.pendingCount() + page.changes().length / SyncProtocol.WORDS_PER_CHANGE, isDiskFull);

@@ -1,0 +1,15 @@
+# A full copy that missed one write kept every order from `erased`
+
+**Found by** an independent test of operations on real processes, run by a model.
+
+**Symptom.** One node was below its disk reserve, and an unrelated write was saved. An order of one id then stayed `saved` and owed `apply_purges` on that node, although no file held the id.
+
+**Cause.** The audit needed a barrier, which a copy passes only with every saved write.
+
+**Fix.** For an order by ids, a later round with a serving peer suffices if it applied all of that peer's purges, and failed only for lack of space.
+
+**What remains.** A selector order still waits until the node has space. A missed update leaves a superseded revision on that copy, which `erased` rules out.
+
+**Cost.** One time stamp for each link.
+
+**Test.** `DiskReserveTest.copyThatMissedAWriteConfirmsAnOrderByIds`.
