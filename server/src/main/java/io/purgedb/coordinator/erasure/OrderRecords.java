@@ -160,20 +160,22 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
             createMarkerId(orderId), List.of(new Revision(1, hash.high(), hash.low())), content));
   }
 
-  /** Returns nothing if the order is closed, or has purged the selector that a search needs. */
+  /** Returns nothing if the order is closed, or has purged its selector and needs no search. */
   CompletableFuture<Optional<LateLeafPurger.Search>> readSearch(String orderId) {
-    return readScanPosition(orderId)
+    return readScanPositions(orderId)
         .thenCompose(
-            position ->
-                position.isPresent() && position.get().entryId() == null
-                    ? readSelectorSearch(orderId, position.get())
+            positions ->
+                !positions.isEmpty() && positions.getFirst().entryId() == null
+                    ? readSelectorSearch(orderId, positions)
                     : completedFuture(
-                        position.map(
-                            found -> new LateLeafPurger.Search(orderId, found, null, false))));
+                        positions.stream()
+                            .findFirst()
+                            .map(found -> new LateLeafPurger.Search(orderId, found, null, false))));
   }
 
   private CompletableFuture<Optional<LateLeafPurger.Search>> readSelectorSearch(
-      String orderId, ScanPosition position) {
+      String orderId, List<ScanPosition> positions) {
+    String instance = computeDatabaseInstance();
     return readOrder(orderId)
         .thenApply(StoredOrder::order)
         .thenApply(
@@ -181,19 +183,34 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
                 Optional.of(
                     new LateLeafPurger.Search(
                         orderId,
-                        position,
+                        positions.getFirst(),
                         order.parseSelector(),
-                        !computeDatabaseInstance().equals(order.databaseInstance()))))
+                        !instance.equals(order.databaseInstance()))))
         .exceptionally(
             failure -> {
               DatabaseException.requireStatus(failure, 404);
-              return Optional.empty();
+              return positions.stream()
+                      .anyMatch(position -> instance.equals(position.searchedInstance()))
+                  ? Optional.empty()
+                  : Optional.of(
+                      new LateLeafPurger.Search(orderId, positions.getFirst(), null, true));
             });
   }
 
-  /** Stores {@code error} first, because no search can find it again without the selector. */
+  /**
+   * First stores {@code error} and the searched database, because no search can follow without the
+   * selector.
+   */
   CompletableFuture<?> finishSearch(String orderId, @Nullable String error) {
     return updateReceipt(orderId, Receipt.State.SAVED, receipt -> receipt.withError(error))
+        .thenCompose(_ -> readScanPositions(orderId))
+        .thenCompose(
+            positions ->
+                positions.isEmpty()
+                    ? completedFuture(null)
+                    : saveScanPosition(
+                        orderId,
+                        positions.getFirst().withSearchedInstance(computeDatabaseInstance())))
         .thenCompose(_ -> purgeOrder(orderId));
   }
 
@@ -206,8 +223,8 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
     return updateReceipt(orderId, Receipt.State.SAVED, receipt -> receipt.withLatePurges(digests));
   }
 
-  /** Only the lowest fence is known to precede the state saved. */
-  private CompletableFuture<Optional<ScanPosition>> readScanPosition(String orderId) {
+  /** The first has the lowest fence, which alone is known to precede the state saved. */
+  private CompletableFuture<List<ScanPosition>> readScanPositions(String orderId) {
     return documents
         .read(database, createMarkerId(orderId), false)
         .thenApply(
@@ -215,7 +232,8 @@ record OrderRecords(DatabaseInfo database, DocumentService documents, QueryServi
                 marker.leaves().stream()
                     .filter(leaf -> !parseBody(leaf, Map.class).isEmpty())
                     .map(leaf -> parseBody(leaf, ScanPosition.class))
-                    .min(Comparator.comparingInt(ScanPosition::resolveFenceNumber)));
+                    .sorted(Comparator.comparingInt(ScanPosition::resolveFenceNumber))
+                    .toList());
   }
 
   /** Purges the ids and the selector of a saved order, which stays open. */

@@ -41,11 +41,16 @@ public final class LateLeafPurger {
   /**
    * One order's part in a search.
    *
-   * @param selector replaces the suppression entry if {@code position} names none
+   * @param selector replaces the suppression entry if {@code position} names none; null once it is
+   *     purged
    * @param isRestored whether the order is known to have scanned another database
    */
   public record Search(
       String orderId, ScanPosition position, @Nullable Selector selector, boolean isRestored) {
+    boolean canTestLeaves() {
+      return selector != null || position.entryId() != null;
+    }
+
     boolean precedesRestore(int gapCount) {
       return isRestored || !Objects.equals(position.gapCount(), gapCount);
     }
@@ -66,6 +71,8 @@ public final class LateLeafPurger {
 
   private static final String RESTORE_ERROR =
       "The database was restored before the order was erased, and has a matching document. Check it with `dry_run`, and submit the order again.";
+  private static final String UNTESTED_RESTORE_ERROR =
+      "The database was restored before the order was erased, and may have a matching document. Submit the order again.";
   private static final String UNDECIDED_ERROR =
       "A write from before the order may match the selector. Check it with `dry_run`, and submit the order again.";
 
@@ -76,6 +83,7 @@ public final class LateLeafPurger {
   private final DatabaseInfo database;
   private final SuppressionRecords records;
   private final List<Search> searches;
+  private final List<Search> searchesWithoutSelector;
   private final PurgeRecorder recorder;
   private final Map<String, String> errorsByOrderId = new ConcurrentHashMap<>();
 
@@ -87,7 +95,8 @@ public final class LateLeafPurger {
       PurgeRecorder recorder) {
     this.queries = queries;
     this.database = database;
-    this.searches = searches;
+    this.searches = searches.stream().filter(Search::canTestLeaves).toList();
+    searchesWithoutSelector = searches.stream().filter(search -> !search.canTestLeaves()).toList();
     this.recorder = recorder;
     records = new SuppressionRecords(loop, queries.getDocumentService(), database);
   }
@@ -101,7 +110,23 @@ public final class LateLeafPurger {
   public CompletableFuture<Map<String, String>> purgeLeaves(Set<Integer> lostNodeIds) {
     return HistoryGap.readGaps(records)
         .thenCompose(gaps -> scanAllCopies(lostNodeIds, gaps.size()))
+        .thenCompose(_ -> failSearchesWithoutSelector())
         .thenApply(_ -> errorsByOrderId);
+  }
+
+  /** A restored database may have a match that nothing can test. A deletion leaves none. */
+  private CompletableFuture<Void> failSearchesWithoutSelector() {
+    if (searchesWithoutSelector.isEmpty()) {
+      return completedFuture(null);
+    }
+    return HistoryGap.followsDeletion(records.loop(), records.documents(), database)
+        .thenAccept(
+            followsDeletion -> {
+              if (!followsDeletion) {
+                searchesWithoutSelector.forEach(
+                    search -> errorsByOrderId.put(search.orderId, UNTESTED_RESTORE_ERROR));
+              }
+            });
   }
 
   private CompletableFuture<Void> scanAllCopies(Set<Integer> lostNodeIds, int gapCount) {

@@ -158,6 +158,32 @@ class OrderEvidenceTest {
   }
 
   @SeededTest
+  void orderThatHasPurgedItsSelectorFailsOnlyAfterARestore(long seed) {
+    startCluster(seed, 3, 1);
+    Revision old = fixture.pushRevision("corrected", MATCHING);
+    int backupNumber = allocateBackupNumber();
+    List<Document> backup = fixture.scanStates(StateScan.Scope.ALL);
+    fixture.pushRevision("corrected", createContent("{}"), old);
+    cluster.network.setFilter((_, _, message) -> Scenario.getMethodId(message) != AUDIT_METHOD_ID);
+    String orderId = fixture.saveOrder("{\"qzfield\":{\"$gt\":\"qzbound\"}}", true);
+    runForSeconds(20);
+    assertThat(holders).noneMatch(node -> node.disk.containsText("qzbound"));
+
+    boolean isRestored = seed % 2 == 0;
+    if (isRestored) {
+      fixture.replaceDatabase(backupNumber, backup, StateScan.Scope.REGISTRY_AND_HIDDEN);
+    } else if (seed % 4 == 1) {
+      fixture.recreateDatabase(fixture.deleteDatabase());
+    } else {
+      holders.forEach(this::restartNode);
+    }
+    cluster.network.setFilter((_, _, _) -> true);
+
+    assertThat(fixture.waitForState(orderId, Receipt.State.ERASED).state())
+        .isEqualTo(isRestored ? Receipt.State.FAILED : Receipt.State.ERASED);
+  }
+
+  @SeededTest
   void stalledOrderRetainsNoIdThatItHasPurged(long seed) {
     startCluster(seed, 3, 1);
     List<String> ids = saveMatches("qzpatient", 1);
