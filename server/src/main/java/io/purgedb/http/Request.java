@@ -145,14 +145,6 @@ public final class Request {
     return loop;
   }
 
-  /**
-   * Counts buffers of the handler or its response as bytes in flight, or throws status 503. One
-   * thread at a time may call it, before the handler's future completes.
-   */
-  public void reserveBytes(int sizeBytes) {
-    getResources().reserveBytes(sizeBytes);
-  }
-
   /** Returns whether the connection is closed, so that no response can reach the client. */
   public boolean isAborted() {
     return isAborted;

@@ -147,6 +147,13 @@ public final class RequestResources implements Executor {
     return reservation.awaitResize(totalBytes, loop);
   }
 
+  /** Completes once a search that holds no batch may collect hits of {@code sizeBytes}. */
+  public CompletableFuture<Void> awaitHitMemory(long sizeBytes) {
+    return sizeBytes <= MAX_UNRESERVED_BYTES
+        ? CompletableFuture.completedFuture(null)
+        : awaitTransferMemory(sizeBytes + rowBufferBytes);
+  }
+
   public void shrinkTransferMemory(long totalBytes) {
     Objects.requireNonNull(transfer).forceResize(totalBytes);
   }

@@ -252,7 +252,9 @@ final class ResourceIsolationTest {
     request
         .getResources()
         .setFeedStateBytes(request.getParameters().getInt("state", 0, 0, Integer.MAX_VALUE));
-    request.reserveBytes(request.getParameters().getInt("buffer", 0, 0, Integer.MAX_VALUE));
+    request
+        .getResources()
+        .setRowBufferBytes(request.getParameters().getInt("buffer", 0, 0, Integer.MAX_VALUE));
     BodySource source =
         new BodySource() {
           private int readCount;

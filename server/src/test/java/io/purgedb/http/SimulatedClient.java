@@ -8,6 +8,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpVersion;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.model.DatabaseException;
+import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.memory.MemoryPool;
 import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.testing.Scheduler;
@@ -18,7 +19,11 @@ import tools.jackson.databind.JsonNode;
 
 /** Calls the handlers of a route table without a socket, so that they run in a simulation. */
 public record SimulatedClient(
-    Scheduler scheduler, RouteTable routes, Supplier<DatabaseInfo> database) {
+    Scheduler scheduler, RouteTable routes, Supplier<DatabaseInfo> database, EventLoop loop) {
+  public SimulatedClient(Scheduler scheduler, RouteTable routes, Supplier<DatabaseInfo> database) {
+    this(scheduler, routes, database, scheduler.createProcess("http").createLoop());
+  }
+
   /** A whole response. */
   public record Reply(int status, JsonNode json, boolean isChunked) {}
 
@@ -42,7 +47,7 @@ public record SimulatedClient(
     request.isAdmin = true;
     request.resources =
         new RequestResources(
-            scheduler.createProcess("http").createLoop(),
+            loop,
             WorkClass.QUERY,
             MemoryPool.REQUEST,
             new RequestSlots(1, "requests"),
@@ -63,6 +68,7 @@ public record SimulatedClient(
       bytes.writeBytes(chunk);
       hasMore = chunk.length > 0;
     }
+    request.getResources().releaseAll();
     return new Reply(response.status, Json.parse(bytes.toByteArray()), response.source != null);
   }
 }

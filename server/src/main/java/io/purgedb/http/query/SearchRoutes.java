@@ -128,19 +128,29 @@ final class SearchRoutes {
   private static PageSearch releaseBatchDuringSearch(
       Request request, int limit, PageSearch search) {
     RequestResources resources = request.getResources();
-    request.reserveBytes(limit * ESTIMATED_HIT_BYTES);
     return bookmark ->
-        CompletableFuture.runAsync(resources::releaseBatch, resources)
+        CompletableFuture.completedFuture(null)
+            .thenComposeAsync(
+                _ -> {
+                  requireConnected(request);
+                  resources.releaseBatch();
+                  return resources.awaitHitMemory((long) limit * ESTIMATED_HIT_BYTES);
+                },
+                resources)
             .thenCompose(_ -> search.searchAfter(bookmark))
             .thenComposeAsync(
                 hits -> {
-                  // An aborted response may have released its resources already.
-                  if (request.isAborted()) {
-                    throw DatabaseException.createUnavailable("The client has disconnected.");
-                  }
+                  requireConnected(request);
                   return resources.reserveBatch().thenApply(_ -> hits);
                 },
                 resources);
+  }
+
+  /** An aborted response may have released its resources already. */
+  private static void requireConnected(Request request) {
+    if (request.isAborted()) {
+      throw DatabaseException.createUnavailable("The client has disconnected.");
+    }
   }
 
   private static Response renderHits(SearchHits result) {

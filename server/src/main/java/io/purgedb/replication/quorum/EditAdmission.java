@@ -4,6 +4,7 @@ import io.purgedb.model.Covers;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
+import io.purgedb.model.DocumentSizes;
 import io.purgedb.model.Edit;
 import io.purgedb.model.EditAssumptions;
 import io.purgedb.model.EditResult;
@@ -114,7 +115,7 @@ public final class EditAdmission {
   /**
    * An edit retains the document until its verdict, so it drops it and waits if it has no memory.
    */
-  private boolean tryReserveMemory(int sizeBytes) {
+  private boolean tryReserveMemory(long sizeBytes) {
     if (reservation != null || sizeBytes < ShardStore.LARGE_RECORD_BYTES) {
       return true;
     }
@@ -131,7 +132,11 @@ public final class EditAdmission {
   }
 
   private void evaluateLocally(Document document) {
-    if (!tryReserveMemory(document.getContentSizeBytes())) {
+    long sizeBytes =
+        document.hasFullHistory()
+            ? DocumentSizes.estimateEncodedBytes(document)
+            : document.getContentSizeBytes();
+    if (!tryReserveMemory(sizeBytes)) {
       return;
     }
     if (!copy.isServing()) {

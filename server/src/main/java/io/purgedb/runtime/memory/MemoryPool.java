@@ -14,7 +14,10 @@ public enum MemoryPool {
   DATABASE_ADMIN_REQUEST,
   /** As {@link #REQUEST}, for the purges and administration of the server administrator. */
   SERVER_ADMIN_REQUEST,
-  /** The attachment buffers of a result with rows, and the large JSON part of an upload. */
+  /**
+   * The attachment buffers of a result with rows, the hits of a phrase, and the large JSON part of
+   * an upload.
+   */
   TRANSFER,
   /** The positions and filters of waiting change feeds. */
   FEED_STATE,

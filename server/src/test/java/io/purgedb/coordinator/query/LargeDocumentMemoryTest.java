@@ -6,10 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.purgedb.index.search.IdRange;
 import io.purgedb.model.Document;
+import io.purgedb.model.Edit;
+import io.purgedb.model.Revision;
 import io.purgedb.runtime.memory.MemoryPool;
 import io.purgedb.runtime.memory.MemoryShare;
 import io.purgedb.runtime.scheduler.WorkClass;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -35,6 +38,31 @@ class LargeDocumentMemoryTest {
 
     reservations.forEach(MemoryShare.Reservation::release);
     assertThat(cluster.await(batch)).hasSize(1);
+  }
+
+  @Test
+  void purgeReservesTheHistoryOfItsDocument() {
+    byte[] id = "edited".getBytes(UTF_8);
+    List<Revision> path =
+        IntStream.range(0, 10_000)
+            .mapToObj(index -> new Revision(10_000 - index, 1, index))
+            .toList();
+    cluster.await(
+        cluster.startEdit(new Edit.Replicate(id, path, QueryCluster.createContent("{}"))));
+    List<MemoryShare.Reservation> reservations =
+        holderIds.stream()
+            .flatMap(
+                nodeId ->
+                    Arrays.stream(WorkClass.values())
+                        .map(workClass -> reserveBatches(nodeId, workClass, 0)))
+            .toList();
+
+    CompletableFuture<?> purge = cluster.startEdit(new Edit.Purge(id, List.of(path.getFirst())));
+    cluster.scheduler.runFor(Duration.ofSeconds(1));
+    assertThat(purge).isNotDone();
+
+    reservations.forEach(MemoryShare.Reservation::release);
+    cluster.await(purge);
   }
 
   @Test

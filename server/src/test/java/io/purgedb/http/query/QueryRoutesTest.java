@@ -13,11 +13,15 @@ import io.purgedb.http.SimulatedClient.Reply;
 import io.purgedb.http.document.DocumentRoutes;
 import io.purgedb.model.Edit;
 import io.purgedb.model.Revision;
+import io.purgedb.runtime.memory.MemoryPool;
+import io.purgedb.runtime.memory.MemoryShare;
+import io.purgedb.runtime.scheduler.WorkClass;
 import java.net.URLEncoder;
 import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
@@ -66,6 +70,23 @@ class QueryRoutesTest {
               "/patients/_design/paging/_nouveau/text?q=asthma&limit=1&include_docs=true");
       assertThat(getIds(page, "hits")).hasSize(1);
     }
+  }
+
+  @Test
+  void phraseSearchWaitsForTheMemoryOfItsHits() {
+    cluster.write("_design/search", SEARCH_DESIGN);
+    cluster.write("coded", "{\"note\":\"J45.909\"}");
+    for (MemoryPool pool : List.of(MemoryPool.REQUEST, MemoryPool.TRANSFER)) {
+      MemoryShare share = client.loop().getMemoryBudget().getShare(pool, WorkClass.QUERY);
+      MemoryShare.Reservation otherSearches = share.createReservation();
+      otherSearches.forceResize(share.getLimitBytes());
+      cluster.scheduler.schedule(TimeUnit.SECONDS.toNanos(3), otherSearches::release);
+    }
+
+    Reply reply = client.sendGet(SEARCH_PATH + "?q=J45.909&limit=10000");
+
+    assertThat(reply.status()).isEqualTo(200);
+    assertThat(getIds(reply, "hits")).containsExactly("coded");
   }
 
   private void toggleMatch(String id, Revision parent, boolean isMatch) {
