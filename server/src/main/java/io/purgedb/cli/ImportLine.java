@@ -58,8 +58,12 @@ record ImportLine(long number, byte[] json, String id, @Nullable String revision
 
   /** Returns whether {@code stored}, read with its attachments, has the content of this line. */
   boolean hasContentOf(JsonNode stored) {
-    return extractContent(JsonTrees.parseWithRawNumbers(json))
-        .equals(extractContent(stored.deepCopy()));
+    JsonNode document = JsonTrees.parseWithRawNumbers(json);
+    document
+        .path("_attachments")
+        .forEachEntry(
+            (name, attachment) -> resolveStub(attachment, stored.path("_attachments").path(name)));
+    return extractContent(document).equals(extractContent(stored.deepCopy()));
   }
 
   /** Returns whether the body of {@code stored} equals this line's, in member order too. */
@@ -80,8 +84,23 @@ record ImportLine(long number, byte[] json, String id, @Nullable String revision
         ((ObjectNode) document).remove(METADATA_MEMBERS).without("_attachments"));
   }
 
+  /** Gives a stub the members of {@code stored} that it lacks, unless their digests differ. */
+  private static void resolveStub(JsonNode attachment, JsonNode stored) {
+    if (attachment instanceof ObjectNode stub
+        && !stub.has("data")
+        && (!stub.has("digest") || stub.path("digest").equals(stored.path("digest")))) {
+      stored.forEachEntry(stub::putIfAbsent);
+    }
+  }
+
   private static JsonNode extractContent(JsonNode document) {
     ObjectNode content = ((ObjectNode) document).remove(METADATA_MEMBERS);
+    if (content.path("_attachments").isEmpty()) {
+      content.remove("_attachments");
+    }
+    if (!content.path("_deleted").asBoolean(false)) {
+      content.remove("_deleted");
+    }
     for (JsonNode attachment : content.path("_attachments")) {
       if (attachment instanceof ObjectNode members) {
         members.retain("data", "content_type");
