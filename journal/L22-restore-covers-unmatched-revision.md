@@ -27,8 +27,8 @@ them lost them from later backups again.
 
 ## Cost
 
-Reasoned, not measured: such a document takes one cover for each known revision instead of one watermark, and a new document under its id starts at
-generation 1. A replicated write to a document with exact covers makes one more lookup for each new revision.
+Reasoned, not measured: such a document takes one cover for each known revision instead of one watermark.
+A replicated write to a document with exact covers makes one more lookup for each new revision.
 
 ## Test
 

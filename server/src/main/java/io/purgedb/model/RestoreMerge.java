@@ -120,7 +120,7 @@ public record RestoreMerge(Document state, boolean isAmbiguous) {
         state.leaves().stream()
             .map(leaf -> ExactCover.create(state.id(), leaf.revision(), leaf.epoch(), Kind.SUBTREE))
             .toList();
-    return new Document(state.key(), new byte[0], List.of(), Covers.createExact(covers), 0, 0);
+    return new Document(state.key(), new byte[0], List.of(), createTreeCovers(state, covers), 0, 0);
   }
 
   /**
@@ -145,7 +145,14 @@ public record RestoreMerge(Document state, boolean isAmbiguous) {
                 Kind.ANCESTOR));
       }
     }
-    return state.applyCovers(Covers.createExact(covers)).withLeaves(new ArrayList<>());
+    return state.applyCovers(createTreeCovers(state, covers)).withLeaves(new ArrayList<>());
+  }
+
+  /** Also makes a new root start above the leaves of {@code state}, so that it wins on a device. */
+  private static Covers createTreeCovers(Document state, List<ExactCover> covers) {
+    int generation =
+        state.leaves().stream().mapToInt(leaf -> leaf.revision().generation()).max().orElse(0);
+    return new Covers(0, 0, generation, Covers.createExact(covers).exactCovers(), List.of());
   }
 
   static boolean hasOmissionMarker(Covers covers, byte[] id, Revision revision) {

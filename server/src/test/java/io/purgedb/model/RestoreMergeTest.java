@@ -63,6 +63,15 @@ final class RestoreMergeTest {
     assertAmbiguous(mergeBackup(backup));
   }
 
+  @Test
+  void newRootStartsAboveTheSuppressedTree() {
+    appendRevisions(null, 2);
+
+    state = RestoreMerge.suppressLeaves(state, _ -> true);
+
+    assertThat(appendRevisions(null, 1).generation()).isEqualTo(3);
+  }
+
   private static void assertAmbiguous(RestoreMerge merge) {
     assertThat(merge.isAmbiguous()).isTrue();
     assertThat(merge.state().leaves()).isEmpty();
