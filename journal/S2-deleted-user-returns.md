@@ -13,3 +13,5 @@
 **Test.** `AuthenticatorTest.unsavedEditDoesNotReviveADeletedUser` and `editOfTheDeletedRevisionDoesNotReviveAUserWithAnUnmarkedTombstone`.
 
 **Remains.** An unmarked tombstone, and a late edit that branches before the tombstone's parent. That tree, and the order in which its revisions arrive, equal those of a conflict that an administrator resolved, so no rule can refuse only one of them. `AuthenticatorTest.expectedFailureEditOfAnEarlierRevisionDoesNotReviveAUserWithAnUnmarkedTombstone` shows it.
+
+A deleted user's unexpired cookie is also valid again if the administrator creates the user again with the same stored hash and salt. A new `password` member voids it. No fix was attempted: `AuthenticatorTest.expectedFailureCookieStaysVoidIfTheUserIsRecreatedWithItsHash`.

@@ -195,7 +195,8 @@ public final class RestoreRules {
   public static void checkRestoreAfterDeletions(
       ClusterMetadata state, MetadataCommand.BeginRestore command) {
     SortedMap<String, DatabaseInfo> databases = new TreeMap<>(state.databases());
-    if (databases.values().removeAll(DeletionRules.listDeleting(state, command.hashKey()))) {
+    if (databases.values().removeAll(DeletionRules.listDeleting(state, command.hashKey()))
+        || !DeletionRules.listRetained(state, command.hashKey()).isEmpty()) {
       createStagingDatabase(
           new ClusterMetadata(
               state.version(),

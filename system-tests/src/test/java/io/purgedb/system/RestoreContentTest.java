@@ -190,6 +190,12 @@ class RestoreContentTest extends BackupTestBase {
       TestNode survivor = target.getNode(0);
       String[] restore = {"restore", backup, "--registry", backup, "--confirm-registry-time", time};
       survivor.runCommand(0, restore);
+      survivor.sendUntilDefinite("PUT", "/retained?q=1", null);
+      byte[] retainedHeader = waitForBody(survivor, "GET", "/retained/_backup", new byte[0]);
+      survivor
+          .sendUntilDefinite("POST", "/retained/_purge", Map.of("visit", "*"))
+          .expectStatus(201);
+      survivor.sendUntilDefinite("DELETE", "/retained", null);
       deleteDatabaseAfterDiskLoss(target);
       survivor.runCommand(
           1,
@@ -203,16 +209,20 @@ class RestoreContentTest extends BackupTestBase {
       survivor.sendRequest("PUT", "/" + name, null).expectStatus(503);
 
       byte[] header = sendBytes("GET", database.getPath("_backup"), new byte[0]);
-      // The command also repeats this request after a status of 503.
-      Polling.waitUntil(
-          "the first step of an interrupted restore",
-          () -> sendBinaryRequest(survivor, "PUT", "/_restores/deletion", header).statusCode(),
-          statusCode -> statusCode == 200);
+      waitForBody(survivor, "PUT", "/_restores/deletion", header);
       survivor.sendUntilDefinite("PUT", "/" + name, null).expectStatus(409);
 
       survivor.runCommand(0, restore);
 
       survivor.sendUntilDefinite("GET", database.getPath("visit"), null).expectStatus(200);
+
+      Polling.waitUntil(
+          "the accepted loss of the retained registry",
+          () -> {
+            waitForBody(survivor, "PUT", "/_restores/deletion", retainedHeader);
+            return survivor.sendRequest("PUT", "/retained?q=1", null).status();
+          },
+          status -> status == 409);
     }
   }
 
@@ -244,6 +254,15 @@ class RestoreContentTest extends BackupTestBase {
     sendRequest("DELETE", "chart?rev=" + revision, null, 200);
     waitForReceipt(submitOrder(Map.of("patient", "p1")), "erased");
     sendRequest("GET", "chart", null, 200);
+  }
+
+  /** Repeats a request until it gets status 200, as the commands do after status 503. */
+  private static byte[] waitForBody(TestNode target, String method, String path, byte[] body) {
+    return Polling.waitUntil(
+            "status 200 of " + path,
+            () -> sendBinaryRequest(target, method, path, body),
+            response -> response.statusCode() == 200)
+        .body();
   }
 
   private void deleteDatabaseAfterDiskLoss(TestCluster target) {

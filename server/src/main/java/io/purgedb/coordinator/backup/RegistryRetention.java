@@ -75,17 +75,21 @@ public final class RegistryRetention {
     return completedFuture(deleting).thenComposeAsync(this::getOrStartRun, loop);
   }
 
-  /** Keeps a new database from inheriting the registry of {@code deleting}, which lost purges. */
-  public CompletableFuture<?> markRegistryIncomplete(DatabaseInfo deleting) {
-    return metadata
-        .submit(new MetadataCommand.RetainRegistry(deleting.id()))
-        .thenCompose(
-            state ->
-                metadata.submit(
-                    new MetadataCommand.SetDatabaseProperty(
-                        getRetained(state, deleting).id(),
-                        DeletionRules.INCOMPLETE_PROPERTY,
-                        "true")));
+  /**
+   * Keeps a new database from inheriting the registry of the deleted or deleting {@code hidden}.
+   */
+  public CompletableFuture<?> markRegistryIncomplete(DatabaseInfo hidden) {
+    CompletableFuture<DatabaseInfo> registry =
+        DeletionRules.isDeleting(hidden)
+            ? metadata
+                .submit(new MetadataCommand.RetainRegistry(hidden.id()))
+                .thenApply(state -> getRetained(state, hidden))
+            : completedFuture(hidden);
+    return registry.thenCompose(
+        retained ->
+            metadata.submit(
+                new MetadataCommand.SetDatabaseProperty(
+                    retained.id(), DeletionRules.INCOMPLETE_PROPERTY, "true")));
   }
 
   /** Merges the retained registries with the hash key of {@code staging} into it. */

@@ -10,6 +10,7 @@ import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
 import io.purgedb.model.Leaf;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import tools.jackson.databind.node.ObjectNode;
@@ -66,16 +67,15 @@ final class UserDeletions {
                           leaf ->
                               leaf.equals(document.getWinner())
                                   || isFinalTombstone(document, leaf));
-              CompletableFuture<?> cleanup = completedFuture(null);
+              List<Edit> deletions = new ArrayList<>();
               for (Leaf leaf : document.leaves()) {
                 if (endsAccount
                     && !leaf.isDeleted()
                     && !purge.revisions().contains(leaf.revision())) {
-                  Edit deletion = new Edit.Update(purge.id(), leaf.revision(), FINAL_TOMBSTONE);
-                  cleanup = cleanup.thenCompose(_ -> documents.edit(database, deletion));
+                  deletions.add(new Edit.Update(purge.id(), leaf.revision(), FINAL_TOMBSTONE));
                 }
               }
-              return cleanup.thenCompose(_ -> documents.edit(database, purge));
+              return editAfterDeletions(database, deletions, purge);
             });
   }
 
@@ -113,18 +113,39 @@ final class UserDeletions {
       throw new DatabaseException(
           409, "conflict", "The user was deleted. To create it again, write it without `_rev`.");
     }
-    CompletableFuture<?> cleanup = completedFuture(null);
+    List<Edit> deletions = new ArrayList<>();
     for (Leaf leaf : document.leaves()) {
       if (!leaf.revision().equals(parent.revision())
           && (!leaf.isDeleted()
               || isFinalTombstone(document, leaf)
               || containsParent(parent, leaf))) {
-        Edit deletion = new Edit.Update(update.id(), leaf.revision(), Content.TOMBSTONE);
-        cleanup = cleanup.thenCompose(_ -> documents.edit(database, deletion));
+        deletions.add(new Edit.Update(update.id(), leaf.revision(), Content.TOMBSTONE));
       }
     }
     Edit creation =
         new Edit.Update(update.id(), parent.revision(), update.content(), update.arrivalNanos());
-    return cleanup.thenCompose(_ -> documents.edit(database, creation));
+    return editAfterDeletions(database, deletions, creation);
+  }
+
+  /** A status of 4xx means that nothing was stored, so a refusal after a deletion becomes 503. */
+  private CompletableFuture<EditResult> editAfterDeletions(
+      DatabaseInfo database, List<Edit> deletions, Edit edit) {
+    if (deletions.isEmpty()) {
+      return documents.edit(database, edit);
+    }
+    CompletableFuture<?> cleanup = completedFuture(null);
+    for (Edit deletion : deletions) {
+      cleanup = cleanup.thenCompose(_ -> documents.edit(database, deletion));
+    }
+    return cleanup
+        .thenCompose(_ -> documents.edit(database, edit))
+        .exceptionallyCompose(
+            failure ->
+                CompletableFuture.failedFuture(
+                    DatabaseException.unwrap(failure) instanceof DatabaseException error
+                            && error.getStatus() < 500
+                        ? DatabaseException.createUnavailable(
+                            "The user's other leaves may have been deleted: " + error.getReason())
+                        : failure));
   }
 }

@@ -208,8 +208,9 @@ public final class BackupRoutes {
   }
 
   /**
-   * Finishes the deletion of a backup's database. Its shards need not wait for lost disks, because
-   * the operator has confirmed that the restore's registry file holds every purge.
+   * Finishes the deletion of a backup's database. Its shards and its retained registry need not
+   * wait for lost disks, because the operator has confirmed that the restore's registry file holds
+   * every purge.
    */
   private CompletableFuture<Response> finishDeletions(Request request) {
     BackupProtocol.Header header = decodeBody(BackupProtocol.HEADER, request.getBody());
@@ -228,9 +229,15 @@ public final class BackupRoutes {
                 state -> {
                   RestoreRules.checkRestoreAfterDeletions(state, command);
                   return Futures.awaitAll(
-                      DeletionRules.listDeleting(state, header.hashKey()).stream()
-                          .map(this::finishDeletion)
-                          .toList());
+                          DeletionRules.listRetained(state, header.hashKey()).stream()
+                              .map(this::acceptLoss)
+                              .toList())
+                      .thenCompose(
+                          _ ->
+                              Futures.awaitAll(
+                                  DeletionRules.listDeleting(state, header.hashKey()).stream()
+                                      .map(this::finishDeletion)
+                                      .toList()));
                 }));
   }
 
@@ -239,10 +246,7 @@ public final class BackupRoutes {
   }
 
   private CompletableFuture<Void> finishDeletion(DatabaseInfo deleting) {
-    return admin
-        .acceptLoss(deleting.name(), true)
-        .thenCompose(
-            dryRun -> dryRun.shards().isEmpty() ? completedFuture(dryRun) : acceptLoss(deleting))
+    return acceptLoss(deleting)
         .thenCompose(_ -> retention.finishDeletion(deleting))
         .thenRun(() -> {})
         .exceptionally(
@@ -253,10 +257,16 @@ public final class BackupRoutes {
             });
   }
 
-  private CompletableFuture<AcceptedLoss> acceptLoss(DatabaseInfo deleting) {
-    return retention
-        .markRegistryIncomplete(deleting)
-        .thenCompose(_ -> admin.acceptLoss(deleting.name(), false));
+  private CompletableFuture<AcceptedLoss> acceptLoss(DatabaseInfo hidden) {
+    return admin
+        .acceptLoss(hidden.name(), true)
+        .thenCompose(
+            dryRun ->
+                dryRun.shards().isEmpty()
+                    ? completedFuture(dryRun)
+                    : retention
+                        .markRegistryIncomplete(hidden)
+                        .thenCompose(_ -> admin.acceptLoss(hidden.name(), false)));
   }
 
   private CompletableFuture<Response> beginRestore(Request request) {

@@ -16,6 +16,7 @@ import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
 import io.purgedb.model.Leaf;
+import io.purgedb.model.PurgeRules;
 import io.purgedb.model.Revision;
 import io.purgedb.testing.KnownBugs;
 import java.lang.reflect.Field;
@@ -495,6 +496,36 @@ final class AuthenticatorTest {
     assertThat(getLoginStatus("ann:old")).isEqualTo(401);
     saveUser("ann", null, "third", "[]");
     assertThat(getLoginStatus("ann:third")).isEqualTo(200);
+  }
+
+  @Test
+  void refusalAfterTheDeletionOfAConflictIsNoClientError() {
+    Revision revision = saveUser("ann", null, "old", "[]");
+    Edit.Replicate conflict = createSiblingEdit("ann");
+    List<Revision> revisions = new ArrayList<>(List.of(saveUser("ann", revision, "new", "[]")));
+    store.edit(database, conflict).join();
+    for (int index = 0; index <= PurgeRules.MAX_UNKNOWN_REVISION_COUNT; index++) {
+      revisions.add(new Revision(9, 0, index));
+    }
+
+    for (int expectedStatus : List.of(503, 413)) {
+      assertThatThrownBy(writer.edit(database, new Edit.Purge(conflict.id(), revisions))::join)
+          .matches(failure -> DatabaseException.hasStatus(failure, expectedStatus));
+    }
+  }
+
+  @Test
+  void expectedFailureCookieStaysVoidIfTheUserIsRecreatedWithItsHash() {
+    Revision revision = saveUser("ann", null, "old", "[]");
+    String cookie = createCookie("ann:old");
+    Edit.Replicate copy = createSiblingEdit("ann");
+    writer.edit(database, new Edit.Update(copy.id(), revision, Content.TOMBSTONE)).join();
+
+    writer.edit(database, new Edit.Update(copy.id(), null, copy.content())).join();
+
+    time = time.plusMinutes(1);
+    Caller caller = getCookieCaller(cookie);
+    KnownBugs.expectFailure("S2", () -> assertThat(caller).isEqualTo(Caller.ANONYMOUS));
   }
 
   private void replicateTombstone(Revision... path) {
