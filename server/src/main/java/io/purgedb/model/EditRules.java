@@ -138,7 +138,10 @@ public final class EditRules {
                 : mayDescendFromPurged(document, path);
     if (hasPurgedBase
         || path.subList(0, Math.max(baseIndex, 1)).stream()
-            .anyMatch(revision -> covers.covers(edit.id(), epoch, revision))) {
+            .anyMatch(
+                revision ->
+                    covers.covers(edit.id(), epoch, revision)
+                        || RestoreMerge.hasOmissionMarker(covers, edit.id(), revision))) {
       return createPurgedRefusal();
     }
     int pathLength =

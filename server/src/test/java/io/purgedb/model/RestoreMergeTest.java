@@ -72,6 +72,18 @@ final class RestoreMergeTest {
     assertThat(appendRevisions(null, 1).generation()).isEqualTo(3);
   }
 
+  @Test
+  void omittedLeafIsRefusedFromAReplicatorButNotFromABackup() {
+    Revision leaf = appendRevisions(null, 1);
+    Document backup = state;
+
+    state = RestoreMerge.suppressLeaves(state, _ -> false);
+
+    assertThat(EditRules.evaluate(state, new Edit.Replicate(ID, List.of(leaf), CONTENT), 10))
+        .isInstanceOf(Verdict.Refused.class);
+    assertThat(mergeBackup(backup).state().findLeaf(leaf)).isNotNull();
+  }
+
   private static void assertAmbiguous(RestoreMerge merge) {
     assertThat(merge.isAmbiguous()).isTrue();
     assertThat(merge.state().leaves()).isEmpty();
