@@ -7,6 +7,6 @@
 **Cause.** Unknown. Orders that were still running, and so not yet recorded, would explain it. That recording was not examined again.
 
 **Attempt to reproduce.** The same recorder and checker ran twice on a development build of 0.4.0: three nodes, two minutes each, with selector orders, attachments and random faults.
-The 152,000 events and 58 erased orders showed no lost revision. The only reports were 33 downloads of an attachment by an ancestor's revision, which 0.4.0 permits.
+The 152,000 events and 58 erased orders showed no lost revision. The only reports were 35 downloads of an attachment by an ancestor's revision, which 0.4.0 permits.
 
 **Fix and test.** None, because no defect was shown. Two short runs do not rule one out.

@@ -52,6 +52,11 @@ record Order(
     return isExact() ? Selector.parseExact(json) : Selector.parse(json);
   }
 
+  /** Returns whether the order has a scan that is running or has succeeded. */
+  boolean dependsOnScan() {
+    return selector != null || (searchSelector != null && error == null);
+  }
+
   long resolveMatchLimit() {
     return maxMatchCount != null ? maxMatchCount : Long.MAX_VALUE;
   }
@@ -131,7 +136,7 @@ record Order(
     return new Order(
         receipt,
         List.of(),
-        selector,
+        selector != null ? selector : searchSelector,
         "0",
         error,
         maxMatchCount,

@@ -93,6 +93,10 @@ final class OrderPurger {
   /** Returns the receipt once it is past the state running. {@code receipt} is its stored state. */
   CompletableFuture<Receipt> runOrder(OrderRecords.StoredOrder stored, Receipt receipt) {
     Order order = stored.order();
+    if (order.dependsOnScan()
+        && !records.computeDatabaseInstance().equals(order.databaseInstance())) {
+      return restartOrder(stored, receipt);
+    }
     if (order.selector() == null) {
       StepLimiter limiter =
           order.targets().size() <= MAX_SMALL_TARGET_COUNT
@@ -104,9 +108,6 @@ final class OrderPurger {
                   recordErasedIds(order)
                       .thenCompose(_ -> purgeBatch(order, Math.toIntExact(receipt.purgedCount()))))
           .thenCompose(_ -> markSaved(order));
-    }
-    if (!records.computeDatabaseInstance().equals(order.databaseInstance())) {
-      return restartOrder(stored, receipt);
     }
     return composeOrFailOrder(
         stored,
@@ -130,7 +131,7 @@ final class OrderPurger {
 
   /**
    * A count or scan says nothing about another database. The order starts again on a restored one,
-   * and fails after a deletion, which leaves nothing to count.
+   * and an unfinished scan fails after a deletion, which leaves nothing to count.
    */
   private CompletableFuture<Receipt> restartOrder(
       OrderRecords.StoredOrder stored, Receipt receipt) {
@@ -147,7 +148,11 @@ final class OrderPurger {
         .thenCompose(
             followsDeletion ->
                 followsDeletion
-                    ? steps.submitStep(() -> finishScan(stored, DELETION_ERROR))
+                    ? steps.submitStep(
+                        () ->
+                            stored.order().selector() == null
+                                ? markSaved(stored.order())
+                                : finishScan(stored, DELETION_ERROR))
                     : steps
                         .submitStep(() -> replaceRunningOrder(stored, restarted))
                         .thenCompose(next -> runOrder(next, receipt)));

@@ -184,6 +184,32 @@ class OrderEvidenceTest {
   }
 
   @SeededTest
+  void orderScansAgainAfterARestoreBetweenItsLastScanAndTheStateSaved(long seed) {
+    startCluster(seed, 3, 1);
+    Revision old = fixture.pushRevision("corrected", MATCHING);
+    int backupNumber = allocateBackupNumber();
+    List<Document> backup = fixture.scanStates(StateScan.Scope.ALL);
+    fixture.pushRevision("corrected", createContent("{}"), old);
+    SimulatedNode coordinator = holders.getFirst();
+    String orderId =
+        submitOrder(
+            coordinator,
+            new ErasureService.SelectorScope(parseSelector(SELECTOR), 1, seed % 2 == 0));
+    cluster.scheduler.runUntil(
+        () ->
+            holders.stream()
+                .skip(1)
+                .anyMatch(node -> node.disk.containsText("\"search_selector\":\"")));
+    restartNode(coordinator);
+
+    fixture.replaceDatabase(backupNumber, backup, StateScan.Scope.REGISTRY_AND_HIDDEN);
+    Receipt receipt = fixture.waitForState(orderId, Receipt.State.SAVED);
+
+    assertThat(countPurged(List.of("corrected"))).isOne().isEqualTo(receipt.purgedCount());
+    fixture.waitUntilErased(orderId);
+  }
+
+  @SeededTest
   void stalledOrderRetainsNoIdThatItHasPurged(long seed) {
     startCluster(seed, 3, 1);
     List<String> ids = saveMatches("qzpatient", 1);
