@@ -26,7 +26,7 @@ import java.util.concurrent.CompletableFuture;
  * a quorum, so it returns nothing that it fetched after a purge of the revision was saved.
  */
 public final class AttachmentDownload {
-  /** The leaf that the download started from, and the covers that its document had then. */
+  /** The revision that the download requested, and the covers that its document had then. */
   record Origin(byte[] id, DocumentKey key, Covers covers, Revision revision) {}
 
   private final DocumentService documents;

@@ -64,12 +64,12 @@ public final class AttachmentService extends DocumentServiceDecorator {
 
   /**
    * Reads from {@code startOffset} to the exclusive {@code endOffset} of an attachment of {@code
-   * leaf}.
+   * revision}, which is a leaf or an ancestor with the same bytes.
    */
   public AttachmentDownload startDownload(
       DatabaseInfo database,
       Document owner,
-      Leaf leaf,
+      Revision revision,
       Attachment attachment,
       long startOffset,
       long endOffset) {
@@ -77,7 +77,7 @@ public final class AttachmentService extends DocumentServiceDecorator {
         documents,
         chunks,
         database,
-        new AttachmentDownload.Origin(owner.id(), owner.key(), owner.covers(), leaf.revision()),
+        new AttachmentDownload.Origin(owner.id(), owner.key(), owner.covers(), revision),
         attachment.location(),
         startOffset,
         endOffset);
@@ -282,12 +282,14 @@ public final class AttachmentService extends DocumentServiceDecorator {
           && leaf.revision().equals(update.parent())
           && (stub.revisionPosition() == 0 || stub.revisionPosition() == stored.revisionPosition());
     }
+    boolean hasEqualLength = stub.length() < 0 || stub.length() == stored.length();
     if (hasDigestOf(stored, stub)) {
-      return true;
+      // With a foreign digest, the length may be that of the compressed form too.
+      return hasEqualLength || stored.hasForeignDigest();
     }
     // Each CouchDB has its own digest of a compressed attachment, so ancestry also counts.
     return (stub.digest().isEmpty() || stub.hasForeignDigest() || stored.hasForeignDigest())
-        && (stub.length() < 0 || stub.length() == stored.length())
+        && hasEqualLength
         && (stub.revisionPosition() == 0 || stub.revisionPosition() == stored.revisionPosition())
         && ancestor != null
         && leaf.contains(ancestor)

@@ -152,7 +152,7 @@ public final class SuppressionGuard extends DocumentServiceDecorator {
     SuppressionRecords records = new SuppressionRecords(loop, documents, database);
     List<IncomingRevision> revisions = new ArrayList<>();
     revisions.add(new IncomingRevision(edit.id(), edit.path().getFirst(), edit.content()));
-    Revision branchPoint = findBranchPoint(document, edit);
+    Revision branchPoint = document.findBranchPoint(edit.path());
     Leaf editedLeaf = findLeaf(document, branchPoint);
     (editedLeaf != null ? List.of(editedLeaf) : listSiblingLeaves(document, branchPoint))
         .forEach(leaf -> revisions.add(new IncomingRevision(document, leaf)));
@@ -227,7 +227,7 @@ public final class SuppressionGuard extends DocumentServiceDecorator {
 
   /** A revision that attaches to no stored tree may descend from a stemmed one, so it is tested. */
   private boolean needsTest(DatabaseInfo database, Document document, Edit.Replicate edit) {
-    Revision branchPoint = findBranchPoint(document, edit);
+    Revision branchPoint = document.findBranchPoint(edit.path());
     if (document.leaves().isEmpty() || findLeaf(document, branchPoint) != null) {
       List<HistoryGap> gaps = gapsByDatabaseId.get(database.id());
       return gaps == null || !gaps.isEmpty();
@@ -237,14 +237,6 @@ public final class SuppressionGuard extends DocumentServiceDecorator {
 
   private static @Nullable Leaf findLeaf(Document document, @Nullable Revision revision) {
     return revision == null ? null : document.findLeaf(revision);
-  }
-
-  /** Returns the newest revision of the edit's path that {@code document} holds. */
-  private static @Nullable Revision findBranchPoint(Document document, Edit.Replicate edit) {
-    return edit.path().stream()
-        .filter(revision -> document.findDescendant(revision) != null)
-        .findFirst()
-        .orElse(null);
   }
 
   /** Returns the children of {@code branchPoint}, or the roots, if all are leaves; else none. */

@@ -103,14 +103,23 @@ final class AttachmentRoutes {
                     412, "precondition_failed", "The attachment does not match If-Match.");
               }
               return addSandboxHeaders(
-                      createDownload(request, document, leaf, attachment, entityTag))
+                      createDownload(
+                          request,
+                          document,
+                          Objects.requireNonNullElse(revision, leaf.revision()),
+                          attachment,
+                          entityTag))
                   .addHeader("ETag", entityTag)
                   .addHeader("Accept-Ranges", "bytes");
             });
   }
 
   private Response createDownload(
-      Request request, Document document, Leaf leaf, Attachment attachment, String entityTag) {
+      Request request,
+      Document document,
+      Revision revision,
+      Attachment attachment,
+      String entityTag) {
     String cachedTags = request.findHeader(HttpHeaderNames.IF_NONE_MATCH);
     if (cachedTags != null && DocumentRequests.matchesEntityTag(cachedTags, entityTag)) {
       return Response.create(304, attachment.contentType(), new byte[0]);
@@ -146,7 +155,7 @@ final class AttachmentRoutes {
         .setDownloadBufferBytes(Math.min(attachments.getBufferSizeBytes(), 2 * length));
     AttachmentDownload download =
         attachments.startDownload(
-            request.getDatabase(), document, leaf, attachment, startOffset, endOffset);
+            request.getDatabase(), document, revision, attachment, startOffset, endOffset);
     Response response =
         Response.createSizedStream(
             isPartial ? 206 : 200,

@@ -237,7 +237,7 @@ public final class LeafWriter {
   private BodySource openDownload(Document document, Leaf leaf, Attachment attachment) {
     hasDownload = true;
     return attachments.startDownload(
-            request.getDatabase(), document, leaf, attachment, 0, attachment.length())
+            request.getDatabase(), document, leaf.revision(), attachment, 0, attachment.length())
         ::readBatch;
   }
 }

@@ -19,6 +19,8 @@ import io.purgedb.model.Attachment;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
+import io.purgedb.model.Edit;
+import io.purgedb.model.Revision;
 import io.purgedb.runtime.memory.MemoryPool;
 import io.purgedb.runtime.memory.MemoryShare;
 import io.purgedb.runtime.scheduler.WorkClass;
@@ -52,7 +54,9 @@ final class AttachmentRoutesTest implements ChunkService {
   private static final String MULTIPART = "Content-Type: multipart/related; boundary=\"edge\"";
 
   private final Map<Long, byte[]> chunksById = new ConcurrentHashMap<>();
+  private InMemoryDocumentService documentService;
   private volatile boolean refusesChunks;
+  private volatile Edit editDuringChunkRead;
   private TestServer server;
   private TestConnection client;
 
@@ -69,6 +73,9 @@ final class AttachmentRoutesTest implements ChunkService {
   @Override
   public CompletableFuture<byte[]> readChunk(
       DatabaseInfo database, DocumentKey owner, long chunkId, Predicate<byte[]> isExpected) {
+    if (editDuringChunkRead != null) {
+      documentService.edit(database, editDuringChunkRead).join();
+    }
     return completedFuture(chunksById.get(chunkId));
   }
 
@@ -80,9 +87,10 @@ final class AttachmentRoutesTest implements ChunkService {
   private void startServer(int chunkSizeBytes) throws IOException {
     InMemoryMetadataService metadata = new InMemoryMetadataService(3);
     metadata.createDatabase("db", 8);
+    documentService = new InMemoryDocumentService();
     AttachmentService attachments =
         new AttachmentService(
-            new InMemoryDocumentService(), this, new AttachmentService.Sizes(4, chunkSizeBytes));
+            documentService, this, new AttachmentService.Sizes(4, chunkSizeBytes));
     RouteTable routes = new RouteTable();
     new DocumentRoutes(attachments, attachments, attachments).addTo(routes);
     server = new TestServer(routes, metadata, HttpLimits.DEFAULT);
@@ -133,6 +141,18 @@ final class AttachmentRoutesTest implements ChunkService {
     assertThat(reply.text()).isEqualTo(TEXT.substring(start, end));
     assertThat(reply.headers())
         .containsEntry("Content-Range", "bytes %d-%d/102".formatted(start, end - 1));
+  }
+
+  @Test
+  void downloadOfASupersededRevisionEndsAtItsPurge() throws IOException {
+    String revision = putText("/db/a/x", TEXT);
+    putText("/db/a/y?rev=" + revision, TEXT);
+    String target = "/db/a/x?rev=" + revision;
+    assertThat(client.sendRequest("GET", target).text()).isEqualTo(TEXT);
+
+    editDuringChunkRead = new Edit.Purge(new byte[] {'a'}, List.of(Revision.parse(revision)));
+
+    assertThat(downloadPrefix(target)).doesNotContain("0123");
   }
 
   @Test
@@ -626,6 +646,15 @@ final class AttachmentRoutesTest implements ChunkService {
       Thread.sleep(1);
     }
     return transfer;
+  }
+
+  /** Returns a prefix of the body if the server resets the connection. */
+  private String downloadPrefix(String target) {
+    try {
+      return client.sendRequest("GET", target).text();
+    } catch (IOException _) {
+      return "";
+    }
   }
 
   private String putText(String target, String text) throws IOException {

@@ -69,6 +69,14 @@ final class InheritedAttachmentTest {
   }
 
   @Test
+  void stubWithTheStoredDigestAndAnotherLengthIsRefused() throws IOException {
+    String digest = readAttachment("rev=" + formatRevision("a")).get("digest").stringValue();
+
+    assertThat(pushRevision("ba", "'stub':true,'length':4,'digest':'" + digest + "'").status())
+        .isEqualTo(412);
+  }
+
+  @Test
   void attsSinceOmitsOnlyBytesThatTheAncestorHad() throws IOException {
     pushData("ba", "two");
     pushData("cba", "two");

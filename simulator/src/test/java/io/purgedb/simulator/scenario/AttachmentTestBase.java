@@ -108,7 +108,8 @@ abstract class AttachmentTestBase {
   AttachmentDownload startDownload(
       SimulatedNode node, Document owner, Leaf leaf, Attachment attachment) {
     return node.getAttachments()
-        .startDownload(cluster.getDatabase(), owner, leaf, attachment, 0, attachment.length());
+        .startDownload(
+            cluster.getDatabase(), owner, leaf.revision(), attachment, 0, attachment.length());
   }
 
   CompletableFuture<Attachment> storeChunk(SimulatedNode node, Document owner, String name) {
