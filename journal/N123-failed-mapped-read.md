@@ -14,5 +14,7 @@ A handler for the whole loop was rejected too, because a future can absorb the e
 
 **Cost.** Two system calls for each cached read. Random reads of 1,500 bytes took 3.5 us instead of 0.7 us, in one run on a loaded machine.
 A search leaves the event loop after 256 probed pages instead of 2,048.
+Three alternating pairs of `DOCUMENTS=500000 bin/measure-workload . out capacity:closed:20:15` on 32 shared cores gave 93,000 to 135,000 requests per second before, and 72,000 to 113,000 after.
+The ranges overlap, but the least disturbed pair lost 18%, at 127 instead of 102 us of CPU per request.
 
 **Test.** `LinuxFileSystemTest.mappedReadThatFaultsLeavesTheErrorToABlockingRead`. It truncates the file; a device error was not injected.

@@ -13,7 +13,7 @@ public final class LogSpace {
   private record Waiter(
       long sizeBytes, long endPosition, WorkClass workClass, CompletableFuture<Void> future) {}
 
-  private static final int MAX_SMALL_PURGE_BYTES = 64 << 10;
+  private static final int MAX_SMALL_RECORD_BYTES = 64 << 10;
 
   private final EventLoop loop;
   private final Log log;
@@ -21,6 +21,9 @@ public final class LogSpace {
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
   private long reservedBytes;
   private long waitingBytes;
+
+  /** Whether the ready segments have had space for the largest record since the log was opened. */
+  private boolean hadCopySpace;
 
   LogSpace(EventLoop loop, Log log, LogSegmentFiles files) {
     this.loop = loop;
@@ -30,10 +33,16 @@ public final class LogSpace {
 
   /** Returns whether {@code sizeBytes} more leave the ready space that {@code tier} must. */
   public boolean hasReadySpace(SpaceTier tier, long sizeBytes) {
+    hadCopySpace |=
+        files.hasReadySpace(
+            SpaceTier.PRIORITY_RECORDS, computeEndPosition(0, files.getMaxRecordBytes()));
     // Like a purge that leaves no leaf, a small one needs no space for the largest record.
-    boolean isSmallPurge = tier == SpaceTier.PURGES && sizeBytes <= MAX_SMALL_PURGE_BYTES;
+    // Nor does an order's record, if a full disk has prevented the allocation of that space.
+    boolean isExempt =
+        sizeBytes <= MAX_SMALL_RECORD_BYTES
+            && (tier == SpaceTier.PURGES || (!hadCopySpace && files.isDiskFull()));
     return files.hasReadySpace(
-        tier, computeEndPosition(sizeBytes, isSmallPurge ? 0 : files.getMaxRecordBytes()));
+        tier, computeEndPosition(sizeBytes, isExempt ? 0 : files.getMaxRecordBytes()));
   }
 
   /** Adds {@code deltaBytes} to the size of the admitted records that are not yet appended. */

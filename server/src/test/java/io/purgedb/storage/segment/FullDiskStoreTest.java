@@ -53,9 +53,44 @@ class FullDiskStoreTest {
     writeDocuments(5);
 
     assertThat(fixture.store.hasReadySpaceForPurge(1000)).isTrue();
-    assertThat(fixture.store.hasReadySpace(1000)).isFalse();
+    assertThat(fixture.store.hasSpaceForWrites()).isFalse();
     boolean admitsLargeRewrite = fixture.store.hasReadySpaceForPurge(LARGE_TEXT.length());
     KnownBugs.expectFailure("N121", () -> assertThat(admitsLargeRewrite).isTrue());
+  }
+
+  @Test
+  void admitsSmallOrderRecordsAfterAStartWithoutSpaceForTheLargestRecord() {
+    disk.setCapacityBytes(10L * SEGMENT_BYTES + SEGMENT_BYTES / 2);
+    fixture.write("large", LARGE_TEXT);
+    writeDocuments(5);
+    fixture.restart();
+    fixture.runMaintenance();
+
+    assertThat(fixture.store.hasReadySpace(1000)).isTrue();
+    assertThat(fixture.store.hasReadySpace(LARGE_TEXT.length())).isFalse();
+
+    for (int index = 0;
+        index < 2 * SEGMENT_BYTES / 1000 && !fixture.store.isOverloaded();
+        index++) {
+      fixture.write("order", "x".repeat(1000));
+      fixture.runMaintenance();
+    }
+    KnownBugs.expectFailure("N153", () -> assertThat(fixture.store.isOverloaded()).isFalse());
+  }
+
+  @Test
+  void smallOrderRecordsLeaveTheAllocatedSpaceForTheLargestRecord() {
+    fixture.write("large", LARGE_TEXT);
+    writeDocuments(5);
+    fillDisk();
+
+    for (int index = 0; fixture.store.hasReadySpace(1000); index++) {
+      fixture.write("order" + index, "x".repeat(1000));
+    }
+    CompletableFuture<Void> compaction = fixture.store.compact();
+    fixture.runMaintenance();
+
+    assertThat(compaction).isCompleted();
   }
 
   @Test
