@@ -59,6 +59,7 @@ public final class CopyWriter {
   /** Throws a definite refusal unless the store can take {@code mutation} now. */
   public void checkCapacity(ShardCopy copy, Mutation mutation) {
     if (mutation instanceof Mutation.AddLeaf write) {
+      checkPendingCompaction(write.id(), write.content().getSizeBytes());
       reserve.checkLeafSpace(
           copy,
           write.id(),
@@ -67,6 +68,18 @@ public final class CopyWriter {
           MergePolicy.DEFAULT);
     }
     checkBacklog();
+  }
+
+  /** Makes the coordinator retry a small order record for which compaction may yet free space. */
+  private void checkPendingCompaction(byte[] id, long sizeBytes) {
+    if (store.isDiskFull()
+        && store.isCompacting()
+        && HiddenIds.isHidden(id)
+        && sizeBytes <= MAX_EXEMPT_BYTES
+        && !store.hasReadySpace(sizeBytes)) {
+      throw Refusals.createCopyUnavailable(
+          "The disk of node " + localNodeId + " is full, and its compaction is unfinished.");
+    }
   }
 
   /**
@@ -171,6 +184,9 @@ public final class CopyWriter {
    */
   public @Nullable CompletableFuture<Void> prepareEdit(
       ShardCopy copy, Document document, Mutation mutation, Document next) {
+    if (mutation instanceof Mutation.AddLeaf write) {
+      checkPendingCompaction(write.id(), estimateSizeBytes(next));
+    }
     LongList missingIds = copy.chunks.findMissingIds(document, mutation);
     return missingIds.isEmpty()
         ? allocateMissingSpace(document, next)

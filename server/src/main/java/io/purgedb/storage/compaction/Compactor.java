@@ -413,6 +413,7 @@ public final class Compactor {
       return false;
     }
     long position = appendCopy(record, chainHead);
+    files.setCompactedPosition(record.endPosition());
     int sizeBytes = log.getSizeBytesFrom(position);
     tableUpdate.setLocation(position, sizeBytes);
     return true;
@@ -454,6 +455,7 @@ public final class Compactor {
   }
 
   private void finishRound(long newStartPosition) {
+    files.setCompactedPosition(newStartPosition);
     if (stateRecords.getFullCopyPosition() < newStartPosition) {
       stateRecords.appendAll();
     }

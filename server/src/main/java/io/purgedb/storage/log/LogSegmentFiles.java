@@ -78,6 +78,7 @@ public final class LogSegmentFiles {
   private long largestCapacityBytes;
   private long maxRecordBytes;
   private long requestedPosition;
+  private long compactedPosition;
   private boolean isAllocating;
   private boolean isDiskFull;
   private boolean isClosed;
@@ -338,6 +339,20 @@ public final class LogSegmentFiles {
   /** Makes allocation proceed at least as for a log that ends at {@code endPosition}. */
   void requestAllocation(long endPosition) {
     requestedPosition = Math.max(requestedPosition, endPosition);
+  }
+
+  /** Records that compaction has copied the live records before {@code position}. */
+  public void setCompactedPosition(long position) {
+    compactedPosition = position;
+  }
+
+  /** Returns the size of the compacted range that is not ready space yet, at most one segment. */
+  long getReclaimableBytes() {
+    long basePosition =
+        freeSegments.isEmpty()
+            ? allocatedPosition - getSizeBytes()
+            : freeSegments.getFirst().basePosition();
+    return Math.clamp(compactedPosition - basePosition, 0, largestCapacityBytes);
   }
 
   public long getMaxRecordBytes() {

@@ -41,8 +41,11 @@ public final class LogSpace {
     boolean isExempt =
         sizeBytes <= MAX_SMALL_RECORD_BYTES
             && (tier == SpaceTier.PURGES || (!hadCopySpace && files.isDiskFull()));
+    // Each tier includes a segment for a round of compaction, so its copies must not count twice.
+    long reclaimableBytes = files.hasFreeSpace() ? 0 : files.getReclaimableBytes();
     return files.hasReadySpace(
-        tier, computeEndPosition(sizeBytes, isExempt ? 0 : files.getMaxRecordBytes()));
+        tier,
+        computeEndPosition(sizeBytes, isExempt ? 0 : files.getMaxRecordBytes()) - reclaimableBytes);
   }
 
   /** Adds {@code deltaBytes} to the size of the admitted records that are not yet appended. */

@@ -94,6 +94,17 @@ class FullDiskStoreTest {
   }
 
   @Test
+  void admitsSmallOrderRecordsThroughoutARoundOfCompaction() {
+    writeDocuments(100);
+    fillDisk();
+
+    CompletableFuture<Void> compaction = fixture.store.compact();
+    fixture.scheduler.runUntil(() -> compaction.isDone() || !fixture.store.hasReadySpace(100));
+
+    assertThat(compaction).isCompleted();
+  }
+
+  @Test
   void reclaimsReadySpaceWhenLessThanATwentiethOfTheLogIsObsolete() {
     writeDocuments(8000);
     fillDisk();

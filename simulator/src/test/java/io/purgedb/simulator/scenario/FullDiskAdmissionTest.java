@@ -8,6 +8,7 @@ import io.purgedb.index.segment.IndexConfig;
 import io.purgedb.model.Content;
 import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
+import io.purgedb.model.HiddenIds;
 import io.purgedb.model.Revision;
 import io.purgedb.node.Worker;
 import io.purgedb.replication.copy.ReplicationConfig;
@@ -98,6 +99,25 @@ class FullDiskAdmissionTest {
     scheduler.runFor(Duration.ofSeconds(10));
     assertThat(fullNode.disk.containsText("qzconflict")).isFalse();
     assertThat(cluster.findDivergence()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void smallOrderRecordsWaitForCompaction(int nodeCount) {
+    startCluster(nodeCount);
+    Content content = createContent("x".repeat(20_000));
+    for (int index = 0; index < 200; index += 10) {
+      assertSaved(runEdits(index, index + 10, id -> new Edit.Update(id, null, content)));
+    }
+    fillDisks();
+
+    Revision parent = null;
+    for (int index = 0; index < 60; index++) {
+      Edit edit = new Edit.Update(HiddenIds.createId("record"), parent, content);
+      List<CompletableFuture<EditResult>> results = runEdits(0, 1, _ -> edit);
+      assertSaved(results);
+      parent = results.getFirst().resultNow().revisions().getFirst();
+    }
   }
 
   private void startCluster(int nodeCount) {
