@@ -23,4 +23,11 @@ One run each after the fix, with the arguments of `ScenarioTest`, on cores that 
 | `topology` | 2 | **Failed**: 13,369 failed requests in the rolling restart, nearly all 503. The baseline had 287 before any change, so the offered load exceeds the machine |
 | `faults` | 2 | **Failed** after 25 minutes: moves were still in their pre-copy after 120 s. Every recovery before that ended, the slowest in 113 s |
 
+After the fix of the [cut-over](K13-slow-rounds-prevent-cut-over.md), one run each on 2 cores of their own:
+
+- `faults` passed 12 faults and four changes of nodes. It then **failed**, because a node on an empty disk still recovered after 120 s. That recovery was not traced.
+- `topology` had failed requests from its third second, before any change of nodes. The JIT compilers of the JVMs took 40% of the CPU time, and the workers 27%. No fix was tried.
+
+`KnownLoadIssueTest` has both as expected failures, outside CI.
+
 **Wrong guess.** Catch-up skips a peer that is briefly unresponsive, as a starved one often is. Without that rule, a simulated recovery at 250 ms of latency took the same 11.2 s.

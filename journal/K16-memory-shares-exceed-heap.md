@@ -13,4 +13,6 @@ plus the one reservation that crosses each guarantee. A reservation waits only w
 
 **Cost** (reasoned, not measured). While four large shares are full, the others are a fifth of their size. A reservation above a guarantee updates one atomic counter.
 
+**Measurement.** In one run of 40 s, 800 clients sent 16 kinds of large requests to a node with a 1 GB heap, and read no response. The sampled reservations peaked at 458 MB. No node exited, and no point read failed.
+
 **Test.** `MemoryShareTest.allSharesTogetherStayBelowTheHeapAndEachGetsItsGuarantee`.

@@ -7,7 +7,7 @@
 **Cause.** A barrier proves that a copy has every saved change, but not that all it has is saved. The change feed, backups and `_all_docs` (so `export`) had the same mistake, and an unsaved purge hides a document as a deletion does.
 
 **Fix.** Before such an answer leaves a copy, `ChangeConfirmation` lists the copy's changes after its peers' durable cursors, through the head, cold keys included. A peer that forms a quorum with it
-compares the digests, fetches what it lacks, and syncs. If no peer does, the copy declines the shard. Searches and `_find` keep no position, and are unchanged.
+compares the digests, fetches what it lacks, and syncs. If no peer does, the copy declines the shard. Searches and `_find` [followed later](N147-queries-reflect-unsaved-deletions.md).
 
 **Rejected or failed.** Waiting only for a peer's durable cursor would block every feed during a rate-limited catch-up, or while each of two full disks lacks another saved write.
 Confirming only the returned rows would miss keys that an unsaved purge hides. Confirming up to a fixed sequence would miss a key that changes again meanwhile.

@@ -132,6 +132,11 @@ public final class FindEvaluator
   }
 
   @Override
+  public boolean requiresSavedState(Parameters parameters) {
+    return true;
+  }
+
+  @Override
   public CompletableFuture<Page> evaluate(Evaluation evaluation, Parameters parameters) {
     return evaluation
         .<CopyScan>mapCopies(copy -> scanCopy(evaluation, copy, parameters))

@@ -188,7 +188,12 @@ public final class SearchEvaluator
     throw DatabaseException.createUnavailable("This node does not know the index.");
   }
 
-  /** An index holds synced changes only, so a search waits for nothing but the hits it loads. */
+  @Override
+  public boolean requiresSavedState(Parameters parameters) {
+    return true;
+  }
+
+  /** An index holds synced changes only, so only the hits that a search loads need a sync. */
   @Override
   public boolean awaitsSync() {
     return true;

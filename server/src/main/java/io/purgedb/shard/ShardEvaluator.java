@@ -11,8 +11,8 @@ public interface ShardEvaluator<Q, R> {
   CompletableFuture<R> evaluate(Evaluation evaluation, Q parameters);
 
   /**
-   * Returns whether the result may reflect only saved changes, because its reader does not return
-   * to a key that it has passed.
+   * Returns whether the result may reflect only saved changes, so that the loss of a disk cannot
+   * undo it.
    */
   default boolean requiresSavedState(Q parameters) {
     return false;

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.coordinator.changes.ChangeFeed;
+import io.purgedb.coordinator.find.FindReader;
+import io.purgedb.coordinator.find.FindRequest;
 import io.purgedb.coordinator.query.QueryService;
 import io.purgedb.index.search.IdRange;
 import io.purgedb.model.Content;
@@ -73,6 +75,37 @@ class UnsavedChangeTest {
     List<Document> rows =
         runQuery(queries -> queries.openRange(database, IdRange.ALL, 0, 10, true).readBatch());
     assertThat(rows).noneMatch(UnsavedChangeTest::isLive);
+    assertRemovedAfterDiskLoss();
+  }
+
+  @SeededTest
+  void deletionThatFindOmittedSurvivesTheLossOfItsCopy(long seed) {
+    storeUnsavedDeletion(seed);
+    Selector selector = Selector.parseLazily("{}".getBytes(UTF_8), false);
+    FindRequest request = new FindRequest(null, selector, List.of(), List.of(), true, null, 0, 10);
+    List<Document> rows =
+        runQuery(queries -> queries.openFind(database, request).thenCompose(FindReader::readBatch));
+    assertThat(rows).isEmpty();
+    assertRemovedAfterDiskLoss();
+  }
+
+  @SeededTest
+  void deletionThatASearchOmittedSurvivesTheLossOfItsCopy(long seed) {
+    String designId = "_design/search";
+    byte[] body = "{\"nouveau\":{\"text\":{\"fields\":[\"*\"]}}}".getBytes(UTF_8);
+    Edit design =
+        new Edit.Update(
+            designId.getBytes(UTF_8),
+            null,
+            new Content(false, body, Content.TOMBSTONE.attachments()));
+    storeUnsavedEdit(
+        seed,
+        revision -> {
+          runQuery(queries -> queries.getDocumentService().edit(database, design));
+          assertThat(countSearchHits(designId)).isOne();
+          return new Edit.Update(ID, revision, Content.TOMBSTONE);
+        });
+    assertThat(countSearchHits(designId)).isZero();
     assertRemovedAfterDiskLoss();
   }
 
@@ -155,6 +188,11 @@ class UnsavedChangeTest {
         .stream()
         .filter(row -> Arrays.equals(row.document().id(), ID))
         .toList();
+  }
+
+  private long countSearchHits(String designId) {
+    return runQuery(queries -> queries.search(database, designId, "text", "*:*", 10, null))
+        .totalCount();
   }
 
   private <T> T runQuery(Function<QueryService, CompletableFuture<T>> query) {

@@ -1,0 +1,23 @@
+# U10: four expensive requests stall a node or fail
+
+**Found by** independent tests of 0.3.0, run by a model, as leads without scripts.
+
+Each was repeated twice on three nodes with 1 GB heaps, at a load average of 70 to 110 on 32 cores. An idle node's slowest point read took 31 to 117 ms there.
+
+| Request | Result | Slowest concurrent read |
+|---|---|--:|
+| Two design documents of 200,000 views | 201. The first run's log showed no election | 0.8 and 1.9 s |
+| An update with 1,000 stubs | 201 within 0.8 s | 0.3 and 0.6 s |
+| A purge by revision of 100 documents of 100,000 revisions | **503** after 33 and 42 s, because the erasure of its first purges was overdue. So did a repetition | 2.7 and 5.7 s |
+| 9,000 alternatives on an array of 20,000 elements, once | 200 after 6 s | 36 ms |
+
+No read failed, and no node exited.
+
+**Fix of one part.** An edit that loads a full history reserved only the bodies, so 256 such purges could hold 400 MB. It now reserves the history too.
+That changed neither the 503 nor the stall; the second figures are from after it.
+
+**Open.** The stalls were not profiled. Selector work still has no cost limit and no cancellation, except for `$regex`. None of these has a test.
+
+**Cost** (reasoned, not measured). Edits that load over 4,000 revisions may wait for memory.
+
+**Test.** `LargeDocumentMemoryTest.purgeReservesTheHistoryOfItsDocument`.
