@@ -46,8 +46,6 @@ public final class RequestResources implements Executor {
   private volatile @Nullable Reservation transfer;
   private @Nullable Reservation batch;
   private @Nullable Reservation output;
-
-  // Guarded by this.
   private @Nullable Reservation readerState;
   private boolean isReleased;
 
@@ -165,15 +163,19 @@ public final class RequestResources implements Executor {
         && getShare(MemoryPool.TRANSFER).getStatistics().waitingCount() > 0;
   }
 
+  /** The batch is in a later pool, so a wait with it could deadlock. */
+  private CompletableFuture<Void> awaitTransferWithoutBatch(long totalBytes) {
+    CompletableFuture<Void> grant = awaitTransferMemory(totalBytes);
+    if (grant.isDone()) {
+      return grant;
+    }
+    releaseBatch();
+    return grant.thenCompose(_ -> transfer == null ? grant : reserveBatch());
+  }
+
   CompletableFuture<Void> awaitDownloadBuffers() {
     if (rowBufferBytes > 0) {
-      CompletableFuture<Void> grant = awaitTransferMemory(rowBufferBytes);
-      if (grant.isDone()) {
-        return grant;
-      }
-      // The batch is in a later pool, so a wait with it could deadlock.
-      releaseBatch();
-      return grant.thenCompose(_ -> transfer == null ? grant : reserveBatch());
+      return awaitTransferWithoutBatch(rowBufferBytes);
     }
     return downloadBufferBytes == 0
         ? CompletableFuture.completedFuture(null)
@@ -200,19 +202,36 @@ public final class RequestResources implements Executor {
   }
 
   /**
-   * Reserves the {@code totalBytes} that a reader retains between batches, or throws status 503.
-   * Any thread may call it, also after the request has ended.
+   * Completes once a reader may retain {@code totalBytes} between batches. Fails with status 503 if
+   * no reservation can be that large. Any thread may call it, also after the request has ended.
    */
-  public synchronized void reserveReaderState(long totalBytes) {
-    if (isReleased || totalBytes <= MAX_UNRESERVED_STATE_BYTES) {
-      return;
+  public CompletableFuture<Void> awaitReaderState(long totalBytes) {
+    CompletableFuture<Void> completed = CompletableFuture.completedFuture(null);
+    return totalBytes <= MAX_UNRESERVED_STATE_BYTES
+        ? completed
+        : completed.thenComposeAsync(
+            _ -> isReleased ? completed : growReaderState(totalBytes), this);
+  }
+
+  /**
+   * Readers that all wait to grow would deadlock. So one that does not fit beside the bodies waits
+   * once, for the largest reservation of a later pool.
+   */
+  private CompletableFuture<Void> growReaderState(long totalBytes) {
+    Reservation largest = transfer;
+    if (largest != null) {
+      return totalBytes <= largest.getSizeBytes()
+          ? CompletableFuture.completedFuture(null)
+          : CompletableFuture.failedFuture(createMemoryError());
     }
-    if (readerState == null) {
-      readerState = getShare(bufferPool).createReservation();
+    MemoryShare share = getShare(bufferPool);
+    Reservation state = Objects.requireNonNullElseGet(readerState, share::createReservation);
+    readerState = state;
+    if (share.getStatistics().reservedBytes() < share.getLimitBytes() / 2
+        && state.tryResize(totalBytes)) {
+      return CompletableFuture.completedFuture(null);
     }
-    if (!readerState.tryResize(totalBytes) || readerState.getSizeBytes() < totalBytes) {
-      throw createMemoryError();
-    }
+    return awaitTransferWithoutBatch(Long.MAX_VALUE).thenRun(state::release);
   }
 
   /** Reserves a response of {@code sizeBytes} before it is rendered, or throws status 503. */
@@ -280,10 +299,8 @@ public final class RequestResources implements Executor {
     slots.releaseSlot();
     releaseInput();
     releaseReservation(output);
-    synchronized (this) {
-      isReleased = true;
-      releaseReservation(readerState);
-    }
+    isReleased = true;
+    releaseReservation(readerState);
   }
 
   private Reservation getBuffers() {

@@ -80,13 +80,12 @@ final class FindRoutes {
             reader ->
                 RowStream.createResponse(
                     writer ->
-                        reader
-                            .readBatch()
+                        request
+                            .getResources()
+                            .awaitReaderState(reader.getStateBytes())
+                            .thenCompose(_ -> reader.readBatch())
                             .thenApply(
-                                documents -> {
-                                  request.getResources().reserveReaderState(reader.getStateBytes());
-                                  return renderer.renderBatch(writer, reader, documents);
-                                })));
+                                documents -> renderer.renderBatch(writer, reader, documents))));
   }
 
   private CompletableFuture<Response> explainQuery(Request request) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.IndexDefinition;
 import io.purgedb.coordinator.changes.ChangeFeed;
 import io.purgedb.coordinator.find.FindReader;
 import io.purgedb.coordinator.find.FindRequest;
@@ -18,6 +19,7 @@ import io.purgedb.replication.copy.SyncProtocol;
 import io.purgedb.selector.Selector;
 import io.purgedb.shard.ChangeFilter;
 import io.purgedb.shard.DocumentLoader;
+import io.purgedb.shard.SearchHits;
 import io.purgedb.shard.StateScan;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.testing.KnownBugs;
@@ -91,21 +93,16 @@ class UnsavedChangeTest {
 
   @SeededTest
   void deletionThatASearchOmittedSurvivesTheLossOfItsCopy(long seed) {
-    String designId = "_design/search";
-    byte[] body = "{\"nouveau\":{\"text\":{\"fields\":[\"*\"]}}}".getBytes(UTF_8);
-    Edit design =
-        new Edit.Update(
-            designId.getBytes(UTF_8),
-            null,
-            new Content(false, body, Content.TOMBSTONE.attachments()));
-    storeUnsavedEdit(
-        seed,
-        revision -> {
-          runQuery(queries -> queries.getDocumentService().edit(database, design));
-          assertThat(countSearchHits(designId)).isOne();
-          return new Edit.Update(ID, revision, Content.TOMBSTONE);
-        });
-    assertThat(countSearchHits(designId)).isZero();
+    storeUnsavedDeletion(seed);
+    // A search prefers the first copy.
+    scenario.first.crashProcess();
+    IndexDefinition index = database.indexes().getFirst();
+    SearchHits hits =
+        runQuery(
+            queries ->
+                queries.search(database, index.designDocumentId(), index.name(), "*:*", 10, null));
+    assertThat(hits.totalCount()).isZero();
+    scenario.startNode(scenario.first);
     assertRemovedAfterDiskLoss();
   }
 
@@ -188,11 +185,6 @@ class UnsavedChangeTest {
         .stream()
         .filter(row -> Arrays.equals(row.document().id(), ID))
         .toList();
-  }
-
-  private long countSearchHits(String designId) {
-    return runQuery(queries -> queries.search(database, designId, "text", "*:*", 10, null))
-        .totalCount();
   }
 
   private <T> T runQuery(Function<QueryService, CompletableFuture<T>> query) {
