@@ -64,11 +64,13 @@ final class Exchange {
     this.head = head;
   }
 
-  void start() {
+  /** {@code arrivalNanos} is when the head was decoded. */
+  void start(long arrivalNanos) {
     try {
       checkFraming();
       request = new Request(head, connection.getLoop());
       request.client = connection.getClient();
+      request.arrivalNanos = arrivalNanos;
       server
           .authorizer
           .admit(request)

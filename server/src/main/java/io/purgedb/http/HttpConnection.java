@@ -61,6 +61,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** The loop that the requests since the last idle check required, and so the next target. */
   private EpollEventLoop requiredLoop;
 
+  /** When {@link #inbound} last became nonempty. */
+  private long inboundNanos;
+
   private @Nullable Client client;
   private @Nullable Exchange exchange;
   private @Nullable Future<?> idleTimer;
@@ -203,6 +206,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (isClosing) {
       ReferenceCountUtil.release(message);
     } else {
+      if (inbound.isEmpty()) {
+        inboundNanos = System.nanoTime();
+      }
       inbound.add(message);
       processInbound();
     }
@@ -377,7 +383,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     try {
       if (exchange == null || exchange.isComplete()) {
         exchange = new Exchange(server, this, (HttpRequest) message);
-        exchange.start();
+        exchange.start(inboundNanos);
       } else {
         exchange.handleContent((HttpContent) message);
       }

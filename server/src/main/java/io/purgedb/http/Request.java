@@ -38,7 +38,6 @@ public final class Request {
   private final List<String> segments;
   private final Parameters parameters;
   private final ScheduledExecutorService loop;
-  private final long arrivalNanos = System.nanoTime();
 
   // The connection sets these before it calls the handler.
   @Nullable DatabaseInfo database;
@@ -49,6 +48,7 @@ public final class Request {
   @Nullable Client client;
   Caller caller = Caller.ANONYMOUS;
   boolean isAdmin;
+  long arrivalNanos;
 
   volatile boolean isAborted;
 

@@ -45,7 +45,42 @@ final class StalledUploadTest {
     }
   }
 
-  private static Socket startUpload(LocalCluster cluster) throws Exception {
+  @Test
+  void pipelinedWriteThatPrecedesASelectorOrderCreatesNoMatch(@TempDir Path directory)
+      throws Exception {
+    try (LocalCluster cluster = new LocalCluster(directory, 1)) {
+      Files.writeString(cluster.getConfigFile(0), "erasure_deadline: 2s\n", APPEND);
+      cluster.startNodes().createDatabase("db");
+      String headers =
+          " HTTP/1.1\r\nHost: localhost\r\nAuthorization: " + ADMIN.get("Authorization") + "\r\n";
+      String requests =
+          "GET /db/_changes?feed=longpoll&heartbeat=100"
+              + headers
+              + "\r\nPUT /db/visit"
+              + headers
+              + "Connection: close\r\nContent-Length: 16\r\n\r\n{\"patient\":\"p1\"}";
+      try (Socket socket = openSocket(cluster);
+          BufferedReader response =
+              new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8))) {
+        // One TLS record holds both requests, so the node decodes them together.
+        socket.getOutputStream().write(requests.getBytes(UTF_8));
+        assertThat(response.readLine()).startsWith("HTTP/1.1 200");
+        erasePatient(cluster);
+        cluster.send(0, ADMIN, "PUT", "/db/other", "{}").expectStatus(201);
+
+        assertThat(
+                response
+                    .lines()
+                    .filter(line -> line.startsWith("HTTP/1.1 "))
+                    .findFirst()
+                    .orElseThrow())
+            .startsWith("HTTP/1.1 503");
+      }
+      assertThat(cluster.sendGet(0, ADMIN, "/db/visit").getStatus()).isEqualTo(404);
+    }
+  }
+
+  private static Socket openSocket(LocalCluster cluster) throws Exception {
     Socket socket =
         cluster
             .client
@@ -53,6 +88,11 @@ final class StalledUploadTest {
             .getSocketFactory()
             .createSocket(InetAddress.getLoopbackAddress(), cluster.getHttpPort(0));
     socket.setSoTimeout(60_000);
+    return socket;
+  }
+
+  private static Socket startUpload(LocalCluster cluster) throws Exception {
+    Socket socket = openSocket(cluster);
     String request =
         String.join(
             "\r\n",

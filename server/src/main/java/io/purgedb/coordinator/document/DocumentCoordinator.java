@@ -82,7 +82,7 @@ public final class DocumentCoordinator implements DocumentService, ChunkService 
             database,
             edit,
             () -> CompletableFuture.completedFuture(null),
-            (_, _, _) -> CompletableFuture.completedFuture(null)));
+            (_, _) -> CompletableFuture.completedFuture(null)));
   }
 
   /**

@@ -26,7 +26,7 @@ record EditFence(
         nowNanos - arrivalNanos > Math.max(refusal.ageNanos(), LateWriteCheck.MIN_STALL_NANOS);
     CompletableFuture<Void> checked = check.get();
     return checked
-        .thenCompose(_ -> lateCheck.checkWrite(arrivalNanos, arrivalNumber, isStalled))
+        .thenCompose(_ -> lateCheck.checkWrite(arrivalNumber, isStalled))
         .thenApply(
             _ ->
                 new EditFence(refusal.fenceNumber(), knownNumbers, arrivalNanos, check, lateCheck));

@@ -12,8 +12,8 @@ public interface LateWriteCheck {
   /**
    * Fails if the write may match a selector order that followed its arrival.
    *
-   * @param arrivalNumber the fence number that the coordinator knew at {@code arrivalNanos}
+   * @param arrivalNumber the fence number that the coordinator knew at that time
    * @param isStalled whether the write is older than both the fence and {@link #MIN_STALL_NANOS}
    */
-  CompletableFuture<Void> checkWrite(long arrivalNanos, int arrivalNumber, boolean isStalled);
+  CompletableFuture<Void> checkWrite(int arrivalNumber, boolean isStalled);
 }

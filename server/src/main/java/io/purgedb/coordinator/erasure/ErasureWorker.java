@@ -7,6 +7,7 @@ import io.purgedb.coordinator.admin.AdminJson;
 import io.purgedb.coordinator.admin.WorkerParts;
 import io.purgedb.coordinator.document.DocumentCoordinator;
 import io.purgedb.coordinator.suppression.OrderNotices;
+import io.purgedb.coordinator.suppression.PauseDetector;
 import io.purgedb.coordinator.suppression.SuppressionGuard;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.runtime.Futures;
@@ -49,6 +50,7 @@ public final class ErasureWorker {
 
   final WorkerParts parts;
   final OrderNotices notices;
+  private @Nullable PauseDetector pauses;
 
   /** Set on the first worker only. */
   volatile @Nullable Coordinator coordinator;
@@ -75,11 +77,15 @@ public final class ErasureWorker {
   }
 
   /** Returns the service that tests writes against orders. Call it on the first worker only. */
-  public SuppressionGuard createGuard(DocumentCoordinator documents) {
+  public synchronized SuppressionGuard createGuard(DocumentCoordinator documents) {
+    if (pauses == null) {
+      pauses = new PauseDetector(parts.loop());
+    }
     return new SuppressionGuard(
         parts.loop(),
         documents,
         notices,
+        pauses,
         (database, maxFenceNumber) ->
             getCoordinator()
                 .thenCompose(local -> local.selectors().listSearches(database, maxFenceNumber)));

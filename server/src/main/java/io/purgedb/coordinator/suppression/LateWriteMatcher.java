@@ -2,7 +2,6 @@ package io.purgedb.coordinator.suppression;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.purgedb.coordinator.document.LateWriteCheck;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.selector.RevisionTrees;
 import io.purgedb.selector.Selector;
@@ -12,14 +11,12 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Tests {@code revision} against the selector orders that followed the start of its write. */
-record LateWriteMatcher(SuppressionRecords records, OrderNotices notices, IncomingRevision revision)
-    implements LateWriteCheck {
+record LateWriteMatcher(
+    SuppressionRecords records, OrderNotices notices, IncomingRevision revision) {
   static final String REASON = "The write started before an erasure order, and may match it.";
 
   /** Without an order's notice it uses the order's entry, and without both it refuses any write. */
-  @Override
-  public CompletableFuture<Void> checkWrite(
-      long arrivalNanos, int arrivalNumber, boolean isStalled) {
+  CompletableFuture<Void> checkWrite(long arrivalNanos, int arrivalNumber, boolean isStalled) {
     Function<Boolean, CompletableFuture<Boolean>> findMissingNotice =
         hasEntry -> {
           if (notices.hasEvictedNotice(records.database(), hasEntry, arrivalNanos)) {

@@ -27,8 +27,11 @@ import java.util.concurrent.TimeUnit;
  * the instance of the first worker.
  */
 public final class OrderNotices {
-  /** {@code hasEntry} tells whether the orders leave a suppression entry. */
-  public record OrderKind(long databaseId, boolean hasEntry) {}
+  /**
+   * {@code hasEntry} tells whether the orders leave a suppression entry. Unlike an id, {@code
+   * databaseName} also applies after a restore.
+   */
+  public record OrderKind(String databaseName, boolean hasEntry) {}
 
   public record Notice(OrderKind kind, byte[] selectorJson, boolean isExact) {}
 
@@ -74,7 +77,8 @@ public final class OrderNotices {
       DocumentService documents, DatabaseInfo database, Selector selector, boolean hasEntry) {
     SuppressionRecords records = new SuppressionRecords(parts.loop(), documents, database);
     Notice notice =
-        new Notice(new OrderKind(database.id(), hasEntry), selector.getJson(), selector.isExact());
+        new Notice(
+            new OrderKind(database.name(), hasEntry), selector.getJson(), selector.isExact());
     return completedFuture(parts.metadata().getCurrent().listRemainingNodeIds())
         .thenComposeAsync(
             nodeIds ->
@@ -124,14 +128,14 @@ public final class OrderNotices {
   synchronized List<Selector> listSelectors(DatabaseInfo database, long startNanos) {
     return notices.reversed().stream()
         .takeWhile(notice -> notice.receiptNanos >= startNanos)
-        .filter(notice -> notice.kind.databaseId == database.id())
+        .filter(notice -> notice.kind.databaseName.equals(database.name()))
         .map(ReceivedNotice::selector)
         .toList();
   }
 
   /** Returns whether an earlier call of {@link #listSelectors} may have omitted an evicted one. */
   synchronized boolean hasEvictedNotice(DatabaseInfo database, boolean hasEntry, long startNanos) {
-    Long evictedNanos = lastEvictedNanosByKind.get(new OrderKind(database.id(), hasEntry));
+    Long evictedNanos = lastEvictedNanosByKind.get(new OrderKind(database.name(), hasEntry));
     return evictedNanos != null && evictedNanos >= startNanos;
   }
 

@@ -16,9 +16,11 @@ import io.purgedb.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +36,7 @@ public final class SuppressionGuard extends DocumentServiceDecorator {
   private final EventLoop loop;
   private final DocumentCoordinator coordinator;
   private final OrderNotices notices;
+  private final PauseDetector pauses;
   private final RetainedSelectors selectors;
 
   /** The gaps of a database are final before it serves. */
@@ -43,8 +46,10 @@ public final class SuppressionGuard extends DocumentServiceDecorator {
       EventLoop loop,
       DocumentCoordinator coordinator,
       OrderNotices notices,
+      PauseDetector pauses,
       RetainedSelectors selectors) {
     super(coordinator);
+    this.pauses = pauses;
     this.selectors = selectors;
     this.notices = notices;
     this.coordinator = coordinator;
@@ -59,21 +64,35 @@ public final class SuppressionGuard extends DocumentServiceDecorator {
     return switch (edit) {
       case Edit.Replicate external -> saveExternalRevision(database, external);
       case Edit.Update(byte[] id, _, Content content, _) ->
-          coordinator.editAfterCheck(
+          sendWrite(
               database,
               edit,
               () -> completedFuture(null),
-              createMatcher(database, new IncomingRevision(id, UNASSIGNED_REVISION, content)));
+              new IncomingRevision(id, UNASSIGNED_REVISION, content));
       case Edit.Purge _, Edit.PurgeAll _ -> documents.edit(database, edit);
     };
+  }
+
+  /** A pause before the arrival counts only for the orders that this node did not answer. */
+  private CompletableFuture<EditResult> sendWrite(
+      DatabaseInfo database,
+      Edit edit,
+      Supplier<CompletableFuture<Void>> check,
+      IncomingRevision revision) {
+    long arrivalNanos = Objects.requireNonNullElseGet(edit.arrivalNanos(), loop::getNanos);
+    return coordinator.editAfterCheck(
+        database,
+        edit.withArrivalNanos(pauses.estimateEarliestArrival(arrivalNanos)),
+        check,
+        (arrivalNumber, isStalled) ->
+            createMatcher(database, revision).checkWrite(arrivalNanos, arrivalNumber, isStalled));
   }
 
   private CompletableFuture<EditResult> saveExternalRevision(
       DatabaseInfo database, Edit.Replicate edit) {
     Revision revision = edit.path().getFirst();
     AtomicBoolean wasStoredAtCheck = new AtomicBoolean();
-    return coordinator
-        .editAfterCheck(
+    return sendWrite(
             database,
             edit,
             () ->
@@ -83,7 +102,7 @@ public final class SuppressionGuard extends DocumentServiceDecorator {
                           wasStoredAtCheck.set(document.findDescendant(revision) != null);
                           return checkContent(database, document, edit);
                         }),
-            createMatcher(database, new IncomingRevision(edit.id(), revision, edit.content())))
+            new IncomingRevision(edit.id(), revision, edit.content()))
         .thenCompose(
             result ->
                 result.remaining().isEmpty() || wasStoredAtCheck.get()

@@ -104,6 +104,60 @@ class OpenOrderBugTest {
         .isEqualTo(hasEntry || !missesNotice);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void matchThatAPausedNodeReadsAfterItsResumeIsRefused(boolean hasEntry) {
+    SimulatedNode node = holders.get(1);
+    SuppressionGuard guard = fixture.createGuard(node);
+    scheduler.runFor(Duration.ofSeconds(1));
+    fixture.excludedNode = node;
+    node.getProcess().pause();
+    scheduler.runFor(Duration.ofSeconds(2));
+    String orderId = hasEntry ? saveOrderWithEntry() : saveOrderWithoutEntry();
+    node.getProcess().resume();
+    scheduler.runFor(Duration.ofMillis(300));
+
+    assertThat(isSaved(guard, createEdit("unrelated", "{}"))).isEqualTo(hasEntry);
+    assertThat(isSaved(guard, CREATE)).isFalse();
+    fixture.waitUntilErased(orderId);
+    scheduler.runFor(Duration.ofSeconds(2));
+    assertThat(isSaved(guard, CREATE)).isTrue();
+  }
+
+  @Test
+  void slowMatchIsRefusedAfterItsOrderAndARestore() {
+    SimulatedNode node = holders.get(1);
+    int backupNumber =
+        fixture.callBackups(backups -> backups.allocateBackupNumber(cluster.getDatabase()));
+    long arrivalNanos = node.getWorkers().getFirst().getLoop().getNanos();
+    fixture.waitUntilErased(saveOrderWithEntry());
+    fixture.replaceDatabase(backupNumber, List.of());
+
+    SuppressionGuard guard = fixture.createGuard(node);
+    assertThat(isSaved(guard, CREATE.withArrivalNanos(arrivalNanos))).isFalse();
+    assertThat(isSaved(guard, createEdit("unrelated", "{}").withArrivalNanos(arrivalNanos)))
+        .isTrue();
+  }
+
+  @Test
+  void missedOrderDoesNotRefuseALaterUnrelatedWrite() {
+    SimulatedNode node = holders.get(1);
+    node.crashProcess();
+    String orderId = saveOrderWithoutEntry();
+    node.start();
+    fixture.waitUntilErased(orderId);
+    long arrivalNanos = node.getWorkers().getFirst().getLoop().getNanos();
+    scheduler.runFor(Duration.ofSeconds(1));
+    saveOrderWithEntry();
+
+    boolean isUnrelatedSaved =
+        isSaved(
+            fixture.createGuard(node),
+            createEdit("unrelated", "{}").withArrivalNanos(arrivalNanos));
+
+    KnownBugs.expectFailure("N164", () -> assertThat(isUnrelatedSaved).isTrue());
+  }
+
   @Test
   void slowMatchThatFollowsItsOrderIsSavedDuringAnotherOrder() {
     SimulatedNode node = holders.get(1);
@@ -123,7 +177,7 @@ class OpenOrderBugTest {
     long arrivalNanos = parts.loop().getNanos();
     fixture.waitUntilErased(hasEntry ? saveOrderWithEntry() : saveOrderWithoutEntry());
     OrderNotices.Notice largeNotice =
-        new OrderNotices.Notice(new OrderNotices.OrderKind(-1, true), new byte[4 << 20], true);
+        new OrderNotices.Notice(new OrderNotices.OrderKind("other", true), new byte[4 << 20], true);
     scheduler.await(
         node.call(
             () ->
