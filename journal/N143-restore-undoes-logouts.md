@@ -6,8 +6,8 @@
 
 **Cause.** The logouts are documents of `_users`, and returned to the backup's state.
 
-**Fix.** A cookie's signature covers the id of `_users`, which a restore changes. Copying the logouts from the replaced database was rejected, because a restore may have none.
+**Fix.** A cookie's signature covers the id of `_users` and the random value of its restore. The id alone was tried first, and repeated in a new cluster with the same secret. Copying the logouts from the replaced database was rejected, because a restore may have none.
 
 **Cost** (reasoned, not measured). Every user logs in again after a restore of `_users`.
 
-**Test.** `AuthenticatorTest.cookieIsVoidInAnotherUsersDatabaseWithTheSameUser`.
+**Test.** `AuthenticatorTest.cookieIsVoidInAnotherUsersDatabaseWithTheSameUser` and `cookieIsVoidInARestoredUsersDatabaseWithTheSameId`.

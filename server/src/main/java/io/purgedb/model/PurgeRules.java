@@ -35,7 +35,10 @@ public final class PurgeRules {
     }
     EditResult result = computeResult(document, covers);
     if (result.remaining().isEmpty()) {
-      covers = covers.merge(computeNextRoot(document.covers().merge(covers)));
+      // Without an edit's version, the covers come from another database, whose tree may be live.
+      if (!document.leaves().isEmpty() || document.version() > document.stemVersion()) {
+        covers = covers.merge(computeNextRoot(document.covers().merge(covers)));
+      }
     } else {
       Document remaining = document.applyCovers(covers);
       Covers intents =

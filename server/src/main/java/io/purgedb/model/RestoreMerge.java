@@ -49,6 +49,19 @@ public record RestoreMerge(Document state, boolean isAmbiguous) {
         leaves.add(leaf.withVersion(version));
       }
     }
+    if (leaves.isEmpty()) {
+      // The backup's version would make a repeated purge close the epoch of a later backup's leaf.
+      long entryVersion = Math.max(entry.version(), merged.stemVersion());
+      return new RestoreMerge(
+          Document.create(
+              merged.key(),
+              backup.id(),
+              leaves,
+              merged.covers(),
+              entryVersion,
+              merged.stemVersion()),
+          isAmbiguous);
+    }
     return new RestoreMerge(
         leaves.size() == merged.leaves().size()
             ? merged
@@ -63,7 +76,7 @@ public record RestoreMerge(Document state, boolean isAmbiguous) {
    * for that leaf.
    */
   private static RestoreMerge exemptSparedLeaves(Document backup, Document entry) {
-    if (entry.stemVersion() == 0 || backup.isLocal()) {
+    if (entry.covers().getExactCount() == 0 || backup.isLocal()) {
       return new RestoreMerge(backup, false);
     }
     byte[] id = backup.id();
@@ -74,24 +87,36 @@ public record RestoreMerge(Document state, boolean isAmbiguous) {
     Covers withLeafSubtrees =
         narrowSubtrees(
             covers, cover -> !cover.hasKnownEpoch() || earlierHashes.contains(cover.keyedHash()));
+    // A purge that the backup holds has spared its leaves, whatever a repetition covered since.
+    Set<Revision> namedHashes =
+        backup.covers().exactCovers().stream()
+            .filter(cover -> cover.includesKind(Kind.NAMED) && !cover.isProvisional())
+            .map(ExactCover::keyedHash)
+            .collect(Collectors.toSet());
+    Covers withNewSubtrees =
+        narrowSubtrees(covers, cover -> namedHashes.contains(cover.keyedHash()));
     List<ExactCover> boundaries = new ArrayList<>();
     boolean isAmbiguous = false;
     for (Leaf leaf : backup.leaves()) {
       if (!covers.covers(id, leaf) || withoutSubtrees.covers(id, leaf)) {
         continue;
       }
-      List<ExactCover> added = listAddedCovers(backup.covers(), covers, leaf.epoch());
-      if (added.stream()
-          .noneMatch(cover -> cover.keyedHash().generation() > leaf.revision().generation())) {
-        continue;
+      if (withNewSubtrees.covers(id, leaf)) {
+        List<ExactCover> added = listAddedCovers(backup.covers(), covers, leaf.epoch());
+        if (entry.stemVersion() == 0
+            || added.stream()
+                .noneMatch(
+                    cover -> cover.keyedHash().generation() > leaf.revision().generation())) {
+          continue;
+        }
+        if (withLeafSubtrees.covers(id, leaf) || mayPrecedePurge(leaf, added)) {
+          isAmbiguous = true;
+          continue;
+        }
       }
-      if (withLeafSubtrees.covers(id, leaf) || mayPrecedePurge(leaf, added)) {
-        isAmbiguous = true;
-      } else {
-        boundaries.add(
-            ExactCover.create(
-                ExactCover.toBoundaryKey(id), leaf.revision(), leaf.epoch(), Kind.ANCESTOR));
-      }
+      boundaries.add(
+          ExactCover.create(
+              ExactCover.toBoundaryKey(id), leaf.revision(), leaf.epoch(), Kind.ANCESTOR));
     }
     return new RestoreMerge(
         boundaries.isEmpty() ? backup : backup.applyCovers(Covers.createExact(boundaries)),

@@ -84,6 +84,22 @@ final class RestoreMergeTest {
     assertThat(mergeBackup(backup).state().findLeaf(leaf)).isNotNull();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void repeatedPurgeAfterAnOlderRestoreSparesTheLeafOfALaterBackup(int stateIndex) {
+    Document absent = state;
+    Revision root = appendRevisions(null, 1);
+    Document older = state;
+    Revision leaf = appendRevisions(root, 1);
+    purgeRevision(root);
+    Document latest = state;
+    state = List.of(absent, createEntry(), mergeBackup(older).state()).get(stateIndex);
+
+    purgeRevision(root);
+
+    assertThat(mergeBackup(latest).state().merge(state).findLeaf(leaf)).isNotNull();
+  }
+
   private static void assertAmbiguous(RestoreMerge merge) {
     assertThat(merge.isAmbiguous()).isTrue();
     assertThat(merge.state().leaves()).isEmpty();

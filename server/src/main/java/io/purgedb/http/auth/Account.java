@@ -1,13 +1,17 @@
 package io.purgedb.http.auth;
 
+import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.RestoreRules;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * The server administrator from {@code node.yaml}, or a user from {@code _users}.
  *
- * @param databaseId the id of the {@code _users} that holds its logouts, or 0
+ * @param databaseInstance identifies the {@code _users} that holds its logouts, or is 0
  */
-public record Account(String name, List<String> roles, PasswordHash passwordHash, long databaseId) {
+public record Account(
+    String name, List<String> roles, PasswordHash passwordHash, long databaseInstance) {
   public static final String METRICS_ROLE = "_metrics";
 
   static final String SERVER_ADMIN_ROLE = "_admin";
@@ -16,8 +20,10 @@ public record Account(String name, List<String> roles, PasswordHash passwordHash
     this(name, roles, passwordHash, 0);
   }
 
-  Account withDatabaseId(long id) {
-    return new Account(name, roles, passwordHash, id);
+  /** A restored database may have the id of its original, so its random value counts too. */
+  Account withDatabase(DatabaseInfo database) {
+    int restoreHash = Objects.hashCode(database.properties().get(RestoreRules.INSTANCE_PROPERTY));
+    return new Account(name, roles, passwordHash, (database.id() << Integer.SIZE) + restoreHash);
   }
 
   public static Account createServerAdmin(String name, PasswordHash passwordHash) {

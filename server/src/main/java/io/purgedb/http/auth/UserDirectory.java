@@ -62,7 +62,7 @@ public final class UserDirectory {
         ? completedFuture(Optional.empty())
         : accounts
             .findValue(database, name)
-            .thenApply(found -> found.map(account -> account.withDatabaseId(database.id())));
+            .thenApply(found -> found.map(account -> account.withDatabase(database)));
   }
 
   /**
@@ -80,7 +80,7 @@ public final class UserDirectory {
                 document.leaves().stream()
                     .filter(leaf -> !leaf.isDeleted())
                     .flatMap(leaf -> UserDocuments.parseAccount(name, leaf).stream())
-                    .map(account -> account.withDatabaseId(database.id()))
+                    .map(account -> account.withDatabase(database))
                     .toList());
   }
 

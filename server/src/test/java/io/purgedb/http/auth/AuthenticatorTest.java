@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.InMemoryMetadataService;
 import io.purgedb.cluster.MetadataCommand;
+import io.purgedb.cluster.RestoreRules;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.http.document.InMemoryDocumentService;
 import io.purgedb.model.Content;
@@ -526,6 +527,21 @@ final class AuthenticatorTest {
     time = time.plusMinutes(1);
     Caller caller = getCookieCaller(cookie);
     KnownBugs.expectFailure("S2", () -> assertThat(caller).isEqualTo(Caller.ANONYMOUS));
+  }
+
+  @Test
+  void cookieIsVoidInARestoredUsersDatabaseWithTheSameId() {
+    saveUser("ann", null, "old", "[]");
+    String cookie = createCookie("ann:old");
+
+    metadata
+        .submit(
+            new MetadataCommand.SetDatabaseProperty(
+                database.id(), RestoreRules.INSTANCE_PROPERTY, "1"))
+        .join();
+
+    assertThat(getCookieCaller(cookie)).isEqualTo(Caller.ANONYMOUS);
+    assertThat(getCookieCaller(createCookie("ann:old")).usesCookie()).isTrue();
   }
 
   private void replicateTombstone(Revision... path) {
