@@ -10,6 +10,6 @@
 
 **Test.** `TwoPhasePurgeTest.purgeIsAbandonedInADocumentWithAnArchiveAndASubtreeCover`.
 
-**Also seen, and not changed.** A failed purge names a revision that one copy holds unsaved. A read returns that revision, the second phase arrives, and a later read returns its saved parent.
-The guarantees permit this, because the newer revision was purged, but the simulator's checker does not. The checker was kept, so the consecutive edits name only revisions that a client has seen.
-The concurrent requests can still produce this history, in about one of 10,000 seeds. Answering 503 to the first read was rejected: it would also stall an erasure order while one node is down.
+**A wrong check.** About one of 10,000 seeds showed this history: a failed purge names a revision that one copy holds unsaved, a read returns that revision, the second phase arrives, and a later read returns its saved parent.
+The guarantees permit it, because the newer revision was purged, and the parent's write got 201. The checker now permits it too, but only for a revision that got no 201 and that the purge named before any read returned it.
+Answering 503 to the first read was rejected: it would also stall an erasure order while one node is down.

@@ -244,6 +244,19 @@ class EditRulesTest {
     assertRefused(applyEdits(current, new Edit.PurgeAll(ID), createUpdate(null, 1)), edit, 403);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void refusesAStemmedAncestorOfAPurgedRevision(boolean isRecreated) {
+    Document pulled =
+        Documents.updateWinner(
+            isRecreated ? applyEdits(purged, createUpdate(null, 1)) : created, 31, 5);
+    Document current = Documents.updateWinner(pulled, 200, 5);
+    Edit replay = createReplicate(pulled.getWinner().getPath(5).toArray(Revision[]::new));
+
+    assertRefused(
+        applyEdits(current, createPurge(current.getWinner().getAncestor(1))), replay, 403);
+  }
+
   @Test
   void acceptsAShortHistoryOfARecreatedDocument() {
     Document recreated = applyEdits(purged, createUpdate(null, 1));

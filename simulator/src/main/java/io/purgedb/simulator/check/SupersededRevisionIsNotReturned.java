@@ -9,7 +9,8 @@ final class SupersededRevisionIsNotReturned implements Checker {
   @Override
   public void onObservation(Observation observation) {
     for (KnownRevision leaf : observation.getReturnedLeaves()) {
-      if (leaf.supersededTime < observation.startTime()) {
+      if (leaf.supersededTime < observation.startTime()
+          && observation.document().isPermanentlySuperseded(leaf, observation.startTime())) {
         boolean isConflict =
             observation.leaves().stream()
                 .anyMatch(other -> other != leaf && other.descendsFrom(leaf));

@@ -68,6 +68,34 @@ public final class DocumentHistory {
     return false;
   }
 
+  /**
+   * Returns whether a descendant of {@code revision} that was saved before {@code time} supersedes
+   * it for good. One that only a read saved does not, if a purge had named it or its unsaved
+   * ancestor before.
+   */
+  public boolean isPermanentlySuperseded(KnownRevision revision, long time) {
+    return revision.children.stream()
+        .anyMatch(
+            child ->
+                (child.savedTime < time && !mayBePurgedAsUnsaved(child))
+                    || isPermanentlySuperseded(child, time));
+  }
+
+  private boolean mayBePurgedAsUnsaved(KnownRevision revision) {
+    return revision.request.outcome != EditRequest.Outcome.SAVED
+        && purges.stream()
+            .anyMatch(
+                purge ->
+                    purge.outcome != EditRequest.Outcome.REFUSED
+                        && purge.edit instanceof Edit.Purge named
+                        && revision.getPath().stream()
+                            .anyMatch(
+                                target ->
+                                    named.revisions().contains(target.revision)
+                                        && purge.startTime
+                                            < Math.min(target.savedTime, target.supersededTime)));
+  }
+
   void addRequest(EditRequest request) {
     switch (request.edit) {
       case Edit.Update update when update.parent() == null -> creates.add(request);
