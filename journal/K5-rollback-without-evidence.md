@@ -22,6 +22,7 @@ All copies of a store that lacks this position have lost state. A rolled-back di
 
 **Cost** (reasoned, not measured). Under writes, each worker makes one metadata commit in 30 to 60 s. The period grows with the cluster, which limits the total to about 0.7 commits per second.
 The response to an incarnation request has 8 more bytes. A store that reboots 64 times without such a commit counts as lost once.
+The commits pause while a [disk is full](N170-position-commit-stops-full-voters.md).
 
 **Tests.** `OperatorMistakeTest.metadataProvesTheRollbackOf*` and `rolledBackCopyWaitsForTheMetadataThatAPeerHasApplied`.
 

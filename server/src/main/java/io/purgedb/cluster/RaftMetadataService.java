@@ -71,6 +71,7 @@ public final class RaftMetadataService implements MetadataService {
   private final LostDisks lostDisks;
   private final MetadataCache cache;
   private final MetadataDistributor distributor;
+  private final FreeSpaceProbe freeSpaceProbe;
   private final LeaderClient leader;
   private final MetadataLossGuard lossGuard;
 
@@ -136,6 +137,7 @@ public final class RaftMetadataService implements MetadataService {
     lostDisks = new LostDisks(loop, fileSystem, directory, localNodeId);
     cache = new MetadataCache(loop, fileSystem, directory, nodes, lostDisks);
     distributor = new MetadataDistributor(loop, rpc, cache, lostDisks);
+    freeSpaceProbe = new FreeSpaceProbe(loop, rpc, fileSystem, directory);
     leader = new LeaderClient(loop, rpc, () -> getCurrent().getVoterIds());
     voterHost = new VoterHost(loop, rpc, fileSystem, directory, new VoterMembership());
     voterReplacement = new VoterReplacement(loop, rpc.getLocalNodeId(), this, distributor);
@@ -164,6 +166,12 @@ public final class RaftMetadataService implements MetadataService {
   @Override
   public void addListener(Consumer<ClusterMetadata> listener) {
     cache.addListener(listener);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> hasMemberWithFullDisk() {
+    return CompletableFuture.completedFuture(getCurrent().listRemainingNodeIds())
+        .thenComposeAsync(freeSpaceProbe::hasFullDisk, loop);
   }
 
   @Override

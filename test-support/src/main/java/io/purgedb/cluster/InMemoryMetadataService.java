@@ -21,6 +21,7 @@ public final class InMemoryMetadataService implements MetadataService {
   private volatile ClusterMetadata state;
   private volatile boolean acceptsReads = true;
   private volatile boolean acceptsCommands = true;
+  private volatile boolean isDiskFull;
 
   /** Creates a cluster of the nodes 0 to {@code nodeCount - 1}, without zones. */
   public InMemoryMetadataService(int nodeCount) {
@@ -42,6 +43,10 @@ public final class InMemoryMetadataService implements MetadataService {
   public DatabaseInfo createDatabase(String name, int shardCount) {
     return requireNonNull(
         submit(new MetadataCommand.CreateDatabase(name, shardCount)).join().databases().get(name));
+  }
+
+  public void setDiskFull(boolean isDiskFull) {
+    this.isDiskFull = isDiskFull;
   }
 
   /** Makes {@link #readLatest} or {@link #submit} fail as without a majority of the voters. */
@@ -79,6 +84,11 @@ public final class InMemoryMetadataService implements MetadataService {
   public synchronized void addListener(Consumer<ClusterMetadata> listener) {
     listeners.add(listener);
     listener.accept(state);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> hasMemberWithFullDisk() {
+    return CompletableFuture.completedFuture(isDiskFull);
   }
 
   @Override

@@ -19,6 +19,7 @@ import java.util.concurrent.TimeUnit;
  */
 public final class StorePositionRecorder {
   private static final String HANDLED_POSITION_ATTRIBUTE = "handled_position";
+  private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long MIN_PERIOD_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   /** Each worker of a large cluster adds this to the period, because all apply each commit. */
@@ -74,6 +75,21 @@ public final class StorePositionRecorder {
       return;
     }
     isSubmitting = true;
+    metadata
+        .hasMemberWithFullDisk()
+        .whenCompleteAsync(
+            (hasFullDisk, failure) -> {
+              if (failure == null && !hasFullDisk) {
+                recordPosition(sequenceSum);
+              } else {
+                isSubmitting = false;
+                startPeriod(recordedSequenceSum);
+              }
+            },
+            loop);
+  }
+
+  private void recordPosition(long sequenceSum) {
     StorePosition position = store.getEndPosition();
     store
         .awaitSync()
@@ -84,6 +100,8 @@ public final class StorePositionRecorder {
               isSubmitting = false;
               if (failure == null && isCommitted) {
                 startPeriod(sequenceSum);
+              } else if (failure != null) {
+                nextCommitNanos = loop.getNanos() + RETRY_DELAY_NANOS;
               }
             },
             loop);

@@ -297,6 +297,22 @@ class OperatorMistakeTest {
     assertRefusal();
   }
 
+  @SeededTest
+  void noPositionIsRecordedWhileAMemberHasAFullDisk(long seed) {
+    scenario = new Scenario(seed);
+    scenario.saveUpdate(scenario.first, null);
+    scenario.runForSeconds(2);
+    long version = scenario.first.metadata.getCurrent().version();
+
+    scenario.simulation.cluster.metadata.setDiskFull(true);
+    scenario.runForSeconds(65);
+    assertThat(scenario.first.metadata.getCurrent().version()).isEqualTo(version);
+
+    scenario.simulation.cluster.metadata.setDiskFull(false);
+    scenario.runForSeconds(65);
+    assertThat(scenario.first.metadata.getCurrent().version()).isGreaterThan(version);
+  }
+
   private void rollBackTwoNodesAfterAPurge(long seed, boolean includesMetadataCache) {
     scenario = new Scenario(seed);
     KnownRevision revision = scenario.saveUpdate(scenario.first, null);
