@@ -18,10 +18,13 @@ A third review, also by a model, found the argument still too wide. It assumes t
 **Fix.** A store whose copies have all recovered commits its continuity id and log position as a cluster property: after each start, and then periodically while its documents change.
 All copies of a store that lacks this position have lost state. A rolled-back directory has an old metadata cache too, so its copies take no incarnation before they have applied their peers' metadata version.
 
+**Failed attempt.** At first a store checked the position at each start. After 64 reboots without a commit, its continuity history no longer had that id, so intact copies counted as lost.
+It now checks each position once (`OperatorMistakeTest.manyRebootsWithoutTheMetadataGroupLoseNoState`).
+
 **Rejected.** A commit before each acknowledgement, or a linearizable read before each recovery: documents would then depend on the voters' majority.
 
 **Cost** (reasoned, not measured). Under writes, each worker makes one metadata commit in 30 to 60 s. The period grows with the cluster, which limits the total to about 0.7 commits per second.
-The response to an incarnation request has 8 more bytes. A store that reboots 64 times without such a commit counts as lost once.
+The response to an incarnation request has 8 more bytes.
 The commits pause while a [disk is full](N170-position-commit-stops-full-voters.md).
 
 **Tests.** `OperatorMistakeTest.metadataProvesTheRollbackOf*` and `rolledBackCopyWaitsForTheMetadataThatAPeerHasApplied`.

@@ -54,13 +54,13 @@ public final class StorePositionRecorder {
   static boolean consumeRollbackProof(Store store, StoreIdentity identity, ClusterMetadata state) {
     String position = identity.findRecordedPosition(state);
     if (position == null
-        || store.includesPosition(StorePosition.parseValue(position))
         || Arrays.equals(
             store.getAttribute(HANDLED_POSITION_ATTRIBUTE), position.getBytes(UTF_8))) {
       return false;
     }
+    // An included position is stored too, because the continuity history has a maximum length.
     store.setAttribute(HANDLED_POSITION_ATTRIBUTE, position.getBytes(UTF_8));
-    return true;
+    return !store.includesPosition(StorePosition.parseValue(position));
   }
 
   public void submitPositionIfDue() {

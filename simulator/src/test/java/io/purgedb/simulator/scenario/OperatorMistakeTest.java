@@ -6,6 +6,7 @@ import static io.purgedb.simulator.scenario.Scenario.getState;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.coordinator.admin.AcceptedLoss;
@@ -19,6 +20,7 @@ import io.purgedb.replication.copy.CopyStatus;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.simulator.history.KnownRevision;
 import io.purgedb.storage.ReplacedDirectory;
+import io.purgedb.testing.KnownBugs;
 import io.purgedb.testing.SimulatedFileSystem;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -32,6 +34,7 @@ import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 
 /** Wrong data directories and declarations, and what the reports say about them. */
 class OperatorMistakeTest {
@@ -311,6 +314,52 @@ class OperatorMistakeTest {
     scenario.simulation.cluster.metadata.setDiskFull(false);
     scenario.runForSeconds(65);
     assertThat(scenario.first.metadata.getCurrent().version()).isGreaterThan(version);
+  }
+
+  @Test
+  void manyRebootsWithoutTheMetadataGroupLoseNoState() {
+    scenario = new Scenario(1);
+    KnownRevision revision = scenario.saveUpdate(scenario.first, null);
+    scenario.runForSeconds(65);
+    Stream.of(scenario.first, scenario.second).forEach(node -> node.metadata.setConnected(false));
+
+    for (int rebootCount = 0; rebootCount < 70; rebootCount++) {
+      restartNodes(SimulatedNode::cutPower, scenario.first, scenario.second);
+      scenario.runForSeconds(1);
+      assertThat(getCopy(scenario.first).status().hasLostState()).isFalse();
+    }
+
+    Stream.of(scenario.first, scenario.second).forEach(node -> node.metadata.setConnected(true));
+    scenario.assertConvergesTo(revision);
+  }
+
+  @Test
+  void expectedFailureRolledBackCopiesWaitForUnreachableMetadata() {
+    scenario = new Scenario(1);
+    SimulatedNode[] nodes = {scenario.first, scenario.second, scenario.third};
+    KnownRevision revision = scenario.saveUpdate(scenario.first, null);
+    scenario.runForSeconds(5);
+    Map<SimulatedNode, SimulatedFileSystem.Snapshot> snapshots = createSnapshots();
+    ClusterMetadata state = scenario.first.metadata.getCurrent();
+    scenario.saveEdit(scenario.first, createPurge(revision));
+    scenario.runForSeconds(65);
+
+    Throwable violation =
+        catchThrowable(
+            () -> {
+              restartNodes(
+                  node -> {
+                    node.cutPower();
+                    node.restoreDisk(snapshots.get(node));
+                    node.metadata.rollBack(state);
+                  },
+                  nodes);
+              scenario.runForSeconds(3);
+              scenario.tryRead(scenario.first);
+            });
+
+    KnownBugs.expectFailure("N171", () -> assertThat(violation).isNull());
+    assertThat(violation).hasMessageContaining("I2: ");
   }
 
   private void rollBackTwoNodesAfterAPurge(long seed, boolean includesMetadataCache) {
