@@ -29,9 +29,9 @@ public final class BackupNumbers {
   /** Returns a number above every one that an order has read. */
   public static CompletableFuture<Integer> allocateNumber(
       EventLoop loop, DocumentService documents, DatabaseInfo database) {
-    return computeNextNumber(new SuppressionRecords(loop, documents, database))
-        .thenCompose(
-            number -> documents.edit(database, createCounterEdit(number)).thenApply(_ -> number));
+    SuppressionRecords records = new SuppressionRecords(loop, documents, database);
+    return readNumber(records)
+        .thenComposeAsync(previous -> allocatePacedNumber(records, previous), loop);
   }
 
   /**

@@ -544,6 +544,20 @@ final class AuthenticatorTest {
     assertThat(getCookieCaller(createCookie("ann:old")).usesCookie()).isTrue();
   }
 
+  @Test
+  void expectedFailureRestoredPurgeOfTheWinnerDoesNotReactivateAnOldPassword() {
+    Revision revision = saveUser("ann", null, "old", "[]");
+    Edit.Replicate conflict = createSiblingEdit("ann");
+    Revision winner = saveUser("ann", revision, "new", "[]");
+    store.edit(database, conflict).join();
+
+    // A restore also applies the cover without UserWriter.
+    store.edit(database, new Edit.Purge(conflict.id(), List.of(winner))).join();
+
+    int status = getLoginStatus("ann:old");
+    KnownBugs.expectFailure("N185", () -> assertThat(status).isEqualTo(401));
+  }
+
   private void replicateTombstone(Revision... path) {
     writer
         .edit(

@@ -21,6 +21,7 @@ import io.purgedb.simulator.cluster.SimulatedCluster;
 import io.purgedb.testing.KnownBugs;
 import io.purgedb.testing.Scheduler;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -143,6 +144,25 @@ class ReplacedDatabaseTest {
                 .callAnyNode(node -> node.getDocuments().read(staging, state.id(), false))
                 .leaves())
         .hasSize(expectedLeafCount);
+  }
+
+  @SeededTest
+  void numbersOfAShortBackupDoNotOutrunTheClock(long seed) {
+    startCluster(seed);
+    fixture.callBackups(backups -> backups.allocateBackupNumber(cluster.getDatabase()));
+
+    long endNumber =
+        fixture.<Integer>callBackups(
+            backups -> backups.allocateBackupNumber(cluster.getDatabase()));
+
+    Instant now =
+        Instant.ofEpochMilli(
+            cluster.nodes.stream()
+                .mapToLong(node -> node.getWorkers().getFirst().getLoop().getEpochMillis())
+                .max()
+                .orElseThrow());
+    assertThat(endNumber)
+        .isLessThanOrEqualTo(Instant.parse("2025-01-01T00:00:00Z").until(now).toSeconds() + 1);
   }
 
   @SeededTest
