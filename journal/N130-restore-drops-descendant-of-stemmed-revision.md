@@ -8,7 +8,7 @@
 
 **Fix.** If only a subtree cover removes a backup's leaf, and a later cover lies above it, the restore gives that leaf a boundary of its own. If a purged revision may descend from the leaf, or the subtree's root may have been purged as a leaf, the restore lists the document as ambiguous instead.
 
-A purge of a stemmed revision covers none of its ancestors, which are unknown. A backup that holds one of those as its leaf still restores it.
+A purge of a stemmed revision covers none of its ancestors, which are unknown. A backup that holds one of those as its leaf still restores it; no fix was attempted (`RestoreMergeTest.expectedFailureAncestorOfAPurgedStemmedRevisionIsNotRestored`).
 
 **Cost** (reasoned, not measured). One more cover for such a leaf.
 

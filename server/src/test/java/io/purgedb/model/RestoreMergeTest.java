@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.shard.StateScan;
+import io.purgedb.testing.KnownBugs;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -98,6 +99,19 @@ final class RestoreMergeTest {
     purgeRevision(root);
 
     assertThat(mergeBackup(latest).state().merge(state).findLeaf(leaf)).isNotNull();
+  }
+
+  @Test
+  void expectedFailureAncestorOfAPurgedStemmedRevisionIsNotRestored() {
+    Revision root = appendRevisions(null, 1);
+    Document backup = state;
+    Revision child = appendRevisions(root, 1);
+    appendRevisions(child, 200);
+    purgeRevision(child);
+
+    List<Leaf> leaves = mergeBackup(backup).state().leaves();
+
+    KnownBugs.expectFailure("N130", () -> assertThat(leaves).isEmpty());
   }
 
   private static void assertAmbiguous(RestoreMerge merge) {

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
@@ -162,15 +163,21 @@ class RestoreContentTest extends BackupTestBase {
   @Test
   void replacementResumesTheUnfinishedOrdersOfTheBackup() {
     createDocument("visit");
+    String first = backup + ".first";
+    String time = parseTime(node.runCommand(0, "backup", name, first));
     node.sendUntilDefinite("PUT", database.getPath("_purge_consumers/search"), null);
     String receiptPath = submitOrder(Map.of("patient", "p1"));
     String orderId = waitForReceipt(receiptPath, "saved").path("id").asString();
     node.runCommand(0, "backup", name, backup);
+    node.sendUntilDefinite("DELETE", database.getPath("_purge_consumers/search"), null);
+    waitForReceipt(receiptPath, "erased");
+    assertThat(node.runCommand(0, "restore", backup, "--replace")).doesNotContain(orderId);
+    waitForReceipt(receiptPath, "erased");
+    // As a standby, the database knows the order only from the backup.
+    node.sendUntilDefinite("DELETE", "/" + name + "?erase_registry=true", null);
+    node.runCommand(0, "restore", first, "--registry", first, "--confirm-registry-time", time);
 
     assertThat(node.runCommand(0, "restore", backup, "--replace")).contains(orderId);
-    waitForReceipt(receiptPath, "erased");
-
-    assertThat(node.runCommand(0, "restore", backup, "--replace")).doesNotContain(orderId);
     waitForReceipt(receiptPath, "erased");
   }
 
@@ -190,6 +197,9 @@ class RestoreContentTest extends BackupTestBase {
       TestNode survivor = target.getNode(0);
       String[] restore = {"restore", backup, "--registry", backup, "--confirm-registry-time", time};
       survivor.runCommand(0, restore);
+      survivor.sendUntilDefinite("PUT", "/interrupted?q=1", null);
+      byte[] interruptedHeader = waitForBody(survivor, "GET", "/interrupted/_backup", new byte[0]);
+      survivor.sendUntilDefinite("PUT", "/interrupted/visit", Map.of());
       survivor.sendUntilDefinite("PUT", "/retained?q=1", null);
       byte[] retainedHeader = waitForBody(survivor, "GET", "/retained/_backup", new byte[0]);
       survivor
@@ -208,9 +218,8 @@ class RestoreContentTest extends BackupTestBase {
           time);
       survivor.sendRequest("PUT", "/" + name, null).expectStatus(503);
 
-      byte[] header = sendBytes("GET", database.getPath("_backup"), new byte[0]);
-      waitForBody(survivor, "PUT", "/_restores/deletion", header);
-      survivor.sendUntilDefinite("PUT", "/" + name, null).expectStatus(409);
+      waitForBody(survivor, "PUT", "/_restores/deletion", interruptedHeader);
+      survivor.sendUntilDefinite("PUT", "/interrupted?q=1", null).expectStatus(409);
 
       survivor.runCommand(0, restore);
 
@@ -272,7 +281,15 @@ class RestoreContentTest extends BackupTestBase {
       lostNode.getFiles().deleteData();
       lostNode.startProcess();
     }
+    CompletableFuture<?> secondDeletion =
+        CompletableFuture.supplyAsync(
+            () ->
+                target
+                    .getNode(0)
+                    .sendUntilDefinite("DELETE", "/interrupted", null)
+                    .expectStatus(202));
     target.getNode(0).sendUntilDefinite("DELETE", "/" + name, null).expectStatus(202);
+    secondDeletion.join();
   }
 
   private String createDocument(String id) {

@@ -3,6 +3,7 @@ package io.purgedb.coordinator.suppression;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.purgedb.cluster.DatabaseInfo;
+import io.purgedb.cluster.RestoreRules;
 import io.purgedb.coordinator.document.DocumentService;
 import io.purgedb.model.Content;
 import io.purgedb.model.Document;
@@ -19,6 +20,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -70,8 +72,12 @@ record SuppressionRecords(EventLoop loop, DocumentService documents, DatabaseInf
     return new Revision(1, Term.extendPath(0, hashedName), 1);
   }
 
+  /** A restored database may have the id of its original in another cluster. */
   static Revision getDatabaseElement(DatabaseInfo database) {
-    return new Revision(1, database.id(), 0);
+    return new Revision(
+        1,
+        database.id(),
+        Objects.hashCode(database.properties().get(RestoreRules.INSTANCE_PROPERTY)));
   }
 
   /** Returns the result of {@code edit} on an absent document, for a read-only {@code database}. */

@@ -7,6 +7,7 @@ import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.MetadataCommand;
 import io.purgedb.cluster.RestoreRules;
 import io.purgedb.coordinator.backup.RestoreMonitor;
+import io.purgedb.coordinator.suppression.HistoryGap;
 import io.purgedb.coordinator.suppression.PurgeTimeRecorder;
 import io.purgedb.model.Document;
 import io.purgedb.model.Edit;
@@ -212,6 +213,29 @@ class ReplacedDatabaseTest {
       state = ((Verdict.Admitted) EditRules.evaluate(state, edit, 1)).mutation().applyTo(state);
     }
     return state;
+  }
+
+  @Test
+  void restoredDatabaseWithTheIdOfARecreatedOneFollowsNoDeletion() {
+    startCluster(1);
+    purgeId("visit");
+    fixture.recreateDatabase(fixture.deleteDatabase());
+    assertThat(followsDeletion()).isTrue();
+
+    markRestored();
+
+    assertThat(followsDeletion()).isFalse();
+    fixture.recreateDatabase(fixture.deleteDatabase());
+    assertThat(followsDeletion()).isTrue();
+  }
+
+  private boolean followsDeletion() {
+    return fixture.callAnyNode(
+        node ->
+            HistoryGap.followsDeletion(
+                node.getWorkers().getFirst().getLoop(),
+                node.getDocuments(),
+                cluster.getDatabase()));
   }
 
   private void markRestored() {
