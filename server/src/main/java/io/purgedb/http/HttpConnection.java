@@ -370,6 +370,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         && ((EpollSocketChannel) channel).tcpInfo().lastDataSent() < period.toMillis();
   }
 
+  /** Unlike the progress count, this ignores when the node read what it had received. */
+  boolean hasReceivedWithin(Duration period) {
+    return channel.isActive()
+        && ((EpollSocketChannel) channel).tcpInfo().lastDataRecv() < period.toMillis();
+  }
+
   /** Returns a number that changes whenever the client sends or reads. */
   long getProgressCount() {
     return progressCount;

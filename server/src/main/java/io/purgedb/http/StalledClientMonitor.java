@@ -52,14 +52,16 @@ final class StalledClientMonitor {
             && connection.getProgressCount() == progressCount
             && !(isDownloading && connection.hasSentWithin(MAX_DOWNLOAD_PAUSE));
     stalledSeconds = isStalled ? stalledSeconds + 1 : 0;
+    // The pause includes the wait for buffers, or each group of dead uploads would get its own.
+    boolean isUploadPaused =
+        resources.isAttachmentTransfer()
+            && !isDownloading
+            && connection.hasReceivedWithin(MAX_UPLOAD_PAUSE);
     MemoryShare.Statistics share = resources.getClientShare().getStatistics();
     long blockedCount = Math.max(share.waitingCount(), share.exhaustionCount() - exhaustionCount);
     if (resources.isAttachmentTransfer()) {
       // The waiting requests are often the same replicator's, whose transfers share one link.
-      blockedCount =
-          !isDownloading && stalledSeconds < MAX_UPLOAD_PAUSE.toSeconds()
-              ? 0
-              : Math.min(blockedCount, 1);
+      blockedCount = isUploadPaused ? 0 : Math.min(blockedCount, 1);
     }
     progressCount = connection.getProgressCount();
     exhaustionCount = share.exhaustionCount();
@@ -71,7 +73,7 @@ final class StalledClientMonitor {
     boolean blocksTransfers =
         stalledSeconds >= MAX_DOWNLOAD_PAUSE.toSeconds() && resources.blocksOtherTransfers();
     if (isOverdue
-        || blocksTransfers
+        || (blocksTransfers && !isUploadPaused)
         || stalledSeconds * blockedCount >= MAX_BLOCKED_REQUEST_SECONDS) {
       if (isDownloading) {
         connection.resetConnection();

@@ -1,0 +1,15 @@
+# N172, N173: stalled uploads delay other uploads
+
+**Found by** an independent test of the fix of [N5](N5-couchdb-migrations-with-photos-stall.md), run by a model.
+
+**Symptom.** Behind 300 stalled uploads on a 1 GB heap, another upload got no response within 100 s (N172). An upload that paused in a large JSON part was closed after 15 s (N173).
+
+**Cause.** The 30 s began when an upload got its buffers, so each group held them that long. The rule for the `TRANSFER` pool used the pause of downloads.
+
+**Fix.** Both rules count an upload's pause from the last packet that its socket received.
+
+**Remains.** Each group still holds its buffers for 5 s. The other upload took 59 s in one run, against 36 s before the pause was raised.
+
+**Cost** (reasoned, not measured). One system call a second for each upload.
+
+**Test.** None; both were checked on real processes only.
