@@ -14,4 +14,6 @@ The failures with `takeSnapshot` in [metadata-raft.md](metadata-raft.md) were no
 
 **Test.** `VoterMembershipTest.voterChangeCompletesWithoutOneOfTheNewVoters`; `MetadataFaultTest` checks for a single history while every voter is replaced.
 
-**Remains.** `VoterMembershipTest.expectedFailureVoterChangeCompletesWithOneFailedAndOneRestartedVoter` shows the restarted voter. Its disk looks the same as if it had voted with the failed node and then lost that state, so it waits as any unproven voter does. Trusting its marker of the earlier epoch was examined and not built: a node that has meanwhile joined the new epoch from another machine leaves no trace in that marker, and a second first start could lose a committed revocation.
+**Remains.** `VoterMembershipTest.expectedFailureVoterChangeCompletesWithOneFailedAndOneRestartedVoter` shows the restarted voter. Its disk looks the same as if it had voted with the failed node and then lost that state, so it waits as any unproven voter does.
+
+**Failed attempt.** A voter whose marker proves a cache of an earlier epoch started without a recovery. That passed the test above, but served a linearizable read without the voters that held a committed command: a node that has meanwhile joined the new epoch from another machine leaves no trace in the marker. `VoterMembershipTest.restartedVoterThatJoinedFromAnotherMachineFormsNoMajority` shows it. A safe fix needs the voter change to name the one machine of each voter that may start without a recovery; that was not built.

@@ -6,11 +6,11 @@
 
 **Cause.** TLS checks only the server's name, and either node may open the connection.
 
-**Fix.** `ServerHandshake` checks the client's certificate against the host of the node id that it claims. The JDK has no public host name verifier, so it uses that of Apache HttpClient. A node id without a known address is still admitted by the authority and the secret alone: a node with stale metadata must hear from a new member.
+**Fix.** `ServerHandshake` checks the client's certificate against the host of the node id that it claims. The JDK has no public host name verifier, so it uses that of Apache HttpClient. A node id without a known address is still admitted by the authority and the secret alone: a node with stale metadata must hear from a new member. `PeerAddresses` checks such a connection once the address is known, as after `node add`, and closes it on a mismatch.
 
 **Cost** (reasoned, not measured). About 2 MB of libraries. A node whose certificate has the wrong name can no longer connect.
 
-**Test.** `TlsTest.certificateMustNameTheHostOfTheConnectingNode`.
+**Test.** `TlsTest.certificateMustNameTheHostOfTheConnectingNode` and `certificateOfAnotherHostIsDisconnectedOnceItsNodeHasAnAddress`.
 
 **Remains.** Unknown node ids: `TlsTest.expectedFailureCertificateOfAnotherHostIsRefusedForAnUnknownNodeId`. Three fixes were examined, and none was built:
 

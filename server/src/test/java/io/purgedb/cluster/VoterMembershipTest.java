@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.purgedb.cluster.MetadataCommand.ChangeNodes;
 import io.purgedb.testing.KnownBugs;
+import io.purgedb.testing.SimulatedFileSystem;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -119,6 +120,37 @@ final class VoterMembershipTest {
     group.startNode(4);
     group.scheduler.runFor(Duration.ofSeconds(20));
     assertThat(group.createDatabase(0, "third").getVoterIds()).containsExactly(1, 3, 4);
+  }
+
+  /** To the nodes 1 and 3, this looks like the test above, but a command was committed. */
+  @Test
+  void restartedVoterThatJoinedFromAnotherMachineFormsNoMajority() {
+    SimulatedMetadataGroup group = SimulatedMetadataGroup.startGroup(5);
+    group.createDatabase(0, "first");
+    group.scheduler.runFor(Duration.ofSeconds(5));
+    group.killNode(3);
+    SimulatedFileSystem formerMachine = group.disks[3];
+    group.replaceDisk(3);
+    group.startNode(3);
+    group.network.isolate(1);
+    group.scheduler.runFor(Duration.ofSeconds(10));
+    group.services[0].submit(new MetadataCommand.SetVoters(0, List.of(1, 3, 4)));
+    group.scheduler.runFor(Duration.ofSeconds(20));
+    group.network.isolate(0);
+    group.network.isolate(2);
+    group.createDatabase(4, "second");
+    group.killNode(3);
+    group.killNode(4);
+    group.disks[3] = formerMachine;
+    group.scheduler.runFor(Duration.ofSeconds(1));
+    group.network.heal();
+    group.startNode(3);
+    group.scheduler.runFor(Duration.ofSeconds(30));
+
+    SimulatedMetadataGroup.assertUnavailable(() -> group.readLatest(0));
+    group.startNode(4);
+    group.scheduler.runFor(Duration.ofSeconds(20));
+    assertThat(group.readLatest(0).databases()).containsOnlyKeys("first", "second");
   }
 
   private static SimulatedMetadataGroup startGroupAndAddZone() {

@@ -22,7 +22,9 @@ import java.nio.file.StandardCopyOption;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -161,6 +163,53 @@ final class TlsTest {
     boolean isDelivered = isMessageDelivered(0, 1, 2);
 
     KnownBugs.expectFailure("S11", () -> assertThat(isDelivered).isFalse());
+  }
+
+  @Test
+  void certificateOfAnotherHostIsDisconnectedOnceItsNodeHasAnAddress() throws Exception {
+    cluster.writeCertificate(0, cluster.authority, "127.0.0.2");
+    BlockingQueue<String> events = new LinkedBlockingQueue<>();
+    Network.Listener listener =
+        new Network.Listener() {
+          @Override
+          public void onMessage(int nodeId, ByteBuf message) {
+            events.add("message");
+          }
+
+          @Override
+          public void onDisconnect(int nodeId) {
+            events.add("disconnect");
+          }
+        };
+    try (EpollEventLoop loop =
+        new EpollEventLoop("test", failure -> events.add(failure.toString()))) {
+      TcpTransport source = createTransport(0, loop);
+      TcpTransport target = createTransport(1, loop);
+      InetSocketAddress address =
+          new InetSocketAddress(InetAddress.getLoopbackAddress(), cluster.getClusterPort(1));
+      source.setAddresses(Map.of(1, target.listen(address)));
+      Runnable sendMessage =
+          () -> source.getWorkerNetwork(0).send(1, WorkClass.READ, buffer -> buffer.writeByte(1));
+      loop.execute(
+          () -> {
+            source.getWorkerNetwork(0).setListener(listener);
+            target.getWorkerNetwork(0).setListener(listener);
+            sendMessage.run();
+          });
+      assertThat(events.take()).isEqualTo("message");
+
+      loop.execute(
+          () -> {
+            target.setAddresses(
+                Map.of(
+                    0,
+                    InetSocketAddress.createUnresolved(
+                        NodeConfig.LOOPBACK_HOST, cluster.getClusterPort(0))));
+            sendMessage.run();
+          });
+
+      assertThat(events.take()).isEqualTo("disconnect");
+    }
   }
 
   private static String sendHttp10Request(Socket socket) throws Exception {

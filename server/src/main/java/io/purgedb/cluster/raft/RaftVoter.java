@@ -6,6 +6,7 @@ import io.microraft.RaftEndpoint;
 import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.statemachine.NoOp;
+import io.microraft.model.message.PreVoteResponse;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.transport.Transport;
 import io.purgedb.model.DatabaseException;
@@ -43,6 +44,7 @@ public final class RaftVoter {
   private final long epoch;
   private final RaftMessageGuard guard = new RaftMessageGuard();
   private final SingleFlight<RaftNodeImpl, Ordered<Object>> leadershipChecks = new SingleFlight<>();
+  private final SlowLeaderDetector slowLeaderDetector;
   private @Nullable RaftNodeImpl node;
   private @Nullable VoterRecovery recovery;
   private volatile boolean isVoting;
@@ -64,6 +66,7 @@ public final class RaftVoter {
     this.store = store;
     this.epoch = epoch;
     this.state = state;
+    slowLeaderDetector = new SlowLeaderDetector(rpc::isDown, loop.getNanos());
   }
 
   /** Leaves the group for good. */
@@ -222,14 +225,7 @@ public final class RaftVoter {
           @Override
           public void send(RaftEndpoint target, RaftMessage message) {
             RaftMessage corrected = guard.correctOutgoing(message);
-            store.runWhenDurable(
-                () ->
-                    rpc.call(
-                            VoterEndpoint.getNodeId(target),
-                            VoterHost.DELIVER,
-                            new VoterHost.Envelope(epoch, store.getIncarnation(), corrected),
-                            DELIVER_TIMEOUT_NANOS)
-                        .thenAcceptAsync(RaftVoter.this::recoverIfSuperseded, loop));
+            store.runWhenDurable(() -> sendMessage(VoterEndpoint.getNodeId(target), corrected));
           }
 
           @Override
@@ -240,6 +236,34 @@ public final class RaftVoter {
     node = RaftNodeFactory.createNode(loop, rpc.getLocalNodeId(), store, transport, state);
     node.start().join();
     isVoting = true;
+  }
+
+  private void sendMessage(int voterId, RaftMessage message) {
+    VoterHost.Envelope envelope = new VoterHost.Envelope(epoch, store.getIncarnation(), message);
+    rpc.call(voterId, VoterHost.DELIVER, envelope, DELIVER_TIMEOUT_NANOS)
+        .whenCompleteAsync(
+            (newestIncarnation, failure) -> {
+              if (failure == null) {
+                slowLeaderDetector.recordSuccess(voterId);
+                recoverIfSuperseded(newestIncarnation);
+              } else {
+                slowLeaderDetector.recordFailure(voterId, loop.getNanos());
+                stepDownIfSlow();
+              }
+            },
+            loop);
+  }
+
+  private void stepDownIfSlow() {
+    int voterCount = store.getImage().getVoterIds().size();
+    if (node != null
+        && node.state().role() == RaftRole.LEADER
+        && slowLeaderDetector.shouldStepDown(voterCount, loop.getNanos())) {
+      LOGGER.warn(
+          "Stepping down as metadata leader: the calls to a majority of the voters time out");
+      slowLeaderDetector.recordStepDown(loop.getNanos());
+      node.toFollower(node.getTerm().getTerm());
+    }
   }
 
   private void recoverIfSuperseded(long newestIncarnation) {
@@ -265,7 +289,10 @@ public final class RaftVoter {
       return CompletableFuture.completedFuture(0L);
     }
     long newestIncarnation = store.recordIncarnation(senderId, envelope.incarnation());
-    if (envelope.incarnation() == newestIncarnation) {
+    boolean isIgnoredPreVote =
+        envelope.message() instanceof PreVoteResponse
+            && !slowLeaderDetector.canBecomeCandidate(loop.getNanos());
+    if (envelope.incarnation() == newestIncarnation && !isIgnoredPreVote) {
       guard.deliver(node, envelope.message());
       padLogIfNeeded();
     }

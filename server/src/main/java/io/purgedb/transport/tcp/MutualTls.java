@@ -27,9 +27,11 @@ public record MutualTls(SslContext serverContext, SslContext clientContext) {
    * that only for a server.
    */
   static boolean matchesPeerHost(Channel socket, InetSocketAddress address) {
-    return new DefaultHostnameVerifier()
-        .verify(
-            address.getHostString(), socket.pipeline().get(SslHandler.class).engine().getSession());
+    // A closed socket has no handlers.
+    SslHandler handler = socket.pipeline().get(SslHandler.class);
+    return handler != null
+        && new DefaultHostnameVerifier()
+            .verify(address.getHostString(), handler.engine().getSession());
   }
 
   private static void addHandler(Channel socket, SslHandler handler) {

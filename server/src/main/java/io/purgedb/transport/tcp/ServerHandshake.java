@@ -3,9 +3,7 @@ package io.purgedb.transport.tcp;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.handler.codec.DecoderException;
 import io.netty.util.AttributeKey;
-import java.net.InetSocketAddress;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import org.slf4j.Logger;
@@ -55,13 +53,8 @@ final class ServerHandshake extends Handshake {
 
   @Override
   HandshakeMessage handleMessage(Channel socket, HandshakeMessage remote) {
-    InetSocketAddress address = transport.findAddress(remote.nodeId());
-    if (transport.findTls() != null
-        && address != null
-        && !MutualTls.matchesPeerHost(socket, address)) {
-      throw new DecoderException(
-          "the certificate of node %d does not name %s"
-              .formatted(remote.nodeId(), address.getHostString()));
+    if (transport.findTls() != null) {
+      transport.getPeerAddresses().verifyCertificate(socket, remote.nodeId());
     }
     // Also sent to an incompatible client, which then logs the difference.
     HandshakeMessage local =

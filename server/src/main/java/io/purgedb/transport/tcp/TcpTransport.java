@@ -49,7 +49,7 @@ public final class TcpTransport {
 
   private final Map<Integer, Lane> lanesByIndex = new ConcurrentHashMap<>();
 
-  private volatile Map<Integer, InetSocketAddress> addresses = Map.of();
+  private final PeerAddresses peerAddresses = new PeerAddresses();
   private volatile boolean isRequestLaneShared;
 
   public TcpTransport(
@@ -90,7 +90,7 @@ public final class TcpTransport {
    * node without an address can still connect to this one and receive replies.
    */
   public void setAddresses(Map<Integer, InetSocketAddress> addresses) {
-    this.addresses = Map.copyOf(addresses);
+    peerAddresses.setAddresses(addresses);
     isRequestLaneShared = addresses.size() > MAX_UNSHARED_NODE_COUNT;
   }
 
@@ -194,6 +194,10 @@ public final class TcpTransport {
   }
 
   @Nullable InetSocketAddress findAddress(int peerNodeId) {
-    return addresses.get(peerNodeId);
+    return peerAddresses.findAddress(peerNodeId);
+  }
+
+  PeerAddresses getPeerAddresses() {
+    return peerAddresses;
   }
 }
