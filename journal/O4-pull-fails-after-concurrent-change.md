@@ -15,3 +15,4 @@ The server cannot avoid that: any error of the download aborts the pull, and any
 **Test.** `InheritedAttachmentTest.supersededRevisionServesTheBytesThatALeafInheritedFromIt`.
 
 The history checker of `faults` counted every such download as a read of an older revision. It now permits one only if an edit that can still be a leaf kept the stub.
+That edit needs a known lineage of stubs to the requested revision, and no saved purge may have removed it. `PromiseTest` has a violating history for each condition.

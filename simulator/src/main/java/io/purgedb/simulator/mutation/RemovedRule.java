@@ -33,12 +33,11 @@ public enum RemovedRule {
           "checkpoint -> checkpoint.consumer().equals(PurgeCheckpoint.ERASER)"),
       new Patch("storage/segment/SegmentPurgeLog", "checkpoint.sequence() < floor", "false")),
   BARRIER(
-      "LaggingCopyTest#isolatedCopyRefusesEveryRequest",
+      "LaggingCopyTest#isolatedCopyRefusesQueriesAlthoughItsChangesAreConfirmed",
       new Patch(
           "replication/sync/BarrierService",
           "lastWaiter = new Waiter(shards);",
-          "if (true) { return CompletableFuture.completedFuture(shards); }"),
-      Patch.NO_CHANGE_CONFIRMATION),
+          "if (true) { return CompletableFuture.completedFuture(shards); }")),
   SYNC_FROM_BOTH_PEERS(
       "DiskFaultTest#emptyDiskWaitsForTheOnlyHolderOfASavedWrite",
       new Patch(

@@ -81,6 +81,21 @@ class LaggingCopyTest {
   }
 
   @SeededTest
+  void isolatedCopyRefusesQueriesAlthoughItsChangesAreConfirmed(long seed) {
+    Scenario scenario = new Scenario(seed);
+    SimulatedNode stale = scenario.third;
+    KnownRevision revision = scenario.saveUpdate(stale, null);
+    scenario.runForSeconds(5);
+    assertThat(scenario.scheduler.await(scenario.client.listDocuments(stale))).isTrue();
+    scenario.network.isolate(stale.id);
+    scenario.saveEdit(scenario.first, createPurge(revision));
+    assertThat(scenario.scheduler.await(scenario.client.listDocuments(stale))).isFalse();
+    assertThat(scenario.scheduler.await(scenario.client.searchAll(stale))).isFalse();
+    assertThat(scenario.scheduler.await(scenario.client.followChanges(stale, 10))).isFalse();
+    scenario.assertConvergesTo();
+  }
+
+  @SeededTest
   void editOfAPurgedRevisionIsRefusedAndStoredNowhere(long seed) {
     Scenario scenario = new Scenario(seed);
     KnownRevision revision = saveThenPurgeWithoutThird(scenario);

@@ -79,25 +79,47 @@ final class ReadChecks {
     return download.kind() == RecordedExchange.Kind.ATTACHMENT
         && document.getEdits().stream()
             .filter(edit -> edit.mayAffect(download))
-            .filter(
-                edit ->
-                    edit.exchange()
-                        .request()
-                        .path("_attachments")
-                        .path(download.parseLastSegment())
-                        .has("stub"))
-            .filter(
-                edit ->
-                    edit.parent() != null
-                        && document.mayDescendFrom(edit.parent(), observation.leaves().getFirst()))
+            .filter(edit -> inheritsAttachment(document, edit, observation))
             .anyMatch(
                 edit ->
                     streamRevisions(document, edit)
                         .noneMatch(
                             created ->
                                 document.isSupersededBefore(created, download)
+                                    || isPurgedBefore(document, created, download)
                                     || (!created.equals(revision)
                                         && document.descendsFrom(revision, created))));
+  }
+
+  /** Returns whether a known lineage of stubs connects {@code edit} to the downloaded revision. */
+  private static boolean inheritsAttachment(
+      RecordedDocument document, RecordedEdit edit, DocumentObservation download) {
+    RecordedRevision source = download.leaves().getFirst();
+    RecordedRevision parent = edit.parent();
+    String name = download.exchange().parseLastSegment();
+    return hasStub(edit, name)
+        && parent != null
+        && document.descendsFrom(parent, source)
+        && document
+            .streamLineage(parent)
+            .takeWhile(ancestor -> !ancestor.equals(source))
+            .allMatch(
+                ancestor -> {
+                  RecordedEdit creator = document.findCreator(ancestor);
+                  return creator == null || hasStub(creator, name);
+                });
+  }
+
+  private static boolean hasStub(RecordedEdit edit, String attachmentName) {
+    return edit.exchange().request().path("_attachments").path(attachmentName).has("stub");
+  }
+
+  private static boolean isPurgedBefore(
+      RecordedDocument document, RecordedRevision revision, RecordedExchange other) {
+    return document.getPurges().stream()
+        .filter(purge -> purge.isSavedBefore(other))
+        .flatMap(purge -> purge.removed().stream())
+        .anyMatch(leaf -> document.descendsFrom(leaf, revision));
   }
 
   /** An edit with an unknown outcome has a revision only if a read has shown it. */

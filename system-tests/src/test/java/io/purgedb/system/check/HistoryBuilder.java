@@ -48,11 +48,15 @@ final class HistoryBuilder {
   }
 
   HistoryBuilder addPutWithStub(String writeId, int status, String revision) {
+    return addPutWithStub(writeId, "1-a", status, revision);
+  }
+
+  HistoryBuilder addPutWithStub(String writeId, String parent, int status, String revision) {
     Object stubs = Map.of("scan", Map.of("stub", true));
     return addExchange(
         Kind.PUT,
         "",
-        Map.of("_id", ID, "write", writeId, "_rev", "1-a", "_attachments", stubs),
+        Map.of("_id", ID, "write", writeId, "_rev", parent, "_attachments", stubs),
         status,
         status == 201 ? Map.of("rev", revision) : Map.of("error", "e", "reason", "r"));
   }

@@ -309,6 +309,32 @@ class PromiseTest {
               history -> history.addPut("w3", "2-b", 201, "3-c").addDownload(200, "scan")),
           new Case(
               SUPERSEDED_REVISION_NEVER_RETURNS,
+              "attachment of a purged child",
+              HistoryBuilder::addPutWithStub,
+              history -> history.addPurge("2-b", 503).addDownload(200, "scan"),
+              history -> history.addPurge("2-b", 201, "2-b").addDownload(200, "scan")),
+          new Case(
+              SUPERSEDED_REVISION_NEVER_RETURNS,
+              "attachment stub on a parent with unknown ancestry",
+              history -> history.addPut("w2", "1-a", 201, "2-b").overlapPrevious(),
+              history -> history.addPutWithStub("w3", "1-a", 503, null).addDownload(200, "scan"),
+              history -> history.addPutWithStub("w3", "2-d", 503, null).addDownload(200, "scan")),
+          new Case(
+              SUPERSEDED_REVISION_NEVER_RETURNS,
+              "attachment stub with an unknown outcome on a parent that lacks the attachment",
+              _ -> {},
+              history ->
+                  history
+                      .addPutWithStub()
+                      .addPutWithStub("w3", "2-b", 503, null)
+                      .addDownload(200, "scan"),
+              history ->
+                  history
+                      .addPut("w2", "1-a", 201, "2-b")
+                      .addPutWithStub("w3", "2-b", 503, null)
+                      .addDownload(200, "scan")),
+          new Case(
+              SUPERSEDED_REVISION_NEVER_RETURNS,
               "attachment that two branches have dropped",
               history ->
                   history
