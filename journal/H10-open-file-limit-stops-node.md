@@ -10,4 +10,4 @@
 
 **Cost** (reasoned, not measured). Fewer than 16,384 connections under a low limit, and one listing of `/proc/self/fd` for each second with new connections.
 
-**Test.** `DescriptorLimitTest`. The bound of the cluster port has no test.
+**Test.** `DescriptorLimitTest`, and `TcpTransportTest.handshakeAboveTheLimitClosesOnlyTheOldestOne` for the cluster port.

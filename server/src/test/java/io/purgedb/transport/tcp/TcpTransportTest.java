@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.embedded.EmbeddedChannel;
 import io.purgedb.runtime.linux.EpollEventLoop;
 import io.purgedb.runtime.scheduler.WorkClass;
 import io.purgedb.transport.Network;
@@ -166,6 +167,23 @@ class TcpTransportTest {
   void closeNodes() {
     nodes.forEach(TestNode::close);
     assertThat(haltCauses).isEmpty();
+  }
+
+  @Test
+  void handshakeAboveTheLimitClosesOnlyTheOldestOne() throws IOException {
+    TcpTransport transport = startNode(1).transport;
+    EmbeddedChannel listener = new EmbeddedChannel();
+    List<EmbeddedChannel> sockets = new ArrayList<>();
+    for (int index = 0; index < 257; index++) {
+      EmbeddedChannel socket = new EmbeddedChannel(listener, listener.id(), true, false);
+      socket.freezeTime();
+      socket.pipeline().addLast(new ServerHandshake(transport));
+      sockets.add(socket);
+    }
+
+    assertThat(sockets.removeFirst().isOpen()).isFalse();
+    assertThat(sockets).allMatch(EmbeddedChannel::isOpen);
+    sockets.forEach(EmbeddedChannel::finishAndReleaseAll);
   }
 
   @Test

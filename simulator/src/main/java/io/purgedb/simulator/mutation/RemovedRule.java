@@ -121,8 +121,9 @@ public enum RemovedRule {
   DAMAGE_DURING_QUERY(
       "DiskFaultTest#changeFeedSkipsNoWriteWhenItsCopyFindsDamageDuringTheQuery",
       new Patch(
-          "shard/ShardResponder", "!Arrays.equals(integrityIds, getIntegrityIds(copies))", "false"),
-      Patch.NO_CHANGE_CONFIRMATION),
+          "shard/ShardResponder",
+          "!Arrays.equals(integrityIds, getIntegrityIds(copies))",
+          "false")),
   EXPIRY_CONFIRMATION(
       "CheckpointTest#copyToldOfOneExpiryWaitsForItsOtherPeer",
       new Patch("replication/copy/PeerLink", "nowNanos - confirmationDeadlineNanos < 0", "false")),
@@ -172,7 +173,7 @@ public enum RemovedRule {
     static final Patch NO_METADATA_EVIDENCE =
         new Patch("replication/copy/StorePositionRecorder", "position == null", "true");
 
-    /** The confirmation also declines some of the answers that other rules exist for. */
+    /** Both the scans of orders and the change feed depend on the confirmation. */
     static final Patch NO_CHANGE_CONFIRMATION =
         new Patch(
             "shard/ShardResponder", "evaluator.requiresSavedState(request.parameters())", "false");
