@@ -21,7 +21,7 @@ public final class Checkers {
             new PurgedRevisionIsNotReturned(),
             new PurgedTreeIsNotReturned(),
             new AncestorOfPurgedLeafIsNotReturned(),
-            new SupersededRevisionIsNotReturned(),
+            new SupersededRevisionIsNotReturned(history),
             new SavedWriteIsRetained(),
             new VerdictUsesQuorumState(),
             new IndexCheckpointIsDurable(),

@@ -69,31 +69,24 @@ public final class DocumentHistory {
   }
 
   /**
-   * Returns whether a descendant of {@code revision} that was saved before {@code time} supersedes
-   * it for good. One that only a read saved does not, if a purge had named it or its unsaved
-   * ancestor before.
+   * Returns whether no write of {@code revision} got 201, and a purge named it, or a revision
+   * between it and {@code ancestor}, while that was unsaved.
    */
-  public boolean isPermanentlySuperseded(KnownRevision revision, long time) {
-    return revision.children.stream()
-        .anyMatch(
-            child ->
-                (child.savedTime < time && !mayBePurgedAsUnsaved(child))
-                    || isPermanentlySuperseded(child, time));
+  public boolean mayBePurgedAsUnsaved(KnownRevision revision, KnownRevision ancestor) {
+    return !revision.isAcknowledged
+        && revision.getPath().stream()
+            .takeWhile(target -> target != ancestor)
+            .anyMatch(this::isNamedWhileUnsaved);
   }
 
-  private boolean mayBePurgedAsUnsaved(KnownRevision revision) {
-    return revision.request.outcome != EditRequest.Outcome.SAVED
-        && purges.stream()
-            .anyMatch(
-                purge ->
-                    purge.outcome != EditRequest.Outcome.REFUSED
-                        && purge.edit instanceof Edit.Purge named
-                        && revision.getPath().stream()
-                            .anyMatch(
-                                target ->
-                                    named.revisions().contains(target.revision)
-                                        && purge.startTime
-                                            < Math.min(target.savedTime, target.supersededTime)));
+  private boolean isNamedWhileUnsaved(KnownRevision target) {
+    return purges.stream()
+        .anyMatch(
+            purge ->
+                purge.outcome != EditRequest.Outcome.REFUSED
+                    && purge.edit instanceof Edit.Purge named
+                    && named.revisions().contains(target.revision)
+                    && purge.startTime < Math.min(target.savedTime, target.supersededTime));
   }
 
   void addRequest(EditRequest request) {

@@ -33,6 +33,10 @@ public final class History {
     listeners.add(listener);
   }
 
+  public long getTime() {
+    return time;
+  }
+
   public long advanceTime() {
     return ++time;
   }
@@ -68,6 +72,7 @@ public final class History {
         throw new InvariantViolation("I1", request, "the response names " + stored);
       }
       request.revision = stored;
+      stored.isAcknowledged = true;
       document.markSaved(stored, request.responseTime);
     }
     listeners.forEach(listener -> listener.onEditResponse(request));

@@ -21,6 +21,9 @@ public final class KnownRevision {
 
   public final List<KnownRevision> children = new ArrayList<>();
 
+  /** Whether any write of it got 201. */
+  boolean isAcknowledged;
+
   /** When a write of it was saved, or a document read returned it. */
   public long savedTime = History.NEVER;
 
