@@ -8,8 +8,10 @@
 
 **Fix.** Both rules count an upload's pause from the last packet that its socket received.
 
-**Remains.** Each group still holds its buffers for 5 s. The other upload took 59 s in one run, against 36 s before the pause was raised.
+**Remains.** Each group still holds its buffers for 5 s. The other upload took 59 s in one run, against 36 s before the pause was raised. The manual of 0.3.0 promised that a stalled client is closed after 1 to 5 s.
+
+**Rejected fixes** (reasoned, not run). No timeout closes N172: for 30 s, a dead upload looks like a replicator's upload whose source pauses, and closing those was N5. Closing each later group after 1 s still leaves the first 30 s. It also endangers healthy uploads, which send no packet while they wait with a full receive window. A fix must release the buffers of a paused upload.
 
 **Cost** (reasoned, not measured). One system call a second for each upload.
 
-**Test.** None; both were checked on real processes only.
+**Test.** `StalledClientMonitorTest`, with a controlled clock. `uploadMayPauseFor30SecondsInALargeJsonPart` (N173) and `uploadPauseIncludesTheWaitForBuffers` fail without the fix. `uploadBehind300StalledUploadsGetsBuffersWithin15Seconds` is expected to fail (N172).

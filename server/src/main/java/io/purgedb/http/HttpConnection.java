@@ -34,7 +34,8 @@ import org.jspecify.annotations.Nullable;
  * Feeds the decoded messages of one socket to one {@link Exchange} at a time, so pipelined requests
  * take effect and are answered in order. The socket is not read while messages are queued.
  */
-final class HttpConnection extends ChannelInboundHandlerAdapter {
+final class HttpConnection extends ChannelInboundHandlerAdapter
+    implements StalledClientMonitor.Connection {
   /** A periodic check counts idle time, so that no request reads the clock or sets a timer. */
   private static final int IDLE_CHECKS_PER_TIMEOUT = 8;
 
@@ -95,7 +96,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     channel.closeFuture().addListener(_ -> releaseInputMemory());
   }
 
-  EventLoop getLoop() {
+  @Override
+  public EventLoop getLoop() {
     return loop.getNettyLoop();
   }
 
@@ -343,12 +345,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     channel.closeFuture().addListener(_ -> timer.cancel(false));
   }
 
-  void closeImmediately() {
+  @Override
+  public void closeImmediately() {
     channel.close();
   }
 
   /** Closes the connection with a TCP reset, which no client takes for the end of a body. */
-  void resetConnection() {
+  @Override
+  public void resetConnection() {
     if (channel.isOpen()) {
       channel.config().setSoLinger(0);
       // The first handler may be that of TLS, which would announce an orderly end.
@@ -356,32 +360,38 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  boolean hasPendingWrite() {
+  @Override
+  public boolean hasPendingWrite() {
     return pendingWriteCount > 0;
   }
 
-  boolean isWaitingForClient() {
+  @Override
+  public boolean isWaitingForClient() {
     return hasPendingWrite() || isWaitingForInput();
   }
 
   /** A slow reader can take far longer to free the socket's buffer for the next write. */
-  boolean hasSentWithin(Duration period) {
+  @Override
+  public boolean hasSentWithin(Duration period) {
     return channel.isActive()
         && ((EpollSocketChannel) channel).tcpInfo().lastDataSent() < period.toMillis();
   }
 
   /** Unlike the progress count, this ignores when the node read what it had received. */
-  boolean hasReceivedWithin(Duration period) {
+  @Override
+  public boolean hasReceivedWithin(Duration period) {
     return channel.isActive()
         && ((EpollSocketChannel) channel).tcpInfo().lastDataRecv() < period.toMillis();
   }
 
   /** Returns a number that changes whenever the client sends or reads. */
-  long getProgressCount() {
+  @Override
+  public long getProgressCount() {
     return progressCount;
   }
 
-  boolean isWaitingForInput() {
+  @Override
+  public boolean isWaitingForInput() {
     return exchange == null || exchange.isComplete() || exchange.acceptsContent();
   }
 

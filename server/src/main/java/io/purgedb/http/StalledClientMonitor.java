@@ -1,5 +1,6 @@
 package io.purgedb.http;
 
+import io.netty.channel.EventLoop;
 import io.purgedb.runtime.memory.MemoryShare;
 import java.time.Duration;
 import java.util.concurrent.Future;
@@ -10,6 +11,27 @@ import java.util.concurrent.TimeUnit;
  * The more requests wait or are refused, the shorter the timeout. Runs on the connection's loop.
  */
 final class StalledClientMonitor {
+  /** The methods of {@link HttpConnection} that the monitor calls. */
+  interface Connection {
+    EventLoop getLoop();
+
+    long getProgressCount();
+
+    boolean hasPendingWrite();
+
+    boolean isWaitingForClient();
+
+    boolean isWaitingForInput();
+
+    boolean hasSentWithin(Duration period);
+
+    boolean hasReceivedWithin(Duration period);
+
+    void closeImmediately();
+
+    void resetConnection();
+  }
+
   /** The limit of the seconds without progress, multiplied by the requests that need memory. */
   private static final int MAX_BLOCKED_REQUEST_SECONDS = 5;
 
@@ -24,7 +46,7 @@ final class StalledClientMonitor {
    */
   private static final Duration MAX_UPLOAD_PAUSE = Duration.ofSeconds(30);
 
-  private final HttpConnection connection;
+  private final Connection connection;
   private final RequestResources resources;
   private final Future<?> timer;
   private long progressCount;
@@ -32,7 +54,7 @@ final class StalledClientMonitor {
   private long stalledSeconds;
   private long elapsedSeconds;
 
-  StalledClientMonitor(HttpConnection connection, RequestResources resources) {
+  StalledClientMonitor(Connection connection, RequestResources resources) {
     this.connection = connection;
     this.resources = resources;
     progressCount = connection.getProgressCount();
