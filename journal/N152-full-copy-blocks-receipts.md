@@ -13,3 +13,4 @@
 **Cost.** One time stamp for each link.
 
 **Test.** `DiskReserveTest.copyThatMissedAWriteConfirmsAnOrderByIds`.
+The remainder is an expected failure in `copyThatMissedAWriteConfirmsAnOrderBySelector`.

@@ -13,3 +13,4 @@
 **Cost** (reasoned, not measured). Four timer events a second. In that second, a new matching write gets 503 too, and after a missed order with `leaves_only`, any write does.
 
 **Test.** `OpenOrderBugTest.matchThatAPausedNodeReadsAfterItsResumeIsRefused`.
+The remainder is an expected failure in `matchThatAPausedNodeReadsTwoSecondsAfterItsResumeIsRefused`, where a timer models the unread socket.

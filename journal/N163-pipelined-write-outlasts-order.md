@@ -13,3 +13,6 @@
 **Cost** (reasoned, not measured). About one more clock reading for each request.
 
 **Test.** `StalledUploadTest.pipelinedWriteThatPrecedesASelectorOrderCreatesNoMatch`.
+The remainder is an expected failure in `unreadPipelinedWriteThatPrecedesASelectorOrderCreatesNoMatch`.
+
+**Examined, and not built.** Dating a request from the time at which reading stopped would also backdate one that the client sends much later on that connection, and refuse it.

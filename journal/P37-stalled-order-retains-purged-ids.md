@@ -20,3 +20,4 @@ Removing purged ids from the list was rejected: that is a write, and an order us
 **Cost** (reasoned, not measured). A target takes about 50 bytes, whatever its id. If an order is resumed after another request purged its target, the feed delivers the id only for that purge.
 
 **Tests.** `OrderEvidenceTest.stalledOrderRetainsNoIdThatItHasPurged` and `resumedOrderPurgesByKeyAndLogsTheId`.
+Each exception is an expected failure: `stalledOrderRetainsNoPurgedIdInItsSelector`, `stalledOrderRetainsNoIdThatWasAlreadyPurged` and `stalledOrderRetainsNoIdOfAPurgedDesignDocument`.

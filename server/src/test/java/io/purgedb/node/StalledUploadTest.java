@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.purgedb.testing.KnownBugs;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
 import java.net.InetAddress;
@@ -23,6 +24,14 @@ final class StalledUploadTest {
       "--B\r\nContent-Type: application/json\r\n\r\n"
           + "{\"patient\":\"p1\",\"_attachments\":{\"scan\":{\"follows\":true,\"length\":4}}}";
   private static final String ATTACHMENT_PART = "\r\n--B\r\n\r\nscan\r\n--B--";
+  private static final String HEADERS =
+      " HTTP/1.1\r\nHost: localhost\r\nAuthorization: " + ADMIN.get("Authorization") + "\r\n";
+  private static final String LONG_POLL_REQUEST =
+      "GET /db/_changes?feed=longpoll&heartbeat=100" + HEADERS + "\r\n";
+  private static final String WRITE_REQUEST =
+      "PUT /db/visit"
+          + HEADERS
+          + "Connection: close\r\nContent-Length: 16\r\n\r\n{\"patient\":\"p1\"}";
 
   @Test
   void uploadThatPrecedesASelectorOrderCreatesNoMatch(@TempDir Path directory) throws Exception {
@@ -51,14 +60,7 @@ final class StalledUploadTest {
     try (LocalCluster cluster = new LocalCluster(directory, 1)) {
       Files.writeString(cluster.getConfigFile(0), "erasure_deadline: 2s\n", APPEND);
       cluster.startNodes().createDatabase("db");
-      String headers =
-          " HTTP/1.1\r\nHost: localhost\r\nAuthorization: " + ADMIN.get("Authorization") + "\r\n";
-      String requests =
-          "GET /db/_changes?feed=longpoll&heartbeat=100"
-              + headers
-              + "\r\nPUT /db/visit"
-              + headers
-              + "Connection: close\r\nContent-Length: 16\r\n\r\n{\"patient\":\"p1\"}";
+      String requests = LONG_POLL_REQUEST + WRITE_REQUEST;
       try (Socket socket = openSocket(cluster);
           BufferedReader response =
               new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8))) {
@@ -77,6 +79,32 @@ final class StalledUploadTest {
             .startsWith("HTTP/1.1 503");
       }
       assertThat(cluster.sendGet(0, ADMIN, "/db/visit").getStatus()).isEqualTo(404);
+    }
+  }
+
+  @Test
+  void unreadPipelinedWriteThatPrecedesASelectorOrderCreatesNoMatch(@TempDir Path directory)
+      throws Exception {
+    try (LocalCluster cluster = new LocalCluster(directory, 1)) {
+      Files.writeString(cluster.getConfigFile(0), "erasure_deadline: 2s\n", APPEND);
+      cluster.startNodes().createDatabase("db");
+      try (Socket socket = openSocket(cluster);
+          BufferedReader response =
+              new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8))) {
+        // The node does not read the connection while the second request is queued.
+        socket.getOutputStream().write(LONG_POLL_REQUEST.repeat(2).getBytes(UTF_8));
+        assertThat(response.readLine()).startsWith("HTTP/1.1 200");
+        socket.getOutputStream().write(WRITE_REQUEST.getBytes(UTF_8));
+        erasePatient(cluster);
+        cluster.send(0, ADMIN, "PUT", "/db/other", "{}").expectStatus(201);
+        assertThat(response.lines().filter(line -> line.startsWith("HTTP/1.1 ")).limit(2))
+            .hasSize(2);
+      }
+
+      int status = cluster.sendGet(0, ADMIN, "/db/visit").getStatus();
+
+      assertThat(status).isIn(200, 404);
+      KnownBugs.expectFailure("N163", () -> assertThat(status).isEqualTo(404));
     }
   }
 

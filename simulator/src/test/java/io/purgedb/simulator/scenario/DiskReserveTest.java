@@ -71,6 +71,24 @@ class DiskReserveTest {
   }
 
   @SeededTest
+  void copyThatMissedAWriteConfirmsAnOrderBySelector(long seed) {
+    startCluster(seed, 2);
+    // The document exceeds what a repair may take from the reserve.
+    fixture.saveDocument("missed", "{\"text\":\"" + "x".repeat(RESERVE_BYTES / 3) + "\"}");
+    String orderId =
+        submitOrder(new ErasureService.SelectorScope(Selector.parseExact(BODY.getBytes(UTF_8))))
+            .id();
+    fixture.runForSeconds(120);
+
+    Receipt receipt =
+        fixture.callErasures(0, service -> service.readReceipt(fixture.getDatabase(), orderId));
+
+    assertThat(receipt.state()).isIn(Receipt.State.SAVED, Receipt.State.ERASED);
+    KnownBugs.expectFailure(
+        "N152", () -> assertThat(receipt.state()).isEqualTo(Receipt.State.ERASED));
+  }
+
+  @SeededTest
   void copyThatMissedAWriteFormsAQuorumForItsReadAndItsPurge(long seed) {
     startCluster(seed, 2);
     List<String> missedIds = fixture.saveDocuments("missed", 3, "{}");

@@ -14,6 +14,7 @@ import io.purgedb.model.Leaf;
 import io.purgedb.model.Revision;
 import io.purgedb.replication.copy.UnsearchedChanges;
 import io.purgedb.replication.quorum.EditProtocol;
+import io.purgedb.runtime.EventLoop;
 import io.purgedb.shard.LateLeafScan;
 import io.purgedb.simulator.cluster.ClusterConfig;
 import io.purgedb.simulator.cluster.SimulatedCluster;
@@ -26,6 +27,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -139,8 +141,9 @@ class OpenOrderBugTest {
         .isTrue();
   }
 
-  @Test
-  void missedOrderDoesNotRefuseALaterUnrelatedWrite() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void missedOrderDoesNotRefuseALaterUnrelatedWrite(int overlappingOrderCount) {
     SimulatedNode node = holders.get(1);
     node.crashProcess();
     String orderId = saveOrderWithoutEntry();
@@ -148,7 +151,9 @@ class OpenOrderBugTest {
     fixture.waitUntilErased(orderId);
     long arrivalNanos = node.getWorkers().getFirst().getLoop().getNanos();
     scheduler.runFor(Duration.ofSeconds(1));
-    saveOrderWithEntry();
+    for (int count = 0; count < overlappingOrderCount; count++) {
+      saveOrderWithEntry();
+    }
 
     boolean isUnrelatedSaved =
         isSaved(
@@ -156,6 +161,61 @@ class OpenOrderBugTest {
             createEdit("unrelated", "{}").withArrivalNanos(arrivalNanos));
 
     KnownBugs.expectFailure("N164", () -> assertThat(isUnrelatedSaved).isTrue());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void matchThatArrivesBetweenTheNoticeAndTheFenceIsRetained(boolean hasEntry) {
+    SimulatedNode node = holders.get(1);
+    SuppressionGuard guard = fixture.createGuard(node);
+    EventLoop loop = node.getWorkers().getFirst().getLoop();
+    long beforeOrderNanos = loop.getNanos();
+    AtomicLong beforeFenceNanos = new AtomicLong();
+    // The last tick before the raise follows the notice.
+    scheduler.await(
+        node.call(
+            () -> {
+              loop.scheduleRepeatedly(
+                  Duration.ofMillis(1).toNanos(),
+                  () -> {
+                    if (holders.stream()
+                        .allMatch(
+                            holder ->
+                                Scenario.getCopy(holder).store().getAttribute("fence") == null)) {
+                      beforeFenceNanos.set(loop.getNanos());
+                    }
+                  });
+              return CompletableFuture.completedFuture(true);
+            }));
+    String orderId = hasEntry ? saveOrderWithEntry() : saveOrderWithoutEntry();
+
+    assertThat(isSaved(guard, CREATE.withArrivalNanos(beforeOrderNanos))).isFalse();
+    assertThat(isSaved(guard, CREATE.withArrivalNanos(beforeFenceNanos.get()))).isTrue();
+    fixture.waitUntilErased(orderId);
+    assertThat(readUncheckedLeaves()).hasSize(1);
+  }
+
+  @Test
+  void matchThatAPausedNodeReadsTwoSecondsAfterItsResumeIsRefused() {
+    SimulatedNode node = holders.get(1);
+    SuppressionGuard guard = fixture.createGuard(node);
+    EventLoop loop = node.getWorkers().getFirst().getLoop();
+    scheduler.runFor(Duration.ofSeconds(1));
+    fixture.excludedNode = node;
+    node.getProcess().pause();
+    // The delay models the time for which the request stays in its socket after the resume.
+    CompletableFuture<?> write =
+        node.call(
+            () ->
+                loop.delay(Duration.ofSeconds(2).toNanos())
+                    .thenCompose(_ -> guard.edit(cluster.getDatabase(), CREATE)));
+    scheduler.runFor(Duration.ofSeconds(2));
+    String orderId = saveOrderWithEntry();
+    node.getProcess().resume();
+
+    List<Leaf> leaves = readLeavesAfterErasure(write, orderId);
+
+    KnownBugs.expectFailure("N161", () -> assertThat(leaves).isEmpty());
   }
 
   @Test

@@ -212,7 +212,59 @@ class OrderEvidenceTest {
   @SeededTest
   void stalledOrderRetainsNoIdThatItHasPurged(long seed) {
     startCluster(seed, 3, 1);
-    List<String> ids = saveMatches("qzpatient", 1);
+    String id = saveMatches("qzpatient", 1).getFirst();
+
+    String orderId = stallOrderAfterPurge(id);
+
+    assertNoFileContains(id);
+    finishStalledOrder(orderId, id);
+  }
+
+  @Test
+  void stalledOrderRetainsNoIdOfAPurgedDesignDocument() {
+    startCluster(1, 3, 1);
+    String id = saveMatches("_design/qzpatient", 1).getFirst();
+
+    String orderId = stallOrderAfterPurge(id);
+
+    KnownBugs.expectFailure("P37", () -> assertNoFileContains(id));
+    finishStalledOrder(orderId, id);
+  }
+
+  @Test
+  void stalledOrderRetainsNoIdThatWasAlreadyPurged() {
+    startCluster(1, 3, 1);
+    String id = saveMatches("qzpatient", 1).getFirst();
+    fixture.waitUntilErased(
+        submitOrder(holders.getFirst(), new ErasureService.IdScope(List.of(id))));
+
+    String orderId = stallOrderAfterPurge(id);
+
+    KnownBugs.expectFailure("P37", () -> assertNoFileContains(id));
+    finishStalledOrder(orderId, id);
+  }
+
+  @Test
+  void stalledOrderRetainsNoPurgedIdInItsSelector() {
+    startCluster(1, 4, 1);
+    String id = "qzvalue";
+    fixture.pushRevision(id, createContent("{}"));
+    String orderId = submitOrder(blockScansOfNodeWithoutCopy(), createScope(1, Duration.ZERO));
+    submitOrder(holders.getFirst(), new ErasureService.IdScope(List.of(id)));
+    runForSeconds(60);
+
+    assertThat(countPurged(List.of(id))).isOne();
+    assertThat(readReceipt(orderId).state()).isEqualTo(Receipt.State.RUNNING);
+    KnownBugs.expectFailure("P37", () -> assertNoFileContains(id));
+    finishStalledOrder(orderId, id);
+  }
+
+  private void assertNoFileContains(String id) {
+    assertThat(holders).noneMatch(node -> node.disk.containsText(id));
+  }
+
+  /** Returns an order that has purged {@code id}, and has waited a minute for another purge. */
+  private String stallOrderAfterPurge(String id) {
     String blockedId = "qzblocked";
     cluster.network.setFilter(
         (_, _, message) -> {
@@ -222,14 +274,18 @@ class OrderEvidenceTest {
               || text.contains("targets");
         });
     String orderId =
-        submitOrder(
-            holders.getFirst(), new ErasureService.IdScope(List.of(ids.getFirst(), blockedId)));
+        submitOrder(holders.getFirst(), new ErasureService.IdScope(List.of(id, blockedId)));
     runForSeconds(60);
 
     assertThat(readReceipt(orderId).state()).isEqualTo(Receipt.State.RUNNING);
-    assertThat(holders).noneMatch(node -> node.disk.containsText(ids.getFirst()));
+    assertThat(countPurged(List.of(id))).isOne();
+    return orderId;
+  }
+
+  private void finishStalledOrder(String orderId, String purgedId) {
     cluster.network.setFilter((_, _, _) -> true);
     fixture.waitUntilErased(orderId);
+    assertNoFileContains(purgedId);
   }
 
   @SeededTest

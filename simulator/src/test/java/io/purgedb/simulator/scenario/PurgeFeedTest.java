@@ -4,13 +4,16 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.purgedb.coordinator.feed.PurgeFeed;
+import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Edit;
 import io.purgedb.replication.sync.ConfirmationProtocol;
 import io.purgedb.simulator.cluster.SimulatedCopy;
 import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.storage.PurgeLog;
+import io.purgedb.testing.KnownBugs;
 import io.purgedb.testing.SimulatedFileSystem;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -88,6 +91,27 @@ class PurgeFeedTest {
     readAndCommit(3);
     fixture.runForSeconds(10);
     assertThat(countRetainedRecords()).isZero();
+  }
+
+  @SeededTest
+  void backlogSurvivesTheMoveOfEveryCopy(long seed) {
+    fixture = new ErasureFixture(seed, 1, 3);
+    cursor = fixture.callFeed(0, feed -> feed.registerConsumer(fixture.getDatabase(), NAME));
+    List<String> ids = purgeNewDocuments(0, "moved");
+    for (int nodeId = 0; nodeId < 3; nodeId++) {
+      readAndCommit(nodeId);
+      fixture.moveCopies(nodeId, nodeId + 3);
+      fixture.runForSeconds(10);
+    }
+
+    Throwable failure = catchThrowable(() -> consumeFeed(3));
+
+    assertThat(
+            failure == null
+                ? deliveredIds.containsAll(ids)
+                : DatabaseException.hasStatus(failure, 410))
+        .isTrue();
+    KnownBugs.expectFailure("P76", () -> assertThat(failure).isNull());
   }
 
   @SeededTest
