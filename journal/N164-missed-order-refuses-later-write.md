@@ -6,6 +6,10 @@
 
 **Cause.** A restarted node knows no fence number until its first write is refused, so it cannot tell that the missed order preceded the write.
 
-**Open.** No fix was attempted. The node would have to learn each database's number before its first request.
+**Fix.** A refusal lists the copy's last 64 fence numbers with their ages. A number that is older than the write shows that its order preceded the write.
 
-**Test** (expected to fail). `OpenOrderBugTest.missedOrderDoesNotRefuseALaterUnrelatedWrite`.
+**What remains.** The refusal still occurs if the copy learned that number after the write's arrival, or if the write overlaps 64 later raises.
+
+**Cost** (reasoned, not measured). Up to 768 bytes in each refusal, and 2 KB of memory for each copy.
+
+**Test.** `OpenOrderBugTest.missedOrderDoesNotRefuseALaterUnrelatedWrite`.

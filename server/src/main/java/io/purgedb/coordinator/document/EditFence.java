@@ -20,10 +20,13 @@ record EditFence(
 
   /** Runs the checks, and returns a fence with the number of {@code refusal}. */
   CompletableFuture<EditFence> renewNumber(EditProtocol.Fenced refusal, long nowNanos) {
-    int arrivalNumber = knownNumbers.getNumberAt(arrivalNanos);
+    long editAgeNanos = nowNanos - arrivalNanos;
+    long fenceAgeNanos = refusal.ageNanosByNumber().getOrDefault(refusal.fenceNumber(), 0L);
+    // The delay of the refusal can only lower the second number.
+    int arrivalNumber =
+        Math.max(knownNumbers.getNumberAt(arrivalNanos), refusal.findNumberOlderThan(editAgeNanos));
     knownNumbers.recordNumber(refusal.fenceNumber(), nowNanos);
-    boolean isStalled =
-        nowNanos - arrivalNanos > Math.max(refusal.ageNanos(), LateWriteCheck.MIN_STALL_NANOS);
+    boolean isStalled = editAgeNanos > Math.max(fenceAgeNanos, LateWriteCheck.MIN_STALL_NANOS);
     CompletableFuture<Void> checked = check.get();
     return checked
         .thenCompose(_ -> lateCheck.checkWrite(arrivalNumber, isStalled))

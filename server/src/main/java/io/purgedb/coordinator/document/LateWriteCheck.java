@@ -12,7 +12,7 @@ public interface LateWriteCheck {
   /**
    * Fails if the write may match a selector order that followed its arrival.
    *
-   * @param arrivalNumber the fence number that the coordinator knew at that time
+   * @param arrivalNumber a fence number that was raised before that time
    * @param isStalled whether the write is older than both the fence and {@link #MIN_STALL_NANOS}
    */
   CompletableFuture<Void> checkWrite(int arrivalNumber, boolean isStalled);

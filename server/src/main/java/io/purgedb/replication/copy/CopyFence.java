@@ -4,6 +4,9 @@ import io.purgedb.model.Document;
 import io.purgedb.model.Mutation;
 import io.purgedb.storage.ShardStore;
 import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 
@@ -14,29 +17,40 @@ import java.util.function.LongSupplier;
  */
 public final class CopyFence {
   private static final String ATTRIBUTE = "fence";
+  private static final int MAX_RAISE_COUNT = 64;
 
   private final ShardStore store;
   private final LongSupplier clock;
-  private long raiseNanos;
+  private final NavigableMap<Integer, Long> raiseNanosByNumber = new TreeMap<>();
   private int number;
   private int syncedNumber;
 
   CopyFence(ShardStore store, LongSupplier clock) {
     this.clock = clock;
-    raiseNanos = clock.getAsLong();
     this.store = store;
     byte[] saved = store.getAttribute(ATTRIBUTE);
     number = saved == null ? 0 : ByteBuffer.wrap(saved).getInt();
     syncedNumber = number;
+    recordRaise();
   }
 
   public int getNumber() {
     return number;
   }
 
-  /** Returns for how long this process has known the number. */
-  public long getAgeNanos() {
-    return clock.getAsLong() - raiseNanos;
+  /** Returns for how long this process has known each of its latest numbers. */
+  public Map<Integer, Long> getAgeNanos() {
+    long nowNanos = clock.getAsLong();
+    Map<Integer, Long> ageNanosByNumber = new TreeMap<>(raiseNanosByNumber);
+    ageNanosByNumber.replaceAll((_, raiseNanos) -> nowNanos - raiseNanos);
+    return ageNanosByNumber;
+  }
+
+  private void recordRaise() {
+    raiseNanosByNumber.put(number, clock.getAsLong());
+    if (raiseNanosByNumber.size() > MAX_RAISE_COUNT) {
+      raiseNanosByNumber.pollFirstEntry();
+    }
   }
 
   /** Selector orders do not test local documents, so their writes pass with any number. */
@@ -50,7 +64,7 @@ public final class CopyFence {
   public CompletableFuture<Void> raiseNumber(int minNumber) {
     if (minNumber > number) {
       number = minNumber;
-      raiseNanos = clock.getAsLong();
+      recordRaise();
       store.setAttribute(ATTRIBUTE, ByteBuffer.allocate(Integer.BYTES).putInt(number).array());
     }
     return minNumber <= syncedNumber

@@ -18,6 +18,9 @@ import io.purgedb.model.ShardId;
 import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
 import io.purgedb.transport.WorkerRouting;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /** The message with which a coordinator hands an edit to one copy. */
 public final class EditProtocol {
@@ -52,9 +55,19 @@ public final class EditProtocol {
   /**
    * The request's fence number is below {@code fenceNumber}, with which the coordinator may resend.
    *
-   * @param ageNanos for how long the copy has known that number
+   * @param ageNanosByNumber for how long the copy has known that number and some earlier ones
    */
-  public record Fenced(int fenceNumber, long ageNanos, boolean mayBeStored) implements Response {}
+  public record Fenced(int fenceNumber, Map<Integer, Long> ageNanosByNumber, boolean mayBeStored)
+      implements Response {
+    /** Returns the highest number that the copy has known for over {@code ageNanos}, or 0. */
+    public int findNumberOlderThan(long ageNanos) {
+      return ageNanosByNumber.entrySet().stream()
+          .filter(age -> age.getValue() > ageNanos)
+          .mapToInt(Map.Entry::getKey)
+          .max()
+          .orElse(0);
+    }
+  }
 
   private static final int RESEND_TAG = 0;
   private static final int SAVED_TAG = 1;
@@ -105,12 +118,14 @@ public final class EditProtocol {
         writeRevisions(buffer, result.remaining());
       }
       case Resend(long assumption) -> buffer.writeByte(RESEND_TAG).writeLong(assumption);
-      case Fenced(int fenceNumber, long ageNanos, boolean mayBeStored) ->
-          buffer
-              .writeByte(FENCED_TAG)
-              .writeInt(fenceNumber)
-              .writeLong(ageNanos)
-              .writeBoolean(mayBeStored);
+      case Fenced(int fenceNumber, Map<Integer, Long> ageNanosByNumber, boolean mayBeStored) -> {
+        buffer.writeByte(FENCED_TAG).writeInt(fenceNumber);
+        Encoding.writeList(
+            buffer,
+            List.copyOf(ageNanosByNumber.entrySet()),
+            (target, age) -> target.writeInt(age.getKey()).writeLong(age.getValue()));
+        buffer.writeBoolean(mayBeStored);
+      }
     }
   }
 
@@ -119,7 +134,13 @@ public final class EditProtocol {
     return switch (tag) {
       case SAVED_TAG -> new Saved(new EditResult(readRevisions(buffer), readRevisions(buffer)));
       case RESEND_TAG -> new Resend(buffer.readLong());
-      case FENCED_TAG -> new Fenced(buffer.readInt(), buffer.readLong(), buffer.readBoolean());
+      case FENCED_TAG ->
+          new Fenced(
+              buffer.readInt(),
+              Encoding.readList(buffer, source -> Map.entry(source.readInt(), source.readLong()))
+                  .stream()
+                  .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)),
+              buffer.readBoolean());
       default -> throw new IllegalArgumentException("unknown edit response tag " + tag);
     };
   }

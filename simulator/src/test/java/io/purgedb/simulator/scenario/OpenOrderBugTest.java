@@ -160,7 +160,7 @@ class OpenOrderBugTest {
             fixture.createGuard(node),
             createEdit("unrelated", "{}").withArrivalNanos(arrivalNanos));
 
-    KnownBugs.expectFailure("N164", () -> assertThat(isUnrelatedSaved).isTrue());
+    assertThat(isUnrelatedSaved).isTrue();
   }
 
   @ParameterizedTest
