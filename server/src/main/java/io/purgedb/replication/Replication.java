@@ -5,6 +5,7 @@ import io.purgedb.cluster.MetadataService;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
 import io.purgedb.model.DocumentKey;
+import io.purgedb.model.Edit;
 import io.purgedb.model.ShardId;
 import io.purgedb.replication.chunk.ChunkClient;
 import io.purgedb.replication.chunk.ChunkMaintenance;
@@ -26,6 +27,7 @@ import io.purgedb.replication.quorum.EditAdmission;
 import io.purgedb.replication.quorum.EditGate;
 import io.purgedb.replication.quorum.EditProtocol;
 import io.purgedb.replication.quorum.ProposalLocks;
+import io.purgedb.replication.quorum.PurgeQueue;
 import io.purgedb.replication.quorum.QuorumReplica;
 import io.purgedb.replication.quorum.RestoreProtocol;
 import io.purgedb.replication.sync.AntiEntropy;
@@ -77,6 +79,7 @@ public final class Replication implements ChangeCursors {
   private final ChunkClient chunkClient;
   private final ChunkMaintenance chunkMaintenance;
   private final EditGate editGate;
+  private final PurgeQueue purgeQueue;
   private final RestoreProtocol restoreProtocol;
   private final SyncDelayMonitor syncDelay;
   private final int maxCatchUpRate;
@@ -109,6 +112,7 @@ public final class Replication implements ChangeCursors {
     writer = new CopyWriter(store, context);
     chunkClient = new ChunkClient(context);
     editGate = new EditGate(loop);
+    this.purgeQueue = new PurgeQueue(loop);
     restoreProtocol = new RestoreProtocol(context, store, copies, writer, editGate);
     syncDelay = new SyncDelayMonitor(loop, store);
     maxCatchUpRate = config.maxCatchUpRate();
@@ -395,6 +399,12 @@ public final class Replication implements ChangeCursors {
       throw Refusals.createCopyUnavailable(
           "Node " + context.rpc().getLocalNodeId() + " is stopping.");
     }
+    return request.edit() instanceof Edit.Purge
+        ? purgeQueue.submitPurge(request.key(), () -> startAdmission(request))
+        : startAdmission(request);
+  }
+
+  private CompletableFuture<EditProtocol.Response> startAdmission(EditProtocol.Request request) {
     editGate.checkWritable(request.shard().databaseId());
     ShardCopy copy = copies.getServingCopy(request.shard());
     CompletableFuture<EditProtocol.Response> response =

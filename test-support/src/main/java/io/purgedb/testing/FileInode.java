@@ -24,6 +24,9 @@ final class FileInode implements Inode {
   /** A whole number of sectors. Bytes beyond {@code sizeBytes} are zero. */
   private byte[] content = new byte[0];
 
+  /** The offsets whose reads fail until they are written. */
+  final BitSet unreadableOffsets = new BitSet();
+
   private int sizeBytes;
   private int durableSizeBytes;
 
@@ -33,6 +36,11 @@ final class FileInode implements Inode {
 
   byte[] getBytes() {
     return Arrays.copyOf(content, sizeBytes);
+  }
+
+  boolean isReadable(int offset, int lengthBytes) {
+    int next = unreadableOffsets.nextSetBit(offset);
+    return next < 0 || next >= offset + lengthBytes;
   }
 
   void read(ByteBuffer target, int offset) {
@@ -45,6 +53,7 @@ final class FileInode implements Inode {
     if (lengthBytes > 0) {
       prepareChange(offset, offset + lengthBytes);
       unsyncedOffsets.set(offset, offset + lengthBytes);
+      unreadableOffsets.clear(offset, offset + lengthBytes);
       source.get(content, offset, lengthBytes);
       sizeBytes = Math.max(sizeBytes, offset + lengthBytes);
     }

@@ -30,13 +30,19 @@ final class SimulatedFileHandle implements FileHandle {
     if (!isInFile(target, offset)) {
       throw new EOFException(target.remaining() + " bytes at " + offset + " exceed " + path);
     }
+    if (!file.isReadable((int) offset, target.remaining())) {
+      throw new IOException("injected read error at offset " + offset + " of " + path);
+    }
     file.read(target, (int) offset);
   }
 
   @Override
   public boolean tryReadCached(byte[] bytes, int length, long offset) {
     ByteBuffer target = ByteBuffer.wrap(bytes, 0, length);
-    if (isClosed || !isInFile(target, offset) || disk.random.nextDouble() < disk.cacheMissRate) {
+    if (isClosed
+        || !isInFile(target, offset)
+        || disk.random.nextDouble() < disk.cacheMissRate
+        || !file.isReadable((int) offset, length)) {
       return false;
     }
     file.read(target, (int) offset);

@@ -225,6 +225,11 @@ public final class SimulatedFileSystem implements FileSystem {
     hasFlippedBit = true;
   }
 
+  /** Makes each read of the byte at {@code offset} fail until that byte is written. */
+  public void injectReadError(Path path, int offset) {
+    ((FileInode) requireNonNull(tree.find(path))).unreadableOffsets.set(offset);
+  }
+
   /** Returns whether {@link #flipBit} was ever called, or a block was torn. */
   public boolean hasFlippedBit() {
     return hasFlippedBit;

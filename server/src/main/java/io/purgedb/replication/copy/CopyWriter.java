@@ -144,6 +144,10 @@ public final class CopyWriter {
     }
   }
 
+  public boolean isErasureOverdue() {
+    return store.isErasureOverdue();
+  }
+
   public boolean isDiskFull() {
     return store.isDiskFull();
   }

@@ -89,6 +89,8 @@ public final class PeerLink {
    */
   public long acknowledgedPurgeSequence;
 
+  public final PurgeThrottle purgeThrottle = new PurgeThrottle();
+
   /** A value of {@link #updateCursor} through which the peer's changes are synced on this copy. */
   private long durableUpdateCursor;
 

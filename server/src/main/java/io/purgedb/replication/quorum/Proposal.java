@@ -165,7 +165,13 @@ final class Proposal implements HedgeTimer.Operation {
                 QuorumProtocol.PROPOSE,
                 request,
                 QuorumProtocol.TIMEOUT_NANOS,
-                this::receiveMatch),
+                interim -> {
+                  if (mutation instanceof Mutation.AddCovers) {
+                    link.purgeThrottle.recordReport(
+                        interim.isErasureOverdue(), context.loop().getNanos());
+                  }
+                  receiveMatch(interim);
+                }),
         response -> {
           if (response.isStored()) {
             receiveMatch(response);

@@ -235,7 +235,8 @@ public final class QuorumReplica {
         copy.isStale(),
         isStored,
         copy.fence.getNumber(),
-        stamps.getMaxRefusedStamp());
+        stamps.getMaxRefusedStamp(),
+        writer.isErasureOverdue());
   }
 
   private static <R> CompletableFuture<R> respondAfterSync(

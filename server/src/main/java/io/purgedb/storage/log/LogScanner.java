@@ -16,6 +16,7 @@ public final class LogScanner {
   private boolean prefersCachedReads;
   private byte[] window = {};
   private long windowPosition;
+  private long unreadableEndPosition;
 
   /** Creates a scanner that reads {@code windowBytes} at a time, below {@code limitPosition}. */
   public LogScanner(SegmentView view, long limitPosition, int windowBytes) {
@@ -109,6 +110,11 @@ public final class LogScanner {
     return (int) (position - windowPosition);
   }
 
+  /** Returns the end of the last block that could not be read, or 0. */
+  long getUnreadableEndPosition() {
+    return unreadableEndPosition;
+  }
+
   private byte[] readWindow(long position, int length) throws IOException {
     if (prefersCachedReads) {
       byte[] bytes = new byte[length];
@@ -116,6 +122,7 @@ public final class LogScanner {
         return bytes;
       }
     }
-    return view.read(position, length);
+    return view.read(
+        position, length, end -> unreadableEndPosition = Math.max(unreadableEndPosition, end));
   }
 }
