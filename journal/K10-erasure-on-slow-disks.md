@@ -12,10 +12,18 @@
 
 **Test.** `ErasureBackpressureTest`, which now runs eight seeds.
 
-## Still open: one or two slow disks
+## One or two slow disks
 
-With one disk at two thirds of the purge rate, its copy kept a body for 46 and 51 s in two seeds. `expectedFailureOneSlowDiskErasesWithinTheDeadline` shows it.
+With one disk at two thirds of the purge rate, its copy kept a body for 46 and 51 s in two seeds. Only the admitting copy checked its eraser.
 
 **Failed attempt.** Each pull reported an overdue eraser, and the peers then refused new purges, for at most 20 s, so that a hung disk could not block them.
-Eight seeds gave 13 to 45 s, probably because the refused purges all enter between two reports. It was removed: it makes purges fail while two healthy copies exist,
-so documents stay readable, and the slow disk overwrites no byte sooner. A bound needs credits that each copy grants to its peers, which was not built.
+Eight seeds gave 13 to 45 s, probably because the refused purges all enter between two reports.
+
+**Fix.** Each response to a purge's proposal says whether the peer's eraser is overdue. The admitting copy then proposes one purge per second, and halves that interval with each good report.
+A purge waits for up to 8 s and then gets 503. Reads and writes are not throttled.
+
+**Cost.** One byte in each response. One slow disk limits the purge rate of its shards, although two healthy copies exist.
+
+**Tests.** `oneSlowDiskErasesWithinTheDeadline` and `twoSlowDisksEraseWithinTheDeadline`, with eight seeds. No real disk was throttled.
+
+**Limits** (reasoned). The bound does not hold for a disk that erases fewer than three purges per second and shard, for a burst that precedes the first report, or for a copy that is catching up.

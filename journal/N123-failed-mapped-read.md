@@ -7,7 +7,7 @@
 **Cause.** The JVM reports SIGBUS that way.
 
 **Fix.** No read accesses a mapping. A cached read calls `mincore` and then `pread`, and leaves a failure to the blocking read. That one has an index rebuilt, so the node does not stop again
-after each start. For the log it invalidates the marker and stops the node, as for any I/O error. The next start repairs a truncated log; a disk with an unreadable log sector must be replaced.
+after each start. For a truncated log it invalidates the marker and stops the node, and the next start repairs the log.
 
 **Failed attempt.** Catching the error around the copy passed several test runs, and then failed one: the JVM raised the error after the method had returned.
 A handler for the whole loop was rejected too, because a future can absorb the error in the middle of a change.
@@ -18,3 +18,16 @@ Three alternating pairs of `DOCUMENTS=500000 bin/measure-workload . out capacity
 The ranges overlap, but the least disturbed pair lost 18%, at 127 instead of 102 us of CPU per request.
 
 **Test.** `LinuxFileSystemTest.mappedReadThatFaultsLeavesTheErrorToABlockingRead`. It truncates the file; a device error was not injected.
+
+## Unreadable log sectors
+
+**Symptom.** Each read of one stopped the node, and the scrubber skipped the rest of the log.
+
+**Fix.** A failed read is repeated block by block. A block that fails again is damage: its records are fetched from the peers, and compaction overwrites it.
+More than four such blocks in one read still count as a failure of the device, which stops the node or ends the scrubber's pass.
+
+**Cost** (reasoned). A transient error that occurs twice discards the block's records. Without a peer, they are reported as lost.
+
+**Still open.** A node does not start with an unreadable block in or after its last batch, because that block may hold acknowledged writes. The scrubber only logs a read error in a registry file.
+
+**Test.** `UnreadableSectorTest`, on a simulated disk. The start with an unreadable last batch is expected to fail.

@@ -6,6 +6,9 @@
 
 **Cause.** It sums the purge sequences of the answering copies. Each copy has its own sequence, whose counter restarts at that copy's reboots.
 
+**Failed attempt.** A copy answered with the sum of its own sequence and its purge cursors for both peers. The test passed, but the cursors lag by different amounts: with one link
+between two copies cut, consecutive reads through different nodes gave 4294967347 and, after another purge, 4294967344. Such a lag needs no reboot, so the change was discarded.
+
 **Rejected** (by reasoning; none was built). The number of registry entries does not grow with a second purge of an id. A maximum that the coordinator keeps would not grow
 while a lower copy answers, and would decrease at a restart. A fix needs a durable count that is a function of the registry alone.
 
