@@ -37,13 +37,7 @@ public final class PurgeQueue {
       permit.complete(null);
     } else {
       waiters.add(permit);
-      loop.schedule(
-          QUEUE_TIMEOUT_NANOS,
-          () -> {
-            if (waiters.remove(permit)) {
-              permit.complete(null);
-            }
-          });
+      loop.schedule(QUEUE_TIMEOUT_NANOS, () -> permit.complete(null));
     }
     return result;
   }
