@@ -58,12 +58,11 @@ public enum RemovedRule {
       "OperatorMistakeTest#twoUnmountedDirectoriesRefuseServiceUntilOneIsRemounted",
       new Patch("replication/copy/ShardCopy", "links.isEmpty() || hasLostPeer", "links.isEmpty()")),
   MARKER_EVIDENCE(
-      "OperatorMistakeTest#formerDirectoriesOfAllNodesRefuseServiceUntilTheLatestReturn",
-      new Patch("replication/copy/LossGuard", "proofId != 0", "false"),
-      Patch.NO_METADATA_EVIDENCE),
+      "OperatorMistakeTest#markerProvesFormerDirectoriesWithoutAPositionInTheMetadata",
+      new Patch("replication/copy/LossGuard", "proofId != 0", "false")),
   METADATA_EVIDENCE(
       "OperatorMistakeTest#metadataProvesTheRollbackOfTwoDirectoriesThatTheThirdCopyMissed",
-      Patch.NO_METADATA_EVIDENCE),
+      new Patch("replication/copy/StorePositionRecorder", "position == null", "true")),
   PEER_EVIDENCE(
       "OperatorMistakeTest#formerMachineRecoversAlthoughItsMarkerIsCurrent",
       new Patch("replication/copy/ShardCopy", "observed.isAheadOf(stored)", "false")),
@@ -169,10 +168,6 @@ public enum RemovedRule {
 
   /** Replaces the only occurrence of {@code text} in a source file below {@code io/purgedb}. */
   record Patch(String sourceName, String text, String replacement) {
-    /** The recorded position also proves most rollbacks that the marker proves. */
-    static final Patch NO_METADATA_EVIDENCE =
-        new Patch("replication/copy/StorePositionRecorder", "position == null", "true");
-
     /** Both the scans of orders and the change feed depend on the confirmation. */
     static final Patch NO_CHANGE_CONFIRMATION =
         new Patch(

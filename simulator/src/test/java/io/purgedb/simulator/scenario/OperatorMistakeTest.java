@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.purgedb.cluster.ClusterMetadata;
+import io.purgedb.cluster.MetadataCommand;
+import io.purgedb.cluster.MetadataService;
 import io.purgedb.coordinator.admin.AcceptedLoss;
 import io.purgedb.coordinator.admin.AdminService;
 import io.purgedb.coordinator.admin.ClusterStatus;
@@ -90,6 +92,28 @@ class OperatorMistakeTest {
 
   @SeededTest
   void formerDirectoriesOfAllNodesRefuseServiceUntilTheLatestReturn(long seed) {
+    assertFormerDirectoriesRefuseService(seed, true);
+  }
+
+  @SeededTest
+  void markerProvesFormerDirectoriesWithoutAPositionInTheMetadata(long seed) {
+    assertFormerDirectoriesRefuseService(seed, false);
+  }
+
+  private void deleteRecordedPositions() {
+    MetadataService metadata = scenario.simulation.cluster.metadata;
+    metadata.getCurrent().properties().entrySet().stream()
+        .filter(entry -> entry.getKey().endsWith("/position"))
+        .sorted(Map.Entry.comparingByKey())
+        .forEach(
+            entry ->
+                scenario.scheduler.await(
+                    metadata.submit(
+                        new MetadataCommand.SetClusterProperty(
+                            entry.getKey(), entry.getValue(), null))));
+  }
+
+  private void assertFormerDirectoriesRefuseService(long seed, boolean hasRecordedPositions) {
     scenario = new Scenario(seed);
     SimulatedNode[] nodes = {scenario.first, scenario.second, scenario.third};
     KnownRevision revision = scenario.saveUpdate(scenario.first, null);
@@ -99,6 +123,9 @@ class OperatorMistakeTest {
     scenario.saveEdit(scenario.first, createPurge(revision));
     scenario.runForSeconds(1);
 
+    if (!hasRecordedPositions) {
+      deleteRecordedPositions();
+    }
     restartNodes(node -> node.mountOtherDirectory(snapshots.get(node)), nodes);
     assertRefusal();
     restartNodes(SimulatedNode::cutPower, nodes);
