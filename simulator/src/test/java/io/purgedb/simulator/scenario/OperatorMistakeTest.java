@@ -389,6 +389,30 @@ class OperatorMistakeTest {
     assertThat(violation).hasMessageContaining("I2: ");
   }
 
+  @Test
+  void expectedFailureFormerDirectoriesAreDetectedAfterARunWithoutMetadata() {
+    scenario = new Scenario(1);
+    SimulatedNode[] nodes = {scenario.first, scenario.second, scenario.third};
+    KnownRevision revision = scenario.saveUpdate(scenario.first, null);
+    Map<SimulatedNode, SimulatedFileSystem.Snapshot> snapshots = createSnapshots();
+    Stream.of(nodes).forEach(node -> node.metadata.setConnected(false));
+    restartNodes(SimulatedNode::cutPower, nodes);
+    scenario.awaitEqualCopies();
+    scenario.saveEdit(scenario.first, createPurge(revision));
+    scenario.runForSeconds(1);
+
+    Throwable violation =
+        catchThrowable(
+            () -> {
+              restartNodes(node -> node.mountOtherDirectory(snapshots.get(node)), nodes);
+              Stream.of(nodes).forEach(node -> node.metadata.setConnected(true));
+              assertRefusal();
+            });
+
+    KnownBugs.expectFailure("N125", () -> assertThat(violation).isNull());
+    assertThat(violation).hasMessageContaining("I19: ");
+  }
+
   private void rollBackTwoNodesAfterAPurge(long seed, boolean includesMetadataCache) {
     scenario = new Scenario(seed);
     KnownRevision revision = scenario.saveUpdate(scenario.first, null);
