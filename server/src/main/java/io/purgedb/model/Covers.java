@@ -4,7 +4,6 @@ import io.purgedb.model.ExactCover.Kind;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -167,28 +166,6 @@ public record Covers(
   private int findFirstIndex(Revision keyedHash) {
     ExactCover lowerBound = new ExactCover(keyedHash, -1, Kind.LEGACY);
     return -Collections.binarySearch(exactCovers, lowerBound, ExactCover.ORDER) - 1;
-  }
-
-  /**
-   * Returns whether a purged revision may have an ancestor of {@code generation} without a cover.
-   */
-  boolean mayOmitAncestorAt(int generation) {
-    int maxGeneration = listGenerations(Kind.NAMED).max().orElse(0);
-    return maxGeneration > generation
-        && listGenerations(Kind.LEGACY)
-                .filter(each -> each >= generation && each < maxGeneration)
-                .distinct()
-                .count()
-            < maxGeneration - generation;
-  }
-
-  private IntStream listGenerations(Kind minKind) {
-    return Stream.concat(
-            exactCovers.stream()
-                .filter(cover -> cover.includesKind(minKind))
-                .map(ExactCover::keyedHash),
-            legacyRevisions.stream())
-        .mapToInt(Revision::generation);
   }
 
   boolean hasExactCoverBelow(int generation) {

@@ -136,12 +136,8 @@ public final class EditRules {
             : relatedLeaf != null
                 ? hasNamedCover(document, path)
                 : mayDescendFromPurged(document, path);
-    boolean mayBePurgedAncestor =
-        attachedLeaf == null
-            && document.stemVersion() > 0
-            && covers.mayOmitAncestorAt(path.getFirst().generation());
     if (hasPurgedBase
-        || mayBePurgedAncestor
+        || StemmedAncestors.mayPrecedePurge(document, path, attachedLeaf, newCount)
         || path.subList(0, Math.max(baseIndex, 1)).stream()
             .anyMatch(
                 revision ->

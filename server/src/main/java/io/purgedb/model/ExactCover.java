@@ -63,6 +63,11 @@ public record ExactCover(Revision keyedHash, int epoch, Kind kind) {
     return appendByte(id, 0xF8);
   }
 
+  /** Returns the hash key of the markers of {@link StemmedAncestors}. */
+  static byte[] toSparedKey(byte[] id) {
+    return appendByte(id, 0xF7);
+  }
+
   /** UTF-8 never contains {@code suffix}, so the result differs from every id. */
   private static byte[] appendByte(byte[] id, int suffix) {
     byte[] key = Arrays.copyOf(id, id.length + 1);

@@ -34,26 +34,33 @@ public final class PurgeRules {
                   .formatted(MAX_UNKNOWN_REVISION_COUNT)));
     }
     EditResult result = computeResult(document, covers);
-    if (result.remaining().isEmpty()) {
-      // Without an edit's version, the covers come from another database, whose tree may be live.
-      if (!document.leaves().isEmpty() || document.version() > document.stemVersion()) {
-        covers = covers.merge(computeNextRoot(document.covers().merge(covers)));
-      }
+    if (result.remaining().isEmpty() && removesLastLeaf(document, purge)) {
+      covers = covers.merge(computeNextRoot(document.covers().merge(covers)));
     } else {
       Document remaining = document.applyCovers(covers);
-      Covers intents =
-          UnresolvedPurges.computeIntentMarkers(
-              purge.id(), listNewSubtrees(remaining, remaining.covers(), purge));
+      List<ExactCover> subtrees = listNewSubtrees(document, remaining, remaining.covers(), purge);
       covers =
           covers
-              .merge(computeStemBoundaries(remaining, purge))
-              .merge(intents)
-              .merge(UnresolvedPurges.computeMarkers(remaining));
+              .merge(computeStemBoundaries(remaining, subtrees))
+              .merge(UnresolvedPurges.computeIntentMarkers(purge.id(), subtrees))
+              .merge(UnresolvedPurges.computeMarkers(remaining))
+              .merge(StemmedAncestors.computeSparedMarkers(remaining));
     }
     boolean isComplete =
         includesCovers(document, covers)
             && includesCovers(document, computeSecondPhase(document, purge));
     return createVerdict(purge, covers, result, isComplete);
+  }
+
+  /**
+   * Returns whether {@code purge}, after which no leaf remains, or an interrupted attempt of it
+   * removes a leaf. Otherwise the covers may come from another database, whose tree is live.
+   */
+  private static boolean removesLastLeaf(Document document, Edit.Purge purge) {
+    return !document.leaves().isEmpty()
+        || (document.version() > document.stemVersion()
+            && listNewSubtrees(document, document, document.covers(), purge).stream()
+                .anyMatch(cover -> isSubtreeAnnounced(document.covers(), purge.id(), cover)));
   }
 
   static Verdict evaluatePurgeAll(Document document, Edit.PurgeAll purge) {
@@ -83,18 +90,22 @@ public final class PurgeRules {
     boolean hasRemainingLeaf =
         confirmed.leaves().stream().anyMatch(leaf -> leaf.epoch() < epochCount);
     Covers covers = hasRemainingLeaf ? confirmed.covers() : confirmed.covers().closePendingEpochs();
-    return covers.merge(Covers.createExact(listNewSubtrees(confirmed, covers, purge)));
+    return covers.merge(Covers.createExact(listNewSubtrees(confirmed, confirmed, covers, purge)));
   }
 
-  /** Returns the subtree covers that {@code covers} lacks, for revisions in no leaf's history. */
+  /**
+   * Returns the subtree covers that {@code covers} lacks, for the revisions that are in no history
+   * of {@code confirmed} and whose purge is not finished in {@code previous}.
+   */
   private static List<ExactCover> listNewSubtrees(
-      Document confirmed, Covers covers, Edit.Purge purge) {
+      Document previous, Document confirmed, Covers covers, Edit.Purge purge) {
     List<ExactCover> subtrees = new ArrayList<>();
     for (Revision revision : purge.revisions()) {
       ExactCover cover = covers.findExactCover(purge.id(), revision);
       if (cover != null
           && cover.kind() != Kind.SUBTREE
-          && confirmed.findDescendant(revision) == null) {
+          && confirmed.findDescendant(revision) == null
+          && !isPurgeFinished(previous, purge.id(), revision)) {
         subtrees.add(cover.withKind(Kind.SUBTREE));
       }
     }
@@ -102,12 +113,31 @@ public final class PurgeRules {
   }
 
   /**
+   * Returns whether a purge of {@code revision} spared descendants that {@code document} does not
+   * show. A backup may hold them, so a repetition must not cover the subtree.
+   */
+  private static boolean isPurgeFinished(Document document, byte[] id, Revision revision) {
+    ExactCover cover = document.covers().findExactCover(id, revision);
+    return cover != null
+        && cover.kind() == Kind.NAMED
+        && cover.hasKnownEpoch()
+        && !isSubtreeAnnounced(document.covers(), id, cover)
+        && document.findDescendant(revision) == null;
+  }
+
+  /** Returns whether a first phase announced the removal of the descendants of {@code cover}. */
+  private static boolean isSubtreeAnnounced(Covers covers, byte[] id, ExactCover cover) {
+    return cover.epoch() < covers.pendingEpochCount()
+        || UnresolvedPurges.hasIntentMarker(covers, id, cover);
+  }
+
+  /**
    * Returns a boundary for each leaf of {@code remaining} whose history ends above a subtree that
    * the second phase covers, because the leaf may descend from its root.
    */
-  private static Covers computeStemBoundaries(Document remaining, Edit.Purge purge) {
+  private static Covers computeStemBoundaries(Document remaining, List<ExactCover> subtrees) {
     int lowestGeneration =
-        listNewSubtrees(remaining, remaining.covers(), purge).stream()
+        subtrees.stream()
             .mapToInt(subtree -> subtree.keyedHash().generation())
             .min()
             .orElse(Integer.MAX_VALUE);
@@ -117,7 +147,7 @@ public final class PurgeRules {
       if (oldest.generation() > lowestGeneration) {
         boundaries.add(
             ExactCover.create(
-                ExactCover.toBoundaryKey(purge.id()), oldest, leaf.epoch(), Kind.ANCESTOR));
+                ExactCover.toBoundaryKey(remaining.id()), oldest, leaf.epoch(), Kind.ANCESTOR));
       }
     }
     return Covers.createExact(boundaries);

@@ -44,11 +44,11 @@ public final class UnresolvedPurges {
 
   private static boolean awaitsSecondPhase(Document document, ExactCover cover) {
     return cover.isProvisional()
-        || (cover.kind() == Kind.NAMED
-            && document
-                    .covers()
-                    .findExactCover(ExactCover.toIntentKey(document.id()), cover.keyedHash())
-                != null);
+        || (cover.kind() == Kind.NAMED && hasIntentMarker(document.covers(), document.id(), cover));
+  }
+
+  static boolean hasIntentMarker(Covers covers, byte[] id, ExactCover cover) {
+    return covers.findExactCover(ExactCover.toIntentKey(id), cover.keyedHash()) != null;
   }
 
   /** Returns whether {@code document} has an unresolved leaf that {@code edit} does not purge. */

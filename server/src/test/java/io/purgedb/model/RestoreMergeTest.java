@@ -137,6 +137,9 @@ final class RestoreMergeTest {
 
   private void purgeRevision(Revision revision) {
     Edit.Purge purge = new Edit.Purge(ID, List.of(revision));
+    if (EditRules.evaluate(state, purge, 10) instanceof Verdict.Unchanged) {
+      return;
+    }
     applyEdit(purge);
     state = state.applyCovers(PurgeRules.computeSecondPhase(state, purge));
   }

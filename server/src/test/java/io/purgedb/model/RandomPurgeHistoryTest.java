@@ -1,0 +1,195 @@
+package io.purgedb.model;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.purgedb.shard.StateScan;
+import io.purgedb.testing.KnownBugs;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Checks edits, purges and restores of random revision trees against their unstemmed history. */
+final class RandomPurgeHistoryTest {
+  private static final byte[] ID = "chart".getBytes(UTF_8);
+  private static final Content CONTENT = new Content(false, "{}".getBytes(UTF_8), new byte[0]);
+  private static final int REVS_LIMIT = 10;
+  private static final int SEED_COUNT = 2000;
+
+  private final Map<Revision, Revision> parents = new HashMap<>();
+  private final List<Revision> revisions = new ArrayList<>();
+  private final List<Document> backups = new ArrayList<>();
+  private SplittableRandom random;
+  private Document state;
+
+  @Test
+  void repeatedPurgeSilentlyDropsNoLeafOfALaterBackup() {
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      resetDocument(seed);
+      growTree(2 + random.nextInt(seed % 2 == 0 ? 6 : 80));
+      List<Revision> purged =
+          Stream.generate(() -> pickElement(revisions)).limit(1 + random.nextInt(2)).toList();
+      purgeRevisions(purged);
+      int olderIndex = random.nextInt(backups.size());
+      Document older = backups.get(olderIndex);
+      if (random.nextBoolean()) {
+        older = RestoreMerge.suppressLeaves(older, _ -> random.nextBoolean());
+      }
+      state = restoreBackup(older).state();
+      Document later = pickElement(backups.subList(olderIndex, backups.size()));
+      List<Revision> expected = listLeaves(restoreBackup(later).state());
+
+      purgeRevisions(purged);
+
+      // The history of the older backup can add ancestor covers, which affect the ambiguity.
+      RestoreMerge merge = restoreBackup(later);
+      if (!merge.isAmbiguous() || state.stemVersion() == 0) {
+        assertThat(listLeaves(merge.state())).as("seed %d", seed).containsAll(expected);
+      }
+    }
+  }
+
+  @Test
+  void noAncestorOfAPurgedRevisionIsAdmitted() {
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      Revision purged = pickElement(listPath(createStemmedTree(seed)));
+      purgeRevisions(List.of(purged));
+
+      for (Revision ancestor : listPath(purged)) {
+        if (state.findDescendant(ancestor) == null) {
+          assertThat(evaluatePush(ancestor))
+              .as("seed %d, ancestor %s of %s", seed, ancestor, purged)
+              .isInstanceOf(Verdict.Refused.class);
+        }
+      }
+    }
+  }
+
+  @Test
+  void everyDescendantOfASparedLeafIsAdmitted() {
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      purgeRevisions(List.of(createStemmedTree(seed)));
+
+      for (Revision spared : listLeaves(state)) {
+        List<Revision> subtree = new ArrayList<>(List.of(spared));
+        for (int editIndex = 0; editIndex < 5; editIndex++) {
+          subtree.add(appendRevisions(pickElement(subtree), 1));
+          assertThat(listLeaves(state)).as("seed %d", seed).contains(subtree.getLast());
+        }
+      }
+    }
+  }
+
+  @Test
+  void purgeOfAnUnknownRevisionRefusesNoConflict() {
+    Revision leaf = createStemmedTree(0);
+    purgeRevisions(List.of(new Revision(5000, 1, 1)));
+
+    assertThat(evaluatePush(createChild(parents.get(leaf)))).isInstanceOf(Verdict.Admitted.class);
+  }
+
+  @Test
+  void laterPurgeVoidsTheMarkerOfASparedLeaf() {
+    Revision root = resetDocument(0);
+    Revision spared = appendRevisions(root, 1);
+    purgeRevisions(List.of(appendRevisions(root, 100)));
+    appendRevisions(spared, 1);
+    Revision ancestor = appendRevisions(spared, 1);
+    purgeRevisions(List.of(appendRevisions(ancestor, 50)));
+
+    assertThat(evaluatePush(ancestor)).isInstanceOf(Verdict.Refused.class);
+  }
+
+  @Test
+  void expectedFailureCoversOfAnotherBranchHideNoStemmedAncestor() {
+    Revision root = resetDocument(0);
+    appendRevisions(root, 1);
+    Revision leaf = appendRevisions(root, 50);
+    Revision ancestor = listPath(leaf).get(state.findLeaf(leaf).getAncestorCount() + 1);
+    purgeRevisions(List.of(leaf, appendRevisions(root, ancestor.generation())));
+
+    Verdict verdict = evaluatePush(ancestor);
+
+    KnownBugs.expectFailure("N190", () -> assertThat(verdict).isInstanceOf(Verdict.Refused.class));
+  }
+
+  /** Returns the root of a new document. */
+  private Revision resetDocument(int seed) {
+    random = new SplittableRandom(seed);
+    parents.clear();
+    revisions.clear();
+    backups.clear();
+    state = Document.createAbsent(DocumentKey.compute(new byte[16], ID));
+    return appendRevisions(null, 1);
+  }
+
+  /** Returns the leaf of the stemmed branch. */
+  private Revision createStemmedTree(int seed) {
+    resetDocument(seed);
+    growTree(random.nextInt(10));
+    return appendRevisions(pickElement(listLeaves(state)), 30 + random.nextInt(30));
+  }
+
+  private void growTree(int editCount) {
+    for (int editIndex = 0; editIndex < editCount; editIndex++) {
+      Leaf leaf = random.nextInt(4) == 0 ? pickElement(state.leaves()) : state.getWinner();
+      appendRevisions(random.nextInt(6) == 0 ? pickElement(leaf.getPath(4)) : leaf.revision(), 1);
+    }
+  }
+
+  private Revision appendRevisions(Revision parent, int count) {
+    Revision leaf = parent;
+    for (int index = 0; index < count; index++) {
+      leaf = createChild(leaf);
+      Verdict verdict = evaluatePush(leaf);
+      assertThat(verdict).isInstanceOf(Verdict.Admitted.class);
+      state = ((Verdict.Admitted) verdict).mutation().applyTo(state);
+      revisions.add(leaf);
+      backups.add(state);
+    }
+    return leaf;
+  }
+
+  private Revision createChild(Revision parent) {
+    int generation = parent == null ? 1 : parent.generation() + 1;
+    Revision child = new Revision(generation, random.nextLong(), random.nextLong());
+    parents.put(child, parent);
+    return child;
+  }
+
+  private Verdict evaluatePush(Revision revision) {
+    return EditRules.evaluate(
+        state, new Edit.Replicate(ID, listPath(revision), CONTENT), REVS_LIMIT);
+  }
+
+  private void purgeRevisions(List<Revision> purged) {
+    Edit.Purge purge = new Edit.Purge(ID, purged);
+    if (EditRules.evaluate(state, purge, REVS_LIMIT) instanceof Verdict.Admitted admitted) {
+      state = admitted.mutation().applyTo(state);
+      state = state.applyCovers(PurgeRules.computeSecondPhase(state, purge));
+    }
+    backups.add(state);
+  }
+
+  private RestoreMerge restoreBackup(Document backup) {
+    Document entry = StateScan.projectStates(List.of(state), StateScan.Scope.REGISTRY).getFirst();
+    return RestoreMerge.mergeStates(entry, backup, List.of());
+  }
+
+  private List<Revision> listPath(Revision revision) {
+    return Stream.iterate(revision, Objects::nonNull, parents::get).toList();
+  }
+
+  private static List<Revision> listLeaves(Document document) {
+    return document.leaves().stream().map(Leaf::revision).toList();
+  }
+
+  private <T> T pickElement(List<T> elements) {
+    return elements.get(random.nextInt(elements.size()));
+  }
+}
