@@ -21,13 +21,9 @@ The ranges overlap, but the least disturbed pair lost 18%, at 127 instead of 102
 
 ## Unreadable log sectors
 
-**Symptom.** Each read of one stopped the node, and the scrubber skipped the rest of the log.
+**Still open.** Each read of one stops the node, also at its start, and the scrubber skips the rest of that file or the log. The operator must replace the disk.
 
-**Fix.** A failed read is repeated block by block. A block that fails again is damage: its records are fetched from the peers, and compaction overwrites it.
-More than four such blocks in one read still count as a failure of the device, which stops the node or ends the scrubber's pass.
+**Failed attempt.** A block that failed twice counted as damage, so that its records were fetched from the peers and compaction overwrote it.
+That was undone: a transient error would destroy intact records, also those of a sole copy.
 
-**Cost** (reasoned). A transient error that occurs twice discards the block's records. Without a peer, they are reported as lost.
-
-**Still open.** A node does not start with an unreadable block in or after its last batch, because that block may hold acknowledged writes. The scrubber only logs a read error in a registry file.
-
-**Test.** `UnreadableSectorTest`, on a simulated disk. The start with an unreadable last batch is expected to fail.
+**Test.** `UnreadableSectorTest`, on a simulated disk, with expected failures.

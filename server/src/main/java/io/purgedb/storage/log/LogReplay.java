@@ -51,12 +51,6 @@ public final class LogReplay {
     if (lastCommitEnd == syncedPosition || replay.isIntactThrough(lastCommitEnd)) {
       replay.commitThrough(lastCommitEnd);
     }
-    if (scanner.getUnreadableEndPosition() > replay.committedPosition) {
-      throw new IOException(
-          "An unreadable block after log position "
-              + replay.committedPosition
-              + " may hold commits; replace the disk");
-    }
     return replay.committedPosition;
   }
 

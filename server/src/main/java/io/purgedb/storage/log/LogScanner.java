@@ -16,7 +16,6 @@ public final class LogScanner {
   private boolean prefersCachedReads;
   private byte[] window = {};
   private long windowPosition;
-  private long unreadableEndPosition;
 
   /** Creates a scanner that reads {@code windowBytes} at a time, below {@code limitPosition}. */
   public LogScanner(SegmentView view, long limitPosition, int windowBytes) {
@@ -110,11 +109,6 @@ public final class LogScanner {
     return (int) (position - windowPosition);
   }
 
-  /** Returns the end of the last block that could not be read, or 0. */
-  long getUnreadableEndPosition() {
-    return unreadableEndPosition;
-  }
-
   private byte[] readWindow(long position, int length) throws IOException {
     if (prefersCachedReads) {
       byte[] bytes = new byte[length];
@@ -122,7 +116,6 @@ public final class LogScanner {
         return bytes;
       }
     }
-    return view.read(
-        position, length, end -> unreadableEndPosition = Math.max(unreadableEndPosition, end));
+    return view.read(position, length);
   }
 }

@@ -2,15 +2,10 @@ package io.purgedb.storage.log;
 
 import io.purgedb.runtime.io.FileHandle;
 import io.purgedb.runtime.io.FileSystem;
-import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.ClosedChannelException;
 import java.nio.file.Path;
-import java.util.function.LongConsumer;
 import java.util.regex.Pattern;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A file that holds one range of the log: a {@link FileHeader}, then the bytes from {@code
@@ -31,15 +26,6 @@ record LogSegment(long basePosition, long capacityBytes, FileHandle file, long f
   static final int ZEROS_PER_WRITE_BYTES = 64 << 10;
 
   private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(ZEROS_PER_WRITE_BYTES);
-
-  private static final Logger LOGGER = LoggerFactory.getLogger(LogSegment.class);
-  private static final int BLOCK_BYTES = 4096;
-
-  /** More unreadable blocks in one read indicate a failure of the whole device. */
-  private static final int MAX_UNREADABLE_BLOCK_COUNT = 4;
-
-  /** Not zero, so that an unreadable block never counts as erased. */
-  private static final byte UNREADABLE_FILL_BYTE = -1;
 
   static boolean isSegmentFile(Path path) {
     return FILE_NAME.matcher(path.getFileName().toString()).matches();
@@ -94,32 +80,6 @@ record LogSegment(long basePosition, long capacityBytes, FileHandle file, long f
 
   long toOffset(long position) {
     return position - basePosition + FileHeader.SIZE_BYTES;
-  }
-
-  /**
-   * Repeats a failed read block by block, and fills the blocks that fail again with invalid bytes.
-   */
-  void readBlocks(ByteBuffer target, long position, LongConsumer onUnreadable) throws IOException {
-    int unreadableCount = 0;
-    for (int start = 0; start < target.limit(); ) {
-      long offset = toOffset(position + start);
-      int end = (int) Math.min(target.limit(), start + (BLOCK_BYTES - offset % BLOCK_BYTES));
-      try {
-        file.read(target.slice(start, end - start), offset);
-      } catch (ClosedChannelException | EOFException failure) {
-        throw failure;
-      } catch (IOException failure) {
-        if (++unreadableCount > MAX_UNREADABLE_BLOCK_COUNT) {
-          throw failure;
-        }
-        LOGGER.error("Cannot read log position {}; check the disk", position + start, failure);
-        for (int index = start; index < end; index++) {
-          target.put(index, UNREADABLE_FILL_BYTE);
-        }
-        onUnreadable.accept(position + end);
-      }
-      start = end;
-    }
   }
 
   void writeZeros(long fromPosition, long toPosition) throws IOException {

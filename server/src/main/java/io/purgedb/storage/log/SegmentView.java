@@ -6,7 +6,6 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -171,13 +170,6 @@ public final class SegmentView {
   }
 
   byte[] read(long position, int length) throws IOException {
-    return read(position, length, _ -> {});
-  }
-
-  /**
-   * Returns unreadable blocks as damage, and passes their end positions to {@code onUnreadable}.
-   */
-  byte[] read(long position, int length, LongConsumer onUnreadable) throws IOException {
     byte[] target = new byte[length];
     forEachRange(
         position,
@@ -186,11 +178,7 @@ public final class SegmentView {
         (index, from, to) -> {
           LogSegment segment = segments.get(index);
           ByteBuffer range = ByteBuffer.wrap(target, (int) (from - position), (int) (to - from));
-          try {
-            segment.file().read(range.duplicate(), segment.toOffset(from));
-          } catch (IOException _) {
-            segment.readBlocks(range.slice(), from, onUnreadable);
-          }
+          segment.file().read(range, segment.toOffset(from));
         });
     return target;
   }

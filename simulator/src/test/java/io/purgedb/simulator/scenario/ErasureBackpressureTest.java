@@ -17,6 +17,7 @@ import io.purgedb.simulator.cluster.SimulatedNode;
 import io.purgedb.storage.PurgeCheckpoint;
 import io.purgedb.storage.PurgeLog;
 import io.purgedb.storage.StoreConfig;
+import io.purgedb.testing.KnownBugs;
 import io.purgedb.testing.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -94,6 +95,13 @@ class ErasureBackpressureTest {
         .allMatch(CompletableFuture::isDone)
         .filteredOn(CompletableFuture::isCompletedExceptionally)
         .hasSizeLessThan(PURGE_COUNT / 2);
+  }
+
+  @Test
+  void expectedFailureVerySlowDiskErasesWithinTheDeadline() {
+    Duration delay = measureMaxErasureDelay(PURGED_BYTES_PER_SECOND / 10, 1);
+
+    KnownBugs.expectFailure("K10", () -> assertThat(delay).isLessThan(ERASURE_DEADLINE));
   }
 
   /** Returns the longest time from a purge record to the eraser's checkpoint on the first node. */
