@@ -16,8 +16,10 @@ No read failed, and no node exited.
 **Fix of one part.** An edit that loads a full history reserved only the bodies, so 256 such purges could hold 400 MB. It now reserves the history too.
 That changed neither the 503 nor the stall; the second figures are from after it.
 
-**Open.** `resolveStub` decodes all stored attachments again for each stub. An update with 1,000 stubs allocates 435 MB, against 6 MB in an experiment that decoded each leaf once. The other stalls were not profiled. Selector work still has no cost limit and no cancellation, except for `$regex`. The design documents and the purge have no test.
+**Fix of the stubs.** Each stub decoded all stored attachments again, so an update with 1,000 stubs allocated 435 MB. An edit now decodes each leaf once, and retains the result until its stubs are resolved.
+
+**Open.** The other stalls were not profiled. Selector work still has no cost limit and no cancellation, except for `$regex`. The design documents and the purge have no test.
 
 **Cost** (reasoned, not measured). Edits that load over 4,000 revisions may wait for memory.
 
-**Test.** `LargeDocumentMemoryTest.purgeReservesTheHistoryOfItsDocument`. `SelectorCostTest` counts a selector's reads of array elements, and `StubResolutionCostTest` the bytes that an update allocates. Both are expected to fail.
+**Test.** `LargeDocumentMemoryTest.purgeReservesTheHistoryOfItsDocument`. `StubResolutionCostTest` counts the bytes that an update allocates. `SelectorCostTest` counts a selector's reads of array elements, and is expected to fail.

@@ -107,12 +107,7 @@ public final class AttachmentService extends DocumentServiceDecorator {
                   .thenCompose(
                       _ ->
                           saveEdit(
-                              database,
-                              document,
-                              edit,
-                              declared.stream()
-                                  .map(next -> resolveStub(document, edit, next))
-                                  .toList()));
+                              database, document, edit, resolveStubs(document, edit, declared)));
         });
   }
 
@@ -230,14 +225,25 @@ public final class AttachmentService extends DocumentServiceDecorator {
     return progress.thenCompose(_ -> upload.finishUpload());
   }
 
-  private static Attachment resolveStub(Document owner, Edit edit, Attachment declared) {
+  private static List<Attachment> resolveStubs(
+      Document owner, Edit edit, List<Attachment> declared) {
+    Map<Revision, List<Attachment>> storedByRevision = new HashMap<>();
+    return declared.stream().map(next -> resolveStub(owner, edit, next, storedByRevision)).toList();
+  }
+
+  private static Attachment resolveStub(
+      Document owner,
+      Edit edit,
+      Attachment declared,
+      Map<Revision, List<Attachment>> storedByRevision) {
     if (!(declared.location() instanceof Attachment.Stub)) {
       return declared;
     }
     Revision ancestor = findNearestAncestor(owner, edit);
     Attachment match = null;
     for (Leaf leaf : owner.leaves()) {
-      for (Attachment stored : Attachment.inheritAll(leaf)) {
+      for (Attachment stored :
+          storedByRevision.computeIfAbsent(leaf.revision(), _ -> Attachment.inheritAll(leaf))) {
         if (stored.name().equals(declared.name())
             && isNamedByStub(edit, ancestor, declared, leaf, stored)
             && (match == null

@@ -9,7 +9,6 @@ import io.purgedb.model.Attachment;
 import io.purgedb.model.Content;
 import io.purgedb.model.Edit;
 import io.purgedb.model.Revision;
-import io.purgedb.testing.KnownBugs;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -34,8 +33,7 @@ class StubResolutionCostTest {
     long bytesPerStub =
         (threads.getCurrentThreadAllocatedBytes() - initialBytes) / Attachment.MAX_COUNT;
     assertThat(updated.generation()).isEqualTo(2);
-    KnownBugs.expectFailure(
-        "U10", () -> assertThat(bytesPerStub).isLessThan(MAX_ALLOCATED_BYTES_PER_STUB));
+    assertThat(bytesPerStub).isLessThan(MAX_ALLOCATED_BYTES_PER_STUB);
   }
 
   private Revision writeRevision(@Nullable Revision parent, Attachment.Location location) {
