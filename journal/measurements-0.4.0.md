@@ -1,6 +1,10 @@
 # Measurements for 0.4.0
 
-These runs record what the fixes cost on the main workload. They compare release 0.3.0 (`2787318`) with `1ca0490`, so they leave out later fixes.
+These runs record what the fixes cost on the main workload. They compare release 0.3.0 (`2787318`) first with `1ca0490`, and then with the later `4a1d93f`.
+Fixes after `4a1d93f` were not measured.
+
+## Commit `1ca0490`
+
 A new, otherwise idle KVM guest with 32 AMD EPYC vCPUs, 126 GiB of memory and one virtual disk with ext4 held three nodes and the generator.
 
 ```sh
@@ -31,7 +35,7 @@ Latencies are the median and p99, in ms.
 | 5 | 0.3.0 | 6.0, 12.7 | 23, 109 | 23, 106 | 19, 38 | 35, 76 | 50, 86 | 66, 121 | 45, 89 | 13.4 |
 | 6 | `1ca0490` | 6.1, 12.6 | 24, 117 | 24, 115 | 19, 43 | 39, 83 | 55, 105 | 65, 132 | 71, 148 | 13.2 |
 
-## Result
+### Result
 
 - The median throughput is 3.6% lower and the median CPU per request is 4.1% higher. Both versions became faster from run to run, so their ranges overlap,
   but `1ca0490` was slower in every pair: by 10.1%, 3.6% and 3.9%. Its slowest run had the most steal.
@@ -40,3 +44,38 @@ Latencies are the median and p99, in ms.
 
 No profile was taken, so the cost is not attributed to single fixes. There was no open loop, fault or echo control.
 The generator checked the answers during each run, but did not read all ids back afterwards (`--verify none`).
+
+## Commit `4a1d93f`
+
+The command and method were the same, on another new guest with 32 AMD EPYC vCPUs, 125 GiB of memory and ext4. Every run is listed, in order.
+
+| Run | Version | Load, s | Requests/s | µs per request | Generator, µs | Purged/s | Failures | Wrong answers | Steal |
+|--:|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| 7 | 0.3.0 | 14 | 145,379 | 90.9 | 40.6 | 2,406 | 0 | 0 | 0.38 |
+| 8 | `4a1d93f` | 12 | 95,374 | 137.6 | 45.4 | 1,526 | 0 | 0 | 0.43 |
+| 9 | 0.3.0 | 11 | 150,239 | 87.2 | 39.0 | 2,510 | 0 | 0 | 0.35 |
+| 10 | `4a1d93f` | 12 | 99,414 | 133.2 | 43.0 | 1,749 | 0 | 0 | 0.11 |
+| 11 | 0.3.0 | 10 | 124,908 | 92.2 | 38.9 | 2,144 | 0 | 0 | 0.06 |
+| 12 | `4a1d93f` | 11 | 122,568 | 106.5 | 38.5 | 1,946 | 0 | 0 | 0.01 |
+
+Latencies are the median and p99, in ms.
+
+| Run | Version | Read | Create | Update | Bulk write | Purge | Purge batch | Query | `_changes` | Worst second's read p99 |
+|--:|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 7 | 0.3.0 | 7.0, 14.0 | 29, 103 | 29, 104 | 21, 41 | 42, 108 | 56, 177 | 74, 150 | 50, 94 | 17.9 |
+| 8 | `4a1d93f` | 7.0, 13.4 | 42, 262 | 41, 266 | 23, 50 | 56, 2146 | 90, 3277 | 223, 541 | 124, 230 | 14.3 |
+| 9 | 0.3.0 | 6.8, 13.6 | 28, 94 | 28, 92 | 20, 37 | 42, 77 | 53, 90 | 73, 125 | 49, 87 | 14.1 |
+| 10 | `4a1d93f` | 6.7, 12.8 | 40, 252 | 39, 249 | 22, 45 | 54, 1819 | 128, 2769 | 164, 510 | 109, 397 | 13.6 |
+| 11 | 0.3.0 | 5.5, 13.2 | 36, 167 | 36, 174 | 35, 256 | 58, 2097 | 71, 3310 | 100, 432 | 60, 272 | 255.0 |
+| 12 | `4a1d93f` | 6.1, 12.3 | 31, 201 | 31, 198 | 19, 37 | 47, 112 | 70, 132 | 144, 295 | 96, 205 | 12.9 |
+
+### Result
+
+- The median throughput is 32% lower and the median CPU per request is 47% higher. Neither range overlaps that of 0.3.0.
+- The size of the cost is uncertain. By pair, throughput was 34%, 34% and 2% lower, and CPU per request 51%, 53% and 16% higher.
+  The last pair has the fastest run of `4a1d93f` and the slowest of 0.3.0, which had a second with a read p99 of 255 ms.
+- The median p99 is 2.4 times that of 0.3.0 for updates and `_changes`, and 3.4 times for queries. Run 11 makes the ranges of the last two overlap.
+  The queries of 0.3.0 did not wait for a confirmation. Read p99 is no higher.
+- Purge p99 was about 2 s in runs 8, 10 and 11, so in both versions. The cause was not determined.
+
+No profile was taken, and `1ca0490` did not run on this guest, so the added cost is not attributed to single fixes.
