@@ -19,11 +19,7 @@ With one disk at two thirds of the purge rate, its copy kept a body for 46 and 5
 **Failed attempt.** Each pull reported an overdue eraser, and the peers then refused new purges, for at most 20 s, so that a hung disk could not block them.
 Eight seeds gave 13 to 45 s, probably because the refused purges all enter between two reports.
 
-**Fix.** Each response to a purge's proposal says whether the peer's eraser is overdue. The admitting copy then proposes one purge per second, and halves that interval with each good report.
-A purge waits for up to 8 s and then gets 503. Reads and writes are not throttled.
+**Second failed attempt.** Each response to a purge's proposal said whether the peer's eraser was overdue, and the admitting copy then proposed one purge per second.
+That kept the deadline in eight seeds, but [made ordinary purges fail](N201-purge-throttle-refuses-ordinary-purges.md), and was undone.
 
-**Cost.** One byte in each response. One slow disk limits the purge rate of its shards, although two healthy copies exist.
-
-**Tests.** `oneSlowDiskErasesWithinTheDeadline` and `twoSlowDisksEraseWithinTheDeadline`, with eight seeds. No real disk was throttled.
-
-**Limits** (reasoned). The bound does not hold for a disk that erases fewer than three purges per second and shard, for a burst that precedes the first report, or for a copy that is catching up.
+**Still open.** `ErasureBackpressureTest` has the expected failure. A throttle would have to tell a disk that lacks bandwidth from one with slow syncs.

@@ -144,10 +144,6 @@ public final class CopyWriter {
     }
   }
 
-  public boolean isErasureOverdue() {
-    return store.isErasureOverdue();
-  }
-
   public boolean isDiskFull() {
     return store.isDiskFull();
   }

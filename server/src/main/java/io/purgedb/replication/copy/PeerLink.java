@@ -89,8 +89,6 @@ public final class PeerLink {
    */
   public long acknowledgedPurgeSequence;
 
-  public final PurgeThrottle purgeThrottle = new PurgeThrottle();
-
   /** A value of {@link #updateCursor} through which the peer's changes are synced on this copy. */
   private long durableUpdateCursor;
 

@@ -29,7 +29,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,9 +70,6 @@ public final class EditAdmission {
 
   /** The revision of a larger update is hashed on another thread. */
   private static final int MAX_INLINE_CONTENT_BYTES = 512 << 10;
-
-  private static final long THROTTLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(8);
-  private static final long MAX_THROTTLE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
   private final Services services;
   private final QuorumContext context;
@@ -220,9 +216,6 @@ public final class EditAdmission {
       return;
     }
     Mutation mutation = admitted.mutation();
-    if (mutation instanceof Mutation.AddCovers && deferIfThrottled()) {
-      return;
-    }
     if (request.edit() instanceof Edit.Purge purge && copy.getVote().isSoleCopy()) {
       // A sole copy is its own quorum, so it stores both phases in one commit.
       mutation =
@@ -239,26 +232,6 @@ public final class EditAdmission {
           new Proposal(services, replicaSet, copy, document, request.requestId(), mutation, next);
       proposal.start(outcome -> handleOutcome(admitted, proposal, outcome));
     }
-  }
-
-  /** Returns whether the purge must wait for a peer's eraser, and then restarts or fails it. */
-  private boolean deferIfThrottled() {
-    EventLoop loop = context.loop();
-    long nowNanos = loop.getNanos();
-    for (PeerLink link : copy.links) {
-      if (link.purgeThrottle.isThrottled(nowNanos) && context.rpc().isReachable(link.nodeId)) {
-        if (nowNanos - startNanos < THROTTLE_TIMEOUT_NANOS) {
-          loop.schedule(loop.getRandom().nextLong(MAX_THROTTLE_POLL_NANOS), this::restart);
-        } else {
-          fail(
-              Refusals.createOverloaded(
-                  "The erasure of earlier purges is overdue on node " + link.nodeId + "."));
-        }
-        return true;
-      }
-    }
-    copy.links.forEach(link -> link.purgeThrottle.recordPurge(nowNanos));
-    return false;
   }
 
   private void handleOutcome(

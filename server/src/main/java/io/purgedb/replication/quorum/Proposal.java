@@ -165,13 +165,7 @@ final class Proposal implements HedgeTimer.Operation {
                 QuorumProtocol.PROPOSE,
                 request,
                 QuorumProtocol.TIMEOUT_NANOS,
-                interim -> {
-                  if (mutation instanceof Mutation.AddCovers) {
-                    link.purgeThrottle.recordReport(
-                        interim.isErasureOverdue(), context.loop().getNanos());
-                  }
-                  receiveMatch(interim);
-                }),
+                this::receiveMatch),
         response -> {
           if (response.isStored()) {
             receiveMatch(response);

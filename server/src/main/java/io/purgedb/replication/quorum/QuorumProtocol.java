@@ -90,12 +90,7 @@ public final class QuorumProtocol {
    * @param maxRefusedStamp see {@link ContentStamps}; only a refusal transmits it
    */
   record StoreResponse(
-      Vote vote,
-      boolean isStale,
-      boolean isStored,
-      int fenceNumber,
-      long maxRefusedStamp,
-      boolean isErasureOverdue) {}
+      Vote vote, boolean isStale, boolean isStored, int fenceNumber, long maxRefusedStamp) {}
 
   private static final List<Detail> DETAILS = List.of(Detail.values());
 
@@ -108,7 +103,6 @@ public final class QuorumProtocol {
               Encoding.writeVarLong(buffer, response.fenceNumber());
               buffer.writeLong(response.maxRefusedStamp());
             }
-            buffer.writeBoolean(response.isErasureOverdue());
           },
           buffer -> {
             Vote vote = Vote.read(buffer);
@@ -119,8 +113,7 @@ public final class QuorumProtocol {
                 isStale,
                 isStored,
                 isStored ? 0 : Encoding.readVarInt(buffer),
-                isStored ? 0 : buffer.readLong(),
-                buffer.readBoolean());
+                isStored ? 0 : buffer.readLong());
           });
 
   static final Method<ReadRequest, ReadResponse> READ =

@@ -235,8 +235,7 @@ public final class QuorumReplica {
         copy.isStale(),
         isStored,
         copy.fence.getNumber(),
-        stamps.getMaxRefusedStamp(),
-        writer.isErasureOverdue());
+        stamps.getMaxRefusedStamp());
   }
 
   private static <R> CompletableFuture<R> respondAfterSync(
