@@ -3,9 +3,11 @@ package io.purgedb.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.purgedb.testing.KnownBugs;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -42,5 +44,21 @@ final class SlowVoterTest {
     }
 
     assertThat(failures).isEmpty();
+  }
+
+  @Test
+  void expectedFailureEveryNodeChangesMetadataOverSlowLinks() {
+    SimulatedMetadataGroup group = new SimulatedMetadataGroup(1, 3);
+    group.startAllNodes();
+    group.createDatabase(0, "first");
+    group.network.delayMessagesUnless((_, _, _) -> false, Duration.ofMillis(600));
+    group.scheduler.runFor(Duration.ofSeconds(10));
+
+    Throwable failure =
+        catchThrowable(
+            () -> List.of(0, 1, 2).forEach(nodeId -> group.createDatabase(nodeId, "db" + nodeId)));
+
+    KnownBugs.expectFailure("N202", () -> assertThat(failure).isNull());
+    assertThat(failure).hasMessageContaining("No majority");
   }
 }
