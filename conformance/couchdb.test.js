@@ -184,6 +184,9 @@ for (const [operation, prepareRollback] of Object.entries(rollbackFactories)) {
 
     for (const id of ['before', 'after']) await waitForDocument(purge, id);
     await jobs.fetchJson('DELETE', `/${purge.name}?rev=${rev}`);
+    // A job that outlives its databases leaves a closed connection in CouchDB's pool, which fails the next job.
+    const scheduler = new Database(couchUrl, '_scheduler');
+    while ((await scheduler.fetchJson('GET', '/jobs')).jobs.some((job) => job.doc_id === purge.name)) await sleep(50);
   });
 }
 

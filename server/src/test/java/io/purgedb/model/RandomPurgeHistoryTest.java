@@ -118,6 +118,33 @@ final class RandomPurgeHistoryTest {
     KnownBugs.expectFailure("N190", () -> assertThat(verdict).isInstanceOf(Verdict.Refused.class));
   }
 
+  @Test
+  void expectedFailureRepeatedPurgeRemovesAnUnsavedChild() {
+    Revision parent = resetDocument(0);
+    Revision conflict = appendRevisions(null, 1);
+    Revision unsaved = createChild(parent);
+    Document thirdCopy = ((Verdict.Admitted) evaluatePush(unsaved)).mutation().applyTo(state);
+    Revision child = appendRevisions(parent, 1);
+    Stream.of(parent, child, parent).forEach(revision -> purgeRevisions(List.of(revision)));
+    assertThat(listLeaves(state)).containsExactly(conflict);
+
+    List<Revision> leaves = listLeaves(state.merge(thirdCopy));
+
+    KnownBugs.expectFailure("N210", () -> assertThat(leaves).doesNotContain(unsaved));
+  }
+
+  @Test
+  void expectedFailureConflictOfASparedBranchIsAdmittedWithoutItsMarker() {
+    Revision root = resetDocument(0);
+    Revision spared = appendRevisions(root, 1);
+    purgeRevisions(List.of(appendRevisions(root, 200)));
+    Revision leaf = appendRevisions(spared, 60);
+
+    Verdict verdict = evaluatePush(createChild(parents.get(leaf)));
+
+    KnownBugs.expectFailure("N221", () -> assertThat(verdict).isInstanceOf(Verdict.Admitted.class));
+  }
+
   /** Returns the root of a new document. */
   private Revision resetDocument(int seed) {
     random = new SplittableRandom(seed);
