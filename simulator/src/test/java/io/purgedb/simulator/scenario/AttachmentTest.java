@@ -17,6 +17,7 @@ import io.purgedb.simulator.cluster.ClusterConfig;
 import io.purgedb.simulator.cluster.FaultInjector;
 import io.purgedb.simulator.cluster.SimulatedCopy;
 import io.purgedb.simulator.cluster.SimulatedNode;
+import io.purgedb.testing.KnownBugs;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -114,6 +115,24 @@ class AttachmentTest extends AttachmentTestBase {
     assertErased(cluster.nodes, List.of("own"));
     assertEveryCopyHasItsAttachments();
     assertThat(cluster.nodes).allMatch(node -> hasBytes(node, "shared"));
+  }
+
+  @SeededTest
+  void expectedFailureCopyThatMissedAnUpdateAndAPurgeErasesTheDroppedAttachment(long seed) {
+    startCluster(seed, ClusterConfig::createSingleShard);
+    Revision root = saveEdit(first, new Edit.Update(ID, null, createContent(createData("scan"))));
+    Revision child = saveEdit(first, new Edit.Update(ID, root, createContent(createStub("scan"))));
+    assertEveryCopyHasItsAttachments();
+    cluster.network.isolate(third.id);
+    saveEdit(first, new Edit.Update(ID, child, createContent()));
+    saveEdit(first, new Edit.Purge(ID, List.of(root)));
+    assertErased(List.of(first, second), List.of("scan"));
+
+    cluster.network.heal();
+    awaitEqualCopies();
+    scheduler.runFor(ERASURE_DEADLINE);
+
+    KnownBugs.expectFailure("N211", () -> assertThat(hasBytes(third, "scan")).isFalse());
   }
 
   @SeededTest
