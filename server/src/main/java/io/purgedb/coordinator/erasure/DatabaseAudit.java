@@ -11,7 +11,7 @@ import io.purgedb.runtime.Futures;
 import io.purgedb.runtime.scheduler.WorkClass;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -116,6 +116,10 @@ final class DatabaseAudit {
   /** Readers ask the accepting node, so the stored obligations are only a fallback. */
   private static final int MAX_PROGRESS_WRITES_PER_ROUND = 8;
 
+  /** Orders can share a cohort only if they need the same steps. */
+  private static final Comparator<Cohort> KIND_ORDER =
+      Comparator.comparing(Cohort::includesSuperseded).thenComparing(Cohort::isRepeated);
+
   private final EventLoop loop;
   private final OrderRecords records;
   private final ClusterAudit audit;
@@ -123,7 +127,7 @@ final class DatabaseAudit {
   private final long sessionId;
   private final StepLimiter writeLimiter;
   private final SortedMap<String, SavedOrder> ordersById = new TreeMap<>();
-  private final Map<Boolean, List<SavedOrder>> newOrdersBySupersededFlag = new TreeMap<>();
+  private final Map<Cohort, List<SavedOrder>> newOrdersByKind = new TreeMap<>(KIND_ORDER);
 
   /** Oldest first. */
   private final List<CohortState> cohorts = new ArrayList<>();
@@ -188,8 +192,11 @@ final class DatabaseAudit {
     }
     order.awaitsNextCohort = true;
     order.hasCohort = true;
-    newOrdersBySupersededFlag
-        .computeIfAbsent(order.includesSuperseded, _ -> new ArrayList<>())
+    newOrdersByKind
+        .computeIfAbsent(
+            new Cohort(
+                0, order.includesSuperseded, order.includesSuperseded && order.hasRepeatedBarrier),
+            _ -> new ArrayList<>())
         .add(order);
     if (!isRunning) {
       isRunning = true;
@@ -245,22 +252,23 @@ final class DatabaseAudit {
   private void updateCohorts() {
     long nowNanos = loop.getNanos();
     cohorts.forEach(state -> state.orders.removeIf(order -> order.awaitsNextCohort));
-    newOrdersBySupersededFlag
+    newOrdersByKind
         .values()
         .forEach(orders -> orders.forEach(order -> order.awaitsNextCohort = false));
-    newOrdersBySupersededFlag.forEach(
-        (includesSuperseded, orders) ->
+    newOrdersByKind.forEach(
+        (kind, orders) ->
             cohorts.add(
                 new CohortState(
-                    new Cohort(cohortCount++, includesSuperseded), orders, nowNanos, nowNanos)));
-    newOrdersBySupersededFlag.clear();
+                    new Cohort(cohortCount++, kind.includesSuperseded(), kind.isRepeated()),
+                    orders,
+                    nowNanos,
+                    nowNanos)));
+    newOrdersByKind.clear();
     // A finished order has no shards.
     cohorts.forEach(state -> state.orders.removeIf(order -> order.shards.isEmpty()));
     cohorts.removeIf(state -> state.orders.isEmpty());
-    Map<Boolean, CohortState> predecessors = new HashMap<>();
-    cohorts.replaceAll(
-        state ->
-            predecessors.merge(state.cohort.includesSuperseded(), state, this::mergeIfSimilar));
+    Map<Cohort, CohortState> predecessors = new TreeMap<>(KIND_ORDER);
+    cohorts.replaceAll(state -> predecessors.merge(state.cohort, state, this::mergeIfSimilar));
     cohorts.removeIf(state -> state.orders.isEmpty());
   }
 

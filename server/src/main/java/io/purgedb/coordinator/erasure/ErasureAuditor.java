@@ -36,8 +36,9 @@ final class ErasureAuditor {
    * @param number never reused within a session
    * @param includesSuperseded whether all superseded revisions must leave the files, because a
    *     selector is tested on leaves only
+   * @param isRepeated whether every order has already had a clean audit of superseded revisions
    */
-  record Cohort(long number, boolean includesSuperseded) {}
+  record Cohort(long number, boolean includesSuperseded, boolean isRepeated) {}
 
   /** One coordinator's audit of one database. {@code id} is random. */
   record Session(long id, long databaseId) {}
@@ -98,6 +99,9 @@ final class ErasureAuditor {
   private final Map<Long, PacedRewrite> indexRewritesByDatabase = new HashMap<>();
   private final PacedRewrite logRewrite;
 
+  /** The latest audit of each shard that has erased its unused chunks. */
+  private final Map<ShardId, Progress> chunkErasuresByShard = new HashMap<>();
+
   ErasureAuditor(WorkerParts parts) {
     this.parts = parts;
     logRewrite = new PacedRewrite(parts.loop(), parts.store()::compact);
@@ -106,6 +110,7 @@ final class ErasureAuditor {
   Report auditCohorts(Request request) {
     long nowNanos = parts.loop().getNanos();
     sessions.values().removeIf(each -> nowNanos - each.lastRequestNanos > IDLE_TIMEOUT_NANOS);
+    chunkErasuresByShard.values().removeIf(entry -> !isValid(entry));
     SessionState state = new SessionState(new HashMap<>(), nowNanos);
     SessionState previous =
         Objects.requireNonNullElse(sessions.put(request.session(), state), state);
@@ -158,7 +163,7 @@ final class ErasureAuditor {
           switch (stage) {
             case UNCONFIRMED -> applyPurges(cohort, batch);
             case PURGES_APPLIED -> eraseIndexes(databaseId, batch);
-            default -> eraseSuperseded(batch);
+            default -> eraseSuperseded(cohort, batch);
           };
       step.whenComplete(
           (_, _) -> {
@@ -216,11 +221,19 @@ final class ErasureAuditor {
         .thenRun(() -> batch.forEach(entry -> entry.stage = Stage.INDEXES_ERASED));
   }
 
-  private CompletableFuture<Void> eraseSuperseded(List<Progress> batch) {
+  /** A repeated audit of an unchanged copy does not wait for the chunks' grace period again. */
+  private CompletableFuture<Void> eraseSuperseded(Cohort cohort, List<Progress> batch) {
     return Futures.collectAll(
             batch.stream()
                 .filter(entry -> entry.isHeld)
-                .map(entry -> parts.replication().eraseUnusedChunks(entry.shard))
+                .filter(
+                    entry -> !cohort.isRepeated() || !chunkErasuresByShard.containsKey(entry.shard))
+                .map(
+                    entry ->
+                        parts
+                            .replication()
+                            .eraseUnusedChunks(entry.shard)
+                            .thenRun(() -> chunkErasuresByShard.put(entry.shard, entry)))
                 .toList())
         .thenCompose(_ -> logRewrite.requestRun())
         .thenRun(() -> batch.forEach(entry -> entry.stage = Stage.LOG_REWRITTEN));

@@ -9,15 +9,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
- * Runs a rewrite for any number of requests, during at most a quarter of the time. Its cost depends
+ * Runs a rewrite for any number of requests, during at most a tenth of the time. Its cost depends
  * on the size of the files alone, so consecutive runs would use all idle capacity and wear the
  * disk.
  */
 final class PacedRewrite {
-  /** An order that later ones overlap is audited twice, so it can wait for three periods. */
-  private static final int PERIOD_PER_DURATION = 4;
+  private static final int PERIOD_PER_DURATION = 10;
 
-  /** After an idle time, runs that take a quarter of this in total start without a delay. */
+  /** After an idle time, runs that take a tenth of this in total start without a delay. */
   private static final long BURST_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private static final long MAX_DELAY_NANOS = TimeUnit.MINUTES.toNanos(15);

@@ -13,7 +13,7 @@ final class PacedRewriteTest {
   private static final long RUN_NANOS = Duration.ofSeconds(2).toNanos();
 
   @Test
-  void requestsShareRunsThatStartAfterThemAndTakeAQuarterOfTheTime() {
+  void requestsShareRunsThatStartAfterThemAndTakeATenthOfTheTime() {
     Scheduler scheduler = new Scheduler(1);
     EventLoop loop = scheduler.createProcess("node").createLoop();
     List<Long> startTimes = new ArrayList<>();
@@ -32,10 +32,10 @@ final class PacedRewriteTest {
           rewrite.requestRun().thenRun(() -> waitTimes.add(startTimes.getLast() - requestNanos));
         });
     scheduler.runFor(Duration.ofNanos(100 * RUN_NANOS));
-    assertThat(startTimes).hasSize(27);
+    assertThat(startTimes).hasSize(11);
     assertThat(waitTimes)
         .hasSizeGreaterThan(9000)
-        .allMatch(nanos -> nanos >= 0 && nanos < 5 * RUN_NANOS);
+        .allMatch(nanos -> nanos >= 0 && nanos < 11 * RUN_NANOS);
     assertThat(waitTimes.getFirst()).isLessThan(RUN_NANOS / 10);
   }
 }
