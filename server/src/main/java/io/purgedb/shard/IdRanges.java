@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.purgedb.index.search.IdRange;
 import io.purgedb.model.Encoding;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,8 +27,11 @@ public final class IdRanges {
     return order > 0 || (order == 0 && range.isStartInclusive());
   }
 
+  /** {@code ranges} are disjoint and in scan order. */
   public static boolean containsId(List<IdRange> ranges, byte[] id) {
-    return ranges.stream().anyMatch(range -> containsId(range, id));
+    int index =
+        ~Collections.binarySearch(ranges, null, (range, _) -> isAfterEnd(range, id) ? -1 : 1);
+    return index < ranges.size() && isAtOrAfterStart(ranges.get(index), id);
   }
 
   static boolean containsId(IdRange range, byte[] id) {

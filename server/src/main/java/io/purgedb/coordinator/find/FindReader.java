@@ -25,6 +25,7 @@ import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -37,7 +38,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An update can move an entry of a JSON index across the cursor. So the reader remembers the
  * keys of its matches, and after the scan an unsorted query appends the other matches that have
- * changed since its first page.
+ * changed since its first page. A sorted query cannot append them. Unless one snapshot answers it,
+ * it defers its rows until it knows those changes, and then reads and sorts them again. If they
+ * exceed one batch, it streams them instead.
  */
 public final class FindReader {
   private static final int MAX_PAGE_SIZE = 4096;
@@ -52,6 +55,7 @@ public final class FindReader {
   private final DatabaseInfo database;
   private final FindPlanner planner;
   private final boolean isSorted;
+  private final long limit;
   private final BitSet shards;
   private final Set<DocumentKey> matchedKeys = new ObjectOpenHashSet<>();
   private final ShardPosition[] startPositions;
@@ -65,12 +69,15 @@ public final class FindReader {
   private long examinedCount;
   private boolean hasReadPage;
   private @Nullable ChangeFeed concurrentChanges;
+  private @Nullable DeferredRows deferredRows;
+
+  /** The position after the skipped matches. */
+  private @Nullable Bookmark resultStart;
 
   public FindReader(
       FanOut fanOut, ChangeWatcher watcher, DatabaseInfo database, FindRequest request) {
     this.watcher = watcher;
-    this.startPositions = new ShardPosition[database.getShardCount()];
-    Arrays.fill(startPositions, ShardPosition.INITIAL);
+    this.startPositions = createInitialPositions(database);
     this.fanOut = fanOut;
     this.database = database;
     Partition partition = request.partition();
@@ -83,6 +90,8 @@ public final class FindReader {
     this.plan = planner.createPlan(database.indexes());
     this.unscannedRanges = plan.ranges();
     this.bookmark = request.bookmark();
+    this.resultStart = bookmark;
+    this.limit = request.limit();
     this.remainingSkipCount = request.skipCount();
     this.remainingRowCount = request.limit();
     this.pageSize = getMatchLimit();
@@ -94,9 +103,14 @@ public final class FindReader {
   }
 
   public boolean isFinished() {
-    return remainingRowCount == 0
-        || (unscannedRanges.isEmpty()
-            && (concurrentChanges == null || concurrentChanges.isFinished()));
+    return deferredRows == null
+        && (remainingRowCount == 0
+            || (unscannedRanges.isEmpty()
+                && (concurrentChanges == null || concurrentChanges.isFinished())));
+  }
+
+  private boolean isScanFinished() {
+    return remainingRowCount == 0 || unscannedRanges.isEmpty();
   }
 
   /** Returns the memory that the reader retains between batches. */
@@ -117,6 +131,9 @@ public final class FindReader {
   public CompletableFuture<List<Document>> readBatch() {
     if (isFinished()) {
       return CompletableFuture.completedFuture(List.of());
+    }
+    if (deferredRows != null && isScanFinished()) {
+      return readDeferredRows(deferredRows);
     }
     if (concurrentChanges != null) {
       return concurrentChanges.readBatch().thenApply(this::acceptChanges);
@@ -171,9 +188,10 @@ public final class FindReader {
     IdRange range = unscannedRanges.getFirst();
     List<Match> matches = new ArrayList<>();
     byte[] boundary = null;
-    boolean isSnapshot = !hasReadPage;
+    boolean isFirstPage = !hasReadPage;
+    boolean isSnapshot = isFirstPage;
     for (Answer<Page> answer : answers) {
-      if (!hasReadPage) {
+      if (isFirstPage) {
         answer.result().heads().forEach(head -> startPositions[head.shard()] = head.position());
       }
       isSnapshot &= answer.result().isSnapshot();
@@ -187,6 +205,20 @@ public final class FindReader {
             ? unscannedRanges.subList(rangeCount, unscannedRanges.size())
             : IdRanges.resumeAfter(unscannedRanges, boundary);
     pageSize = Math.min(MAX_PAGE_SIZE, pageSize * PAGE_GROWTH_FACTOR);
+    List<Document> documents = acceptMatches(matches, boundary);
+    if (plan.index() != null && !(isSnapshot && isScanFinished())) {
+      if (isSorted && isFirstPage) {
+        deferredRows = new DeferredRows();
+      } else if (!isSorted && unscannedRanges.isEmpty()) {
+        concurrentChanges = openChanges(startPositions, null);
+      }
+    }
+    return deferredRows == null ? documents : deferRows(deferredRows, documents);
+  }
+
+  /** Returns the rows of {@code matches} through {@code boundary}, in index order. */
+  private List<Document> acceptMatches(List<Match> matches, byte @Nullable [] boundary) {
+    IdRange range = plan.ranges().getFirst();
     matches.sort(Comparator.comparing(Match::entry, IdRanges.getScanOrder(range)));
     List<Document> documents = new ArrayList<>();
     for (Match match : matches) {
@@ -202,38 +234,124 @@ public final class FindReader {
       }
       acceptMatch(match, documents);
     }
-    if (unscannedRanges.isEmpty() && !isSnapshot && !isSorted && plan.index() != null) {
-      concurrentChanges = openConcurrentChanges();
-    }
     return documents;
   }
 
-  private ChangeFeed openConcurrentChanges() {
-    ChangeFilter filter = new ChangeFilter(null, plan.selector(), false);
+  /** Lists the matches that changed after {@code positions}, among {@code keys} if not null. */
+  private ChangeFeed openChanges(ShardPosition[] positions, @Nullable List<DocumentKey> keys) {
+    ChangeFilter filter = new ChangeFilter(keys, plan.selector(), false);
     ChangeFeed feed =
         new ChangeFeed(
             fanOut,
             watcher,
             database,
             new ChangeFeed.Options("0", Long.MAX_VALUE, Integer.MAX_VALUE, true, filter),
-            new ChangeToken(database, startPositions),
+            new ChangeToken(database, positions.clone()),
             true);
-    feed.resume(new ChangeFeed.Wakeup(database, shards));
+    feed.resume(
+        new ChangeFeed.Wakeup(database, keys == null ? shards : filter.getShards(database)));
     return feed;
   }
 
   private List<Document> acceptChanges(List<ChangeFeed.Row> rows) {
-    JsonAnalyzer analyzer = new JsonAnalyzer(plan.getFields());
     List<Document> documents = new ArrayList<>();
-    for (ChangeFeed.Row row : rows) {
-      if (remainingRowCount > 0 && !matchedKeys.contains(row.document().key())) {
-        byte[] entry = analyzer.computeEntry(row.document());
-        if (entry != null && IdRanges.containsId(plan.ranges(), entry)) {
-          acceptMatch(new Match(entry, row.document()), documents);
-        }
+    for (Match match : selectScanned(rows.stream().map(ChangeFeed.Row::document).toList(), null)) {
+      if (remainingRowCount > 0 && !matchedKeys.contains(match.document().key())) {
+        acceptMatch(match, documents);
       }
     }
     return documents;
+  }
+
+  /** Returns the {@code documents} whose entries are in the scanned ranges after {@code start}. */
+  private List<Match> selectScanned(Collection<Document> documents, @Nullable Bookmark start) {
+    JsonAnalyzer analyzer = new JsonAnalyzer(plan.getFields());
+    List<IdRange> ranges = getRangesAfter(start);
+    List<Match> matches = new ArrayList<>();
+    for (Document document : documents) {
+      byte[] entry = analyzer.computeEntry(document);
+      if (entry != null
+          && IdRanges.containsId(ranges, entry)
+          && !IdRanges.containsId(unscannedRanges, entry)) {
+        matches.add(new Match(entry, document));
+      }
+    }
+    return matches;
+  }
+
+  private List<IdRange> getRangesAfter(@Nullable Bookmark start) {
+    return start == null ? plan.ranges() : IdRanges.resumeAfter(plan.ranges(), start.entry());
+  }
+
+  /** Reads a batch of the changes since the first page, and after the last one the rows. */
+  private CompletableFuture<List<Document>> readDeferredRows(DeferredRows deferred) {
+    if (concurrentChanges == null) {
+      concurrentChanges = openChanges(startPositions, null);
+      if (remainingRowCount == 0) {
+        unscannedRanges = getRangesAfter(bookmark);
+      }
+    }
+    if (!concurrentChanges.isFinished()) {
+      return concurrentChanges.readBatch().thenApply(rows -> deferChanges(deferred, rows));
+    }
+    List<DocumentKey> keys = deferred.getKeys().stream().sorted().toList();
+    return DeferredRows.readDocuments(openChanges(createInitialPositions(database), keys))
+        .thenApply(
+            documents -> {
+              if (documents.isEmpty()) {
+                restartScan(deferred);
+                return List.of();
+              }
+              return acceptDeferredRows(deferred, selectScanned(documents.get(), resultStart));
+            });
+  }
+
+  private static ShardPosition[] createInitialPositions(DatabaseInfo database) {
+    ShardPosition[] positions = new ShardPosition[database.getShardCount()];
+    Arrays.fill(positions, ShardPosition.INITIAL);
+    return positions;
+  }
+
+  private List<Document> deferChanges(DeferredRows deferred, List<ChangeFeed.Row> rows) {
+    List<Document> documents = new ArrayList<>();
+    for (Match match :
+        selectScanned(rows.stream().map(ChangeFeed.Row::document).toList(), resultStart)) {
+      if (matchedKeys.add(match.document().key())) {
+        documents.add(match.document());
+      }
+    }
+    return deferRows(deferred, documents);
+  }
+
+  /** Returns an empty batch. */
+  private List<Document> deferRows(DeferredRows deferred, List<Document> documents) {
+    documents.forEach(deferred::addRow);
+    if (!deferred.fitsInBatch()) {
+      restartScan(deferred);
+    }
+    return List.of();
+  }
+
+  private List<Document> acceptDeferredRows(DeferredRows deferred, List<Match> matches) {
+    if (matches.size() < limit && !unscannedRanges.isEmpty()) {
+      // Updates have removed rows. Doubling the keys bounds the number of attempts.
+      remainingRowCount = deferred.getKeys().size();
+      concurrentChanges = null;
+      return List.of();
+    }
+    restartScan(deferred);
+    unscannedRanges = List.of();
+    return acceptMatches(matches, null);
+  }
+
+  /** Discards {@code deferred}, and resumes at the first row without deferring any. */
+  private void restartScan(DeferredRows deferred) {
+    deferred.getKeys().forEach(matchedKeys::remove);
+    deferredRows = null;
+    concurrentChanges = null;
+    bookmark = resultStart;
+    unscannedRanges = getRangesAfter(resultStart);
+    remainingRowCount = limit;
   }
 
   private void acceptMatch(Match match, List<Document> documents) {
@@ -246,6 +364,7 @@ public final class FindReader {
     }
     if (remainingSkipCount > 0) {
       remainingSkipCount--;
+      resultStart = bookmark;
     } else {
       remainingRowCount--;
       documents.add(match.document());

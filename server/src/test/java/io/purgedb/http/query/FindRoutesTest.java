@@ -31,6 +31,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -332,7 +333,7 @@ class FindRoutesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0,99,false", "99,0,false", "0,1,false", "0,99,true"})
+  @CsvSource({"0,99,false", "99,0,false", "0,1,false", "0,99,true", "99,0,true"})
   void documentWhoseIndexedValueChangesIsReturnedOnce(
       int oldValue, int newValue, boolean isSorted) {
     assertThat(findDuringUpdate(oldValue, newValue, isSorted)).hasSize(1);
@@ -343,16 +344,97 @@ class FindRoutesTest {
     assertThat(findDuringUpdate(99, -1, false)).isEmpty();
   }
 
-  @Test
-  void expectedFailureSortedResultHasDocumentThatMovesBeforeTheCursor() {
-    List<Document> rows = findDuringUpdate(99, 0, true);
+  /** The first batch reads the values below 64. A value of -1 does not match. */
+  @ParameterizedTest
+  @CsvSource({
+    "0, 25, p90=15, p10 p90 p20 p30 p70 p80",
+    "0, 4, p90=15, p10 p90 p20 p30",
+    "0, 4, p10=95, p20 p30 p70 p80",
+    "0, 4, p10=75 p20=-1 p30=-1, p70 p10 p80 p90",
+    "0, 4, p10=-1 p20=-1 p30=-1, p70 p80 p90",
+    "1, 3, p90=15, p90 p20 p30",
+    "1, 3, new=5, p20 p30 p70",
+    "4, 3, p10=11, p80 p90"
+  })
+  void sortedResultListsUpdatedDocumentsAtTheirNewValues(
+      int skipCount, int limit, String updates, String expectedIds) {
+    createIndex("{'index':{'fields':['a']}}");
+    IntStream.of(10, 20, 30, 70, 80, 90).forEach(value -> writeValue("p" + value, value));
 
-    KnownBugs.expectFailure("K20", () -> assertThat(rows).hasSize(1));
+    List<Document> rows =
+        readRows(
+            openReader(true, skipCount, limit),
+            () -> {
+              for (String update : updates.split(" ", -1)) {
+                String[] parts = update.split("=", 2);
+                writeValue(parts[0], Integer.parseInt(parts[1]));
+              }
+            });
+
+    assertThat(rows)
+        .extracting(row -> new String(row.id(), UTF_8))
+        .containsExactly(expectedIds.split(" ", -1));
+  }
+
+  @Test
+  void sortedResultOmitsDocumentThatIsPurgedDuringTheScan() {
+    createIndex("{'index':{'fields':['a']}}");
+    writeValue("patient", 0);
+
+    assertThat(readRows(openReader(true, 0, 25), () -> cluster.purge(List.of("patient"))))
+        .isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void largeSortedResultIsStreamedInBoundedBatches(boolean growsDuringScan) {
+    createIndex("{'index':{'fields':['a']}}");
+    List<String> ids = QueryCluster.createIds("p", 100);
+    String largeBody = "{\"a\":1,\"note\":\"" + "x".repeat(100_000) + "\"}";
+    cluster.write(ids, growsDuringScan ? "{\"a\":1}" : largeBody);
+    FindReader reader = openReader(true, 3, 1000);
+
+    List<Document> rows = new ArrayList<>(cluster.await(reader.readBatch()));
+    if (growsDuringScan) {
+      cluster.write(ids, largeBody);
+    }
+    while (!reader.isFinished()) {
+      List<Document> batch = cluster.await(reader.readBatch());
+      assertThat(batch.size()).isLessThan(50);
+      rows.addAll(batch);
+    }
+
+    assertThat(rows).extracting(row -> new String(row.id(), UTF_8)).isEqualTo(ids.subList(3, 100));
   }
 
   private List<Document> findDuringUpdate(int oldValue, int newValue, boolean isSorted) {
     createIndex("{'index':{'fields':['a']}}");
-    cluster.write("patient", "{\"a\":" + oldValue + "}");
+    writeValue("patient", oldValue);
+    return readRows(openReader(isSorted, 0, 25), () -> writeValue("patient", newValue));
+  }
+
+  @Test
+  void expectedFailureStreamedSortedResultHasDocumentThatMovesBeforeSentRows() {
+    createIndex("{'index':{'fields':['a']}}");
+    String largeBody = "{\"a\":1,\"note\":\"" + "x".repeat(100_000) + "\"}";
+    cluster.write(QueryCluster.createIds("p", 50), largeBody);
+    writeValue("patient", 99);
+    FindReader reader = openReader(true, 0, 1000);
+    List<Document> rows = new ArrayList<>();
+    while (rows.isEmpty()) {
+      rows.addAll(cluster.await(reader.readBatch()));
+    }
+
+    rows.addAll(readRows(reader, () -> writeValue("patient", 0)));
+
+    KnownBugs.expectFailure("K20", () -> assertThat(rows.size()).isEqualTo(51));
+  }
+
+  private void writeValue(String id, int value) {
+    cluster.write(id, "{\"a\":" + value + "}");
+  }
+
+  private FindReader openReader(boolean isSorted, int skipCount, int limit) {
     // One batch reads at most 64 of these ranges.
     String selector = "{'a':{'$in':" + IntStream.range(0, 100).boxed().toList() + "}}";
     FindRequest request =
@@ -363,13 +445,15 @@ class FindRoutesTest {
             List.of(),
             false,
             null,
-            0,
-            25);
-    FindReader reader =
-        cluster.await(cluster.getQueries(1).openFind(cluster.getDatabase(), request));
+            skipCount,
+            limit);
+    return cluster.await(cluster.getQueries(1).openFind(cluster.getDatabase(), request));
+  }
 
+  /** Runs {@code update} after the next batch. */
+  private List<Document> readRows(FindReader reader, Runnable update) {
     List<Document> rows = new ArrayList<>(cluster.await(reader.readBatch()));
-    cluster.write("patient", "{\"a\":" + newValue + "}");
+    update.run();
     while (!reader.isFinished()) {
       rows.addAll(cluster.await(reader.readBatch()));
     }
