@@ -64,6 +64,12 @@ public interface Store {
   /** Records that the store has every copy that {@code clusterId} assigns to it, all recovered. */
   void markComplete(String clusterId);
 
+  /** Returns what the marker held when this store was opened. */
+  AppliedMetadata getPreviouslyAppliedMetadata();
+
+  /** Updates the marker. Call it before any copy of that metadata version is created. */
+  void recordAppliedMetadata(AppliedMetadata applied);
+
   /** Returns the bytes of the last {@link #setAttribute} for {@code name}, or null. */
   byte @Nullable [] getAttribute(String name);
 

@@ -10,6 +10,7 @@ import io.purgedb.cluster.StoreIdentity;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.ShardId;
 import io.purgedb.runtime.EventLoop;
+import io.purgedb.storage.AppliedMetadata;
 import io.purgedb.storage.ReplacedDirectory;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.storage.Store;
@@ -203,6 +204,8 @@ public final class LocalCopies {
     if (savedClusterId == null) {
       store.setAttribute(CLUSTER_ATTRIBUTE, clusterId.getBytes(UTF_8));
     }
+    store.recordAppliedMetadata(new AppliedMetadata(identity.storeId(), metadata.version()));
+    long otherStoreVersion = computeOtherStoreVersion(metadata);
     boolean hasOtherStore = identity.hasOtherStore(metadata);
     long lossProofId = store.getLossProofId(clusterId);
     boolean isRolledBack = StorePositionRecorder.consumeRollbackProof(store, identity, metadata);
@@ -229,7 +232,8 @@ public final class LocalCopies {
         ShardCopy copy = null;
         CopyRole.Assignment assignment = findAssignment(database, shardIndex);
         if (assignment != null) {
-          copy = openCopy(database, shard, assignment, lossProofId, hasOtherStore);
+          copy =
+              openCopy(database, shard, assignment, lossProofId, hasOtherStore, otherStoreVersion);
           nextCopies.put(shard, copy);
         }
         ShardCopy heldCopy = nodeIds.contains(rpc.getLocalNodeId()) ? copy : null;
@@ -294,6 +298,21 @@ public final class LocalCopies {
     return lostNodeIds;
   }
 
+  /**
+   * Returns the highest metadata version that another store of this worker may have applied, or 0
+   * if none is registered. That store held no copy of a later database.
+   */
+  private long computeOtherStoreVersion(ClusterMetadata metadata) {
+    if (!identity.hasOtherStore(metadata)) {
+      return 0;
+    }
+    AppliedMetadata previous = store.getPreviouslyAppliedMetadata();
+    return new StoreIdentity(identity.nodeId(), workerIndex, previous.instanceId())
+            .isRegistered(metadata)
+        ? previous.version()
+        : Long.MAX_VALUE;
+  }
+
   private CopyRole.@Nullable Assignment findAssignment(DatabaseInfo database, int shardIndex) {
     int nodeId = rpc.getLocalNodeId();
     int copyIndex = database.placement().get(shardIndex).indexOf(nodeId);
@@ -319,7 +338,8 @@ public final class LocalCopies {
       ShardId shard,
       CopyRole.Assignment assignment,
       long lossProofId,
-      boolean hasOtherStore) {
+      boolean hasOtherStore,
+      long otherStoreVersion) {
     List<Integer> nodeIds = database.placement().get(shard.index());
     ShardStore stored = store.findShard(shard);
     if (stored != null && !CopyRole.isReusable(stored, assignment)) {
@@ -346,7 +366,8 @@ public final class LocalCopies {
               () -> ReplacedDirectory.recordRollback(store),
               loop::getNanos);
       // An outgoing copy served until its cut-over.
-      if (existing == null && (hasOtherStore || assignment.kind() == CopyRole.Kind.OUTGOING)) {
+      if (existing == null
+          && (database.id() <= otherStoreVersion || assignment.kind() == CopyRole.Kind.OUTGOING)) {
         copy.recordLoss();
       }
     }

@@ -1,6 +1,7 @@
 package io.purgedb.storage.log;
 
 import io.purgedb.runtime.io.Marker;
+import io.purgedb.storage.AppliedMetadata;
 
 /**
  * The proof that a data directory is current: the continuity id and the last synced position of its
@@ -18,6 +19,8 @@ public final class SyncMarker {
   private static final int PRESERVED_CONTINUITY_FIELD = 3;
   private static final int PRESERVED_POSITION_FIELD = 4;
   private static final int PRESERVED_CLUSTER_FIELD = 5;
+  private static final int INSTANCE_FIELD = 6;
+  private static final int METADATA_VERSION_FIELD = 7;
 
   private final Marker marker;
   private long continuityId;
@@ -99,6 +102,17 @@ public final class SyncMarker {
   /** Returns whether the proof is valid, and {@link #markComplete} was called for it. */
   public boolean isComplete() {
     return marker.get(CONTINUITY_FIELD) != 0 && marker.get(CLUSTER_FIELD) != 0;
+  }
+
+  public AppliedMetadata getAppliedMetadata() {
+    return new AppliedMetadata(marker.get(INSTANCE_FIELD), marker.get(METADATA_VERSION_FIELD));
+  }
+
+  /** The version never decreases, so it is valid for either id if the process dies in between. */
+  public void recordAppliedMetadata(AppliedMetadata applied) {
+    marker.set(
+        METADATA_VERSION_FIELD, Math.max(marker.get(METADATA_VERSION_FIELD), applied.version()));
+    marker.set(INSTANCE_FIELD, applied.instanceId());
   }
 
   private void discardPreservedProof() {

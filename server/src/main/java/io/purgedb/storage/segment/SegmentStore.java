@@ -6,6 +6,7 @@ import io.purgedb.model.ShardId;
 import io.purgedb.runtime.EventLoop;
 import io.purgedb.runtime.io.FileSystem;
 import io.purgedb.runtime.scheduler.WorkClass;
+import io.purgedb.storage.AppliedMetadata;
 import io.purgedb.storage.PurgeCheckpoint;
 import io.purgedb.storage.ShardStore;
 import io.purgedb.storage.Store;
@@ -57,6 +58,7 @@ public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner 
   final RegistryMaintenance registries;
   private final Eraser eraser;
   private final SyncMarker marker;
+  private final AppliedMetadata previouslyAppliedMetadata;
   private final Path directory;
   private final StoreConfig config;
   private final boolean hasDamagedLog;
@@ -85,6 +87,7 @@ public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner 
     this.loop = loop;
     this.log = log;
     this.marker = marker;
+    this.previouslyAppliedMetadata = marker.getAppliedMetadata();
     this.directory = directory;
     this.config = config;
     this.state = recovery.state;
@@ -234,6 +237,16 @@ public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner 
   @Override
   public void markComplete(String clusterId) {
     marker.markComplete(clusterId);
+  }
+
+  @Override
+  public AppliedMetadata getPreviouslyAppliedMetadata() {
+    return previouslyAppliedMetadata;
+  }
+
+  @Override
+  public void recordAppliedMetadata(AppliedMetadata applied) {
+    marker.recordAppliedMetadata(applied);
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.purgedb.system.scenario;
 import io.purgedb.system.harness.ClusterOptions;
 import io.purgedb.system.harness.NodeFiles;
 import io.purgedb.system.harness.TestCluster;
+import io.purgedb.system.harness.TestNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,6 +31,7 @@ abstract class ClusterScenario implements Callable<Integer> {
   private Map<String, String> settingOverrides = new TreeMap<>();
 
   private final long startNanos = System.nanoTime();
+  private volatile String lastProgressText = "";
 
   int getNodeCount() {
     return 3;
@@ -72,7 +74,11 @@ abstract class ClusterScenario implements Callable<Integer> {
         "Starting %d nodes in %s, with the settings %s"
             .formatted(getNodeCount(), directory, options.settings()));
     try (TestCluster cluster = TestCluster.startCluster(directory, options, getSpareNodeCount())) {
-      runScenario(cluster);
+      try {
+        runScenario(cluster);
+      } catch (AssertionError failure) {
+        throw new AssertionError(describeFailure(failure, cluster), failure);
+      }
     }
     NodeFiles.deleteTree(directory);
     printProgress("PASSED");
@@ -83,7 +89,21 @@ abstract class ClusterScenario implements Callable<Integer> {
     return (System.nanoTime() - startNanos) / 1e9;
   }
 
+  private String describeFailure(AssertionError failure, TestCluster cluster) {
+    StringBuilder text =
+        new StringBuilder(failure.getMessage() + "; last step: " + lastProgressText);
+    for (TestNode node : cluster.getNodes()) {
+      node.readLog()
+          .lines()
+          .filter(line -> line.contains("ERROR"))
+          .reduce((_, later) -> later)
+          .ifPresent(line -> text.append("; last error of %s: %s".formatted(node, line)));
+    }
+    return text.toString();
+  }
+
   final void printProgress(String text) {
+    lastProgressText = text;
     System.out.printf("%7.1f s  %s%n", getElapsedSeconds(), text);
   }
 }
