@@ -12,4 +12,6 @@
 
 **Test.** `DesignEditTest.designDocumentAboveIndexLimitsIsNotStored`.
 
-**Remains.** Every index segment stays open, so many databases can still exhaust the limits of a process. A bounded cache of open files was not attempted. `OpenFileCountTest` is the expected failure.
+**Second fix.** Every index segment stayed open, so many databases could still exhaust the limit. `OpenFileCache` now closes the least recently read segments of a worker.
+Reasoned, not measured: each read takes the worker's lock twice, and one of a closed file leaves the event loop. `OpenFileCountTest` and `OpenFileCacheTest` show it.
+Log and registry files still stay open.

@@ -18,8 +18,15 @@ That changed neither the 503 nor the stall; the second figures are from after it
 
 **Fix of the stubs.** Each stub decoded all stored attachments again, so an update with 1,000 stubs allocated 435 MB. An edit now decodes each leaf once, and retains the result until its stubs are resolved.
 
-**Open.** The other stalls were not profiled. Selector work still has no cost limit and no cancellation, except for `$regex`. The design documents and the purge have no test.
+**Fix of the design documents.** Each edit, and each audit every 10 s, hashed the names of all views, and serialized a section to learn that it was too large.
+A large object now indexes its names at the first access, and a section with over 256 KiB of source is refused unread.
+
+**Fix of the selectors.** A query or feed gets 400 beyond 100 million steps for one document, as for `$regex`. An order has no such limit, so that it completes.
+
+**Open.** A purge of 100,000 revisions runs in long tasks, mostly in `AncestorCollector.addPath`: three simulated copies took 0.7 s together. Below its limit, a selector's
+work is still the product of two sizes, and cannot be cancelled. A linear limit would refuse queries that take under 100 ms.
 
 **Cost** (reasoned, not measured). Edits that load over 4,000 revisions may wait for memory.
 
-**Test.** `LargeDocumentMemoryTest.purgeReservesTheHistoryOfItsDocument`. `StubResolutionCostTest` counts the bytes that an update allocates. `SelectorCostTest` counts a selector's reads of array elements, and is expected to fail.
+**Test.** `LargeDocumentMemoryTest.purgeReservesTheHistoryOfItsDocument`. `StubResolutionCostTest` counts the bytes that an update allocates. `SelectorCostTest` counts a selector's reads of array elements, and is expected to fail; it also tests the step limit.
+`LargeEditCostTest` counts the allocation for a design document, and has an expected failure for the purge.

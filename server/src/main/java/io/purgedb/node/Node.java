@@ -241,6 +241,7 @@ public final class Node implements AutoCloseable {
                       config
                           .tuning()
                           .worker()
+                          .withDescriptorShare(config.cluster().workerCount())
                           .withHeapBytes(
                               Runtime.getRuntime().maxMemory() / config.cluster().workerCount()))));
     }

@@ -1,5 +1,6 @@
 package io.purgedb.node;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.purgedb.cluster.ClusterMetadata;
 import io.purgedb.cluster.DatabaseInfo;
 import io.purgedb.cluster.IndexDefinition;
@@ -25,6 +26,7 @@ import io.purgedb.storage.segment.SegmentStore;
 import io.purgedb.transport.Network;
 import io.purgedb.transport.Rpc;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -47,6 +49,15 @@ public final class Worker {
 
     Config withHeapBytes(long workerHeapBytes) {
       return new Config(store, replication, index.withHeapBytes(workerHeapBytes));
+    }
+
+    /** Returns these limits for one of {@code workerCount} that share the process's open files. */
+    Config withDescriptorShare(int workerCount) {
+      long descriptorCount =
+          ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
+              .getMaxFileDescriptorCount();
+      return new Config(
+          store, replication, index.withDescriptorCount(descriptorCount / workerCount));
     }
   }
 

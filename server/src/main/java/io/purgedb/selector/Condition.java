@@ -15,7 +15,18 @@ import tools.jackson.databind.node.StringNode;
  * comparison too. An {@link And} holds no other directly.
  */
 public sealed interface Condition {
-  boolean matches(JsonNode value, Collation collation);
+  /** Tests {@code value} without a step limit. */
+  default boolean matches(JsonNode value, Collation collation) {
+    return matches(value, collation, StepBudget.createUnlimited());
+  }
+
+  default boolean matches(JsonNode value, Collation collation, StepBudget budget) {
+    budget.consumeSteps(1);
+    return testValue(value, collation, budget);
+  }
+
+  /** Implements {@link #matches}, which has consumed the step of this node. */
+  boolean testValue(JsonNode value, Collation collation, StepBudget budget);
 
   /** The operator of a {@link Comparison}. */
   enum Operator {
@@ -52,50 +63,51 @@ public sealed interface Condition {
   /** Without conditions, as for the selector <code>{}</code>, it matches every value. */
   record And(List<Condition> conditions) implements Condition {
     @Override
-    public boolean matches(JsonNode value, Collation collation) {
-      return conditions.stream().allMatch(condition -> condition.matches(value, collation));
+    public boolean testValue(JsonNode value, Collation collation, StepBudget budget) {
+      return conditions.stream().allMatch(condition -> condition.matches(value, collation, budget));
     }
   }
 
   /** Without conditions it matches no value. */
   record Or(List<Condition> conditions) implements Condition {
     @Override
-    public boolean matches(JsonNode value, Collation collation) {
-      return conditions.stream().anyMatch(condition -> condition.matches(value, collation));
+    public boolean testValue(JsonNode value, Collation collation, StepBudget budget) {
+      return conditions.stream().anyMatch(condition -> condition.matches(value, collation, budget));
     }
   }
 
   record Not(Condition condition) implements Condition {
     @Override
-    public boolean matches(JsonNode value, Collation collation) {
-      return !condition.matches(value, collation);
+    public boolean testValue(JsonNode value, Collation collation, StepBudget budget) {
+      return !condition.matches(value, collation, budget);
     }
   }
 
   /** A missing field matches only {@code $exists: false}. */
   record Field(FieldPath path, Condition condition) implements Condition {
     @Override
-    public boolean matches(JsonNode value, Collation collation) {
+    public boolean testValue(JsonNode value, Collation collation, StepBudget budget) {
       JsonNode child = path.findValue(value);
       if (child == null) {
         return condition instanceof Exists exists
             && !exists.isExpected()
             && path.isAbsentMember(value);
       }
-      return condition.matches(child, path.isDocumentId() ? Collation.DOCUMENT_ID : collation);
+      return condition.matches(
+          child, path.isDocumentId() ? Collation.DOCUMENT_ID : collation, budget);
     }
   }
 
   record Comparison(Operator operator, JsonNode operand) implements Condition {
     @Override
-    public boolean matches(JsonNode value, Collation collation) {
+    public boolean testValue(JsonNode value, Collation collation, StepBudget budget) {
       return operator.accepts(collation.compare(value, operand));
     }
   }
 
   record Exists(boolean isExpected) implements Condition {
     @Override
-    public boolean matches(JsonNode value, Collation collation) {
+    public boolean testValue(JsonNode value, Collation collation, StepBudget budget) {
       return isExpected;
     }
   }
@@ -108,7 +120,8 @@ public sealed interface Condition {
    */
   record In(List<JsonNode> operands, List<JsonNode> operandsByCodePoint) implements Condition {
     @Override
-    public boolean matches(JsonNode value, Collation collation) {
+    public boolean testValue(JsonNode value, Collation collation, StepBudget budget) {
+      budget.consumeSteps(value.isArray() ? value.size() : 0);
       List<JsonNode> sorted = collation == Collation.UNICODE ? operands : operandsByCodePoint;
       Collation order = collation == Collation.UNICODE ? collation : Collation.CODE_POINT;
       return (value.isArray() ? value.valueStream() : List.of(value).stream())
@@ -119,10 +132,11 @@ public sealed interface Condition {
   /** {@code $all}: the array holds every operand, or equals the only one. */
   record All(List<JsonNode> operands) implements Condition {
     @Override
-    public boolean matches(JsonNode value, Collation collation) {
+    public boolean testValue(JsonNode value, Collation collation, StepBudget budget) {
       if (!value.isArray() || operands.isEmpty()) {
         return false;
       }
+      budget.consumeSteps((long) value.size() + operands.size());
       Collation exact = Collation.CODE_POINT;
       Set<JsonNode> missingOperands = new TreeSet<>(exact);
       missingOperands.addAll(operands);
@@ -134,46 +148,46 @@ public sealed interface Condition {
 
   record ElementMatch(Condition condition) implements Condition {
     @Override
-    public boolean matches(JsonNode value, Collation collation) {
+    public boolean testValue(JsonNode value, Collation collation, StepBudget budget) {
       return value.isArray()
-          && value.valueStream().anyMatch(element -> condition.matches(element, collation));
+          && value.valueStream().anyMatch(element -> condition.matches(element, collation, budget));
     }
   }
 
   record AllMatch(Condition condition) implements Condition {
     @Override
-    public boolean matches(JsonNode value, Collation collation) {
+    public boolean testValue(JsonNode value, Collation collation, StepBudget budget) {
       return value.isArray()
           && !value.isEmpty()
-          && value.valueStream().allMatch(element -> condition.matches(element, collation));
+          && value.valueStream().allMatch(element -> condition.matches(element, collation, budget));
     }
   }
 
   record KeyMapMatch(Condition condition) implements Condition {
     @Override
-    public boolean matches(JsonNode value, Collation collation) {
+    public boolean testValue(JsonNode value, Collation collation, StepBudget budget) {
       return value.propertyNames().stream()
-          .anyMatch(name -> condition.matches(StringNode.valueOf(name), collation));
+          .anyMatch(name -> condition.matches(StringNode.valueOf(name), collation, budget));
     }
   }
 
   record Type(String name) implements Condition {
     @Override
-    public boolean matches(JsonNode value, Collation collation) {
+    public boolean testValue(JsonNode value, Collation collation, StepBudget budget) {
       return Collation.getTypeName(value).equals(name);
     }
   }
 
   record Size(int elementCount) implements Condition {
     @Override
-    public boolean matches(JsonNode value, Collation collation) {
+    public boolean testValue(JsonNode value, Collation collation, StepBudget budget) {
       return value.isArray() && value.size() == elementCount;
     }
   }
 
   record Modulo(BigInteger divisor, BigInteger remainder) implements Condition {
     @Override
-    public boolean matches(JsonNode value, Collation collation) {
+    public boolean testValue(JsonNode value, Collation collation, StepBudget budget) {
       return value.isIntegralNumber()
           && value.bigIntegerValue().remainder(divisor).equals(remainder);
     }
@@ -181,14 +195,14 @@ public sealed interface Condition {
 
   record BeginsWith(String prefix) implements Condition {
     @Override
-    public boolean matches(JsonNode value, Collation collation) {
+    public boolean testValue(JsonNode value, Collation collation, StepBudget budget) {
       return value.isString() && value.stringValue().startsWith(prefix);
     }
   }
 
   record Regex(BoundedRegex regex) implements Condition {
     @Override
-    public boolean matches(JsonNode value, Collation collation) {
+    public boolean testValue(JsonNode value, Collation collation, StepBudget budget) {
       return value.isString() && regex.occursIn(value.stringValue());
     }
   }

@@ -1,6 +1,7 @@
 package io.purgedb.selector;
 
 import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
 import java.util.function.Predicate;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -33,6 +34,9 @@ public final class JsonTrees {
 
   /** Longer numbers are rounded to a double, because an exact conversion is not linear. */
   private static final int MAX_EXACT_NUMBER_LENGTH = 1000;
+
+  /** The most by which indentation and escapes plausibly enlarge a JSON text. */
+  private static final int MAX_SOURCE_SIZE_RATIO = 16;
 
   private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
 
@@ -91,6 +95,16 @@ public final class JsonTrees {
       parser.nextToken();
       return readObject(parser, isIncluded, numberReader);
     }
+  }
+
+  /**
+   * Returns whether the compact JSON of {@code value} exceeds {@code maxBytes}. A value whose
+   * source is far larger counts as exceeding it, and is not parsed.
+   */
+  public static boolean exceedsSize(JsonNode value, int maxBytes) {
+    return (value instanceof LazyJson.View view
+            && view.getSourceSizeBytes() > (long) MAX_SOURCE_SIZE_RATIO * maxBytes)
+        || value.toString().getBytes(StandardCharsets.UTF_8).length > maxBytes;
   }
 
   static byte[] serialize(JsonNode value) {

@@ -39,6 +39,8 @@ final class LazyJson {
   /** An array or object that is not parsed as a whole. */
   interface View {
     JsonNode mapView(TreeMapping next);
+
+    int getSourceSizeBytes();
   }
 
   /** Adjacent elements of an array, or one large element. */
@@ -139,6 +141,11 @@ final class LazyJson {
     public JsonNode mapView(TreeMapping next) {
       return new ArrayView(start, mapping.appendMapping(next));
     }
+
+    @Override
+    public int getSourceSizeBytes() {
+      return offsets.findEnd(start) - start;
+    }
   }
 
   private final class ObjectView extends ObjectNode implements View {
@@ -154,6 +161,11 @@ final class LazyJson {
     @Override
     public JsonNode mapView(TreeMapping next) {
       return new ObjectView(start, mapping.appendMapping(next));
+    }
+
+    @Override
+    public int getSourceSizeBytes() {
+      return offsets.findEnd(start) - start;
     }
   }
 
@@ -201,9 +213,19 @@ final class LazyJson {
     private final IntArrayList nameStarts = new IntArrayList();
     private final Int2IntMap indexesBySlot = new Int2IntOpenHashMap(0);
     private final Int2ObjectMap<JsonNode> largeChildren = new Int2ObjectOpenHashMap<>(0);
+    private final int objectStart;
+    private boolean isIndexed;
 
     Members(int objectStart, TreeMapping mapping) {
+      this.objectStart = objectStart;
       this.mapping = mapping;
+    }
+
+    private void indexNames() {
+      if (isIndexed) {
+        return;
+      }
+      isIndexed = true;
       for (int start = offsets.findNextStart(objectStart + 1);
           start >= 0;
           start = findNextMember(start)) {
@@ -237,12 +259,14 @@ final class LazyJson {
 
     @Override
     public @Nullable JsonNode get(Object name) {
+      indexNames();
       int index = indexesBySlot.getOrDefault(findSlot((String) name), -1);
       return index < 0 ? null : readValue(nameStarts.getInt(index));
     }
 
     @Override
     public Set<Entry<String, JsonNode>> entrySet() {
+      indexNames();
       return new AbstractSet<>() {
         @Override
         public Iterator<Entry<String, JsonNode>> iterator() {

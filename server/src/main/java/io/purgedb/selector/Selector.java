@@ -106,12 +106,13 @@ public final class Selector {
   /**
    * Tests a document, given with its reserved members.
    *
-   * @throws DatabaseException with status 400 if a {@code $regex} would exceed its cost limit
+   * @throws DatabaseException with status 400 if a {@code $regex} would exceed its cost limit, or
+   *     the selector its {@link StepBudget}. An exact one has none, so that its order completes.
    */
   public boolean matches(JsonNode document) {
     return isExact
         ? getCondition().matches(NfcTrees.normalize(document), Collation.CODE_POINT)
-        : getCondition().matches(document, Collation.UNICODE);
+        : getCondition().matches(document, Collation.UNICODE, StepBudget.createLimited());
   }
 
   /** Tests the {@link RevisionTrees tree} of {@code leaf} with {@code _conflicts}. */

@@ -81,7 +81,8 @@ final class IndexFixture {
         maxInlineBytes,
         3,
         64,
-        maxAwaitedBuildCount);
+        maxAwaitedBuildCount,
+        128);
   }
 
   static IndexDefinition createDefinition(long indexId, String... fields) {

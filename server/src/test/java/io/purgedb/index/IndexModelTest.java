@@ -89,7 +89,8 @@ class IndexModelTest {
             defaults.maxInlineBytes(),
             defaults.mergeFactor(),
             defaults.blockSizeBytes(),
-            defaults.maxAwaitedBuildCount());
+            defaults.maxAwaitedBuildCount(),
+            defaults.maxOpenFileCount());
     IndexFixture fixture = new IndexFixture(1, config);
     IndexModel model = new IndexModel(fixture, 24_000);
     for (int round = 0; round < 2; round++) {
@@ -119,7 +120,8 @@ class IndexModelTest {
         random.nextBoolean() ? 0 : 1000,
         random.nextInt(2, 5),
         1 << random.nextInt(10),
-        Integer.MAX_VALUE);
+        Integer.MAX_VALUE,
+        IndexConfig.DEFAULT.maxOpenFileCount());
   }
 
   private static void applyChanges(IndexModel model, int changeCount) {

@@ -160,6 +160,7 @@ final class FormatCompatibilityTest {
             index.maxInlineBytes(),
             index.mergeFactor(),
             index.blockSizeBytes(),
-            index.maxAwaitedBuildCount()));
+            index.maxAwaitedBuildCount(),
+            index.maxOpenFileCount()));
   }
 }

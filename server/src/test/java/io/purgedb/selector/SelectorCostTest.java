@@ -3,10 +3,12 @@ package io.purgedb.selector;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.purgedb.model.DatabaseException;
 import io.purgedb.testing.KnownBugs;
 import java.util.AbstractList;
+import java.util.Collections;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
@@ -41,6 +43,27 @@ class SelectorCostTest {
 
     KnownBugs.expectFailure(
         "U10", () -> assertThat(samples.readCount).isLessThanOrEqualTo(MAX_READ_COUNT));
+  }
+
+  @Test
+  void matchIsRefusedBeyondTheStepLimit() {
+    Selector selector =
+        Selector.parse(
+            IntStream.rangeClosed(1, ALTERNATIVE_COUNT)
+                .mapToObj(size -> "{\"samples\":{\"$elemMatch\":{\"$size\":" + size + "}}}")
+                .collect(joining(",", "{\"$or\":[", "]}"))
+                .getBytes(UTF_8));
+
+    assertThat(selector.matches(createDocument(1_000))).isFalse();
+    assertThatThrownBy(() -> selector.matches(createDocument(2 * ELEMENT_COUNT)))
+        .isInstanceOfSatisfying(
+            DatabaseException.class, refusal -> assertThat(refusal.getStatus()).isEqualTo(400));
+  }
+
+  private static JsonNode createDocument(int elementCount) {
+    ObjectNode document = JsonNodeFactory.instance.objectNode();
+    document.putArray("samples").addAll(Collections.nCopies(elementCount, IntNode.valueOf(0)));
+    return document;
   }
 
   /** Returns 0 for {@link #MAX_READ_COUNT} reads, and then a matching value to end the match. */

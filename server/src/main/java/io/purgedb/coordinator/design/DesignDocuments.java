@@ -156,7 +156,7 @@ public final class DesignDocuments {
     if (!section.isMissingNode() && !section.isObject()) {
       reportError.accept("`" + name + "` must be an object.");
     }
-    if (section.toString().getBytes(StandardCharsets.UTF_8).length > MAX_DEFINITION_BYTES) {
+    if (JsonTrees.exceedsSize(section, MAX_DEFINITION_BYTES)) {
       reportError.accept("`" + name + "` exceeds " + MAX_DEFINITION_BYTES + " bytes.");
       return MissingNode.getInstance();
     }

@@ -19,6 +19,7 @@ import java.util.concurrent.TimeUnit;
  *     text index without first copies
  * @param blockSizeBytes the target size of a term block, which is the unit of a lookup
  * @param maxAwaitedBuildCount a query waits for a new index with at most this many changes left
+ * @param maxOpenFileCount the number of segment files that stay open between reads
  */
 public record IndexConfig(
     long erasureDeadlineNanos,
@@ -31,7 +32,8 @@ public record IndexConfig(
     int maxInlineBytes,
     int mergeFactor,
     int blockSizeBytes,
-    int maxAwaitedBuildCount) {
+    int maxAwaitedBuildCount,
+    int maxOpenFileCount) {
   public static final IndexConfig DEFAULT =
       new IndexConfig(
           TimeUnit.HOURS.toNanos(1),
@@ -44,7 +46,8 @@ public record IndexConfig(
           96 << 10,
           4,
           512,
-          20_000);
+          20_000,
+          4096);
 
   public IndexConfig {
     checkRange("erasureDeadlineNanos", erasureDeadlineNanos, 1_000_000, Long.MAX_VALUE / 4);
@@ -62,6 +65,7 @@ public record IndexConfig(
     checkRange("mergeFactor", mergeFactor, 2, 8);
     checkRange("blockSizeBytes", blockSizeBytes, 1, 1 << 16);
     checkRange("maxAwaitedBuildCount", maxAwaitedBuildCount, 0, Integer.MAX_VALUE);
+    checkRange("maxOpenFileCount", maxOpenFileCount, 1, Integer.MAX_VALUE);
   }
 
   /**
@@ -69,7 +73,12 @@ public record IndexConfig(
    * it.
    */
   public IndexConfig withErasureDeadlineNanos(long deadlineNanos) {
-    return withLimits(deadlineNanos, deadlineNanos / 10, commitIntervalNanos, bufferBudgetBytes);
+    return withLimits(
+        deadlineNanos,
+        deadlineNanos / 10,
+        commitIntervalNanos,
+        bufferBudgetBytes,
+        maxOpenFileCount);
   }
 
   /**
@@ -81,7 +90,8 @@ public record IndexConfig(
         erasureDeadlineNanos,
         silenceNanos / 10,
         Math.min(commitIntervalNanos, silenceNanos / 10),
-        bufferBudgetBytes);
+        bufferBudgetBytes,
+        maxOpenFileCount);
   }
 
   /** Returns these limits with buffers of at most an eighth of {@code workerHeapBytes}. */
@@ -90,11 +100,26 @@ public record IndexConfig(
         erasureDeadlineNanos,
         Long.MAX_VALUE,
         commitIntervalNanos,
-        Math.min(bufferBudgetBytes, workerHeapBytes / 8));
+        Math.min(bufferBudgetBytes, workerHeapBytes / 8),
+        maxOpenFileCount);
+  }
+
+  /** Returns these limits with at most a quarter of {@code workerDescriptorCount} open files. */
+  public IndexConfig withDescriptorCount(long workerDescriptorCount) {
+    return withLimits(
+        erasureDeadlineNanos,
+        Long.MAX_VALUE,
+        commitIntervalNanos,
+        bufferBudgetBytes,
+        Math.clamp(workerDescriptorCount / 4, 1, maxOpenFileCount));
   }
 
   private IndexConfig withLimits(
-      long deadlineNanos, long maxIntervalNanos, long commitNanos, long budgetBytes) {
+      long deadlineNanos,
+      long maxIntervalNanos,
+      long commitNanos,
+      long budgetBytes,
+      int openFileCount) {
     return new IndexConfig(
         deadlineNanos,
         Math.min(pollIntervalNanos, maxIntervalNanos),
@@ -106,7 +131,8 @@ public record IndexConfig(
         maxInlineBytes,
         mergeFactor,
         blockSizeBytes,
-        maxAwaitedBuildCount);
+        maxAwaitedBuildCount,
+        openFileCount);
   }
 
   private static void checkRange(String name, long value, long min, long max) {

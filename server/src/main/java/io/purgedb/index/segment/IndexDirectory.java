@@ -64,7 +64,8 @@ record IndexDirectory(FileSystem fileSystem, Path path) {
         throw new CorruptIndexException(manifestPath, "invalid size " + sizeBytes, null);
       }
       int length = (int) sizeBytes - Integer.BYTES;
-      content = ByteBuffer.wrap(RegionReader.readRegion(manifestPath, file, 0, length), 0, length);
+      content =
+          ByteBuffer.wrap(RegionReader.readRegion(manifestPath, file::read, 0, length), 0, length);
     }
     content.order(ByteOrder.LITTLE_ENDIAN);
     if (content.getInt() != MAGIC || content.getInt() != VERSION) {
@@ -125,13 +126,10 @@ record IndexDirectory(FileSystem fileSystem, Path path) {
     }
   }
 
-  /** Opens a finished segment for queries. */
-  FileHandle openSegment(Path file) throws IOException {
-    long sizeBytes;
-    try (FileHandle unmapped = createFile(file)) {
-      sizeBytes = unmapped.getSize();
+  long readSizeBytes(Path file) throws IOException {
+    try (FileHandle handle = createFile(file)) {
+      return handle.getSize();
     }
-    return fileSystem.openMapped(file, sizeBytes);
   }
 
   /** Overwrites a file durably and deletes it, if it exists. */

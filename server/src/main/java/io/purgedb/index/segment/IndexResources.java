@@ -22,6 +22,7 @@ public final class IndexResources {
   final FileSystem fileSystem;
   public final IndexConfig config;
   final CachedRegionReader cachedReader;
+  final OpenFileCache fileCache;
 
   /** Scratch space for the event loop. */
   final TermList terms = new TermList();
@@ -62,6 +63,7 @@ public final class IndexResources {
     this.fileSystem = fileSystem;
     this.config = config;
     this.cachedReader = new CachedRegionReader(loop);
+    this.fileCache = new OpenFileCache(fileSystem, config.maxOpenFileCount());
   }
 
   /** Runs {@code query} in its turn, or fails with status 503 if too many wait already. */

@@ -9,9 +9,16 @@ import java.nio.file.Path;
 
 /** Reads the <em>regions</em> of a segment file: a payload followed by its CRC-32C. */
 public interface RegionReader {
+  /** See {@link FileHandle#read}. */
+  @FunctionalInterface
+  interface ByteSource {
+    void readBytes(ByteBuffer target, long offset) throws IOException;
+  }
+
   /** Reads each region with one blocking call. */
   RegionReader BLOCKING =
-      (segment, offset, length) -> readRegion(segment.path, segment.file, offset, length);
+      (segment, offset, length) ->
+          readRegion(segment.path, segment.file::readBytes, offset, length);
 
   /** Returns the verified payload of {@code length} bytes at the start of a padded array. */
   byte[] read(Segment segment, long offset, int length) throws IOException;
@@ -26,17 +33,17 @@ public interface RegionReader {
     return read(segment, offset, length);
   }
 
-  static byte[] readRegion(Path path, FileHandle file, long offset, int length)
+  static byte[] readRegion(Path path, ByteSource file, long offset, int length)
       throws CorruptIndexException {
     byte[] region = new byte[length + Bytes.PADDING];
     readBytes(path, file, ByteBuffer.wrap(region, 0, length + Integer.BYTES), offset);
     return verifyRegion(path, region, offset, length);
   }
 
-  static void readBytes(Path path, FileHandle file, ByteBuffer target, long offset)
+  static void readBytes(Path path, ByteSource file, ByteBuffer target, long offset)
       throws CorruptIndexException {
     try {
-      file.read(target, offset);
+      file.readBytes(target, offset);
     } catch (IOException exception) {
       throw new CorruptIndexException(path, "cannot read at offset " + offset, exception);
     }
@@ -82,7 +89,11 @@ public interface RegionReader {
         if (window.length < windowLength) {
           window = new byte[windowLength];
         }
-        readBytes(segment.path, segment.file, ByteBuffer.wrap(window, 0, windowLength), offset);
+        readBytes(
+            segment.path,
+            segment.file::readBytes,
+            ByteBuffer.wrap(window, 0, windowLength),
+            offset);
       }
       byte[] region = new byte[length + Bytes.PADDING];
       System.arraycopy(window, (int) (offset - windowOffset), region, 0, regionLength);

@@ -7,8 +7,8 @@ import io.purgedb.index.postings.DocumentSet;
 import io.purgedb.index.postings.IndexPart;
 import io.purgedb.index.postings.PageTable;
 import io.purgedb.index.postings.TermIterator;
+import io.purgedb.index.segment.OpenFileCache.CachedFile;
 import io.purgedb.model.BloomFilter;
-import io.purgedb.runtime.io.FileHandle;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -76,7 +76,7 @@ public final class Segment extends IndexPart {
   static final int FOOTER_LENGTH = 20;
 
   final Path path;
-  final FileHandle file;
+  final CachedFile file;
   final long sizeBytes;
   final boolean hasPageTables;
 
@@ -111,7 +111,7 @@ public final class Segment extends IndexPart {
   private final long[] separatorPrefixes;
 
   /** Parses the verified {@code metadataBytes}. */
-  Segment(Path path, FileHandle file, long sizeBytes, int version, byte[] metadataBytes) {
+  Segment(Path path, CachedFile file, long sizeBytes, int version, byte[] metadataBytes) {
     ByteBuffer metadata = ByteBuffer.wrap(metadataBytes).order(ByteOrder.LITTLE_ENDIAN);
     this.keysOffset = metadata.getLong();
     this.stemCount = metadata.getInt();
@@ -147,20 +147,21 @@ public final class Segment extends IndexPart {
   }
 
   /** Reads the metadata of an existing file. Blocks. */
-  static Segment readFrom(Path path, FileHandle file) throws IOException {
-    long sizeBytes = file.getSize();
+  static Segment readFrom(Path path, CachedFile file) throws IOException {
+    long sizeBytes = file.sizeBytes;
     long footerOffset = sizeBytes - FOOTER_LENGTH - Integer.BYTES;
     if (footerOffset < 0) {
       throw new CorruptIndexException(path, "the size " + sizeBytes + " is too small", null);
     }
-    byte[] footer = RegionReader.readRegion(path, file, footerOffset, FOOTER_LENGTH);
+    byte[] footer = RegionReader.readRegion(path, file::readBytes, footerOffset, FOOTER_LENGTH);
     int version = Bytes.getInt(footer, 4);
     if (Bytes.getInt(footer, 0) != MAGIC || version < MIN_VERSION || version > VERSION) {
       throw new CorruptIndexException(
           path, "not a segment of version " + MIN_VERSION + " to " + VERSION, null);
     }
     byte[] metadata =
-        RegionReader.readRegion(path, file, Bytes.getLong(footer, 8), Bytes.getInt(footer, 16));
+        RegionReader.readRegion(
+            path, file::readBytes, Bytes.getLong(footer, 8), Bytes.getInt(footer, 16));
     return new Segment(path, file, sizeBytes, version, metadata);
   }
 

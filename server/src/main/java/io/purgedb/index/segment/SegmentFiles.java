@@ -2,6 +2,7 @@ package io.purgedb.index.segment;
 
 import io.purgedb.index.segment.IndexConsumer.Commit;
 import io.purgedb.index.segment.IndexDirectory.Manifest;
+import io.purgedb.index.segment.OpenFileCache.CachedFile;
 import io.purgedb.runtime.Futures;
 import io.purgedb.runtime.io.FileHandle;
 import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
@@ -31,7 +32,7 @@ final class SegmentFiles {
   private final IndexResources resources;
   private final IndexDirectory directory;
   private final AtomicBoolean isClosed = new AtomicBoolean();
-  private final Map<Path, FileHandle> openFiles = new LinkedHashMap<>();
+  private final Map<Path, CachedFile> openFiles = new LinkedHashMap<>();
   private final ReferenceSet<CompletableFuture<?>> runningTasks =
       new ReferenceLinkedOpenHashSet<>();
   private final ReferenceSet<CompletableFuture<?>> runningReads =
@@ -82,18 +83,18 @@ final class SegmentFiles {
   }
 
   private Snapshot readSnapshot() throws IOException {
-    List<FileHandle> files = new ArrayList<>();
+    List<CachedFile> files = new ArrayList<>();
     try {
       List<Path> allPaths = directory.listSegments();
       Manifest manifest = directory.readManifest();
       List<Segment> segments = new ArrayList<>();
       for (Path path : manifest == null ? List.<Path>of() : manifest.segmentPaths()) {
-        files.add(directory.openSegment(path));
+        files.add(resources.fileCache.openFile(path, directory.readSizeBytes(path)));
         segments.add(Segment.readFrom(path, files.getLast()));
       }
       return new Snapshot(manifest == null ? Map.of() : manifest.commits(), segments, allPaths);
     } catch (IOException exception) {
-      closeFiles(files);
+      files.forEach(CachedFile::closeFile);
       throw new CorruptIndexException(getPath(), "cannot open: " + exception, exception);
     }
   }
@@ -134,7 +135,7 @@ final class SegmentFiles {
       }
       return new Segment(
           path,
-          resources.fileSystem.openMapped(path, sizeBytes),
+          resources.fileCache.openFile(path, sizeBytes),
           sizeBytes,
           Segment.VERSION,
           metadata);
@@ -210,13 +211,13 @@ final class SegmentFiles {
     if (isClosed()) {
       return CompletableFuture.failedFuture(new IndexClosedException());
     }
-    List<FileHandle> files =
+    List<CachedFile> files =
         paths.stream().map(openFiles::remove).filter(Objects::nonNull).toList();
     List<Path> erasedPaths = paths.stream().filter(path -> !spareFiles.isPending(path)).toList();
     return trackTask(
             resources.loop.offload(
                 () -> {
-                  closeFiles(files);
+                  files.forEach(CachedFile::closeFile);
                   for (Path path : erasedPaths) {
                     directory.eraseFile(path);
                   }
@@ -238,23 +239,14 @@ final class SegmentFiles {
     return awaitAll(runningTasks)
         .thenCompose(
             ignored -> {
-              List<FileHandle> files = List.copyOf(openFiles.values());
-              return resources.loop.offload(() -> closeFiles(files));
+              List<CachedFile> files = List.copyOf(openFiles.values());
+              return resources.loop.offload(
+                  () -> {
+                    files.forEach(CachedFile::closeFile);
+                    return files;
+                  });
             })
         .thenRun(openFiles::clear);
-  }
-
-  /** Closes every file. Each was synced or is discarded, so a failure loses nothing. */
-  private static boolean closeFiles(List<FileHandle> files) {
-    boolean isClean = true;
-    for (FileHandle file : files) {
-      try {
-        file.close();
-      } catch (IOException exception) {
-        isClean = false;
-      }
-    }
-    return isClean;
   }
 
   private void registerSegment(Segment segment) {

@@ -98,7 +98,8 @@ public record ClusterConfig(
             random.nextInt(2) << 10,
             random.nextInt(2, 5),
             32 << random.nextInt(4),
-            random.nextInt(20));
+            random.nextInt(20),
+            IndexConfig.DEFAULT.maxOpenFileCount());
     return new Worker.Config(store, replication, index);
   }
 
