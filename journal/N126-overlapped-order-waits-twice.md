@@ -1,15 +1,20 @@
-# N126: an overlapped selector order waits twice for unused chunks
+# N126: a selector order waits twice for unused chunks
 
-**Found by** two failures of the scenario `faults`, run by a model.
+**Found by** two failures of the scenario `faults`, run by a model. A review of the first fix, by another model, found the other paths.
 
 **Symptom.** Two minutes after the last fault, selector orders were still `saved`.
 
-**Cause** (from the recorded receipts and the code). Since the fix of E8, an order that later ones overlap is audited twice, and each audit gave running uploads a minute before it erased unused chunks.
+**Cause.** Each audit gave running uploads a minute before it erased unused chunks. An order is audited again if later ones overlap it, if its coordinator changes, if its cohort joins a later one, and after a move.
 
 **Wrong guess.** More frequent log rewrites did not help, and were undone.
 
-**Fix.** The second audit omits that step on a copy that has completed it in this process, with the same store and no damage since. It still rewrites the log.
+**Fix.** The minute starts at the copy's last upload or replacement of an attachment, and not at the audit. Once those stop, no audit waits beyond one minute after them, or after the copy's restart or catch-up.
+While they continue, the audit for overlapping orders omits the step on a copy that has completed it in this process, with the same store and no damage since. It still rewrites the log.
 
-**Cost.** One flag in the audit's request.
+**Why that omission is safe.** The first audit erased every chunk that was unused at `saved`. A purge erases its document's chunks in its own commit or, for colliding keys, before the copy confirms any audit, so a purge between the two audits does not need the step.
 
-**Test.** The unchanged scenario. There is no deterministic test yet.
+**What remains.** While attachments keep changing, a new coordinator, a restart or a move waits up to a minute again, and a merged cohort half a minute longer.
+
+**Cost.** One flag in the audit's request. An upload that has sent no chunk for a minute can get 503 as soon as an order is saved, instead of a minute later.
+
+**Tests.** `OrderGracePeriodTest`, and the unchanged scenario.

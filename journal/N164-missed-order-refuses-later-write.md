@@ -12,4 +12,4 @@
 
 **Cost** (reasoned, not measured). Up to 768 bytes in each refusal, and 2 KB of memory for each copy.
 
-**Test.** `OpenOrderBugTest.missedOrderDoesNotRefuseALaterUnrelatedWrite`.
+**Test.** `OpenOrderBugTest.missedOrderDoesNotRefuseALaterUnrelatedWrite`, which has 70 later raises as an expected failure.

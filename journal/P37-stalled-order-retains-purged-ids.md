@@ -9,15 +9,15 @@
 **First response, withdrawn.** The guarantee exempted the list of every unfinished order.
 
 **Fix.** For a document that exists, the order stores only its key. A resumed order purges by key, and each copy takes the id for its purge record from the document.
+A purge by key drops the indexes of the design document whose id has that key.
 Removing purged ids from the list was rejected: that is a write, and an order usually stalls because a quorum is missing.
 
-**What remains.** The guarantee still has three exceptions:
+**What remains.** The guarantee still has two exceptions:
 
 - A selector must stay readable until its scan ends, and may name an id.
 - No copy has an id that was already purged, and the purge feed must deliver it again. The order is a new write of that id.
-- The purge of a design document drops its indexes by name. That could use the key, but was not attempted.
 
 **Cost** (reasoned, not measured). A target takes about 50 bytes, whatever its id. If an order is resumed after another request purged its target, the feed delivers the id only for that purge.
 
-**Tests.** `OrderEvidenceTest.stalledOrderRetainsNoIdThatItHasPurged` and `resumedOrderPurgesByKeyAndLogsTheId`.
-Each exception is an expected failure: `stalledOrderRetainsNoPurgedIdInItsSelector`, `stalledOrderRetainsNoIdThatWasAlreadyPurged` and `stalledOrderRetainsNoIdOfAPurgedDesignDocument`.
+**Tests.** `OrderEvidenceTest.stalledOrderRetainsNoIdThatItHasPurged`, `stalledOrderRetainsNoIdOfAPurgedDesignDocument` and `resumedOrderPurgesByKeyAndLogsTheId`.
+Each exception is an expected failure: `stalledOrderRetainsNoPurgedIdInItsSelector` and `stalledOrderRetainsNoIdThatWasAlreadyPurged`.

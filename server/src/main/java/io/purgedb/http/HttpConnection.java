@@ -12,6 +12,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
@@ -42,6 +43,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
   /** The user event with which a stopping server closes the connections that have no request. */
   static final Object CLOSE_IF_IDLE = new Object();
 
+  /** The resolution of the times in {@code TCP_INFO}. */
+  private static final long MAX_KERNEL_TICK_MILLIS = 10;
+
+  /** Exceeds that resolution, so that a request that is read at once is never backdated. */
+  private static final long MIN_UNREAD_MILLIS = 5 * MAX_KERNEL_TICK_MILLIS;
+
   private static final long LINGER_SECONDS = 5;
   private static final int MIN_PROGRESSIVE_WRITE_BYTES = 64 << 10;
 
@@ -62,7 +69,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
   /** The loop that the requests since the last idle check required, and so the next target. */
   private EpollEventLoop requiredLoop;
 
-  /** When {@link #inbound} last became nonempty. */
+  /** The arrival time of the requests in {@link #inbound}. */
   private long inboundNanos;
 
   private @Nullable Client client;
@@ -211,9 +218,25 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
       if (inbound.isEmpty()) {
         inboundNanos = System.nanoTime();
       }
+      if (message instanceof HttpRequest head && !head.method().equals(HttpMethod.GET)) {
+        inboundNanos = Math.min(inboundNanos, estimateReceiveNanos());
+      }
       inbound.add(message);
       processInbound();
     }
+  }
+
+  /**
+   * Returns when the kernel last received data of the connection, which precedes the read by the
+   * time that the process or the connection's input was paused.
+   */
+  private long estimateReceiveNanos() {
+    long nowNanos = System.nanoTime();
+    long unreadMillis =
+        channel.isActive() ? ((EpollSocketChannel) channel).tcpInfo().lastDataRecv() : 0;
+    return unreadMillis < MIN_UNREAD_MILLIS
+        ? nowNanos
+        : nowNanos - TimeUnit.MILLISECONDS.toNanos(unreadMillis + MAX_KERNEL_TICK_MILLIS);
   }
 
   @Override

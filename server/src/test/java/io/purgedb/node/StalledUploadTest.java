@@ -15,6 +15,8 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** An upload whose body arrives after an erasure order. */
@@ -82,9 +84,10 @@ final class StalledUploadTest {
     }
   }
 
-  @Test
-  void unreadPipelinedWriteThatPrecedesASelectorOrderCreatesNoMatch(@TempDir Path directory)
-      throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unreadPipelinedWriteThatPrecedesASelectorOrderCreatesNoMatch(
+      boolean sendsLaterBytes, @TempDir Path directory) throws Exception {
     try (LocalCluster cluster = new LocalCluster(directory, 1)) {
       Files.writeString(cluster.getConfigFile(0), "erasure_deadline: 2s\n", APPEND);
       cluster.startNodes().createDatabase("db");
@@ -96,6 +99,9 @@ final class StalledUploadTest {
         assertThat(response.readLine()).startsWith("HTTP/1.1 200");
         socket.getOutputStream().write(WRITE_REQUEST.getBytes(UTF_8));
         erasePatient(cluster);
+        if (sendsLaterBytes) {
+          socket.getOutputStream().write("\r\n".getBytes(UTF_8));
+        }
         cluster.send(0, ADMIN, "PUT", "/db/other", "{}").expectStatus(201);
         assertThat(response.lines().filter(line -> line.startsWith("HTTP/1.1 ")).limit(2))
             .hasSize(2);
@@ -104,7 +110,11 @@ final class StalledUploadTest {
       int status = cluster.sendGet(0, ADMIN, "/db/visit").getStatus();
 
       assertThat(status).isIn(200, 404);
-      KnownBugs.expectFailure("N163", () -> assertThat(status).isEqualTo(404));
+      if (sendsLaterBytes) {
+        KnownBugs.expectFailure("N163", () -> assertThat(status).isEqualTo(404));
+      } else {
+        assertThat(status).isEqualTo(404);
+      }
     }
   }
 
@@ -116,6 +126,7 @@ final class StalledUploadTest {
             .getSocketFactory()
             .createSocket(InetAddress.getLoopbackAddress(), cluster.getHttpPort(0));
     socket.setSoTimeout(60_000);
+    socket.setTcpNoDelay(true);
     return socket;
   }
 

@@ -10,8 +10,10 @@ import io.purgedb.coordinator.document.DocumentServiceDecorator;
 import io.purgedb.model.Content;
 import io.purgedb.model.DatabaseException;
 import io.purgedb.model.Document;
+import io.purgedb.model.DocumentKey;
 import io.purgedb.model.Edit;
 import io.purgedb.model.EditResult;
+import io.purgedb.runtime.Futures;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -41,6 +43,13 @@ public final class IndexSynchronizer extends DocumentServiceDecorator {
 
   @Override
   public CompletableFuture<EditResult> edit(DatabaseInfo database, Edit edit) {
+    if (edit instanceof Edit.PurgeAll(byte[] id, _, DocumentKey key)
+        && id.length == 0
+        && key != null) {
+      return documents
+          .edit(database, edit)
+          .thenCompose(result -> publishIndexesByKey(database, key).thenApply(_ -> result));
+    }
     if (!Document.isDesignId(edit.id())) {
       return documents.edit(database, edit);
     }
@@ -86,6 +95,19 @@ public final class IndexSynchronizer extends DocumentServiceDecorator {
                   "The design document is saved, but its indexes are not in effect yet: "
                       + DatabaseException.unwrap(failure).getMessage());
             });
+  }
+
+  /** As {@link #publishIndexes}, if {@code key} is that of a design document with indexes. */
+  private CompletableFuture<?> publishIndexesByKey(DatabaseInfo database, DocumentKey key) {
+    return Futures.collectAll(
+        metadata.getCurrent().getCurrentState(database).indexes().stream()
+            .map(IndexDefinition::designDocumentId)
+            .distinct()
+            .filter(
+                designId ->
+                    database.computeKey(designId.getBytes(StandardCharsets.UTF_8)).equals(key))
+            .map(designId -> publishIndexes(database, designId).thenApply(_ -> designId))
+            .toList());
   }
 
   /** Returns null if {@code edit} changes no index, and for a purge, which is never refused. */

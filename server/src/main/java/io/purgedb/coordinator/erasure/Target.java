@@ -48,18 +48,14 @@ record Target(
     return groups;
   }
 
-  /**
-   * The copies supply the id of an existing document to the purge feed. The purge of a design
-   * document needs it to drop the indexes.
-   */
+  /** The copies supply the id of an existing document to the purge feed. */
   static Target createForDocument(String id, Document document) {
     int sizeBytes = document.getContentSizeBytes();
-    boolean needsId = document.leaves().isEmpty() || Document.isDesignId(document.id());
     return new Target(
         id,
         document.covers().getRootEpoch(),
         sizeBytes > MAX_SMALL_BYTES ? sizeBytes : null,
-        needsId ? null : formatKey(document.key()));
+        document.leaves().isEmpty() ? null : formatKey(document.key()));
   }
 
   /**

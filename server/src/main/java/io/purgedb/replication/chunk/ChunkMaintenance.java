@@ -56,11 +56,19 @@ public final class ChunkMaintenance {
     }
   }
 
-  /** Erases the chunks that are unused both at the call and after the grace period. */
+  /**
+   * Erases the chunks that are unused both at the call and after the grace period. That period
+   * starts at the last change of their owners, so an audit that starts again does not extend it.
+   */
   public CompletableFuture<Void> eraseUnusedChunks(ShardCopy copy) {
     Map<DocumentKey, LongSet> idsByOwner = copy.chunks.collectPendingIds();
     CompletableFuture<Void> last =
-        idsByOwner.isEmpty() ? completedFuture(null) : context.loop().delay(GRACE_PERIOD_NANOS);
+        copy.chunks
+            .findLastPendingNanos()
+            .map(changeNanos -> changeNanos + GRACE_PERIOD_NANOS - context.loop().getNanos())
+            .filter(delayNanos -> delayNanos > 0)
+            .map(context.loop()::delay)
+            .orElseGet(() -> completedFuture(null));
     for (Map.Entry<DocumentKey, LongSet> entry : idsByOwner.entrySet()) {
       last =
           last.thenComposeAsync(

@@ -24,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -213,6 +214,11 @@ public final class ChunkTable {
 
   public boolean hasDeferredErasure() {
     return !deferredOwners.isEmpty();
+  }
+
+  /** Returns the time of the latest change of an owner in {@link #collectPendingIds}, if any. */
+  public Optional<Long> findLastPendingNanos() {
+    return Optional.ofNullable(pendingOwners.lastEntry()).map(Map.Entry::getValue);
   }
 
   /** Returns the ids of all chunks of each owner that may have unused ones. */

@@ -142,7 +142,7 @@ class OpenOrderBugTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 3})
+  @ValueSource(ints = {1, 3, 70})
   void missedOrderDoesNotRefuseALaterUnrelatedWrite(int overlappingOrderCount) {
     SimulatedNode node = holders.get(1);
     node.crashProcess();
@@ -160,7 +160,11 @@ class OpenOrderBugTest {
             fixture.createGuard(node),
             createEdit("unrelated", "{}").withArrivalNanos(arrivalNanos));
 
-    assertThat(isUnrelatedSaved).isTrue();
+    if (overlappingOrderCount > 64) {
+      KnownBugs.expectFailure("N164", () -> assertThat(isUnrelatedSaved).isTrue());
+    } else {
+      assertThat(isUnrelatedSaved).isTrue();
+    }
   }
 
   @ParameterizedTest
@@ -203,19 +207,20 @@ class OpenOrderBugTest {
     scheduler.runFor(Duration.ofSeconds(1));
     fixture.excludedNode = node;
     node.getProcess().pause();
+    Edit queued = CREATE.withArrivalNanos(loop.getNanos());
     // The delay models the time for which the request stays in its socket after the resume.
     CompletableFuture<?> write =
         node.call(
             () ->
                 loop.delay(Duration.ofSeconds(2).toNanos())
-                    .thenCompose(_ -> guard.edit(cluster.getDatabase(), CREATE)));
+                    .thenCompose(_ -> guard.edit(cluster.getDatabase(), queued)));
     scheduler.runFor(Duration.ofSeconds(2));
     String orderId = saveOrderWithEntry();
     node.getProcess().resume();
 
     List<Leaf> leaves = readLeavesAfterErasure(write, orderId);
 
-    KnownBugs.expectFailure("N161", () -> assertThat(leaves).isEmpty());
+    assertThat(leaves).isEmpty();
   }
 
   @Test

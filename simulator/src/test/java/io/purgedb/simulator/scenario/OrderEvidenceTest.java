@@ -227,7 +227,7 @@ class OrderEvidenceTest {
 
     String orderId = stallOrderAfterPurge(id);
 
-    KnownBugs.expectFailure("P37", () -> assertNoFileContains(id));
+    assertNoFileContains(id);
     finishStalledOrder(orderId, id);
   }
 
@@ -291,7 +291,18 @@ class OrderEvidenceTest {
   @SeededTest
   void resumedOrderPurgesByKeyAndLogsTheId(long seed) {
     startCluster(seed, 4, 1);
-    List<String> ids = saveMatches("qzpatient", 1);
+    List<String> ids = List.of(saveMatches("qzpatient", 1).getFirst(), "_design/search");
+    SimulatedNode holder = holders.getFirst();
+    Edit design =
+        new Edit.Update(
+            ids.getLast().getBytes(UTF_8),
+            null,
+            createContent("{\"nouveau\":{\"text\":{\"fields\":[\"*\"]}}}"));
+    cluster.scheduler.await(
+        holder.call(
+            () -> holder.getQueries().getDocumentService().edit(cluster.getDatabase(), design)));
+    assertThat(cluster.getDatabase().indexes()).hasSize(1);
+    runForSeconds(1);
     cluster.scheduler.runUntil(() -> cluster.findDivergence() == null);
     SimulatedNode coordinator =
         cluster.nodes.stream().filter(node -> !holders.contains(node)).findFirst().orElseThrow();
@@ -307,14 +318,14 @@ class OrderEvidenceTest {
     assertThat(countPurged(ids)).isZero();
 
     fixture.waitForState(orderId, Receipt.State.SAVED);
+    assertThat(cluster.getDatabase().indexes()).isEmpty();
     runForSeconds(15);
 
-    assertThat(countPurged(ids)).isOne();
-    SimulatedNode holder = holders.getFirst();
+    assertThat(countPurged(ids)).isEqualTo(ids.size());
     assertThat(
             cluster.scheduler.await(holder.call(() -> Scenario.getPurgeLog(holder).read(0, 100))))
         .map(purge -> new String(purge.id(), UTF_8))
-        .contains(ids.getFirst());
+        .containsAll(ids);
   }
 
   @Test

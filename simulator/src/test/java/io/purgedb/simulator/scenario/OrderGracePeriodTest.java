@@ -1,0 +1,122 @@
+package io.purgedb.simulator.scenario;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.purgedb.cluster.MetadataCommand;
+import io.purgedb.cluster.NodeInfo;
+import io.purgedb.coordinator.erasure.ErasureService;
+import io.purgedb.coordinator.erasure.Receipt;
+import io.purgedb.model.Attachment;
+import io.purgedb.model.Content;
+import io.purgedb.model.Edit;
+import io.purgedb.model.Leaf;
+import io.purgedb.selector.Selector;
+import java.util.List;
+
+/** A selector order waits for the grace period of unused chunks once. All times are simulated. */
+class OrderGracePeriodTest {
+  private static final String FIRST_BODY = "{\"patient\":\"p1\"}";
+  private static final String SECOND_BODY = "{\"patient\":\"p2\"}";
+  private static final int NODE_WITHOUT_COPIES = 3;
+
+  private ErasureFixture fixture;
+
+  @SeededTest
+  void repeatedAuditDoesNotWaitForLaterChunks(long seed) {
+    startCluster(seed);
+    String orderId = submitOrder(0, FIRST_BODY);
+    fixture.runForSeconds(50);
+    replaceAttachment("second", SECOND_BODY, "secondSuperseded");
+    replaceAttachment("second", SECOND_BODY, "secondCurrent");
+    replaceAttachment("retained", "{}", "retainedSuperseded");
+    replaceAttachment("retained", "{}", "retainedCurrent");
+
+    submitOrder(0, SECOND_BODY);
+
+    assertErasedWithin(orderId, 30);
+    assertThat(findHolders("secondSuperseded")).isEmpty();
+    assertThat(findHolders("secondCurrent")).isEmpty();
+    assertThat(findHolders("retainedCurrent")).hasSize(3);
+  }
+
+  @SeededTest
+  void nextCoordinatorDoesNotRestartTheGracePeriod(long seed) {
+    startCluster(seed);
+    String orderId = submitOrder(NODE_WITHOUT_COPIES, FIRST_BODY);
+    fixture.runForSeconds(50);
+    assertThat(findHolders("superseded")).hasSize(3);
+
+    fixture.getNode(NODE_WITHOUT_COPIES).crashProcess();
+
+    assertErasedWithin(orderId, 40);
+  }
+
+  @SeededTest
+  void mergeWithALaterCohortDoesNotRestartTheGracePeriod(long seed) {
+    startCluster(seed);
+    String orderId = submitOrder(0, FIRST_BODY);
+    fixture.runForSeconds(17);
+
+    submitOrder(0, SECOND_BODY);
+
+    assertErasedWithin(orderId, 59);
+  }
+
+  private void startCluster(long seed) {
+    fixture = new ErasureFixture(seed, 1);
+    NodeInfo addedNode = new NodeInfo(NODE_WITHOUT_COPIES, "", "added", 1, false);
+    fixture
+        .cluster
+        .metadata
+        .submit(new MetadataCommand.ChangeNodes(List.of(addedNode), List.of(), false))
+        .join();
+    fixture.waitForEqualCopies();
+    assertThat(fixture.getDatabase().assignsCopiesTo(NODE_WITHOUT_COPIES)).isFalse();
+    replaceAttachment("first", FIRST_BODY, "superseded");
+    fixture.waitForEqualCopies();
+    replaceAttachment("first", "{}", "current");
+    fixture.waitForEqualCopies();
+    assertThat(findHolders("superseded")).hasSize(3);
+  }
+
+  private void replaceAttachment(String id, String body, String attachmentName) {
+    Leaf winner = fixture.readDocument(id).getWinner();
+    Content content =
+        new Content(
+            false,
+            body.getBytes(UTF_8),
+            Attachment.encodeAll(List.of(AttachmentTestBase.createData(attachmentName))));
+    Edit update =
+        new Edit.Update(id.getBytes(UTF_8), winner == null ? null : winner.revision(), content);
+    fixture.callNode(
+        1, () -> fixture.getNode(1).getAttachments().edit(fixture.getDatabase(), update));
+  }
+
+  private List<Integer> findHolders(String attachmentName) {
+    return fixture.findNodesWithMarker("<" + attachmentName + ":");
+  }
+
+  private String submitOrder(int nodeId, String selectorJson) {
+    ErasureService.Scope scope =
+        new ErasureService.SelectorScope(Selector.parseExact(selectorJson.getBytes(UTF_8)));
+    return fixture
+        .callErasures(
+            nodeId,
+            service -> service.submitOrder(fixture.getDatabase(), scope, "case 17", "admin"))
+        .id();
+  }
+
+  private Receipt readReceipt(String orderId) {
+    return fixture.callErasures(1, service -> service.readReceipt(fixture.getDatabase(), orderId));
+  }
+
+  private void assertErasedWithin(String orderId, int timeoutSeconds) {
+    for (int seconds = 0; readReceipt(orderId).state() != Receipt.State.ERASED; seconds++) {
+      assertThat(seconds).as("seconds until erased").isLessThan(timeoutSeconds);
+      fixture.runForSeconds(1);
+    }
+    assertThat(findHolders("superseded")).isEmpty();
+    assertThat(findHolders("current")).hasSize(3);
+  }
+}
