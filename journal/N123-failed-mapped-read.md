@@ -22,6 +22,7 @@ The ranges overlap, but the least disturbed pair lost 18%, at 127 instead of 102
 ## Unreadable log sectors
 
 **Still open.** Each read of one stops the node, also at its start, and the scrubber skips the rest of that file or the log. The operator must replace the disk.
+The scrubber only logged its error. It now also sets `scrub_read_errors`, which has an alert.
 
 **Failed attempt.** A block that failed twice counted as damage, so that its records were fetched from the peers and compaction overwrote it.
 That was undone: a transient error would destroy intact records, also those of a sole copy.

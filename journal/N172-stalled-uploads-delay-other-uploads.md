@@ -10,7 +10,8 @@
 
 **Remains.** Each group still holds its buffers for 5 s. The other upload took 59 s in one run, against 36 s before the pause was raised. The manual of 0.3.0 promised that a stalled client is closed after 1 to 5 s.
 
-**Rejected fixes** (reasoned, not run). No timeout closes N172: for 30 s, a dead upload looks like a replicator's upload whose source pauses, and closing those was N5. Closing each later group after 1 s still leaves the first 30 s. It also endangers healthy uploads, which send no packet while they wait with a full receive window. A fix must release the buffers of a paused upload.
+**Rejected fixes** (reasoned, not run). No timeout closes N172: for 30 s, a dead upload looks like a replicator's upload whose source pauses, and closing those was N5. Closing each later group after 1 s still leaves the first 30 s. It also endangers healthy uploads, which send no packet while they wait with a full receive window.
+Shrinking the reservation of a paused upload is not enough either: it retains a partial chunk of up to 256 KiB, and 300 of those fill the share of a 1 GB heap. A fix must store partial chunks, but the format gives all chunks of an attachment one size.
 
 **Cost** (reasoned, not measured). One system call a second for each upload.
 

@@ -37,6 +37,12 @@ groups:
         annotations:
           summary: "Files on {{ $labels.instance }} may hold purged data past the deadline."
 
+      - alert: PurgeDbDiskUnreadable
+        expr: purgedb_scrub_read_errors > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot read some of its files."
+
       - alert: PurgeDbCheckpointStalled
         expr: purgedb_checkpoint_stalled_seconds{consumer!="eraser"} > 900
         labels: {severity: warning}

@@ -63,6 +63,10 @@ final class NodeGauges {
         "erasure_overdue_seconds",
         "How long an index has exceeded erasure_deadline.",
         report.erasureOverdueSeconds());
+    addValue(
+        "scrub_read_errors",
+        "Failed reads of the latest background verification of checksums.",
+        report.scrubReadErrorCount());
     addValue("log_bytes", "The size of the log files.", report.logBytes());
     addValue(
         "shards_without_quorum",

@@ -111,6 +111,9 @@ public interface Store {
 
   DiskUsage getDiskUsage();
 
+  /** Returns how many reads failed in the latest background verification of the checksums. */
+  int getScrubReadErrorCount();
+
   /** Returns whether so many bytes await their sync that callers should refuse or delay changes. */
   boolean isOverloaded();
 

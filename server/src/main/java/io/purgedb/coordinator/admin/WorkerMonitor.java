@@ -108,6 +108,7 @@ final class WorkerMonitor {
         parts.store().hasSpaceForWrites(),
         parts.replication().countShardsWithoutQuorum(),
         TimeUnit.NANOSECONDS.toSeconds(parts.indexes().getErasureOverdueNanos()),
+        parts.store().getScrubReadErrorCount(),
         convergence.getConvergence(parts.replication().getCatchUpRate()),
         copies,
         checkpoints,

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param acceptsWrites false while the free space is below the reserve
  * @param shardsWithoutQuorum the shards of which this node reaches no majority of the copies
  * @param erasureOverdueSeconds how long an index has exceeded the erasure deadline, or 0
+ * @param scrubReadErrorCount the failed reads of the latest background verification
  */
 public record WorkerReport(
     int node,
@@ -21,6 +22,7 @@ public record WorkerReport(
     boolean acceptsWrites,
     int shardsWithoutQuorum,
     long erasureOverdueSeconds,
+    int scrubReadErrorCount,
     Convergence convergence,
     List<CopyReport> copies,
     List<CheckpointReport> checkpoints,
@@ -61,6 +63,7 @@ public record WorkerReport(
         parts.stream().allMatch(WorkerReport::acceptsWrites),
         parts.stream().mapToInt(WorkerReport::shardsWithoutQuorum).sum(),
         parts.stream().mapToLong(WorkerReport::erasureOverdueSeconds).max().orElseThrow(),
+        parts.stream().mapToInt(WorkerReport::scrubReadErrorCount).sum(),
         Convergence.combine(parts.stream().map(WorkerReport::convergence).toList()),
         parts.stream().flatMap(part -> part.copies().stream()).toList(),
         parts.stream().flatMap(part -> part.checkpoints().stream()).toList(),

@@ -40,6 +40,8 @@ final class Scrubber {
   private long logPosition;
   private long passEndPosition;
   private int registryPage;
+  private int readErrorCount;
+  private int previousPassErrorCount;
 
   Scrubber(SegmentStore store, Path directory) {
     this.store = store;
@@ -49,6 +51,11 @@ final class Scrubber {
 
   void schedulePass() {
     store.loop.schedule(WorkClass.MAINTENANCE, PASS_DELAY_NANOS, this::startPass);
+  }
+
+  /** Returns the failed reads of the running pass or of the last one, whichever had more. */
+  int getReadErrorCount() {
+    return Math.max(readErrorCount, previousPassErrorCount);
   }
 
   private void startPass() {
@@ -66,6 +73,8 @@ final class Scrubber {
     }
     logPosition = Math.max(logPosition, files.getStartPosition());
     if (logPosition >= passEndPosition && pendingFiles.isEmpty()) {
+      previousPassErrorCount = readErrorCount;
+      readErrorCount = 0;
       schedulePass();
       return;
     }
@@ -145,6 +154,7 @@ final class Scrubber {
 
   /** No request needs the range, and a halt would recur in the first pass after each start. */
   private void logReadFailure(Throwable failure) {
+    readErrorCount++;
     LOGGER.error(
         "Cannot verify the checksums in {}; check the disk",
         directory,

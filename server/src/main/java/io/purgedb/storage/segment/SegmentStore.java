@@ -56,6 +56,7 @@ public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner 
   final Compactor compactor;
   final Snapshotter snapshotter;
   final RegistryMaintenance registries;
+  private final Scrubber scrubber;
   private final Eraser eraser;
   private final SyncMarker marker;
   private final AppliedMetadata previouslyAppliedMetadata;
@@ -98,6 +99,7 @@ public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner 
     this.compactor = new Compactor(loop, log, state, stateRecords, this, config);
     this.snapshotter = new Snapshotter(this, fileSystem, directory, config, recovery);
     this.registries = new RegistryMaintenance(this, fileSystem, directory, config);
+    this.scrubber = new Scrubber(this, directory);
     this.eraser = new Eraser(loop, log, this, config.maintenancePeriodNanos());
   }
 
@@ -298,6 +300,11 @@ public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner 
   @Override
   public CompletableFuture<Void> awaitAllocation(long sizeBytes) {
     return log.getSpace().awaitAllocation(sizeBytes);
+  }
+
+  @Override
+  public int getScrubReadErrorCount() {
+    return scrubber.getReadErrorCount();
   }
 
   @Override
@@ -523,7 +530,7 @@ public final class SegmentStore implements Store, Compactor.Owner, Eraser.Owner 
   private void start() {
     log.start(compactor::checkGrowth);
     loop.runAs(WorkClass.MAINTENANCE, this::runMaintenance);
-    new Scrubber(this, directory).schedulePass();
+    scrubber.schedulePass();
   }
 
   private void runMaintenance() {

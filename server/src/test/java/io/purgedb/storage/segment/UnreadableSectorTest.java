@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import io.purgedb.testing.KnownBugs;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -50,6 +51,18 @@ class UnreadableSectorTest {
 
     assertThat(fixture.fileSystem.findFilesContaining("body-c")).isNotEmpty();
     KnownBugs.expectFailure("N123", () -> assertThat(failure).isNull());
+  }
+
+  @Test
+  void scrubberReportsAnUnreadableSector() {
+    fixture.scheduler.runFor(Duration.ofMinutes(6));
+    assertThat(fixture.store.getScrubReadErrorCount()).isZero();
+
+    injectReadError("body-a");
+    fixture.scheduler.runFor(Duration.ofMinutes(11));
+
+    assertThat(fixture.store.getScrubReadErrorCount()).isEqualTo(1);
+    assertThat(haltCauses).isEmpty();
   }
 
   private void injectReadError(String text) {
