@@ -8,8 +8,10 @@
 
 **Fix.** If only a subtree cover removes a backup's leaf, and a later cover lies above it, the restore gives that leaf a boundary of its own. If a purged revision may descend from the leaf, or the subtree's root may have been purged as a leaf, the restore lists the document as ambiguous instead.
 
-A purge of a stemmed revision covers none of its ancestors, which are unknown. A backup that holds one of those as its leaf still restores it; no fix was attempted (`RestoreMergeTest.expectedFailureAncestorOfAPurgedStemmedRevisionIsNotRestored`).
+A purge of a stemmed revision covers none of its ancestors, which are unknown, so a backup that held one as its leaf restored it. The restore now lists that document as ambiguous,
+if the leaf is below an unknown revision that was purged since the backup, and a cover such as a stem boundary lies above that revision.
 
-**Cost** (reasoned, not measured). One more cover for such a leaf.
+**Cost** (reasoned, not measured). One more cover for a spared leaf. A purge of a revision that never existed, at a stemmed generation, also makes such a restore ambiguous.
 
-**Test.** `RestoreMergeTest.purgeOfAStemmedAncestorSparesTheLeafOfABackup` and `purgeOfAStemmedAncestorAndOfItsBranchIsAmbiguous`.
+**Tests.** `RestoreMergeTest.purgeOfAStemmedAncestorSparesTheLeafOfABackup`, `purgeOfAStemmedAncestorAndOfItsBranchIsAmbiguous`, `ancestorOfAPurgedStemmedRevisionIsNotRestored`
+and `purgeOfAnUnknownRevisionThatCannotBeStemmedIsNotAmbiguous`.

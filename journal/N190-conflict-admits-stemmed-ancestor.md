@@ -6,13 +6,18 @@
 
 **Cause.** The test for stemmed ancestors applied only to a history that attaches to no tree. The short branch is never stemmed, so the history attached to its root.
 
-**Fix.** `StemmedAncestors` tests every replicated revision, unless it descends from a leaf, or from a revision that the last purge spared as a leaf. The purge records those in markers.
-Without them, a purge of a long branch would refuse every later conflict of the short one. Samples cannot replace the markers: they miss a branch that arrives after its parent was stemmed.
+**Fix.** `StemmedAncestors` tests every replicated revision, unless it descends from a leaf, or from a revision that [was a leaf after the purge](N220-old-purge-refuses-conflict.md).
+Without that exception, a purge of a long branch would refuse every later conflict of the short one. Samples cannot replace it: they miss a branch that arrives after its parent was stemmed.
 
-**Open.** Covers do not record their branch. If those of other purged branches fill every generation from the ancestor up to the purged revision's stored history, it is still admitted.
-No fix was built. It needs the end of each purged history, which existing covers lack.
+The first version looked only for a generation without a cover, which the covers of another purged branch could hide. A purge now also marks the generation at which its history ends, unless that revision is already covered.
 
-**Cost** (reasoned, not measured). One cover for each leaf that a purge spares below the purged history. Below that history, a device's real edit of a revision that was superseded before the purge looks like
+**What cannot be fixed.** Purges of earlier releases have no such marker, and their covers are hashes without parent links. Two purged branches whose histories adjoin left covers of the same form as two purges
+on one branch, the second of which reached the first. The former has uncovered ancestors, and in the latter the same request is a valid edit.
+
+**Rejected on paper.** Refusing every revision more than `_revs_limit` generations below a purged one. It refuses the devices of documents whose conflicts are purged regularly, and fails once the limit is raised.
+
+**Cost** (reasoned, not measured). One cover for each purged history that was stemmed. Below that history, a device's real edit of a revision that was superseded before the purge looks like
 an ancestor, and gets 403.
 
-**Tests.** `RandomPurgeHistoryTest.noAncestorOfAPurgedRevisionIsAdmitted` and `everyDescendantOfASparedLeafIsAdmitted`. Open part: `expectedFailureCoversOfAnotherBranchHideNoStemmedAncestor`.
+**Tests.** `RandomPurgeHistoryTest.noAncestorOfAPurgedRevisionIsAdmitted`, `noAncestorOfSeveralPurgedBranchesIsAdmitted`, `coversOfAnotherBranchHideNoStemmedAncestor` and `everyDescendantOfASparedLeafIsAdmitted`.
+Open part: `expectedFailureCoversOfAnEarlierReleaseHideNoStemmedAncestor`.

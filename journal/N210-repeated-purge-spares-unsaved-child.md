@@ -6,6 +6,12 @@
 
 **Cause.** `PurgeRules.isPurgeFinished` treats the first purge as final, so the repetition adds no subtree cover.
 
-**Fix.** Open, with no attempt yet. That rule could be limited to covers that a restore took from another database. The fix of N191 stays, because that bug lost saved data without any fault.
+**Fix.** A purge that removes the last descendant of a revision that an earlier purge named stores a marker for that revision. With the marker, a repetition covers the subtree.
+A descendant that only a restore or a deletion of the database removed leaves no marker, so the fix of N191 still holds.
 
-**Test.** `RandomPurgeHistoryTest.expectedFailureRepeatedPurgeRemovesAnUnsavedChild`.
+**Rejected on paper.** Marking the covers that a restore inherits: the exports of 0.3.0 lack such marks, and N191 would return for them.
+Covering the subtree with the purge of the child: after a restore, that would drop a sibling that only a later backup holds.
+
+**Cost** (reasoned, not measured). One more cover for each such revision. If 0.3.0 purged the child, there is no marker, and a repetition after the upgrade covers no unsaved child.
+
+**Tests.** `RandomPurgeHistoryTest.repeatedPurgeRemovesAnUnsavedChild` and `repeatedPurgeAfterARestoreSparesTheSiblingOfAPurgedChild`.

@@ -6,6 +6,13 @@
 
 **Cause.** `StemmedAncestors.mayPrecedePurge` needs a spared marker. Release 0.3.0 wrote none.
 
-**Fix.** Open, with no attempt yet. An edit that extends such a leaf could write a marker for it. The fix of N190 stays, because that bug served purged content.
+**Fix.** The evidence is now in the leaf, and the spared markers are gone. An edit that extends a leaf below a purged history stores that leaf's generation and a digest of those purges (`SparedAncestor`).
+Descendants inherit both, so neither stemming nor the origin of the covers matters. Only a later purge whose covers do not reach down to that generation changes the digest.
 
-**Test.** `RandomPurgeHistoryTest.expectedFailureConflictOfASparedBranchIsAdmittedWithoutItsMarker` shows the missing marker with the trigger of N221.
+**Rejected on paper.** A marker among the covers, written by the edit: any change of the covers appends a purge record and fails concurrent uploads.
+
+**What cannot be fixed.** If 0.3.0 also stored the server's edit, nothing records whether that edit followed the purge. The device's edit then looks like a stemmed ancestor, and gets 403 as in [L9](L9-short-history-bypasses-purge.md).
+
+**Cost** (reasoned, not measured). About 11 bytes in each such leaf, in data files, messages and backups. An edit of a document with exact covers scans them once or twice more.
+
+**Tests.** `RandomPurgeHistoryTest.conflictOfABranchThatAnEarlierReleaseSparedIsAdmitted` and `purgeOfAConflictOfASparedBranchRefusesNoOtherConflict`.

@@ -6,6 +6,6 @@
 
 **Cause.** `StemmedAncestors.mayPrecedePurge` needs a spared marker. The marked revision is no longer in the stored history.
 
-**Fix.** Open, with no attempt yet. An edit that extends such a leaf could write a marker for it. The fix of N190 stays, because that bug served purged content.
+**Fix and cost.** Those of [N220](N220-old-purge-refuses-conflict.md): each leaf inherits the evidence, which stemming does not remove.
 
-**Test.** `RandomPurgeHistoryTest.expectedFailureConflictOfASparedBranchIsAdmittedWithoutItsMarker`.
+**Test.** `RandomPurgeHistoryTest.conflictOfASparedBranchIsAdmittedAfterItIsStemmed`.

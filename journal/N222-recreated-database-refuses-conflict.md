@@ -6,6 +6,11 @@
 
 **Cause.** `StemmedAncestors.mayPrecedePurge` needs a spared marker. No marker names the new tree below the inherited covers.
 
-**Fix.** Open, with no attempt yet. An edit that extends such a leaf could write a marker for it. The fix of N190 stays, because that bug served purged content.
+**Fix.** A new root starts above every purged revision whose ancestors may be stemmed. For a tree that already exists, the fix of [N220](N220-old-purge-refuses-conflict.md) applies.
 
-**Test.** `RandomPurgeHistoryTest.expectedFailureConflictOfASparedBranchIsAdmittedWithoutItsMarker` shows the missing marker with the trigger of N221.
+**Failed attempt.** The fix of N220 alone admitted the conflict. But a new root with the first content of the purged tree got the revision id of that tree's stemmed root,
+and a device could then attach the other stemmed ancestors to it.
+
+**Cost.** None beyond that of N220.
+
+**Tests.** `RandomPurgeHistoryTest.conflictInARecreatedDatabaseIsAdmitted` and `equalRootInARecreatedDatabaseAdmitsNoStemmedAncestor`.

@@ -10,9 +10,11 @@ import java.util.stream.LongStream;
  *
  * @param hashes one word for each sampled ancestor, newest first
  * @param sharedHashes likewise, for the ancestors that it shares with another or a purged branch
+ * @param sparedAncestor shows that a branch from this history precedes no purged revision
  */
-public record AncestorSamples(long[] hashes, long[] sharedHashes) {
-  static final AncestorSamples EMPTY = new AncestorSamples(new long[0], new long[0]);
+public record AncestorSamples(long[] hashes, long[] sharedHashes, SparedAncestor sparedAncestor) {
+  static final AncestorSamples EMPTY =
+      new AncestorSamples(new long[0], new long[0], SparedAncestor.NONE);
 
   private static final int MAX_SAMPLE_COUNT = 64;
   private static final int MAX_SHARED_COUNT = 1000;
@@ -38,7 +40,18 @@ public record AncestorSamples(long[] hashes, long[] sharedHashes) {
     return new AncestorSamples(
         prependHashes(periodic, hashes, MAX_SAMPLE_COUNT),
         prependHashes(
-            shared, sharedHashes, Math.min(MAX_SAMPLE_COUNT + coverCount, MAX_SHARED_COUNT)));
+            shared, sharedHashes, Math.min(MAX_SAMPLE_COUNT + coverCount, MAX_SHARED_COUNT)),
+        sparedAncestor);
+  }
+
+  boolean hasSparedAncestor() {
+    return !sparedAncestor.equals(SparedAncestor.NONE);
+  }
+
+  AncestorSamples withSparedAncestor(SparedAncestor ancestor) {
+    return ancestor.equals(sparedAncestor)
+        ? this
+        : new AncestorSamples(hashes, sharedHashes, ancestor);
   }
 
   private static long[] prependHashes(List<Revision> revisions, long[] stored, int maxCount) {
@@ -66,6 +79,9 @@ public record AncestorSamples(long[] hashes, long[] sharedHashes) {
     for (long sample : sharedHashes) {
       result = Hashing.mix(result, ~sample);
     }
-    return result;
+    return hasSparedAncestor()
+        ? Hashing.mix(
+            Hashing.mix(result, sparedAncestor.generation()), sparedAncestor.purgeDigest())
+        : result;
   }
 }

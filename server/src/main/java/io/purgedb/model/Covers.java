@@ -29,7 +29,7 @@ public record Covers(
   public static final Covers NONE = new Covers(0, List.of());
 
   /** Bounds the generation of a new root, so that clients can still name its descendants. */
-  private static final int MAX_ROOT_GENERATION = Revision.MAX_GENERATION / 2;
+  static final int MAX_ROOT_GENERATION = Revision.MAX_GENERATION / 2;
 
   /** Creates covers with the components of formats 1 and 2. */
   public Covers(long watermark, List<Revision> legacyRevisions) {

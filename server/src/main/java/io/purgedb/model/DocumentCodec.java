@@ -27,6 +27,9 @@ public final class DocumentCodec {
   /** Precedes a leaf's {@link AncestorSamples} unless there are none. */
   private static final int SAMPLES_TAG = 4;
 
+  /** Precedes a leaf's {@link SparedAncestor} unless there is none. */
+  private static final int SPARED_ANCESTOR_TAG = 5;
+
   private DocumentCodec() {}
 
   public static void writeShard(ByteBuf buffer, ShardId shard) {
@@ -135,6 +138,11 @@ public final class DocumentCodec {
       writeLongs(buffer.writeByte(SAMPLES_TAG), leaf.samples().hashes());
       writeLongs(buffer, leaf.samples().sharedHashes());
     }
+    if (leaf.samples().hasSparedAncestor()) {
+      SparedAncestor spared = leaf.samples().sparedAncestor();
+      writeVarLong(buffer.writeByte(SPARED_ANCESTOR_TAG), spared.generation());
+      buffer.writeLong(spared.purgeDigest());
+    }
     writeContent(buffer, leaf.content());
   }
 
@@ -154,8 +162,14 @@ public final class DocumentCodec {
             : 0;
     AncestorSamples samples =
         buffer.getByte(buffer.readerIndex()) == SAMPLES_TAG
-            ? new AncestorSamples(readLongs(buffer.skipBytes(1)), readLongs(buffer))
+            ? new AncestorSamples(
+                readLongs(buffer.skipBytes(1)), readLongs(buffer), SparedAncestor.NONE)
             : AncestorSamples.EMPTY;
+    if (buffer.getByte(buffer.readerIndex()) == SPARED_ANCESTOR_TAG) {
+      samples =
+          samples.withSparedAncestor(
+              new SparedAncestor(readVarInt(buffer.skipBytes(1)), buffer.readLong()));
+    }
     return new Leaf(
         revision,
         epoch,

@@ -16,7 +16,9 @@ final class DocumentMerger {
           .thenComparingLong(leaf -> leaf.archive().version())
           .thenComparingLong(leaf -> leaf.archive().id())
           .thenComparing(leaf -> leaf.samples().hashes(), Arrays::compare)
-          .thenComparing(leaf -> leaf.samples().sharedHashes(), Arrays::compare);
+          .thenComparing(leaf -> leaf.samples().sharedHashes(), Arrays::compare)
+          .thenComparingInt(leaf -> -leaf.samples().sparedAncestor().generation())
+          .thenComparingLong(leaf -> leaf.samples().sparedAncestor().purgeDigest());
 
   private DocumentMerger() {}
 

@@ -96,7 +96,8 @@ public final class EditRules {
       return Revision.compute(document.key(), epoch, parent, update.content(), 0);
     }
     // A local document is not replicated, and clients see its generation as a write count.
-    int generation = Document.isLocalId(update.id()) ? 1 : document.covers().getRootGeneration();
+    int generation =
+        Document.isLocalId(update.id()) ? 1 : StemmedAncestors.computeRootGeneration(document);
     int counter = 0;
     Revision root;
     do {

@@ -63,9 +63,9 @@ public record ExactCover(Revision keyedHash, int epoch, Kind kind) {
     return appendByte(id, 0xF8);
   }
 
-  /** Returns the hash key of the markers of {@link StemmedAncestors}. */
-  static byte[] toSparedKey(byte[] id) {
-    return appendByte(id, 0xF7);
+  /** Returns the hash key of the markers of named revisions whose last descendant was purged. */
+  static byte[] toEmptySubtreeKey(byte[] id) {
+    return appendByte(id, 0xF6);
   }
 
   /** UTF-8 never contains {@code suffix}, so the result differs from every id. */

@@ -99,7 +99,14 @@ public sealed interface Mutation {
       }
       Junction junction = findJunction(document);
       AncestorSamples samples =
-          junction == null ? AncestorSamples.EMPTY : junction.leaf().samples();
+          junction == null
+              ? AncestorSamples.EMPTY
+              : junction
+                  .leaf()
+                  .samples()
+                  .withSparedAncestor(
+                      StemmedAncestors.computeSparedAncestor(
+                          document, junction.leaf(), junction.revision()));
       long version = document.version() + 1;
       long stemVersion = document.stemVersion();
       if (isArchiveDue(recentHashes.length / 2, archive, version)) {

@@ -3,6 +3,8 @@ package io.purgedb.model;
 import io.purgedb.model.ExactCover.Kind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Decides which covers a purge adds.
@@ -44,7 +46,7 @@ public final class PurgeRules {
               .merge(computeStemBoundaries(remaining, subtrees))
               .merge(UnresolvedPurges.computeIntentMarkers(purge.id(), subtrees))
               .merge(UnresolvedPurges.computeMarkers(remaining))
-              .merge(StemmedAncestors.computeSparedMarkers(remaining));
+              .merge(computeEmptySubtreeMarkers(document, remaining));
     }
     boolean isComplete =
         includesCovers(document, covers)
@@ -122,7 +124,46 @@ public final class PurgeRules {
         && cover.kind() == Kind.NAMED
         && cover.hasKnownEpoch()
         && !isSubtreeAnnounced(document.covers(), id, cover)
+        && document.covers().findExactCover(ExactCover.toEmptySubtreeKey(id), revision) == null
         && document.findDescendant(revision) == null;
+  }
+
+  /**
+   * Marks each revision that an earlier purge named, and that has a descendant in {@code previous}
+   * but none in {@code remaining}. A repetition of that purge then covers its subtree.
+   */
+  private static Covers computeEmptySubtreeMarkers(Document previous, Document remaining) {
+    byte[] markerKey = ExactCover.toEmptySubtreeKey(previous.id());
+    Set<Integer> namedGenerations =
+        previous.covers().exactCovers().stream()
+            .filter(cover -> cover.kind() == Kind.NAMED)
+            .map(cover -> cover.keyedHash().generation())
+            .collect(Collectors.toSet());
+    if (namedGenerations.isEmpty()) {
+      return Covers.NONE;
+    }
+    List<Revision> candidates =
+        previous.leaves().stream()
+            .filter(leaf -> remaining.findLeaf(leaf.revision()) == null)
+            .flatMap(leaf -> leaf.getPath(Integer.MAX_VALUE).stream())
+            .filter(revision -> namedGenerations.contains(revision.generation()))
+            .distinct()
+            .toList();
+    List<ExactCover> markers = new ArrayList<>();
+    for (Revision revision : candidates) {
+      ExactCover cover = previous.covers().findExactCover(previous.id(), revision);
+      if (cover != null
+          && cover.kind() == Kind.NAMED
+          && cover.hasKnownEpoch()
+          && remaining.leaves().stream().noneMatch(leaf -> mayContain(remaining, leaf, revision))) {
+        markers.add(ExactCover.create(markerKey, revision, cover.epoch(), Kind.ANCESTOR));
+      }
+    }
+    return Covers.createExact(markers);
+  }
+
+  private static boolean mayContain(Document document, Leaf leaf, Revision revision) {
+    return document.stemVersion() > 0 ? leaf.mayDescendFrom(revision) : leaf.contains(revision);
   }
 
   /** Returns whether a first phase announced the removal of the descendants of {@code cover}. */
@@ -164,6 +205,10 @@ public final class PurgeRules {
         exactCovers.add(ExactCover.create(id, revision, descendant.epoch(), Kind.NAMED));
         ancestors.addPath(
             descendant, descendant.revision().generation() - revision.generation() + 1);
+        ExactCover marker = StemmedAncestors.computeTruncationMarker(document, descendant);
+        if (marker != null) {
+          exactCovers.add(marker);
+        }
       } else if (stored != null) {
         // A restored cover of format 1 or 2 has no epoch, and must not become provisional.
         exactCovers.add(stored.hasKnownEpoch() ? stored.withKind(Kind.NAMED) : stored);

@@ -41,8 +41,9 @@ public record RestoreMerge(Document state, boolean isAmbiguous) {
         continue;
       }
       if (!liveRevisions.contains(leaf.revision())
-          && mayPrecedePurge(
-              leaf, listAddedCovers(backup.covers(), merged.covers(), leaf.epoch()))) {
+          && (mayPrecedePurge(leaf, listAddedCovers(backup.covers(), merged.covers(), leaf.epoch()))
+              || (!backup.isLocal()
+                  && mayPrecedeStemmedPurge(leaf, backup.covers(), merged.covers())))) {
         // A local document has one branch.
         isAmbiguous = !backup.isLocal();
       } else {
@@ -201,6 +202,25 @@ public record RestoreMerge(Document state, boolean isAmbiguous) {
             cover ->
                 cover.hasKnownEpoch() ? cover.epoch() == epoch : !cover.includesKind(Kind.NAMED))
         .toList();
+  }
+
+  /**
+   * Returns whether a purge since {@code previous} named an unknown revision above {@code leaf}
+   * that may have been stemmed. Such a purge stores a stem boundary above that revision.
+   */
+  private static boolean mayPrecedeStemmedPurge(Leaf leaf, Covers previous, Covers current) {
+    int maxGeneration =
+        current.exactCovers().stream()
+            .filter(cover -> cover.epoch() == leaf.epoch())
+            .mapToInt(cover -> cover.keyedHash().generation())
+            .max()
+            .orElse(0);
+    return current.exactCovers().stream()
+        .filter(cover -> !cover.hasKnownEpoch() && cover.includesKind(Kind.NAMED))
+        .filter(cover -> !previous.hasExactCover(cover))
+        .mapToInt(cover -> cover.keyedHash().generation())
+        .anyMatch(
+            generation -> generation > leaf.revision().generation() && generation < maxGeneration);
   }
 
   /**

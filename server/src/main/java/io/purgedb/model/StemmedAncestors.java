@@ -1,19 +1,19 @@
 package io.purgedb.model;
 
 import io.purgedb.model.ExactCover.Kind;
-import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Detects the ancestors of purged revisions that have no cover, because they were stemmed.
  *
- * <p>A revision may be one if some generation from its own up to a purged revision has no cover. It
- * is none if it descends from a leaf, or from a revision that the last purge spared as a leaf. A
- * <em>spared marker</em>, an exact cover that matches no revision, records the latter.
+ * <p>A revision may be one if there is a <em>gap</em> between it and a purged revision: a
+ * generation without a cover, or the end of a purged history, which a <em>truncation marker</em>
+ * records. It is none if it descends from a leaf or from a {@link SparedAncestor}.
  */
 final class StemmedAncestors {
   private StemmedAncestors() {}
@@ -30,79 +30,126 @@ final class StemmedAncestors {
     if (document.stemVersion() == 0) {
       return false;
     }
-    Covers covers = document.covers();
     int generation = path.getFirst().generation();
     if (attachedLeaf == null) {
-      IntStream named = listGenerations(covers, cover -> cover.includesKind(Kind.NAMED));
-      return hasUncoveredGeneration(covers, generation, named.max().orElse(0));
+      return !listPurgesAboveGap(document.covers(), generation, Integer.MAX_VALUE).isEmpty();
     }
     Revision base = path.get(baseIndex);
-    if (document.findLeaf(base) != null) {
-      return false;
-    }
-    IntSummaryStatistics purged = summarizePurgedGenerations(document);
-    return hasUncoveredGeneration(covers, generation, purged.getMax())
-        && attachedLeaf.getPath(Integer.MAX_VALUE).stream()
-            .filter(revision -> revision.generation() <= base.generation())
-            .map(revision -> createMarker(document.id(), revision, attachedLeaf.epoch(), purged))
-            .noneMatch(covers::hasExactCover);
+    return document.findLeaf(base) == null
+        && !listPurgesAboveGap(document, generation).isEmpty()
+        && !isSpared(document, attachedLeaf, base);
   }
 
-  /** Returns the markers for the leaves of {@code remaining}, the state after a first phase. */
-  static Covers computeSparedMarkers(Document remaining) {
-    if (remaining.stemVersion() == 0) {
-      return Covers.NONE;
+  /** Returns the generation of a new root, which must not equal a stemmed, purged root. */
+  static int computeRootGeneration(Document document) {
+    Covers covers = document.covers();
+    int generation = covers.getRootGeneration();
+    if (document.stemVersion() == 0) {
+      return generation;
     }
-    IntSummaryStatistics purged = summarizePurgedGenerations(remaining);
-    return Covers.createExact(
-        remaining.leaves().stream()
-            .filter(
-                leaf ->
-                    hasUncoveredGeneration(
-                        remaining.covers(), leaf.revision().generation(), purged.getMax()))
-            .map(leaf -> createMarker(remaining.id(), leaf.revision(), leaf.epoch(), purged))
-            .toList());
+    return listPurgesAboveGap(covers, generation, Integer.MAX_VALUE).stream()
+        .mapToInt(purge -> Math.min(purge.generation() + 1, Covers.MAX_ROOT_GENERATION))
+        .max()
+        .orElse(generation);
+  }
+
+  /** Returns the spared ancestor of a new child of {@code base}, which {@code leaf} contains. */
+  static SparedAncestor computeSparedAncestor(Document document, Leaf leaf, Revision base) {
+    if (isSpared(document, leaf, base)) {
+      return leaf.samples().sparedAncestor();
+    }
+    if (document.covers().getExactCount() == 0 || !base.equals(leaf.revision())) {
+      return SparedAncestor.NONE;
+    }
+    List<Revision> purges = listPurgesAboveGap(document, base.generation());
+    return purges.isEmpty()
+        ? SparedAncestor.NONE
+        : new SparedAncestor(base.generation(), computeDigest(purges));
   }
 
   /**
-   * The hash includes {@code purged}, so that the purge of another revision voids the marker. Its
-   * generation already has a cover, so it hides no uncovered one.
+   * Returns the truncation marker for a purge in the history of {@code leaf}, or null if that
+   * history is complete or reaches a covered revision. Its generation has a cover after the purge.
    */
-  private static ExactCover createMarker(
-      byte[] id, Revision revision, int epoch, IntSummaryStatistics purged) {
-    Revision summary = new Revision(purged.getMax(), revision.mixInto(0), purged.getCount());
-    return ExactCover.create(ExactCover.toSparedKey(id), summary, epoch, Kind.ANCESTOR);
+  static @Nullable ExactCover computeTruncationMarker(Document document, Leaf leaf) {
+    Revision oldest = leaf.getAncestor(leaf.getAncestorCount());
+    return document.stemVersion() == 0
+            || oldest.generation() == 1
+            || document.covers().removesRevision(document.id(), oldest)
+        ? null
+        : new ExactCover(new Revision(oldest.generation(), 0, 0), leaf.epoch(), Kind.ANCESTOR);
+  }
+
+  private static boolean isTruncationMarker(ExactCover cover) {
+    return cover.keyedHash().hashHigh() == 0 && cover.keyedHash().hashLow() == 0;
+  }
+
+  /** A later purge above a gap changes the digest, because it may have removed a descendant. */
+  private static boolean isSpared(Document document, Leaf leaf, Revision base) {
+    SparedAncestor spared = leaf.samples().sparedAncestor();
+    return spared.generation() <= base.generation()
+        && spared.purgeDigest() == computeDigest(listPurgesAboveGap(document, spared.generation()));
+  }
+
+  private static long computeDigest(List<Revision> purges) {
+    long digest = purges.size() + 1L;
+    for (Revision purge : purges) {
+      digest = purge.mixInto(digest);
+    }
+    return digest;
   }
 
   /** Omits the unknown revisions that no leaf of {@code document} can have stemmed. */
-  private static IntSummaryStatistics summarizePurgedGenerations(Document document) {
+  private static List<Revision> listPurgesAboveGap(Document document, int generation) {
     int stemGeneration =
         document.leaves().stream()
             .mapToInt(leaf -> leaf.revision().generation() - leaf.getAncestorCount())
             .max()
             .orElse(0);
-    return listGenerations(
-            document.covers(),
-            cover ->
-                cover.includesKind(Kind.NAMED)
-                    && (cover.hasKnownEpoch() || cover.keyedHash().generation() < stemGeneration))
-        .summaryStatistics();
+    return listPurgesAboveGap(document.covers(), generation, stemGeneration);
   }
 
-  private static boolean hasUncoveredGeneration(
-      Covers covers, int startGeneration, int endGeneration) {
-    return endGeneration > startGeneration
-        && listGenerations(covers, _ -> true)
-                .filter(generation -> generation >= startGeneration && generation < endGeneration)
-                .distinct()
-                .count()
-            < endGeneration - startGeneration;
+  /**
+   * Returns the hashes of the named revisions that a gap separates from {@code generation}, without
+   * the unknown ones from {@code stemGeneration} on.
+   */
+  private static List<Revision> listPurgesAboveGap(
+      Covers covers, int generation, int stemGeneration) {
+    List<Revision> purges =
+        listHashes(
+                covers,
+                cover ->
+                    cover.includesKind(Kind.NAMED)
+                        && (cover.hasKnownEpoch()
+                            || cover.keyedHash().generation() < stemGeneration))
+            .filter(hash -> hash.generation() > generation)
+            .toList();
+    if (purges.isEmpty()) {
+      return purges;
+    }
+    int gapGeneration = findGapGeneration(covers, generation);
+    return purges.stream().filter(hash -> hash.generation() > gapGeneration).toList();
   }
 
-  private static IntStream listGenerations(Covers covers, Predicate<ExactCover> isSelected) {
+  /** Returns the first generation from {@code startGeneration} on that may lack a needed cover. */
+  private static int findGapGeneration(Covers covers, int startGeneration) {
+    Set<Integer> coveredGenerations =
+        listHashes(covers, _ -> true).map(Revision::generation).collect(Collectors.toSet());
+    Set<Integer> truncatedGenerations =
+        covers.exactCovers().stream()
+            .filter(StemmedAncestors::isTruncationMarker)
+            .map(marker -> marker.keyedHash().generation() - 1)
+            .collect(Collectors.toSet());
+    int generation = startGeneration;
+    while (coveredGenerations.contains(generation) && !truncatedGenerations.contains(generation)) {
+      generation++;
+    }
+    return generation;
+  }
+
+  private static Stream<Revision> listHashes(Covers covers, Predicate<ExactCover> isSelected) {
     return Stream.concat(
-            covers.exactCovers().stream().filter(isSelected).map(ExactCover::keyedHash),
-            covers.legacyRevisions().stream())
-        .mapToInt(Revision::generation);
+        covers.exactCovers().stream().filter(isSelected).map(ExactCover::keyedHash),
+        covers.legacyRevisions().stream());
   }
 }

@@ -3,6 +3,8 @@ package io.purgedb.model;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.purgedb.shard.StateScan;
 import io.purgedb.testing.KnownBugs;
 import java.util.ArrayList;
@@ -106,12 +108,14 @@ final class RandomPurgeHistoryTest {
   }
 
   @Test
-  void expectedFailureCoversOfAnotherBranchHideNoStemmedAncestor() {
-    Revision root = resetDocument(0);
-    appendRevisions(root, 1);
-    Revision leaf = appendRevisions(root, 50);
-    Revision ancestor = listPath(leaf).get(state.findLeaf(leaf).getAncestorCount() + 1);
-    purgeRevisions(List.of(leaf, appendRevisions(root, ancestor.generation())));
+  void coversOfAnotherBranchHideNoStemmedAncestor() {
+    assertThat(evaluatePush(purgeAdjacentHistories())).isInstanceOf(Verdict.Refused.class);
+  }
+
+  @Test
+  void expectedFailureCoversOfAnEarlierReleaseHideNoStemmedAncestor() {
+    Revision ancestor = purgeAdjacentHistories();
+    removeMarkers();
 
     Verdict verdict = evaluatePush(ancestor);
 
@@ -119,30 +123,147 @@ final class RandomPurgeHistoryTest {
   }
 
   @Test
-  void expectedFailureRepeatedPurgeRemovesAnUnsavedChild() {
+  void noAncestorOfSeveralPurgedBranchesIsAdmitted() {
+    for (int seed = 0; seed < SEED_COUNT / 10; seed++) {
+      Revision root = resetDocument(seed);
+      Revision spared = appendRevisions(root, 1);
+      List<Revision> ancestors = new ArrayList<>();
+      for (int purgeIndex = 0; purgeIndex < 4; purgeIndex++) {
+        Revision base = spared;
+        spared = appendRevisions(base, 1 + random.nextInt(3));
+        Revision leaf = appendRevisions(base, 1 + random.nextInt(60));
+        purgeRevisions(List.of(leaf));
+        ancestors.addAll(listPath(leaf));
+      }
+      appendRevisions(spared, random.nextInt(3));
+
+      assertThat(ancestors)
+          .as("seed %d", seed)
+          .filteredOn(ancestor -> state.findDescendant(ancestor) == null)
+          .allMatch(ancestor -> evaluatePush(ancestor) instanceof Verdict.Refused);
+    }
+  }
+
+  @Test
+  void repeatedPurgeRemovesAnUnsavedChild() {
     Revision parent = resetDocument(0);
     Revision conflict = appendRevisions(null, 1);
     Revision unsaved = createChild(parent);
     Document thirdCopy = ((Verdict.Admitted) evaluatePush(unsaved)).mutation().applyTo(state);
     Revision child = appendRevisions(parent, 1);
+
     Stream.of(parent, child, parent).forEach(revision -> purgeRevisions(List.of(revision)));
-    assertThat(listLeaves(state)).containsExactly(conflict);
 
-    List<Revision> leaves = listLeaves(state.merge(thirdCopy));
-
-    KnownBugs.expectFailure("N210", () -> assertThat(leaves).doesNotContain(unsaved));
+    assertThat(listLeaves(state.merge(thirdCopy))).containsExactly(conflict);
   }
 
   @Test
-  void expectedFailureConflictOfASparedBranchIsAdmittedWithoutItsMarker() {
+  void repeatedPurgeAfterARestoreSparesTheSiblingOfAPurgedChild() {
+    Revision parent = resetDocument(0);
+    Document older = state;
+    Revision child = appendRevisions(parent, 1);
+    Revision sibling = appendRevisions(parent, 1);
+    Document later = state;
+    Stream.of(parent, child).forEach(revision -> purgeRevisions(List.of(revision)));
+    state = restoreBackup(older).state();
+
+    purgeRevisions(List.of(parent));
+
+    assertThat(listLeaves(restoreBackup(later).state())).containsExactly(sibling);
+  }
+
+  @Test
+  void conflictOfASparedBranchIsAdmittedAfterItIsStemmed() {
     Revision root = resetDocument(0);
     Revision spared = appendRevisions(root, 1);
     purgeRevisions(List.of(appendRevisions(root, 200)));
-    Revision leaf = appendRevisions(spared, 60);
 
-    Verdict verdict = evaluatePush(createChild(parents.get(leaf)));
+    assertConflictIsAdmitted(appendRevisions(spared, 60));
+  }
 
-    KnownBugs.expectFailure("N221", () -> assertThat(verdict).isInstanceOf(Verdict.Admitted.class));
+  @Test
+  void conflictOfABranchThatAnEarlierReleaseSparedIsAdmitted() {
+    Revision root = resetDocument(0);
+    Revision spared = appendRevisions(root, 1);
+    purgeRevisions(List.of(appendRevisions(root, 200)));
+    removeMarkers();
+
+    assertConflictIsAdmitted(spared);
+  }
+
+  @Test
+  void conflictInARecreatedDatabaseIsAdmitted() {
+    purgeRevisions(List.of(parents.get(appendRevisions(resetDocument(0), 200))));
+    state = restoreBackup(Document.createAbsent(state.key())).state();
+
+    assertConflictIsAdmitted(createRoot());
+  }
+
+  @Test
+  void equalRootInARecreatedDatabaseAdmitsNoStemmedAncestor() {
+    resetDocument(0);
+    Document absent = Document.createAbsent(state.key());
+    state = absent;
+    Revision ancestor = appendRevisions(createRoot(), 5);
+    purgeRevisions(List.of(parents.get(appendRevisions(ancestor, 200))));
+    state = restoreBackup(absent).state();
+    createRoot();
+
+    assertThat(evaluatePush(ancestor)).isInstanceOf(Verdict.Refused.class);
+  }
+
+  @Test
+  void purgeOfAConflictOfASparedBranchRefusesNoOtherConflict() {
+    Revision root = resetDocument(0);
+    Revision spared = appendRevisions(root, 1);
+    purgeRevisions(List.of(appendRevisions(root, 200)));
+    appendRevisions(spared, 1);
+    purgeRevisions(List.of(appendRevisions(spared, 1)));
+
+    assertThat(evaluatePush(createChild(spared))).isInstanceOf(Verdict.Admitted.class);
+  }
+
+  private Revision createRoot() {
+    Verdict creation = EditRules.evaluate(state, new Edit.Update(ID, null, CONTENT), REVS_LIMIT);
+    state = ((Verdict.Admitted) creation).mutation().applyTo(state);
+    return state.getWinner().revision();
+  }
+
+  /** Supersedes {@code leaf}, encodes and decodes the state, and pushes another child. */
+  private void assertConflictIsAdmitted(Revision leaf) {
+    appendRevisions(leaf, 1);
+    ByteBuf buffer = Unpooled.buffer();
+    DocumentCodec.writeKeyedDocument(buffer, state);
+    state = DocumentCodec.readKeyedDocument(buffer);
+
+    assertThat(evaluatePush(createChild(leaf))).isInstanceOf(Verdict.Admitted.class);
+  }
+
+  /** Returns a stemmed ancestor whose generation has only the cover of another branch. */
+  private Revision purgeAdjacentHistories() {
+    Revision root = resetDocument(0);
+    appendRevisions(root, 1);
+    Revision leaf = appendRevisions(root, 50);
+    Revision ancestor = listPath(leaf).get(state.findLeaf(leaf).getAncestorCount() + 1);
+    purgeRevisions(List.of(leaf, appendRevisions(root, ancestor.generation())));
+    return ancestor;
+  }
+
+  /** Retains only the covers of revisions, which release 0.3.0 stored for these purges. */
+  private void removeMarkers() {
+    List<ExactCover> covers =
+        revisions.stream()
+            .map(revision -> state.covers().findExactCover(ID, revision))
+            .filter(Objects::nonNull)
+            .toList();
+    state =
+        new Document(
+            state.key(),
+            ID,
+            state.leaves(),
+            Covers.createExact(covers),
+            state.version(),
+            state.stemVersion());
   }
 
   /** Returns the root of a new document. */

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.purgedb.shard.StateScan;
-import io.purgedb.testing.KnownBugs;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -102,16 +101,28 @@ final class RestoreMergeTest {
   }
 
   @Test
-  void expectedFailureAncestorOfAPurgedStemmedRevisionIsNotRestored() {
+  void ancestorOfAPurgedStemmedRevisionIsNotRestored() {
     Revision root = appendRevisions(null, 1);
     Document backup = state;
     Revision child = appendRevisions(root, 1);
     appendRevisions(child, 200);
     purgeRevision(child);
 
-    List<Leaf> leaves = mergeBackup(backup).state().leaves();
+    assertAmbiguous(mergeBackup(backup));
+  }
 
-    KnownBugs.expectFailure("N130", () -> assertThat(leaves).isEmpty());
+  @Test
+  void purgeOfAnUnknownRevisionThatCannotBeStemmedIsNotAmbiguous() {
+    Revision root = appendRevisions(null, 1);
+    Document backup = state;
+    appendRevisions(root, 200);
+    purgeRevision(new Revision(199, 1, 1));
+    purgeRevision(new Revision(5000, 1, 1));
+
+    RestoreMerge merge = mergeBackup(backup);
+
+    assertThat(merge.isAmbiguous()).isFalse();
+    assertThat(merge.state().findLeaf(root)).isNotNull();
   }
 
   private static void assertAmbiguous(RestoreMerge merge) {
