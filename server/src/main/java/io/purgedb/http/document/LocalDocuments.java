@@ -111,7 +111,8 @@ public final class LocalDocuments extends DocumentServiceDecorator {
     return cleanup.thenCompose(
         _ -> {
           if (!update.content().isDeleted()) {
-            return documents.edit(database, new Edit.Update(update.id(), parent, update.content()));
+            Content content = PushCheckpoints.removeUnverifiedPosition(database, update.content());
+            return documents.edit(database, new Edit.Update(update.id(), parent, content));
           }
           if (lastWrite == null || lastWrite.isDeleted()) {
             throw DatabaseException.createNotFound("missing");
