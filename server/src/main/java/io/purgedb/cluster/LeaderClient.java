@@ -7,9 +7,13 @@ import io.purgedb.transport.Rpc;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
-/** Finds the leader of the metadata group by trying the voters in turn. */
+/**
+ * Finds the leader of the metadata group by trying the voters in turn. Each timeout is a constant
+ * plus a number of measured round trips.
+ */
 final class LeaderClient {
   private static final long ATTEMPT_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
   private static final long RETRY_DELAY_NANOS = Duration.ofMillis(20).toNanos();
@@ -17,17 +21,26 @@ final class LeaderClient {
   /** Covers the detection of a failed leader and a repeated election. */
   private static final long TOTAL_TIMEOUT_NANOS = Duration.ofSeconds(8).toNanos();
 
+  /** A read may wait for the leadership check in flight, and then for its own. */
+  private static final int ATTEMPT_ROUND_TRIP_COUNT = 3;
+
+  /** Covers a repeated election, a call to each voter, and a wait for the attempt in flight. */
+  private static final int TOTAL_ROUND_TRIP_COUNT = 20;
+
   private final EventLoop loop;
   private final Rpc rpc;
   private final Supplier<List<Integer>> voterIds;
+  private final LongSupplier roundTripNanos;
 
   /** Selects the voter that is presumed to lead. */
   private long failureCount;
 
-  LeaderClient(EventLoop loop, Rpc rpc, Supplier<List<Integer>> voterIds) {
+  LeaderClient(
+      EventLoop loop, Rpc rpc, Supplier<List<Integer>> voterIds, LongSupplier roundTripNanos) {
     this.loop = loop;
     this.rpc = rpc;
     this.voterIds = voterIds;
+    this.roundTripNanos = roundTripNanos;
   }
 
   /** Calls the presumed leader once. After a failure, the next voter is presumed to lead. */
@@ -35,12 +48,14 @@ final class LeaderClient {
     List<Integer> voters = voterIds.get();
     long selector = failureCount;
     int voterId = voters.get(Math.floorMod(selector, voters.size()));
+    long timeoutNanos =
+        ATTEMPT_TIMEOUT_NANOS + ATTEMPT_ROUND_TRIP_COUNT * roundTripNanos.getAsLong();
     CompletableFuture<R> call =
         rpc.isResponsive(voterId)
-            ? rpc.call(voterId, method, request, ATTEMPT_TIMEOUT_NANOS).copy()
+            ? rpc.call(voterId, method, request, timeoutNanos).copy()
             : CompletableFuture.failedFuture(createNoMajorityError());
     if (voterId == rpc.getLocalNodeId()) {
-      scheduleTimeout(call, ATTEMPT_TIMEOUT_NANOS);
+      scheduleTimeout(call, timeoutNanos);
     }
     return call.whenComplete(
         (_, failure) -> {
@@ -53,7 +68,8 @@ final class LeaderClient {
   /** Repeats {@code attempt} until it succeeds, or fails with status 503 after the timeout. */
   <R> CompletableFuture<R> retryUntilTimeout(Supplier<CompletableFuture<R>> attempt) {
     CompletableFuture<R> result = new CompletableFuture<>();
-    scheduleTimeout(result, TOTAL_TIMEOUT_NANOS);
+    scheduleTimeout(
+        result, TOTAL_TIMEOUT_NANOS + TOTAL_ROUND_TRIP_COUNT * roundTripNanos.getAsLong());
     runAttempt(attempt, result);
     return result;
   }

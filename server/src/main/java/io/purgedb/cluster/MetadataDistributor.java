@@ -8,6 +8,7 @@ import io.purgedb.transport.Codec;
 import io.purgedb.transport.Method;
 import io.purgedb.transport.Rpc;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -31,13 +32,15 @@ final class MetadataDistributor {
    * {@code newerState} is empty if the caller's state is as new. See {@link MetadataCache}.
    *
    * @param diskGeneration see {@link LostDisks#admitEmptyDirectory}; 0 unless the caller is empty
+   * @param roundTripNanos the responder's {@link #getRoundTripNanos}
    */
   record PollResponse(
       Optional<ClusterMetadata> newerState,
       long publishedVersion,
       boolean isProven,
       boolean isValidated,
-      long diskGeneration) {}
+      long diskGeneration,
+      long roundTripNanos) {}
 
   /**
    * The result of {@link #collectCaches}.
@@ -62,6 +65,7 @@ final class MetadataDistributor {
                 OPTIONAL_STATE.writer().accept(buffer, response.newerState());
                 buffer.writeLong(response.publishedVersion()).writeBoolean(response.isProven());
                 buffer.writeBoolean(response.isValidated()).writeLong(response.diskGeneration());
+                buffer.writeLong(response.roundTripNanos());
               },
               buffer ->
                   new PollResponse(
@@ -69,6 +73,7 @@ final class MetadataDistributor {
                       buffer.readLong(),
                       buffer.readBoolean(),
                       buffer.readBoolean(),
+                      buffer.readLong(),
                       buffer.readLong())));
 
   private static final long POLL_PERIOD_NANOS = Duration.ofSeconds(1).toNanos();
@@ -78,16 +83,24 @@ final class MetadataDistributor {
   /** Long enough to reconnect to a node that has just restarted. */
   private static final long UNRESPONSIVE_TIMEOUT_NANOS = Duration.ofMillis(750).toNanos();
 
+  /** Spans the other voters, so that one slow voter does not raise the minimum. */
+  private static final int ROUND_TRIP_SAMPLE_COUNT = 4;
+
+  /** Raft cannot elect a leader over slower links. */
+  private static final long MAX_ROUND_TRIP_NANOS = Duration.ofSeconds(2).toNanos();
+
   private final EventLoop loop;
   private final Rpc rpc;
   private final MetadataCache cache;
   private final LostDisks lostDisks;
   private final SingleFlight<String, Set<Integer>> broadcasts = new SingleFlight<>();
   private final Map<Integer, Long> publishedVersionsByNodeId = new TreeMap<>();
+  private final Map<Integer, Long> reportedRoundTripsByNodeId = new TreeMap<>();
+  private final long[] roundTripSamples = new long[ROUND_TRIP_SAMPLE_COUNT];
+  private long answeredPollCount;
   private long pollCount;
   private long nonVoterPollCount;
   private boolean isPollingCaller;
-  private boolean hasPollSucceeded;
 
   MetadataDistributor(EventLoop loop, Rpc rpc, MetadataCache cache, LostDisks lostDisks) {
     this.loop = loop;
@@ -158,9 +171,19 @@ final class MetadataDistributor {
             });
   }
 
+  /** Returns the shortest round trip of the latest polls that a voter answered, or 0. */
+  long getRoundTripNanos() {
+    return Arrays.stream(roundTripSamples).reduce(MAX_ROUND_TRIP_NANOS, Math::min);
+  }
+
+  /** Returns the {@link #getRoundTripNanos} that {@code nodeId} reported last, or 0. */
+  long getReportedRoundTripNanos(int nodeId) {
+    return reportedRoundTripsByNodeId.getOrDefault(nodeId, 0L);
+  }
+
   /** Sends {@code state} to one node, once. */
   CompletableFuture<Boolean> pushState(int nodeId, ClusterMetadata state) {
-    return rpc.call(nodeId, PUSH, state, POLL_PERIOD_NANOS);
+    return rpc.call(nodeId, PUSH, state, POLL_PERIOD_NANOS + getRoundTripNanos());
   }
 
   private CompletableFuture<PollResponse> servePoll(int nodeId, long knownVersion) {
@@ -180,7 +203,8 @@ final class MetadataDistributor {
             cache.getPublishedVersion(),
             cache.isProven(),
             cache.isValidated(),
-            diskGeneration));
+            diskGeneration,
+            getRoundTripNanos()));
   }
 
   private CompletableFuture<ClusterMetadata> acceptState(int sourceNodeId, ClusterMetadata state) {
@@ -199,9 +223,15 @@ final class MetadataDistributor {
       return;
     }
     int voterId = voterIds.get(Math.floorMod(localNodeId + pollCount++, voterIds.size()));
-    pollNode(voterId, CALL_TIMEOUT_NANOS).thenRun(() -> hasPollSucceeded = true);
-    boolean isStarting = current.version() == 0 || !hasPollSucceeded;
+    long startNanos = loop.getNanos();
+    pollNode(voterId, CALL_TIMEOUT_NANOS)
+        .thenRun(() -> recordRoundTrip(loop.getNanos() - startNanos));
+    boolean isStarting = current.version() == 0 || answeredPollCount == 0;
     loop.schedule(isStarting ? RETRY_DELAY_NANOS : POLL_PERIOD_NANOS, this::pollVoter);
+  }
+
+  private void recordRoundTrip(long nanos) {
+    roundTripSamples[Math.floorMod(answeredPollCount++, ROUND_TRIP_SAMPLE_COUNT)] = nanos;
   }
 
   private void pollNonVoter(ClusterMetadata current) {
@@ -224,10 +254,11 @@ final class MetadataDistributor {
 
   /** Completes once the cache is at least as new as that of {@code nodeId}. */
   CompletableFuture<PollResponse> pollNode(int nodeId, long timeoutNanos) {
-    return rpc.call(nodeId, POLL, cache.getKnownVersion(), timeoutNanos)
+    return rpc.call(nodeId, POLL, cache.getKnownVersion(), timeoutNanos + getRoundTripNanos())
         .thenCompose(
             response -> {
               publishedVersionsByNodeId.put(nodeId, response.publishedVersion());
+              reportedRoundTripsByNodeId.put(nodeId, response.roundTripNanos());
               return lostDisks
                   .adoptGeneration(response.diskGeneration())
                   .thenCompose(
@@ -257,7 +288,7 @@ final class MetadataDistributor {
     CompletableFuture<Void> completion = new CompletableFuture<>();
     pushUntilDone(nodeId, state, completion);
     loop.schedule(
-        UNRESPONSIVE_TIMEOUT_NANOS,
+        UNRESPONSIVE_TIMEOUT_NANOS + getRoundTripNanos(),
         () -> {
           if (!rpc.isResponsive(nodeId)) {
             completion.cancel(false);

@@ -138,7 +138,9 @@ public final class RaftMetadataService implements MetadataService {
     cache = new MetadataCache(loop, fileSystem, directory, nodes, lostDisks);
     distributor = new MetadataDistributor(loop, rpc, cache, lostDisks);
     freeSpaceProbe = new FreeSpaceProbe(loop, rpc, fileSystem, directory);
-    leader = new LeaderClient(loop, rpc, () -> getCurrent().getVoterIds());
+    leader =
+        new LeaderClient(
+            loop, rpc, () -> getCurrent().getVoterIds(), distributor::getRoundTripNanos);
     voterHost = new VoterHost(loop, rpc, fileSystem, directory, new VoterMembership());
     voterReplacement = new VoterReplacement(loop, rpc.getLocalNodeId(), this, distributor);
     ClusterMetadata cached = cache.getCurrent();
@@ -273,6 +275,11 @@ public final class RaftMetadataService implements MetadataService {
       cache.invalidateProof();
       restartGroup(epoch);
       validateCache();
+    }
+
+    @Override
+    public long getMinRoundTripNanos(int voterId) {
+      return distributor.getReportedRoundTripNanos(voterId);
     }
 
     @Override

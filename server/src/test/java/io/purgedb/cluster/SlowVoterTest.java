@@ -3,11 +3,9 @@ package io.purgedb.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.purgedb.testing.KnownBugs;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -30,12 +28,7 @@ final class SlowVoterTest {
         for (int index = 0; index < 6; index++) {
           int nodeId = (slowId + 1 + index % 2) % 3;
           String name = "db" + index;
-          Throwable failure =
-              catchThrowable(
-                  () -> {
-                    group.createDatabase(nodeId, name);
-                    group.submit(nodeId, new MetadataCommand.DeleteDatabase(name));
-                  });
+          Throwable failure = createAndDeleteDatabase(group, nodeId, name);
           if (failure != null) {
             failures.add("seed %d, slowId %d, %s: %s".formatted(seed, slowId, name, failure));
           }
@@ -46,19 +39,35 @@ final class SlowVoterTest {
     assertThat(failures).isEmpty();
   }
 
-  @Test
-  void expectedFailureEveryNodeChangesMetadataOverSlowLinks() {
-    SimulatedMetadataGroup group = new SimulatedMetadataGroup(1, 3);
-    group.startAllNodes();
-    group.createDatabase(0, "first");
-    group.network.delayMessagesUnless((_, _, _) -> false, Duration.ofMillis(600));
-    group.scheduler.runFor(Duration.ofSeconds(10));
+  @ParameterizedTest
+  @ValueSource(ints = {450, 600})
+  void everyNodeChangesMetadataOverSlowLinks(int delayMillis) {
+    List<String> failures = new ArrayList<>();
+    for (long seed = 0; seed < Long.getLong("metadata.seeds", 2); seed++) {
+      SimulatedMetadataGroup group = new SimulatedMetadataGroup(seed, 3);
+      group.startAllNodes();
+      group.createDatabase(0, "first");
+      group.network.delayMessagesUnless((_, _, _) -> false, Duration.ofMillis(delayMillis));
+      group.scheduler.runFor(Duration.ofSeconds(10));
 
-    Throwable failure =
-        catchThrowable(
-            () -> List.of(0, 1, 2).forEach(nodeId -> group.createDatabase(nodeId, "db" + nodeId)));
+      for (int index = 0; index < 6; index++) {
+        Throwable failure = createAndDeleteDatabase(group, index % 3, "db" + index);
+        if (failure != null) {
+          failures.add("seed %d, db%d: %s".formatted(seed, index, failure));
+        }
+      }
+    }
 
-    KnownBugs.expectFailure("N202", () -> assertThat(failure).isNull());
-    assertThat(failure).hasMessageContaining("No majority");
+    assertThat(failures).isEmpty();
+  }
+
+  /** Returns the failure, or null. */
+  private static Throwable createAndDeleteDatabase(
+      SimulatedMetadataGroup group, int nodeId, String name) {
+    return catchThrowable(
+        () -> {
+          group.createDatabase(nodeId, name);
+          group.submit(nodeId, new MetadataCommand.DeleteDatabase(name));
+        });
   }
 }

@@ -22,4 +22,7 @@ public interface RaftMembership {
 
   /** Returns whether the group has committed that the disk of {@code nodeId} is lost. */
   boolean isDiskLost(int nodeId);
+
+  /** Returns the shortest recent round trip between {@code voterId} and any other voter, or 0. */
+  long getMinRoundTripNanos(int voterId);
 }

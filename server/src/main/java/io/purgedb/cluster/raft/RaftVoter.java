@@ -240,7 +240,9 @@ public final class RaftVoter {
 
   private void sendMessage(int voterId, RaftMessage message) {
     VoterHost.Envelope envelope = new VoterHost.Envelope(epoch, store.getIncarnation(), message);
-    rpc.call(voterId, VoterHost.DELIVER, envelope, DELIVER_TIMEOUT_NANOS)
+    // A delay that the voter has on all its links is no reason for this leader to step down.
+    long timeoutNanos = DELIVER_TIMEOUT_NANOS + membership.getMinRoundTripNanos(voterId);
+    rpc.call(voterId, VoterHost.DELIVER, envelope, timeoutNanos)
         .whenCompleteAsync(
             (newestIncarnation, failure) -> {
               if (failure == null) {
